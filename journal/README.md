@@ -97,3 +97,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Figures of earlier builds](figures.md)
 - [Vote, escrow, cosign](vote-escrow-cosign.md)
 - [How the votes reach a mirror, and when it lets go of a round](mirror-votes.md)
+- [One rule for the head, and one way out](one-head-rule.md)

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
@@ -45,6 +46,8 @@ type Auditor struct {
 	Sources Sources
 	// Draft is a ruling whose effect to show.
 	Draft Draft
+	// CutAt, if set, is the head that the trustees name where the answers settle none.
+	CutAt *checkpoint.Tree
 	// Irregular, if set, overrides the Draft's decision on irregular changes.
 	Irregular Decision
 	// Dir holds the progress and the findings.
@@ -72,8 +75,6 @@ type Auditor struct {
 	NoSeals bool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
 	Allowance *replay.Cost
-	// ReplicasWait, unless 0, replaces the time that the replicas get for what no source has.
-	ReplicasWait time.Duration
 
 	// allSeals has Run check seals however many there are. sealsBehind asks a
 	// monitor's other auditor to do that.
@@ -97,8 +98,6 @@ type Result struct {
 	// Log is what the replay read.
 	Log *provenlog.Log
 
-	// atReplicas are the sizes of the witnessed histories that a record gives up and only replicas serve.
-	atReplicas []uint64
 	// job is what gave Replay.
 	job       replay.Job
 	saved     *saved
@@ -227,6 +226,7 @@ func (f *Findings) noteStanding(e *trust.Epoch, s *Standing) {
 	f.Saved = s.Head.Saved
 	f.InDoubt = s.Head.InDoubt
 	f.Unproven = s.Head.Unproven
+	f.AtRisk = s.atRisk
 	f.Witnesses.Within = s.Head.Within
 	f.Witnesses.Outside = s.Head.Outside
 }

@@ -26,13 +26,13 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.
 // It fences nobody and writes nothing. Chain must end with the epoch that the record closes.
-// Of the Draft only Revive, ReviveUntried and GiveUp.InDoubt are kept, since a record does not say what its trustees agreed to.
+// Of the Draft only Revive and ReviveUntried are kept, since a record does not say what its trustees agreed to.
 func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Result, error) {
 	a.Prepare()
 	agreed := a.Draft
 	a.Draft = DraftOf(record.Ruling)
 	a.Draft.Revive, a.Draft.ReviveUntried = agreed.Revive, agreed.ReviveUntried
-	a.Draft.GiveUp = GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record)), InDoubt: agreed.GiveUp.InDoubt}
+	a.Draft.GiveUp = GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	// A head in doubt is worth waiting for every cosigner that could exclude it.
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
 	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(weight.Standing != trust.Vouched), record), record, record.GivesUp())
@@ -48,8 +48,6 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
-	r.retained, r.atRisk = a.retainedFor(ctx, record, r.heard, r.Copies)
-	r.atReplicas = a.givenUpAtReplicas(ctx, r.Standing, record)
 	return r, nil
 }
 
@@ -89,33 +87,21 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		}
 		wrong("%s. Have it drafted again with those voided, or agree %s", revived, agree)
 	}
-	ev := a.evidence(r.heard, r.Copies)
-	ev.Cosigned = append(ev.Cosigned, cosignedIn(fenced, proven.Cosigned)...)
+	if err == nil {
+		faults.Wrong = append(faults.Wrong, a.faultsOfHead(r.Standing, record)...)
+	}
+	ends := r.endsInHoles(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
+	if len(ends) > 0 {
+		faults.Warnings = append(faults.Warnings, "these end among the entries that it gives up, and may hold saved ones: "+firstFew(ends))
+	}
 	if len(record.Abandoned) > 0 {
-		// As in CheckDraft, but a drafter can name any branch, so only if the answers do call for a ruling.
-		_, unsettled := head.Find(ev, r.Copies.Pool, stitch.Exhaustive)
-		ev.KeepOpenRound = unsettled != nil
+		faults.Warnings = append(faults.Warnings, a.cutWarnings(r.Standing)...)
 	}
-	if err == nil && head.Describe(ev, r.Copies.Pool, r.Head.Tree).Excluded {
-		wrong("cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
-	}
-	ev.Retained = r.retained
-	if kept, inDoubt := forsaken(ev, r.atRisk, r.Copies.Pool, r.Head.Tree, record); len(inDoubt) > 0 {
-		wrong("it gives up %s and that this machine could read: run recover again with the same sources, and with the members' receipts. If those do not settle it, %s", kept, howToAgree(inDoubt))
-	} else if kept != "" {
-		wrong("it gives up %s and that this machine could read: run recover again with the same sources", kept)
-	} else if len(r.atReplicas) > 0 {
-		wrong("it gives up %s and that a replica serves: run recover again with that replica's URL or disk as a --source. If that does not keep it, %s",
-			describeAtRisk(r.atReplicas), howToAgree(r.atReplicas))
-	}
-	hidden := r.hiddenUnderRecord(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
-	hidden = slices.DeleteFunc(hidden, func(size uint64) bool { return slices.Contains(ev.GivenUp, size) })
-	if len(hidden) > 0 {
-		wrong("it gives up the end of a history of %d entries that a mirror may have saved, and that this machine could read: %s. Only if all are gone, %s",
-			slices.Max(hidden), findUnopenedHead, howToAgree(hidden))
-	}
-	if len(ev.GivenUp) > 0 {
-		faults.Warnings = append(faults.Warnings, "you have agreed that it may give up "+describeAtRisk(ev.GivenUp))
+	switch {
+	case a.CutAt != nil && *a.CutAt != record.Head:
+		wrong("its head is not at the cut that you typed, %s", CutName(*a.CutAt))
+	case a.CutAt == nil && len(record.Abandoned)+len(ends) > 0:
+		wrong("it may lose saved updates. If the trustees have agreed on that, give --cut-at SIZE:ROOT, with the cut that they chose")
 	}
 	for _, hole := range record.Lost {
 		span := stitch.Span{First: hole.First, End: hole.End}
@@ -133,6 +119,52 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		}
 	}
 	return faults
+}
+
+// faultsOfHead holds a record's head to the rule again, with the answers, notes and copies that are at hand here.
+func (a *Auditor) faultsOfHead(s *Standing, record *trust.Record) (wrong []string) {
+	for _, t := range s.Head.LackedNotes() {
+		if !slices.Contains(record.Abandoned, t) {
+			wrong = append(wrong, fmt.Sprintf("its head lacks %s, which a quorum of witnesses cosigned, and it does not say so: run recover again with the same sources", CutName(t)))
+		}
+	}
+	if len(record.Abandoned) == 0 {
+		if s.Head.Excluded {
+			wrong = append(wrong, "cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
+		}
+	} else if _, err := head.CutAt(a.evidence(s), s.Copies.Pool, record.Head); err != nil {
+		wrong = append(wrong, fmt.Sprintf("it cuts the log, but here %v: run recover again with the same sources", err))
+	}
+	return wrong
+}
+
+// Outdated says why a draft that gives something up should be made again, from the sources
+// as they are now. It returns "" if it need not. It fences nobody and replays nothing.
+func (a *Auditor) Outdated(ctx context.Context, record *trust.Record) (string, error) {
+	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(true), record), record, true)
+	if err != nil {
+		return "", ctx.Err() // the record's own audit says that its head is gone
+	}
+	if len(record.Abandoned) > 0 {
+		if _, err := head.CutAt(a.evidence(s), s.Copies.Pool, record.Head); err != nil {
+			return err.Error(), ctx.Err()
+		}
+	}
+	for _, t := range s.Head.LackedNotes() {
+		if !slices.Contains(record.Abandoned, t) {
+			return "a source shows that a quorum of witnesses cosigned " + CutName(t), nil
+		}
+	}
+	lost := provenlog.SpansOf(provenlog.Lost(record))
+	if ends := s.endsInHoles(a.Chain, lost); len(ends) > 0 && a.CutAt == nil && len(record.Abandoned) == 0 {
+		return "these end among the entries that it gives up: " + firstFew(ends), nil
+	}
+	for _, hole := range lost {
+		if held, _ := countHeld(s.Head.Tree, hole); held > 0 {
+			return fmt.Sprintf("a source has %d of %s", held, hole), nil
+		}
+	}
+	return "", ctx.Err()
 }
 
 // countHeld counts the entries of a hole that can be read. A hole may take in a few that

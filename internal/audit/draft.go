@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,15 +60,21 @@ type DraftVoid struct {
 type GiveUp struct {
 	// Entries may be lost from the head. Any of them that a source holds is kept.
 	Entries []stitch.Span `json:"entries,omitempty"`
-	// Branches may be left out of the head.
-	Branches []checkpoint.Tree `json:"branches,omitempty"`
-	// KeepAtLeast is the size of the head that the ruling was drafted for. It stops
-	// a later run that hears fewer witnesses from keeping less.
-	KeepAtLeast uint64 `json:"keep_at_least,omitempty"`
-	// KeepRoot is that head's root, if it is in doubt. The intruder can make another of its size.
-	KeepRoot checkpoint.Hash `json:"keep_root,omitzero"`
-	// InDoubt has the sizes of histories that may be lost, though the sources hold them and they may have been saved.
-	InDoubt []uint64 `json:"in_doubt,omitempty"`
+}
+
+// checkNoBranches explains the keys by which rulings chose a head up to release 0.7.0.
+func checkNoBranches(file []byte) error {
+	var old struct {
+		GiveUp map[string]json.RawMessage `json:"give_up"`
+	}
+	_ = json.Unmarshal(bytes.TrimPrefix(file, []byte("\ufeff")), &old) // the strict reading reports any fault
+	for _, key := range []string{"branches", "keep_at_least", "keep_root", "in_doubt"} {
+		if _, has := old.GiveUp[key]; has {
+			return fmt.Errorf(`a ruling no longer chooses the head, so take %q out of "give_up", which keeps only "entries". `+
+				"If the recovery is then refused, it lists the cuts that --cut-at takes", key)
+		}
+	}
+	return nil
 }
 
 // ParseDraft reads a ruling's file.
@@ -77,6 +85,8 @@ func ParseDraft(file []byte) (Draft, error) {
 		err = fmt.Errorf("%.40q is not a time with its zone, such as 2026-03-01T00:00:00Z or 2026-03-01T02:00:00+02:00", e.Value)
 	} else if err == nil {
 		err = cmp.Or(codec.RefuseNull(file), refuseOpenRanges(file), d.check())
+	} else {
+		err = cmp.Or(checkNoBranches(file), err)
 	}
 	if err != nil {
 		return Draft{}, fmt.Errorf("bad ruling: %w (docs/recovery.md shows the form)", err)

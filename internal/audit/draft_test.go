@@ -37,6 +37,8 @@ func TestASlipInARulingIsRefusedAndNotIgnored(t *testing.T) {
 		"{\"void\": [\n{\"index\": \"3\"}]}":        `line 2: "void.index" cannot take this string`,
 		`{"stolen": [{"since": "2026-03-01"}]}`:     `"2026-03-01" is not a time with its zone`,
 		`{"void": [{}]}`:                            `"index"`,
+		`{"give_up": {"branches": []}}`:             "--cut-at",
+		`{"give_up": {"keep_at_least": 9}}`:         "--cut-at",
 		`{"version": 2}`:                            "version 2",
 		`{} {"void": [{"index": 3}]}`:               "more after",
 		`{"give_up": {"entries": [{"first": 5}]}}`:  "empty",

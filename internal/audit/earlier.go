@@ -89,3 +89,9 @@ func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span,
 		`put "adopt_quarantine": "%s" in their ruling, and run again with --ruling. The new record will say so.`, lost.Got)
 	return r
 }
+
+// HoldsVerdicts reports whether a source has the list of what the latest recovery quarantined.
+func (a *Auditor) HoldsVerdicts(ctx context.Context) bool {
+	copies := a.openCopies(ctx, a.askLive(ctx)(false), true)
+	return copies.HoldsQuarantine(ctx, a.Chain.Records(0), a.Dir)
+}

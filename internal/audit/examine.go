@@ -27,18 +27,6 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 // examineWidely tries again with more sources if some entries are in none. Only an audit
 // keeps waypoints and notes: a recovery waits for nothing that it does not need.
 func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
-	r, err := a.examineSources(ctx, s, drafted, keepWaypoints)
-	if err != nil {
-		return r, missingOrUnread(s.Copies, err)
-	}
-	if filled, err := a.fillOpenRound(ctx, s, r.Findings.Missing); !filled {
-		return r, err
-	}
-	return a.examineSources(ctx, s, drafted, keepWaypoints)
-}
-
-// examineSources is examineWidely without the replicas.
-func (a *Auditor) examineSources(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*Refusal](err)
 	// What seems lost may be in a source that was only slow.
@@ -47,9 +35,9 @@ func (a *Auditor) examineSources(ctx context.Context, s *Standing, drafted *trus
 	}
 	if errors.Is(err, errOtherHoles) {
 		a.progress = func() (*saved, error) { return nil, errOtherHoles }
-		return a.examine(ctx, s, drafted, keepWaypoints)
+		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
-	return r, err
+	return r, missingOrUnread(s.Copies, err)
 }
 
 // errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
@@ -170,18 +158,19 @@ func (a *Auditor) warnOfNotes(notes *mentions.Writer) {
 
 // refuseReplayed returns the first reason not to go on from a finished replay, or nil.
 func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *Refusal {
-	if !covers(a.Draft.GiveUp.Entries, r.Findings.Missing) {
+	needsCut := drafted == nil && !r.IsCut && len(r.endsInHoles(a.Chain, r.Findings.Missing)) > 0
+	if needsCut || !covers(a.Draft.GiveUp.Entries, r.Findings.Missing) {
 		refusal := a.refuseHoles(r)
-		withholdGiveUp(refusal, r.Copies)
+		a.withholdGiveUp(refusal, r.Copies)
 		return refusal
 	}
 	// A ruling is no reason to give up what a source failed to send this time.
 	if unread := r.Copies.UnreadIn(r.Findings.Missing); len(unread) > 0 {
 		refusal := a.refuseHoles(r)
-		refusal.GiveUp, refusal.WayOn = nil, readFirst(unread)
+		refusal.GiveUp, refusal.Cuts, refusal.WayOn = nil, nil, readFirst(unread)
 		return refusal
 	}
-	if refusal := a.checkUpkeeps(r.Head.Tree, drafted); refusal != nil {
+	if refusal := a.checkUpkeeps(r.Standing, drafted); refusal != nil {
 		return refusal
 	}
 	if drafted != nil {

@@ -109,6 +109,8 @@ type Summary struct {
 	Unproven  uint64          `json:"unproven,omitempty"`
 	Witnesses Witnesses       `json:"witnesses"`
 	Sources   []SourceFinding `json:"sources"`
+	// AtRisk is set if the head is a cut. Entries at these indexes may have been saved, and may be lost.
+	AtRisk *stitch.Span `json:"at_risk,omitempty"`
 	// Missing is the witnessed entries that are in no source, other than those
 	// that an earlier recovery gave up.
 	Missing []stitch.Span `json:"missing,omitempty"`
@@ -168,7 +170,7 @@ type Basis string
 // The bases of a head.
 const (
 	Fenced     Basis = "fence"      // a quorum's answers to a fence
-	Ruled      Basis = "ruling"     // a ruling that gives up the other answers
+	Ruled      Basis = "ruling"     // the trustees' cut, which gives up the other answers
 	Live       Basis = "witnesses"  // a quorum's word, while writes may go on
 	Checkpoint Basis = "checkpoint" // only what the sources and mirrors hold
 )

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -33,24 +32,18 @@ type Refusal struct {
 	Cause  Cause  `json:"cause"`
 	Reason string `json:"reason"`
 	WayOn  string `json:"way_on"`
-	// GiveUp is what a ruling would have to name.
+	// GiveUp is the missing entries that a ruling would have to name.
 	GiveUp *GiveUp `json:"give_up,omitempty"`
-	// Choices are all the heads that a ruling may keep, if something is in doubt.
-	// The first is GiveUp's. There is no GiveUp if the first may lose what was saved, and another would not.
-	Choices []Choice `json:"choices,omitempty"`
+	// Mirrors names those that escrowed a history which the sources lack.
+	Mirrors []string `json:"mirrors,omitempty"`
+	// Cuts are the heads that the trustees could name. Entries within AtRisk may have been saved, and any cut may lose them.
+	Cuts   []head.Cut   `json:"cuts,omitempty"`
+	AtRisk *stitch.Span `json:"at_risk,omitempty"`
 	// Conflict is the evidence against the witnesses that signed two histories.
 	Conflict *head.Conflict `json:"conflict,omitempty"`
 
 	// verdictsUnread says that a source which failed this time may have the verdicts that are missing.
 	verdictsUnread bool
-}
-
-// A Choice is a head, and what a ruling names in order to keep it.
-type Choice struct {
-	Head checkpoint.Tree `json:"head"`
-	// Doubt is nil for the head that a quorum of witnesses vouches for.
-	Doubt  *head.Doubt `json:"doubt,omitempty"`
-	GiveUp GiveUp      `json:"give_up"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("refused: %s. %s", r.Reason, r.WayOn) }
@@ -76,8 +69,9 @@ func onOtherRecord(heard Heard) string {
 	return ""
 }
 
-// refuse explains an error of head.Find.
-func (a *Auditor) refuse(err error, s *Standing) *Refusal {
+// refuse gives s the refusal for an error of package head. An audit can
+// still say what is in the part that the sources prove, so that becomes the head.
+func (a *Auditor) refuse(s *Standing, err error) {
 	r := &Refusal{Reason: err.Error()}
 	if few, ok := errors.AsType[*head.TooFew](err); ok {
 		r.Cause = NoQuorum
@@ -88,19 +82,16 @@ func (a *Auditor) refuse(err error, s *Standing) *Refusal {
 		if why := onOtherRecord(s.heard); why != "" {
 			r.WayOn = fmt.Sprintf("Cosigners that are online refuse, since they took another record for this epoch (%s). See docs/recovery.md on two records. If others are only down: %s", why, r.WayOn)
 		}
-	}
-	if conflict, ok := errors.AsType[*head.Conflict](err); ok {
+	} else if conflict, ok := errors.AsType[*head.Conflict](err); ok {
 		r.Cause, r.Conflict = TooManyLiars, conflict
 		r.WayOn = "That is more liars than the trust file tolerates, so neither history can be proven the true one, and no ruling can choose. " +
 			"The findings hold both signed checkpoints as evidence against those witnesses. The members must agree on a history and found the registry anew from it."
-	}
-	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
+	} else if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		a.explainStuck(r, stuck, s)
-		a.excuseMirrors(s)
-		a.noteCutShort(s)
-		withholdGiveUp(r, s.Copies)
+	} else {
+		r.Cause, r.WayOn = BadCut, "Give the sources with which the cut was listed, or run again without --cut-at to see what the evidence allows now."
 	}
-	return r
+	s.Refusal, s.Basis, s.Head = r, Checkpoint, head.Fallback(a.evidence(s), s.Copies.Pool)
 }
 
 // excuseMirrors stops a mirror from holding up a ruling by serving nonsense. One that
@@ -130,112 +121,56 @@ func (a *Auditor) noteCutShort(s *Standing) {
 	}
 }
 
+// explainStuck asks first for what could settle the head with no loss. It lists
+// the cuts last, and only once every source has been read.
 func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
-	r.Cause, r.WayOn = Scattered, findCopies+s.adviceOnReplicas()
-	epoch := a.Chain.Current()
-	wanted := stuck.Missing
-	if len(stuck.Options) == 0 {
-		wanted = &epoch.Record.Head
-	}
-	if wanted != nil {
-		r.Cause = MissingEntries
-		if crowded, undecided := s.Copies.Pool.Undecided(wanted.Root); undecided {
-			r.Cause, r.WayOn = Undecided, fewerCopies
-			r.Reason = fmt.Sprintf("the history of %d entries that was witnessed could not be pieced together: %s", wanted.Size, tooMany(crowded))
-		}
-	}
-	if len(stuck.Options) == 0 {
-		if epoch.Record.Kind == trust.Upkeep {
-			r.WayOn += "The upkeep's directory may have its last entries, and so may a directory beside the ledger of each trustee who signed it. "
-		}
-		r.WayOn += "No ruling helps without those hashes."
-		return
-	}
-	given := a.Draft.GiveUp
-	choices := choicesOf(stuck, s.atRisk, given.InDoubt)
-	var branches []string
-	for _, b := range stuck.Branches {
-		branches = append(branches, describeBranch(b))
-	}
-	r.Reason += fmt.Sprintf("; a ruling would keep %d entries, and give up: %s", stuck.Options[0].Tree.Size(), firstFew(branches))
-	if n := len(stuck.Turncoats); n > 0 {
-		r.Reason += fmt.Sprintf("; %d witnesses (the trust file tolerates %d) cosigned one branch and answered with another: %s",
-			n, epoch.Config.Witnesses.Liars(), firstFew(stuck.Turncoats))
-	}
-	if r.Cause == Scattered && !slices.ContainsFunc(stuck.Branches, func(b head.Branch) bool { return !b.Held }) {
-		r.WayOn = "The sources hold every branch, so more copies will not help. "
+	e := a.Chain.Current()
+	r.Cause, r.Mirrors = Scattered, stuck.Mirrors
+	if len(stuck.Mirrors) > 0 {
+		r.WayOn = fmt.Sprintf("The mirrors %s signed that they hold it, so wait for them: bring them online, or give their disks as --source, and run again. ", strings.Join(stuck.Mirrors, " and "))
 	}
 	var silent []string
-	for _, w := range epoch.Config.Witnesses.Members {
-		if _, answered := s.heard.Last[w.Name]; !answered {
-			silent = append(silent, w.Name)
+	for _, c := range e.Config.Cosigners() {
+		if _, answered := s.heard.Last[c.Name]; !answered && !c.Stock {
+			silent = append(silent, c.Name)
 		}
 	}
-	if r.Cause == Scattered && stuck.Most < stuck.Quorum && stuck.Most+len(silent) >= stuck.Quorum {
-		r.WayOn = fmt.Sprintf("Bring online the witnesses that did not answer, who may settle it: %s. ", firstFew(silent)) + r.WayOn
+	if len(silent) > 0 {
+		r.WayOn += fmt.Sprintf("Bring online those that did not answer, who may settle it: %s. ", firstFew(silent))
 	}
-	if lost := s.atRisk.lostBy(stuck.Options[0].Tree, given.InDoubt, given.Branches); len(lost) > 0 {
-		r.WayOn += fmt.Sprintf(`No ruling is offered, since that one would give up %s. As a last resort, the trustees put the "give_up" of one of the "choices" `+
-			`from %s in their ruling, and run again with --ruling.`, describeAtRisk(lost), FindingsFile)
-	} else {
-		r.GiveUp = &choices[0].GiveUp
-		r.WayOn += orRule
-	}
-	switch {
-	case given.KeepAtLeast > choices[0].Head.Size:
-		r.WayOn += fmt.Sprintf(" The ruling that was given keeps at least %d entries: bring back the witnesses and sources that it was drafted with.", given.KeepAtLeast)
-	case len(given.Branches) > 0:
-		r.WayOn += " The ruling that was given does not name enough of them, names the history that would be kept, or was drafted for another."
-	}
-	if len(choices) > 1 || choices[0].Doubt != nil || r.GiveUp == nil {
-		r.Choices = choices
-		r.WayOn += describeChoices(choices)
-	}
-	if longer := s.atRisk.longer; longer != nil {
-		r.WayOn += fmt.Sprintf(" The history of %d entries has a hole, in which a copy of %d entries ends. To keep it loses that hole, and to keep the shorter copy loses all that follows.",
-			longer.Tree.Size(), slices.Max(s.atRisk.shorter))
-	}
-}
-
-// choicesOf carries on the losses that a ruling has agreed to already, since the options rest on them.
-func choicesOf(stuck *head.Stuck, risk atRisk, agreed []uint64) []Choice {
-	var choices []Choice
-	for _, o := range stuck.Options {
-		inDoubt := slices.Concat(agreed, risk.lostBy(o.Tree, agreed, nil))
-		giveUp := GiveUp{Branches: o.GiveUp, KeepAtLeast: o.Tree.Size(), InDoubt: inDoubt}
-		if o.Doubt != nil {
-			giveUp.KeepRoot = o.Tree.Root()
+	copies := findCopies + a.adviceOnReplicas()
+	if stuck.Missing != nil {
+		r.Cause = MissingEntries
+		if crowded, undecided := s.Copies.Pool.Undecided(stuck.Missing.Root); undecided {
+			r.Cause, copies = Undecided, fewerCopies
+			r.Reason = fmt.Sprintf("the history of %d entries that was witnessed could not be pieced together: %s", stuck.Missing.Size, tooMany(crowded))
 		}
-		choices = append(choices, Choice{treeOfOption(o), o.Doubt, giveUp})
+	} else if !stuck.LacksEntries {
+		copies = "The sources hold every branch, so more copies will not help, though a member's --receipt may. "
 	}
-	if o := risk.longer; o != nil { // the next run says what else it takes
-		choices = append(choices, Choice{treeOfOption(o), o.Doubt, GiveUp{InDoubt: slices.Concat(agreed, risk.shorter)}})
+	r.WayOn += copies
+	if stuck.Missing != nil && *stuck.Missing == e.Record.Head {
+		r.WayOn += "No cut helps without those hashes: " + findUnopenedHead + "."
+		return
 	}
-	return choices
+	a.excuseMirrors(s)
+	a.noteCutShort(s)
+	if unread := s.Copies.Unread(); len(unread) > 0 {
+		r.WayOn += readFirst(unread)
+		return
+	}
+	a.offerCuts(r, s)
 }
 
-func describeChoices(choices []Choice) string {
-	var all []string
-	for _, c := range choices {
-		support := "a quorum vouches for it"
-		if c.Doubt != nil {
-			support = fmt.Sprintf("in doubt, with %d witnesses and %d mirrors for it", c.Doubt.Witnesses, c.Doubt.Mirrors)
-		}
-		all = append(all, fmt.Sprintf("%d entries with root %s (%s)", c.Head.Size, c.Head.Root, support))
-	}
-	return fmt.Sprintf(` Some entries may or may not have been saved, which a member's --receipt can settle. Otherwise the trustees choose: `+
-		`"choices" has a "give_up" for each of these heads, and the first is the one above: %s.`, firstFew(all))
-}
+// findUnopenedHead says where the last entries are of a record whose epoch never opened.
+const findUnopenedHead = "if the latest record's epoch never opened, give as a --source the directory of its upkeep or recovery, or the one that an upkeep left beside a trustee's ledger"
 
-func describeBranch(b head.Branch) string {
-	facts := fmt.Sprintf("%d answers", len(b.ReportedBy))
-	if b.Cosigned {
-		facts += ", cosigned by a quorum"
+// adviceOnReplicas names the replicas. In an epoch of the old kind, only they may hold a round that the fence cut short.
+func (a *Auditor) adviceOnReplicas() string {
+	if unasked := a.unaskedReplicas(); len(unasked) > 0 {
+		return fmt.Sprintf("The replicas may hold what is missing, so give their disks or URLs as --source: %s. ", firstFew(unasked))
 	}
-	if b.Held {
-		facts += ", in the sources"
-	}
-	return fmt.Sprintf("size %d with root %s (%s)", b.Size, b.Root, facts)
+	return ""
 }
 
 func tooMany(crowded ...stitch.Span) string {
@@ -247,9 +182,8 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	missing := r.Findings.Missing
 	refusal := &Refusal{
 		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + firstFewSpans(missing),
-		WayOn: findCopies + r.adviceOnReplicas() + orRule, GiveUp: new(a.Draft.GiveUp),
+		WayOn: findCopies + a.adviceOnReplicas() + orRule, GiveUp: &GiveUp{Entries: missing},
 	}
-	refusal.GiveUp.Entries = missing
 	var crowded []stitch.Span
 	for _, h := range r.Holes {
 		if s, undecided := r.Copies.Pool.Undecided(h.Hash); undecided {
@@ -264,11 +198,12 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	if len(a.Draft.GiveUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
 	}
-	if hidden := r.hiddenUnderRecord(a.Chain, missing); len(hidden) > 0 {
+	if ends := r.endsInHoles(a.Chain, missing); len(ends) > 0 && !r.IsCut {
 		refusal.GiveUp = nil
-		refusal.WayOn = fmt.Sprintf(`Give nothing up yet: the sources hold a history of %d entries that may have been saved, and lack the hashes that join it to the latest record. `+
-			`For those, %s. Only if all are gone, the trustees may put "missing" from %s in their ruling, as the "entries" of "give_up", and in their checks %s.`,
-			slices.Max(hidden), findUnopenedHead, FindingsFile, howToAgree(hidden))
+		refusal.WayOn = fmt.Sprintf("Give nothing up yet: these end among the missing entries, and may hold saved ones that cannot be proven under this head: %s. %s%sAlso, %s. ",
+			firstFew(ends), findCopies, a.adviceOnReplicas(), findUnopenedHead)
+		a.offerCuts(refusal, r.Standing)
+		refusal.WayOn += fmt.Sprintf(" To keep this head and give up its missing entries, cut at %s.", CutName(r.Tree()))
 	}
 	return refusal
 }

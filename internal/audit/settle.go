@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -25,61 +25,23 @@ type Standing struct {
 	Head    *head.Head
 	Basis   Basis
 	Refusal *Refusal
+	// IsCut says that the head is at the Auditor's CutAt.
+	IsCut bool
 
 	heard Heard
 	// asked, if set, has put the replay's question to the witnesses already.
 	asked *timeline
-	// retained is as in head.Evidence. Only ExamineRecord sets it.
-	retained []head.Answer
-	// atRisk is set where a ruling gives up a branch, or would have to.
-	atRisk atRisk
-	// unreadReplicas were asked for what the sources lack, and could not be read.
-	unreadReplicas []string
+	// pinned is the record that names the head, or nil.
+	pinned *trust.Record
+	// atRisk, if the head is a cut that leaves out answers, is where it may lose saved entries.
+	atRisk *stitch.Span
 }
 
 func (a *Auditor) timeline(heard Heard) *timeline {
 	return &timeline{client: a.Client, chain: a.Chain, heard: heard, witnesses: heard.Up(a.Chain.Current().Config.Witnesses)}
 }
 
-func (a *Auditor) evidence(heard Heard, copies *Copies) head.Evidence {
-	e := a.Chain.Current()
-	ev := head.EvidenceOf(&e.Config, e.Record.Head)
-	ev.KeepOpenRound, ev.GivenUp = a.Upkeep, a.Draft.GiveUp.InDoubt
-	for _, c := range e.Config.Cosigners() {
-		tree, answered := heard.Last[c.Name]
-		if !answered {
-			continue
-		}
-		answer := head.Answer{Name: c.Name, Tree: tree}
-		if _, role := e.Cosigner(c.Name); role == trust.Witness {
-			ev.Witnesses = append(ev.Witnesses, answer)
-		} else {
-			ev.Mirrors = append(ev.Mirrors, answer)
-		}
-	}
-	ev.Cosigned, ev.OnDisks = cosignedIn(e, copies.Notes...), copies.OnDisks
-	return ev
-}
-
-// cosignedIn returns those of the notes that a quorum of e's witnesses cosigned. A note of
-// an earlier epoch is refused, and the floor covers it.
-func cosignedIn(e *trust.Epoch, notes ...*checkpoint.Signed) (all []head.Cosigned) {
-	for _, note := range notes {
-		if note == nil {
-			continue
-		}
-		tally, err := e.Tally(note)
-		if err == nil && tally.Witnessed {
-			all = append(all, head.Cosigned{Note: tally.Note, Witnesses: tally.Witnesses, Full: tally.Full})
-		}
-	}
-	return all
-}
-
-// lastWitnessesWait is the longest wait for the last few witnesses, who may be the liars.
-const lastWitnessesWait = 10 * time.Second
-
-// Settle finds the head. It calls hear first for the answers that come promptly.
+// Settle finds the head by the rule in package head, or takes the cut at CutAt. It calls hear first for the answers that come promptly.
 // Only if those settle nothing, or a head whose end is in doubt, does it call it for
 // every answer that there is to be had.
 func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Standing, error) {
@@ -96,50 +58,45 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 			s.asked.askAhead(ctx)
 		}
 		err = a.findHead(ctx, s, all, effort)
-		if err == nil && (all || a.needsNoMoreAnswers(s)) {
-			return a.settled(ctx, s)
-		}
-	}
-	if stuck, ok := errors.AsType[*head.Stuck](err); ok && stuck.LacksEntries() {
-		err = a.seekOpenRound(ctx, s, stuck)
-	}
-	if errors.Is(err, errOpenRoundUnkept) {
-		return nil, err
-	}
-	if err == nil {
-		return a.settled(ctx, s)
-	}
-	ev := a.evidence(s.heard, s.Copies)
-	retaining := a.timeline(s.heard)
-	ev.Retained = retaining.lastHeld(ctx, ev, s.Copies.Pool)
-	if _, stuck := errors.AsType[*head.Stuck](err); stuck {
-		// What the witnesses retain shows how much a ruling must keep, and what it may.
-		s.atRisk = a.weighRisk(ctx, retaining, ev, s.Copies)
-		ev.Copied, ev.Denied = s.atRisk.copied, s.atRisk.denied
-		s.Head, err = head.Find(ev, s.Copies.Pool, stitch.Exhaustive)
-	}
-	if err == nil {
-		return a.settled(ctx, s)
-	}
-	if stuck, ok := errors.AsType[*head.Stuck](err); ok {
-		s.Head = stuck.Settle(ev, a.Draft.GiveUp.Branches)
-		if s.Head != nil && a.keepsEnough(s) && a.hasChosen(stuck, s.Head) && len(s.atRisk.lostBy(s.Head.Tree, ev.GivenUp, a.Draft.GiveUp.Branches)) == 0 {
-			s.Basis = Ruled
-			s.Head = head.Describe(ev, s.Copies.Pool, s.Head.Tree)
+		if err == nil && a.CutAt == nil && (all || a.needsNoMoreAnswers(s)) {
 			return s, ctx.Err()
 		}
 	}
-	s.Refusal = a.refuse(err, s)
-	// An audit can still say what is in the part that the sources prove.
-	s.Basis = Checkpoint
-	s.Head = head.Fallback(ev, s.Copies.Pool)
+	if stuck, ok := errors.AsType[*head.Stuck](err); ok && stuck.LacksEntries && !s.heard.Fenced {
+		err = a.awaitMirrors(ctx, s, err)
+	}
+	if a.CutAt != nil {
+		a.cut(s)
+	} else if err != nil {
+		a.refuse(s, err)
+	}
 	return s, ctx.Err()
+}
+
+// awaitMirrors gives a round in flight the time to reach the sources. It returns as head.Find does.
+func (a *Auditor) awaitMirrors(ctx context.Context, s *Standing, err error) error {
+	for pause, waited := 100*time.Millisecond, time.Duration(0); waited < withheldAfter; pause *= 2 {
+		if !sleep.For(ctx, pause) {
+			return err
+		}
+		waited += pause
+		found := *s
+		again := a.findHead(ctx, &found, false, stitch.Quick)
+		if again == nil {
+			*s = found
+			return nil
+		}
+		if _, stuck := errors.AsType[*head.Stuck](again); !stuck {
+			break
+		}
+	}
+	return err
 }
 
 // findHead opens the sources afresh, and looks in them for the head of what s has heard.
 func (a *Auditor) findHead(ctx context.Context, s *Standing, patient bool, effort stitch.Effort) (err error) {
 	s.Copies = a.openCopies(ctx, s.heard, patient)
-	s.Head, err = head.Find(a.evidence(s.heard, s.Copies), s.Copies.Pool, effort)
+	s.Head, err = head.Find(a.evidence(s), s.Copies.Pool, effort)
 	return err
 }
 
@@ -147,34 +104,7 @@ func (a *Auditor) findHead(ctx context.Context, s *Standing, patient bool, effor
 // applies a round in doubt with no quorum ever cosigning it, so only it waits to learn more.
 func (a *Auditor) needsNoMoreAnswers(s *Standing) bool {
 	recovering := s.heard.Fenced && !a.Upkeep
-	return a.keepsEnough(s) && s.Head.Unproven == 0 && (s.Head.InDoubt == 0 || !recovering)
-}
-
-func (a *Auditor) keepsEnough(s *Standing) bool {
-	return s.Head.Tree.Size() >= a.Draft.GiveUp.KeepAtLeast
-}
-
-// hasChosen reports false for a head that a ruling fits only by not naming its end, which may have come
-// since. A ruling that is drafted for a head keeps at least that much, and no other round in its place.
-func (a *Auditor) hasChosen(stuck *head.Stuck, h *head.Head) bool {
-	if given := a.Draft.GiveUp; given.KeepAtLeast > 0 && given.KeepRoot != (checkpoint.Hash{}) && !h.Tree.Contains(given.KeepAtLeast, given.KeepRoot) {
-		return false
-	}
-	isWithin := func(o *head.Option) bool { return o.Head != h && h.Tree.Contains(o.Tree.Size(), o.Tree.Root()) }
-	return h.Tree.Size() == a.Draft.GiveUp.KeepAtLeast || !slices.ContainsFunc(stuck.Options, isWithin)
-}
-
-// settled returns s, whose answers have settled a head, or the refusal of a ruling that keeps more.
-func (a *Auditor) settled(ctx context.Context, s *Standing) (*Standing, error) {
-	if !a.keepsEnough(s) {
-		s.Refusal = &Refusal{
-			Cause: UnmatchedRuling,
-			Reason: fmt.Sprintf("the ruling keeps at least %d entries, and the answers prove that nothing was saved outside a head of %d",
-				a.Draft.GiveUp.KeepAtLeast, s.Head.Tree.Size()),
-			WayOn: `Tell the trustees that the rest is left out. Then take "branches" and "keep_at_least" out of the ruling, and run again.`,
-		}
-	}
-	return s, ctx.Err()
+	return s.Head.Unproven == 0 && (s.Head.InDoubt == 0 || !recovering)
 }
 
 // ErrHeadGone is how Pin fails.
@@ -188,10 +118,7 @@ func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*
 
 // pin is Pin. If it is thorough, it waits for every source even when the first ones would do.
 func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, thorough bool) (*Standing, error) {
-	s := &Standing{Basis: Fenced, heard: heard}
-	if len(record.Abandoned) > 0 {
-		s.Basis = Ruled
-	}
+	s := &Standing{Basis: Fenced, heard: heard, pinned: record}
 	prove := func(patient bool) *stitch.Tree {
 		s.Copies = a.openCopies(ctx, heard, patient)
 		return s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
@@ -201,20 +128,13 @@ func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, th
 		tree = prove(true)
 	}
 	if tree == nil {
-		fetched, err := a.fetchFromReplicas(ctx, s, true, func(c *Copies) *stitch.Tree {
-			return c.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
-		}, func(tree *stitch.Tree) uint64 { return a.heldOf(tree, s) })
-		if err != nil {
-			return nil, err
-		}
-		if fetched {
-			tree = prove(true)
-		}
-	}
-	if tree == nil {
 		return nil, errors.Join(ctx.Err(), ErrHeadGone)
 	}
-	s.Head = head.Describe(a.evidence(heard, s.Copies), s.Copies.Pool, tree)
+	s.Head = head.Describe(a.evidence(s), s.Copies.Pool, tree)
+	if len(record.Abandoned) > 0 {
+		a.noteCut(s)
+		s.Basis = Ruled
+	}
 	return s, nil
 }
 
@@ -246,7 +166,7 @@ func (a *Auditor) hearRest(r *Result) {
 		return
 	}
 	r.heard = r.heard.Rest()
-	r.Head = head.Describe(a.evidence(r.heard, r.Copies), r.Copies.Pool, r.Head.Tree)
+	r.Head = head.Describe(a.evidence(r.Standing), r.Copies.Pool, r.Head.Tree)
 	r.Findings.noteStanding(a.Chain.Current(), r.Standing)
 }
 
@@ -259,11 +179,6 @@ func (a *Auditor) askLive(ctx context.Context) func(bool) Heard {
 func (s *Standing) hasHistory() bool {
 	conflicting := s.Refusal != nil && s.Refusal.Cause == TooManyLiars
 	return s.Head != nil && s.Head.Tree.Size() > 0 && !conflicting
-}
-
-// AtRisk returns the histories that may have been saved and that the head lacks, for a ruling's record to name.
-func (s *Standing) AtRisk() []checkpoint.Tree {
-	return slices.DeleteFunc(slices.Clone(s.atRisk.rounds), func(t checkpoint.Tree) bool { return s.Head.Tree.Contains(t.Size, t.Root) })
 }
 
 // Tree returns the head's size and root.

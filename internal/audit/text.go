@@ -80,7 +80,7 @@ func (c *Change) Describe() string {
 
 var bases = map[Basis]string{
 	Fenced:     "by the witnesses' answers to the fence",
-	Ruled:      "by a ruling that gives up other branches",
+	Ruled:      "by the trustees' cut, which gives up other branches",
 	Live:       "by the witnesses' word just now",
 	Checkpoint: "the most that the sources prove; the witnesses did not settle it",
 }
@@ -90,6 +90,9 @@ func (f *Findings) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Head:        %d entries, root %s (%s)\n", f.Head.Size, f.Head.Root, bases[f.Basis])
 	fmt.Fprintf(w, "Witnesses:   %d within the head, quorum %d; %d other checkpoints reported; %d cosigners silent\n",
 		len(f.Witnesses.Within), f.Witnesses.Quorum, len(f.Witnesses.Outside), len(f.Witnesses.Silent))
+	if f.AtRisk != nil {
+		fmt.Fprintf(w, "CUT:         %s\n", describeRisk(*f.AtRisk))
+	}
 	if f.Unproven > 0 {
 		fmt.Fprintf(w, "Tail:        the last %d entries are kept, but UNPROVEN: so few witnesses report them that all of those may be lying\n", f.Unproven)
 	} else if f.InDoubt > 0 {

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -228,35 +227,6 @@ func (t *timeline) bisect(ctx context.Context, w trust.Cosigner, low uint64, cou
 		}
 	}
 	return b, nil
-}
-
-// lastHeld returns each witness's last checkpoint of the current epoch that the
-// sources hold, as ev judges that, and its next. It waits for all, since a ruling needs a quorum's word.
-func (t *timeline) lastHeld(ctx context.Context, ev head.Evidence, pool *stitch.Pool) []head.Answer {
-	e := t.chain.Current()
-	var proofs sync.Map // checkpoint.Tree to func() bool
-	held := func(p cosign.Retained) bool {
-		prove, _ := proofs.LoadOrStore(p.Tree, sync.OnceValue(func() bool {
-			return ev.Prove(pool, p.Tree, stitch.Exhaustive) != nil
-		}))
-		return prove.(func() bool)()
-	}
-	// A witness may have been on another branch in an earlier epoch, and be honest.
-	current := func(p cosign.Retained) bool { return p.Number.Epoch == e.Number }
-	poll := cosigners.Ask(ctx, t.up(), func(ctx context.Context, w trust.Cosigner) (bracket, error) {
-		b, _ := t.bisect(ctx, w, e.Record.Head.Size+1, current, held) // What it showed before it failed still counts.
-		return b, nil
-	})
-	poll.Wait(func() bool { return len(poll.Replies) >= len(t.up())-e.Config.Witnesses.Liars() }, lastWitnessesWait)
-	var all []head.Answer
-	for name, b := range poll.Replies {
-		for _, p := range []*cosign.Retained{b.last, b.next} {
-			if p != nil {
-				all = append(all, head.Answer{Name: name, Tree: p.Tree})
-			}
-		}
-	}
-	return all
 }
 
 // resolve turns a time into the index from which every later change is covered.

@@ -13,10 +13,10 @@ import (
 	"meridian.example/cadastre/internal/provenlog/tail"
 )
 
-// withholdGiveUp takes the offer of a ruling out of a refusal while a source is unread.
-func withholdGiveUp(r *Refusal, c *Copies) {
-	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Choices != nil) {
-		r.GiveUp, r.Choices, r.WayOn = nil, nil, readFirst(unread)
+// withholdGiveUp takes the offer of a ruling or a cut out of a refusal while a source is unread.
+func (a *Auditor) withholdGiveUp(r *Refusal, c *Copies) {
+	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Cuts != nil) {
+		r.GiveUp, r.Cuts, r.WayOn = nil, nil, a.adviceOnReplicas()+readFirst(unread)
 	}
 }
 
@@ -37,6 +37,9 @@ func missingOrUnread(c *Copies, err error) error {
 	return err
 }
 
+// openRoundDir is where a recovery of a release up to 0.7.0 kept the entries that only replicas had.
+const openRoundDir = "open-round"
+
 // openCopies opens the sources, with the mirrors as the last of them. It comes
 // after the cosigners have spoken, so that live copies cover their word. Unless it
 // is patient, it leaves unread the mirrors that have not, and nodes that are slow.
@@ -45,7 +48,7 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	mirrors := a.Chain.Current().Config.Mirrors
 	sources.Locations = slices.Clone(sources.Locations)
 	sources.Patient = patient
-	if openRound := filepath.Join(a.Dir, OpenRoundDir); a.Dir != "" && tail.Exists(openRound) && !slices.Contains(sources.Locations, openRound) {
+	if openRound := filepath.Join(a.Dir, openRoundDir); a.Dir != "" && tail.Exists(openRound) && !slices.Contains(sources.Locations, openRound) {
 		sources.Locations = append(sources.Locations, openRound)
 	}
 	up := heard.Up(mirrors)

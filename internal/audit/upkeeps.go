@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"slices"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -27,27 +26,21 @@ func DroppedByUpkeeps(chain *trust.Chain, log *stitch.Tree) (branches []checkpoi
 
 // checkUpkeeps refuses a log that an upkeep may have robbed of saved updates,
 // until the trustees give those up in public. drafted may be nil.
-func (a *Auditor) checkUpkeeps(log *stitch.Tree, drafted *trust.Record) *Refusal {
-	givingUp := a.Draft.GiveUp.Branches
+func (a *Auditor) checkUpkeeps(s *Standing, drafted *trust.Record) *Refusal {
+	var givingUp []checkpoint.Tree
 	if drafted != nil {
 		givingUp = drafted.Abandoned
+	} else if s.IsCut {
+		return nil
 	}
-	bad := a.Chain.CheckUpkeeps(log.RootAt, givingUp...)
+	bad := a.Chain.CheckUpkeeps(s.Head.Tree.RootAt, givingUp...)
 	if bad == nil {
 		return nil
 	}
-	unnamed := slices.DeleteFunc(DroppedByUpkeeps(a.Chain, log), func(t checkpoint.Tree) bool { return slices.Contains(givingUp, t) })
 	var branches []string
 	for _, t := range bad.Branches {
-		branches = append(branches, fmt.Sprintf("size %d with root %s", t.Size, t.Root))
+		branches = append(branches, CutName(t))
 	}
-	giveUp := a.Draft.GiveUp // which may have chosen the head
-	giveUp.Branches = slices.Concat(givingUp, unnamed)
-	return &Refusal{
-		Cause:  BadUpkeep,
-		Reason: fmt.Sprintf("%v; the log lacks what the others had cosigned: %s", bad, firstFew(branches)),
-		WayOn: "The log has gone on from that head, so no copy can put those entries back: members must send their changes again, and the mirrors' dead branches show which. " +
-			`To go on, the trustees say so in public: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`,
-		GiveUp: &giveUp,
-	}
+	return s.RefuseUncut(BadUpkeep, fmt.Sprintf("%v; the log lacks what the others had cosigned: %s", bad, firstFew(branches)),
+		"The log has gone on from that head, so no copy can put those entries back: members must send their changes again, and the mirrors' dead branches show which.")
 }

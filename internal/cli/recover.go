@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
@@ -29,6 +30,7 @@ type recoverFlags struct {
 	poolThreshold          uint8
 	timeout                time.Duration
 
+	cutAt       *checkpoint.Tree
 	keyDir      string
 	wait        bool
 	fenceAnyway bool
@@ -71,6 +73,7 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	flags.StringArrayVar(&f.deliver, "deliver", nil, "send the seed to a new replica that runs with --await-seed, as `KEY@HOST:PORT` (repeatable)")
 	flags.StringVar(&f.roster, "roster", "", "a roster `file`, as for init, to change witnesses, mirrors or trustees too")
 	f.trustees.add(cmd)
+	flags.Var(cutFlag{&f.cutAt}, "cut-at", "as a last resort, end the log at this history, which a refusal lists; saved updates may be lost")
 	flags.StringVar(&f.reason, "reason", "", "why, for the fence order")
 	flags.DurationVar(&f.timeout, "timeout", recovery.DefaultPatience, "how long to wait for the new checkpoint's cosignatures")
 	flags.StringVar(&f.keyDir, "new-keys", "", "make the new log, registrar's, replicas' and operator's keys in this `directory`, or use those that it has")
@@ -94,6 +97,7 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 		return o, err
 	}
 	o = recovery.Options{Auditor: *auditor, Ruling: ruling, Reason: f.reason, FenceAnyway: f.fenceAnyway, Replicas: f.replicas, Patience: f.timeout}
+	o.CutAt = f.cutAt
 	if f.members, err = each(f.memberKeys, parseMemberKey); err != nil {
 		return o, err
 	}

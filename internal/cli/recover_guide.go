@@ -77,6 +77,10 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 		words[1] = "check"
 		does = "recomputes it from the log and signs it"
 		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
+		if len(s.Abandoned) > 0 || f.cutAt != nil && *f.cutAt == s.Head {
+			words = append(words, "--cut-at", audit.CutName(s.Head))
+			g.Done += "\nIt CUTS the log, and may lose saved updates. Each trustee types the cut that they all chose."
+		}
 		if order != nil {
 			words = append(words, "--member-keys")
 		}

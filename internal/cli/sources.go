@@ -33,7 +33,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	flags.StringArrayVar(&f.sources, "source", nil, "a copy of the log: the `directory` of a replica, mirror, backup or seed, or a node's URL (repeatable; mirrors that answer are added)")
 	skipMirrorFlag(cmd, &f.skipMirrors)
 	flags.StringArrayVar(&f.receipts, "receipt", nil, "a member's receipt `file`, as evidence of what was saved (repeatable)")
-	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and anything to give up")
+	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and missing entries to give up")
 	flags.StringVar(&f.irregular, "irregular", "", "`keep|void` the valid changes that the leader should have refused; void takes only those that no honest leader could have logged")
 	flags.StringVar(&f.documentKey, "document-key", "", "a trustee's, operator's or log key `file`, without which URLs serve no documents")
 	// --scan finds damage in spare copies, and false seals however old. It is off because it reads

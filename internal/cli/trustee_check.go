@@ -42,7 +42,7 @@ func trusteeCheckCommand() *cobra.Command {
 	var a audit.Auditor
 	var signing signingFlags
 	var earlier certificateFlag
-	var revive, giveUp []string
+	var revive []string
 	cmd := &cobra.Command{
 		Use:   "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--key FILE]",
 		Short: "Recompute a recovery's record from the log, and say what it undoes",
@@ -61,9 +61,6 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 				return fmt.Errorf("--revive: %w", err)
 			}
 			a.Draft.Revive = agreed
-			if a.Draft.GiveUp.InDoubt, err = readIndexes(giveUp); err != nil {
-				return fmt.Errorf("--give-up: %w", err)
-			}
 			review, err := reviewOnline(cmd, &a, args[0])
 			if err != nil {
 				return err
@@ -95,7 +92,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
 	cmd.Flags().StringSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
 	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
-	cmd.Flags().StringSliceVar(&giveUp, "give-up", nil, "agree to the loss of the history of this `size`, which may have been saved, where the evidence cannot tell (repeatable)")
+	cmd.Flags().Var(cutFlag{&a.CutAt}, "cut-at", "agree to the cut that the trustees chose, which may lose saved updates")
 	skipMirrorFlag(cmd, &a.Sources.SkipMirrors)
 	earlier.add(cmd)
 	signing.add(cmd)

@@ -17,6 +17,8 @@ import (
 type Heard struct {
 	// Last is the last checkpoint of each.
 	Last map[string]checkpoint.Tree
+	// Escrowed are the escrowed notes that came with those. They may be nil or false.
+	Escrowed []*checkpoint.Signed
 	// Silent is why each of the others did not say.
 	Silent map[string]error
 	// Fenced is set if these are answers to a fence. Answers then has them, in order of name.
@@ -56,7 +58,7 @@ func StatusBeforeFence(ctx context.Context, client *cosign.Client, chain *trust.
 // A Live is the question of where each cosigner's history ends, with nobody fenced.
 type Live struct {
 	epoch *trust.Epoch
-	poll  *Poll[checkpoint.Tree]
+	poll  *Poll[trust.Answer] // unsigned: each has only its Tree and Escrow
 }
 
 // AskLive asks every cosigner of the chain's newest epoch.
@@ -75,19 +77,29 @@ func AskBeforeFence(ctx context.Context, client *cosign.Client, chain *trust.Cha
 
 func askLive(ctx context.Context, chain *trust.Chain, ask func(context.Context, trust.Cosigner) (gate.Status, error)) *Live {
 	e := chain.Current()
-	return &Live{e, Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (checkpoint.Tree, error) {
+	return &Live{e, Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (trust.Answer, error) {
 		status, err := ask(ctx, c)
 		if err != nil {
-			return checkpoint.Tree{}, err
+			return trust.Answer{}, err
 		}
-		return status.Last(e)
+		last, err := status.Last(e)
+		return trust.Answer{Tree: last, Escrow: status.Escrow}, err
 	})}
 }
 
 // Hear waits for a quorum of witnesses, or for all who will reply.
 func (l *Live) Hear(all bool) Heard {
 	l.poll.Wait(func() bool { return !all && Quorum(l.epoch, l.poll.Replies) }, Grace)
-	return Heard{Last: maps.Clone(l.poll.Replies), Silent: maps.Clone(l.poll.Errors)}
+	heard := Heard{Last: map[string]checkpoint.Tree{}, Silent: maps.Clone(l.poll.Errors)}
+	heard.add(l.poll.Replies)
+	return heard
+}
+
+func (h *Heard) add(answers map[string]trust.Answer) {
+	for _, name := range slices.Sorted(maps.Keys(answers)) {
+		h.Last[name] = answers[name].Tree
+		h.Escrowed = append(h.Escrowed, answers[name].Escrow)
+	}
 }
 
 // A Fencing is the delivery of a fence order.
@@ -197,9 +209,7 @@ func (f *Fencing) heard() Heard {
 			heard.Silent[c.Name] = errors.New("it did not answer in time")
 		}
 	}
-	for name, answer := range f.have {
-		heard.Last[name] = answer.Tree
-	}
+	heard.add(f.have)
 	heard.Answers = f.sorted()
 	return heard
 }

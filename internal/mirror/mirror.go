@@ -111,7 +111,7 @@ func Open(config Config) (*Mirror, error) {
 	if m.archive, err = archive.Open(config.Dir, opts); err != nil {
 		return nil, err
 	}
-	if m.store, err = witness.Open(filepath.Join(config.Dir, witness.MirrorStoreDir), config.Key, config.Chain, config.Logger); err != nil {
+	if m.store, err = witness.Open(filepath.Join(config.Dir, "cosigner"), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
 	m.learnRecords()

@@ -17,7 +17,6 @@ import (
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -68,12 +67,8 @@ type Copies struct {
 	Unopened []Failure
 	// NoLog are the URLs among them that answered with something else.
 	NoLog []string
-	// Late are the URLs among them that ran out of time.
-	Late []string
 	// Notes are the checkpoints that the copies, tails and receipts show, unverified.
 	Notes []*checkpoint.Signed
-	// OnDisks are the last checkpoints that mirrors' directories say they cosigned in the newest epoch, unverified.
-	OnDisks []checkpoint.Tree
 	// Given is what was opened.
 	Given Sources
 
@@ -142,7 +137,6 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	if s.Patient {
 		timeout = patientTimeout
 	}
-	late := make([]bool, len(locations))
 	var wg sync.WaitGroup
 	for i, location := range locations {
 		wg.Go(func() {
@@ -155,7 +149,6 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 				ctx, cancel := context.WithCancelCause(ctx)
 				defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
 				opened[i], err = archive.OpenCopyOf(ctx, chain, location, s.Key)
-				late[i] = ctx.Err() != nil
 				return err
 			})
 		})
@@ -168,9 +161,6 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 			if errors.Is(errs[i], tiles.ErrNoLog) {
 				c.NoLog = append(c.NoLog, locations[i])
 			}
-			if late[i] {
-				c.Late = append(c.Late, locations[i])
-			}
 			if LeavesUnread(locations[i], errs[i]) {
 				c.Unopened = append(c.Unopened, Failure{locations[i], errs[i].Error()})
 			}
@@ -178,11 +168,6 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 		}
 		src := NewSource(ctx, cp)
 		c.Opened, pool = append(c.Opened, src), append(pool, src)
-		if chain != nil && !src.Remote && !src.IsAttached() {
-			if epoch, last := witness.LastOnDisk(filepath.Join(locations[i], witness.MirrorStoreDir)); epoch == chain.Current().Number {
-				c.OnDisks = append(c.OnDisks, last)
-			}
-		}
 		for _, note := range append(cp.Checkpoints(), cp.Witnessed()) {
 			if signed, err := checkpoint.Parse(note); err == nil {
 				c.Notes = append(c.Notes, signed)

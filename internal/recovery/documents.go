@@ -8,12 +8,14 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
 
@@ -28,6 +30,8 @@ const (
 	// maxSeedDocuments bounds the bytes of restored documents in a seed. Replicas
 	// fetch any others from the copies, as they do all that were never in doubt.
 	maxSeedDocuments = 256 << 20
+	// maxUnsavedEntries is many times the rounds that an honest leader can have open.
+	maxUnsavedEntries = 1 << 20
 	// Before the seed is announced, it gets those that come within both of these.
 	hastyDocuments = 4 << 20
 	hastyTime      = 50 * time.Millisecond
@@ -49,6 +53,37 @@ func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result)
 	ctx, cancel := context.WithTimeout(ctx, hastyTime)
 	defer cancel()
 	seed.Documents = result.FetchRestored(ctx, hastyDocuments, true)
+}
+
+// unsavedDocuments fetches those of the head's last entries, if a node that was given as a source has entries which no
+// quorum of mirrors is shown to hold. It may be an old replica, which is about to be shut down, and the only one with them.
+func (r *recovery) unsavedDocuments(ctx context.Context, result *audit.Result, erased []document.Key) (docs []document.Document) {
+	span := r.unsavedSpan(result)
+	isBrought := func(src *provenlog.Source) bool {
+		return src.Remote && src.Size() > span.First && slices.Contains(r.Sources.Locations, src.Name())
+	}
+	if !slices.ContainsFunc(result.Copies.Opened, isBrought) {
+		return nil
+	}
+	var keys []document.Key
+	reader := result.Head.Tree.NewReader()
+	for index := span.First; index < min(span.End, span.First+maxUnsavedEntries); index++ {
+		keys = document.Needed(keys, index, reader.Entry(index))
+	}
+	keys = slices.DeleteFunc(document.Sorted(keys), func(k document.Key) bool { return slices.Contains(erased, k) })
+	var mu sync.Mutex
+	size := 0
+	result.Copies.Documents().Fetch(ctx, keys, func(int) bool { return false }, true, func(k document.Key, data []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		if size += len(data); size <= maxSeedDocuments {
+			docs = append(docs, document.Document{Key: k, Data: slices.Clone(data)})
+		}
+	})
+	if len(docs) < len(keys) {
+		r.Log.Printf("WARNING: the seed lacks %d documents of the last entries, so keep the old replicas' disks", len(keys)-len(docs))
+	}
+	return docs
 }
 
 // leaveDocuments checks what it quickly can, for a run that cannot go on.

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/internal/sleep"
@@ -45,7 +47,7 @@ func (s *scene) cosignOpeningAt(attempt recovery.Options, chain *trust.Chain, no
 	}
 }
 
-func TestARulingGetsPastTwoOpeningsOnHeadsOfOneSize(t *testing.T) {
+func TestACutGetsPastTwoOpeningsOnHeadsOfOneSize(t *testing.T) {
 	getPastTwoOpenings(t, false)
 }
 
@@ -57,8 +59,8 @@ func TestNoRecordIsDraftedWhileTheMirrorsOnAnotherOpeningAreSilent(t *testing.T)
 // taken the second, and they are down at first.
 func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	s := start(t, history.Standard)
-	rounds, rulings := s.twoHeads()
-	attempts, chains := s.twoRecords(rulings...)
+	rounds, cuts := s.twoHeads()
+	attempts, chains := s.twoRecords(cuts...)
 	s.cosignOpeningAt(attempts[0], chains[0], slices.Concat(s.witnesses[:20], s.mirrors[:1])...)
 	otherSide := s.mirrors[1:]
 	if !silentSide {
@@ -74,7 +76,7 @@ func getPastTwoOpenings(t *testing.T, silentSide bool) {
 		setDown(false, otherSide...)
 	}
 	refusal, _ := s.refused(audit.RivalOpening)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	record := s.recover().Record
 	if record.Previous != chains[0].Current().Digest || !slices.Contains(record.Abandoned, rounds[1].Tree) {
 		t.Errorf("the record follows %s, and gives up %v", record.Previous, record.Abandoned)
@@ -84,8 +86,8 @@ func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	}
 }
 
-// twoHeads splits the witnesses between two rounds of one size, and returns the ruling that keeps each.
-func (s *scene) twoHeads() (rounds []round, rulings []*audit.Draft) {
+// twoHeads splits the witnesses between two rounds of one size, and returns the cut that keeps each.
+func (s *scene) twoHeads() (rounds []round, cuts []*checkpoint.Tree) {
 	base := s.planted()
 	rounds = []round{s.grow(base, "x", 2, s.witnesses[:20]...), s.grow(base, "y", 2, s.witnesses[20:]...)}
 	s.feed(rounds[0], s.mirrors[0])
@@ -93,19 +95,19 @@ func (s *scene) twoHeads() (rounds []round, rulings []*audit.Draft) {
 	s.options.Sources.Locations = []string{rounds[0].dir, rounds[1].dir}
 	scattered, _ := s.refused(audit.Scattered)
 	for _, r := range rounds {
-		at := slices.IndexFunc(scattered.Choices, func(c audit.Choice) bool { return c.Head == r.Tree })
-		rulings = append(rulings, &audit.Draft{GiveUp: scattered.Choices[at].GiveUp})
+		at := slices.IndexFunc(scattered.Cuts, func(c head.Cut) bool { return c.Tree == r.Tree })
+		cuts = append(cuts, &scattered.Cuts[at].Tree)
 	}
-	return rounds, rulings
+	return rounds, cuts
 }
 
 // The winner's quorum has one witness that the loser does not name, so it leaves room for the loser's.
 func TestCosignersLeaveALosingRecordThatNamesOtherWitnesses(t *testing.T) {
 	s := start(t, history.Standard)
-	rounds, rulings := s.twoHeads()
+	rounds, cuts := s.twoHeads()
 	fewer := s.chain.Current().Config.Clone()
 	fewer.Witnesses.Members = slices.DeleteFunc(fewer.Witnesses.Members, func(w trust.Cosigner) bool { return w.Name == s.witnesses[0].name })
-	attempts, chains := s.twoRecordsUnder([2]*trust.Config{nil, &fewer}, rulings...)
+	attempts, chains := s.twoRecordsUnder([2]*trust.Config{nil, &fewer}, cuts...)
 	losers := s.witnesses[25:]
 	s.cosignOpeningAt(attempts[1], chains[1], losers...)
 	setDown(true, losers...)
@@ -115,7 +117,8 @@ func TestCosignersLeaveALosingRecordThatNamesOtherWitnesses(t *testing.T) {
 
 	s.options = s.attempt("third", filepath.Join(attempts[0].Dir, "seed"))
 	s.options.Chain = chains[0]
-	s.options.Ruling = &audit.Draft{GiveUp: rulings[0].GiveUp}
+	refusal, _ := s.refused(audit.RivalOpening)
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	record := s.recover().Record
 	if !slices.Contains(record.Abandoned, rounds[1].Tree) {
 		t.Errorf("the record gives up %v, and not the other opening's head", record.Abandoned)

@@ -123,14 +123,14 @@ func TestATrueChunkTooLargeForAHastyReadIsNotCalledMissing(t *testing.T) {
 	}
 }
 
-func TestARulingGetsPastJunkThatOnlyASkippedMirrorServes(t *testing.T) {
+func TestACutGetsPastJunkThatOnlyASkippedMirrorServes(t *testing.T) {
 	s := generate(t, "takeover", history.MinChanges)
 	s.startWitnesses()
 	branch := s.witnessJunk("mirror0", junk(2, 0))
 	s.startMirrors()
 	s.options.Sources.SkipMirrors = []string{"mirror0"}
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.recover()
 	if _, v := s.certified(); v.Record.Head != s.Head || v.Record.Abandoned[0] != branch {
 		t.Errorf("head %v, abandoning %v", v.Record.Head, v.Record.Abandoned)

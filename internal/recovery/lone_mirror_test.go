@@ -36,7 +36,7 @@ func dragTail(t *testing.T, anotherIsDown bool) {
 	})
 	url := s.options.Chain.Current().Config.Mirrors.Members[0].URL
 	refusal, _ := s.refused(audit.MissingEntries)
-	if refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, "--source "+url) {
+	if refusal.GiveUp != nil || refusal.Cuts != nil || !strings.Contains(refusal.WayOn, "--source "+url) {
 		t.Fatalf("it offers to give up %v, and says: %s", refusal.GiveUp, refusal.WayOn)
 	}
 	prompt.Store(true)

@@ -49,7 +49,7 @@ func giveUpSale(t *testing.T, audited bool) (s *scene, newcomer entry.HolderID) 
 		s.options.Sources.SkipMirrors = append(s.options.Sources.SkipMirrors, m.name)
 	}
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.recover()
 	return s, newcomer
 }

@@ -2,23 +2,21 @@ package recovery_test
 
 import (
 	"fmt"
-	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -34,7 +32,7 @@ func (s *scene) recoverAt(want round) {
 }
 
 // Only the open round contains a quorum's answers, and a quorum excludes it too.
-func TestLiarsAndARoundThatTheFenceCutShortCostNoRuling(t *testing.T) {
+func TestLiarsAndARoundThatTheFenceCutShortCostNoSavedUpdate(t *testing.T) {
 	s := start(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 30, s.witnesses...)
@@ -42,24 +40,24 @@ func TestLiarsAndARoundThatTheFenceCutShortCostNoRuling(t *testing.T) {
 	open := s.grow(saved, "open", 7, s.witnesses[:10]...)
 	s.feed(open, s.mirrors[0])
 	s.claim(s.grow(base, "invented", 5), s.witnesses[31:]...)
-	s.recoverAt(saved)
+	s.cutWithNoLoss(marked(saved), saved)
 }
 
 func TestARoundThatNoQuorumAndNoMirrorSawIsLeftOut(t *testing.T) {
 	s := start(t, history.Standard)
 	saved := s.planted()
 	s.options.Sources.Locations = []string{s.grow(saved, "open", 7, s.witnesses[:20]...).dir}
-	s.recoverAt(saved)
+	s.cutWithNoLoss(marked(saved), saved)
 }
 
-func TestHeldBranchesThatTheAnswersProveUnsavedCostNoRuling(t *testing.T) {
+func TestHeldBranchesThatTheAnswersProveUnsavedCostNoSavedUpdate(t *testing.T) {
 	s := start(t, history.Standard)
 	saved := s.planted()
 	claimed := s.grow(saved, "claimed", 900)
 	x, y := s.grow(saved, "x", 2, s.witnesses[:20]...), s.grow(saved, "y", 2, s.witnesses[20:]...)
 	s.claim(claimed, s.mirrors[2])
 	s.options.Sources.Locations = []string{claimed.dir, x.dir, y.dir}
-	s.recoverAt(saved)
+	s.cutWithNoLoss(plain(saved), saved)
 }
 
 func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
@@ -72,31 +70,13 @@ func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
 	}
 }
 
-// withReplica lists a replica that serves a copy, and one that is gone.
-func (s *scene) withReplica(dir string) {
-	a := must(archive.Open(dir, archive.Options{Logger: slog.New(slog.DiscardHandler)}))
-	server, gone := httptest.NewServer(a.Handler(func(k sig.PublicKey) bool { return k == s.options.Sources.Key.Public() })), httptest.NewServer(new(node))
-	s.Cleanup(func() { server.Close(); gone.Close(); _ = a.Close() })
-	addresses := s.chain.Addresses()
-	addresses.Replicas = []string{gone.URL, server.URL}
-	s.options.Chain = s.chain.WithAddresses(addresses)
-	s.options.ReplicasWait = 5 * time.Minute // so that a starved machine gives the same result
-}
-
-func TestAWitnessedRoundThatOnlyTheReplicasHoldIsKept(t *testing.T) {
-	s := start(t, history.Standard)
-	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
-	s.withReplica(witnessed.dir)
-	s.recoverAt(witnessed)
-}
-
 func TestTheLogOfADraftOpensThoughItsEndIsAnOpenRound(t *testing.T) {
 	s := start(t, history.Standard)
 	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
 	setDown(true, s.witnesses[:16]...)
 	_, _ = s.refused(audit.NoQuorum) // which has the fence signed
 	setDown(false, s.witnesses[:16]...)
-	s.withReplica(witnessed.dir)
+	s.bringReplica(witnessed.dir)
 	s.draft()
 	f := must(audit.ReadFindings(s.options.Dir))
 	if _, err := audit.OpenLog(t.Context(), s.options.Dir, f); err != nil || f.Head != witnessed.Tree {
@@ -126,27 +106,34 @@ func TestALiveAuditWaitsForARoundInFlight(t *testing.T) {
 	}
 }
 
-func TestAHeadShorterThanTheRulingKeepsIsRefused(t *testing.T) {
-	s := start(t, history.Standard)
-	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{KeepAtLeast: s.Head.Size + 1}}
-	_, _ = s.refused(audit.UnmatchedRuling)
-}
-
-// faultsOf checks the record in the recovery's directory as a trustee would, with these sources.
+// faultsOf checks the record in the recovery's directory as a trustee would, with these sources and the recovery's cut.
 func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) audit.RecordFaults {
 	s.Helper()
-	return s.faultsAgreeing(nil, edit, sources...)
+	return s.checker(edit, sources...)(s.options.CutAt)
 }
 
-// faultsAgreeing is faultsOf for a trustee who agrees to the loss of the histories of some sizes.
-func (s *scene) faultsAgreeing(inDoubt []uint64, edit func(*trust.Record), sources ...string) audit.RecordFaults {
+// checker is faultsOf for a trustee who may type any cut, or nil.
+func (s *scene) checker(edit func(*trust.Record), sources ...string) func(typed *checkpoint.Tree) audit.RecordFaults {
 	s.Helper()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
 	edit(record)
 	a := s.attempt("trustee", sources...).Auditor
 	a.Draft.ReviveUntried = s.options.Ruling != nil && s.options.Ruling.ReviveUntried
-	a.Draft.GiveUp.InDoubt = inDoubt
-	return a.FaultsOf(must(a.ExamineRecord(s.Context(), record)), record)
+	result := must(a.ExamineRecord(s.Context(), record))
+	return func(typed *checkpoint.Tree) audit.RecordFaults {
+		a.CutAt = typed
+		return a.FaultsOf(result, record)
+	}
+}
+
+// cutWithNoLoss wants just one cut on offer, and a certificate which proves that it kept all that was saved.
+func (s *scene) cutWithNoLoss(cut head.Cut, saved round) {
+	s.Helper()
+	s.offered(audit.Scattered, cut)
+	s.cutAt(saved)
+	if _, v := s.certified(); !v.HeadHoldsEverySavedUpdate() || !v.Vouched {
+		s.Fatalf("not proven: %q", v.NotProven())
+	}
 }
 
 func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
@@ -159,7 +146,7 @@ func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
 	witnessed := s.grow(s.planted(), string(change.Bytes()), 1, s.witnesses...)
 	named := document.Key{Index: witnessed.Size - 1, Hash: details.Hash()}
 	s.check(must(document.Open(archive.DocumentDir(witnessed.dir))).Put(document.Document{Key: named, Data: details}))
-	s.withReplica(witnessed.dir)
+	s.bringReplica(witnessed.dir)
 	s.recoverAt(witnessed)
 	holders := 0
 	for _, m := range s.mirrors {
@@ -172,7 +159,7 @@ func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
 	}
 }
 
-func TestAMirrorThatServesOnlyTheEndOfARoundDoesNotKeepTheReplicasUnasked(t *testing.T) {
+func TestAMirrorThatServesOnlyTheEndOfARoundIsMadeGoodByAReplica(t *testing.T) {
 	s := start(t, history.Standard)
 	base := s.planted()
 	witnessed := s.grow(base, "witnessed", 900, s.witnesses...)
@@ -185,6 +172,6 @@ func TestAMirrorThatServesOnlyTheEndOfARoundDoesNotKeepTheReplicasUnasked(t *tes
 		}
 		return false
 	}, s.mirrors[0])
-	s.withReplica(witnessed.dir)
+	s.bringReplica(witnessed.dir)
 	s.recoverAt(witnessed)
 }

@@ -130,6 +130,8 @@ func (r *recovery) changedOption(record *trust.Record) string {
 		return "log key, replicas or roster"
 	case !reflect.DeepEqual(pool, record.Pool):
 		return "registrar's keys"
+	case r.CutAt != nil && *r.CutAt != record.Head && record.GivesUp():
+		return "cut"
 	case r.Ruling == nil && r.Irregular == "":
 		return ""
 	}

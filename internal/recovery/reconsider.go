@@ -27,19 +27,18 @@ func (r *recovery) reconsider(ctx context.Context) error {
 		return nil
 	}
 	ruling := r.rulingOf(record)
-	var held string
+	why, hasVerdicts := "", !record.Adopted.IsZero() && r.HoldsVerdicts(ctx)
 	var err error
-	hasVerdicts := !record.Adopted.IsZero() && r.HoldsVerdicts(ctx)
 	if hasVerdicts {
-		held = "the last recovery's own verdicts"
+		why = "a source has the last recovery's own verdicts"
 	} else if record.GivesUp() {
-		held, err = r.HeldAgain(ctx, record, ruling)
+		why, err = r.Outdated(ctx, record)
 	}
-	if held == "" || err != nil {
+	if why == "" || err != nil {
 		return err
 	}
 	if r.isSigned(record) {
-		r.Log.Printf("WARNING: the record goes without %s, and a source has that now. It has been signed, so it stays as it is. Keep that source: it is the only evidence of what is lost", held)
+		r.Log.Printf("WARNING: the record has been signed, so it stays as it is, though now %s. Keep the sources: they are the only evidence of what is lost", why)
 		return nil
 	}
 	if hasVerdicts {
@@ -47,7 +46,7 @@ func (r *recovery) reconsider(ctx context.Context) error {
 		r.Ruling = &ruling
 	}
 	r.Record = nil
-	r.redraft(record, "since a source has "+held)
+	r.redraft(record, "since "+why)
 	return r.takeRuling()
 }
 

@@ -35,10 +35,15 @@ func lacking(t *testing.T, what string) (s *scene, whole string) {
 	return s, whole
 }
 
-// draftToGiveUp leaves an unsigned record under the ruling on offer, with no trustee at hand.
+// draftToGiveUp leaves an unsigned record under the ruling or cut on offer, with no trustee at hand.
 func (s *scene) draftToGiveUp() []byte {
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling, s.options.Signatures.AtHand = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}, nil
+	if refusal.GiveUp != nil {
+		s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+	} else {
+		s.options.CutAt = &refusal.Cuts[0].Tree
+	}
+	s.options.Signatures.AtHand = nil
 	return s.waiting(recovery.RecordFile, 0)
 }
 
@@ -48,7 +53,7 @@ func TestAnUnsignedDraftGivesUpNothingThatHasTurnedUp(t *testing.T) {
 			s, whole := lacking(t, what)
 			trustees := s.options.Signatures.AtHand
 			draft := s.draftToGiveUp()
-			s.options.Ruling = nil
+			s.options.Ruling, s.options.CutAt = nil, nil
 			if !bytes.Equal(s.waiting(recovery.RecordFile, 0), draft) {
 				t.Fatal("the draft changed under the trustees, though nothing has turned up")
 			}
@@ -66,7 +71,7 @@ func TestASignedDraftStaysAndWarnsOfWhatHasTurnedUp(t *testing.T) {
 	s.signApart(s.draftToGiveUp(), 0)
 	s.options.Sources.Locations = append(s.options.Sources.Locations, whole)
 	var warned atomic.Bool
-	s.onLog(func(line string) { warned.CompareAndSwap(false, strings.Contains(line, "a source has that now")) })
+	s.onLog(func(line string) { warned.CompareAndSwap(false, strings.Contains(line, "though now a source has")) })
 	if s.waiting(recovery.RecordFile, 1); !warned.Load() {
 		t.Error("nobody was told")
 	}

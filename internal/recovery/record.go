@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
@@ -37,7 +36,7 @@ func (r *recovery) readDraft() error {
 	return r.takeRuling()
 }
 
-// redraft takes from an unsigned draft whatever the options leave out, for a new one.
+// redraft takes from an unsigned draft whatever the options leave out, for a new one. A cut must be given again.
 func (r *recovery) redraft(record *trust.Record, why string) {
 	r.Log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
 	config, pool := r.chosenKeys(record)
@@ -122,22 +121,14 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}
-	var atRisk []checkpoint.Tree
-	if result.Basis == audit.Ruled {
-		atRisk = result.AtRisk()
-		for _, b := range result.Head.Outside {
-			if slices.Contains(r.Draft.GiveUp.Branches, b.Tree) {
-				record.Abandoned = append(record.Abandoned, b.Tree)
+	if result.IsCut {
+		for _, branch := range slices.Concat(result.Head.Abandoned(), audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
+			if !slices.Contains(record.Abandoned, branch) {
+				record.Abandoned = append(record.Abandoned, branch)
 			}
 		}
-	} else {
-		record.Unsaved = result.Head.Unsaved(r.Chain.Current().Config.Witnesses.Quorum)
 	}
-	for _, branch := range slices.Concat(audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads, atRisk) {
-		if slices.Contains(r.Draft.GiveUp.Branches, branch) && !slices.Contains(record.Abandoned, branch) {
-			record.Abandoned = append(record.Abandoned, branch)
-		}
-	}
+	record.Escrow = result.Head.Escrow
 	result.Prove(r.Chain.Current(), record)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot

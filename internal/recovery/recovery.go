@@ -312,9 +312,6 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	if err != nil {
 		return nil, err
 	}
-	if err := r.KeepOpenRoundDocuments(ctx); err != nil {
-		return nil, err
-	}
 	result, err := r.examineHead(ctx, answers)
 	// A slow mirror's answer may show that what seems lost was saved, and that the end of this head was not.
 	if err == nil && r.Record == nil && len(result.Findings.Missing) > 0 && answers.awaitMirrors() {

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -34,7 +35,7 @@ func (s *scene) checkBisected(f *audit.Findings) {
 func TestTwentyFourWitnessesAreRefusedUntilOneMoreAnswers(t *testing.T) {
 	s := start(t, history.Standard)
 	setDown(true, s.witnesses[24:]...)
-	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Branches: []checkpoint.Tree{s.Head}}} // no ruling helps
+	s.options.CutAt = &s.Head // no cut helps
 	refusal, f := s.refused(audit.NoQuorum)
 	if !strings.Contains(refusal.Reason, "only 24") || len(f.Witnesses.Silent) != 16 {
 		t.Errorf("%v; %d silent", refusal, len(f.Witnesses.Silent))
@@ -62,7 +63,7 @@ func (s *scene) loseMirrors() {
 	s.startMirrors()
 }
 
-func TestOnlyARulingGetsPastAWitnessedTailInNoSource(t *testing.T) {
+func TestOnlyACutGetsPastAWitnessedTailInNoSource(t *testing.T) {
 	s := generate(t, history.Standard, history.MinChanges)
 	s.startWitnesses()
 	s.loseMirrors()
@@ -74,7 +75,7 @@ func TestOnlyARulingGetsPastAWitnessedTailInNoSource(t *testing.T) {
 	}
 	s.checkBisected(f)
 
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.recover()
 	if _, v := s.certified(); v.Record.Head != held || !slices.Contains(v.Record.Abandoned, s.Head) ||
 		!strings.Contains(strings.Join(v.NotProven(), "\n"), "GAVE IT UP") {
@@ -140,27 +141,21 @@ func (s *scene) branch(junk string, witnesses []*node) (*checkpoint.Signed, *rec
 	return signed, &receipt.Receipt{Index: s.Head.Size, Entry: []byte(junk), Proof: must(a.Log.ProveInclusion(s.Head.Size, tree.Size)), Checkpoint: signed}
 }
 
-func TestOnlyARulingGetsPastWitnessesScatteredOverJunk(t *testing.T) {
+func TestOnlyACutGetsPastWitnessesScatteredOverJunk(t *testing.T) {
 	s := start(t, history.Standard)
 	var branches []checkpoint.Tree
 	for group := range slices.Chunk(s.witnesses, 10) {
 		signed, _ := s.branch(group[0].name, group)
 		branches = append(branches, signed.Tree)
 	}
-	refusal, f := s.refused(audit.Scattered)
-	for _, b := range branches {
-		if !slices.Contains(refusal.GiveUp.Branches, b) || !strings.Contains(refusal.Reason, b.Root.String()) {
-			t.Errorf("%v does not name the branch %v", refusal, b)
-		}
-	}
-	s.checkBisected(f)
-
-	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Branches: branches[:2]}} // 20 answers
-	_, _ = s.refused(audit.Scattered)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.offered(audit.Scattered, head.Cut{Tree: s.Head, Marked: true})
+	s.checkBisected(must(audit.ReadFindings(s.options.Dir)))
+	s.options.CutAt = &branches[0]
+	_, _ = s.refused(audit.BadCut)
+	s.options.CutAt = &s.Head
 	s.recover()
 	s.checkPlanted()
-	if _, v := s.certified(); len(v.Record.Abandoned) != 4 || !v.HeadHoldsEverySavedUpdate() {
+	if _, v := s.certified(); len(v.Record.Abandoned) != len(branches) || !v.HeadHoldsEverySavedUpdate() {
 		t.Errorf("abandoned %v; the three mirrors' answers should prove that nothing saved was lost", v.Record.Abandoned)
 	}
 }
@@ -175,7 +170,7 @@ func TestAReceiptSuppliesASavedEntryThatEveryCopyLost(t *testing.T) {
 	}
 }
 
-func TestTenLiarsAreNamedWithEvidenceAndNoRulingChooses(t *testing.T) {
+func TestTenLiarsAreNamedWithEvidenceAndNoCutChooses(t *testing.T) {
 	s := start(t, history.Standard)
 	first, _ := s.branch("one history", s.witnesses[:25])
 	second, _ := s.branch("another", s.witnesses[25:])
@@ -185,7 +180,7 @@ func TestTenLiarsAreNamedWithEvidenceAndNoRulingChooses(t *testing.T) {
 	}
 	s.check(archive.PutCheckpoint(s.history.Copy("replica0"), first.Bytes()))
 	s.check(archive.PutCheckpoint(s.history.Copy("replica1"), second.Bytes()))
-	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Branches: []checkpoint.Tree{first.Tree, second.Tree}}}
+	s.options.CutAt = &s.Head
 	_, f := s.refused(audit.TooManyLiars)
 	s.checkBisected(f)
 	conflict := f.Refusal.Conflict

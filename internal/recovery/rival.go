@@ -17,30 +17,24 @@ import (
 // settle that. So the trustees give that head up in public, and only then do its cosigners follow.
 
 // checkRivalHeads notes the heads that the record must give up for that reason. It puts a
-// refusal in the findings unless the ruling names them all.
+// refusal in the findings unless the head is a cut.
 func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
 	f, fenced := result.Findings, r.Chain.Current()
 	if fenced.Number == 1 || f.Refusal != nil {
 		return
 	}
-	heads, silent := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers, len(r.Draft.GiveUp.Branches) > 0)
+	heads, silent := cosigners.RivalHeads(ctx, r.Client, r.Chain, result.answers, result.IsCut)
 	// Cosigners do not leave a longer head, ruling or not.
 	result.rivalHeads = slices.DeleteFunc(heads, func(head checkpoint.Tree) bool {
 		return head.Size > fenced.Record.Head.Size || result.Head.Tree.Contains(head.Size, head.Root)
 	})
-	named := r.Draft.GiveUp
-	unnamed := slices.DeleteFunc(slices.Clone(result.rivalHeads), func(head checkpoint.Tree) bool { return slices.Contains(named.Branches, head) })
 	next, _ := r.chosenKeys(fenced.Record)
 	switch {
-	case len(unnamed) > 0:
-		named.Branches = slices.Concat(named.Branches, unnamed)
-		f.Refusal = &audit.Refusal{
-			Cause: audit.RivalOpening, GiveUp: &named,
-			Reason: fmt.Sprintf("some cosigners took another record for epoch %d, whose head of %d entries with root %s is on another branch, and its opening may have saved the end of that head",
-				fenced.Number, unnamed[0].Size, unnamed[0].Root),
-			WayOn: `Members must send again any change that only that branch has. To go on, the trustees say so in public: put the "give_up" object from ` +
-				audit.FindingsFile + ` in their ruling, and run again with --ruling.`,
-		}
+	case len(result.rivalHeads) > 0 && !result.IsCut:
+		f.Refusal = result.RefuseUncut(audit.RivalOpening,
+			fmt.Sprintf("some cosigners took another record for epoch %d, whose head %s is on another branch, and its opening may have saved the end of that head",
+				fenced.Number, audit.CutName(result.rivalHeads[0])),
+			"Members must send again any change that only that branch has.")
 	case !hasQuorumWithout(fenced.Config.Witnesses, silent):
 		f.Refusal = &audit.Refusal{
 			Cause:  audit.NoQuorum,

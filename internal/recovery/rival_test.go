@@ -9,24 +9,23 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/trust"
 )
 
 // twoRecords has the trustees sign two records for epoch 2, with a ruling each or none. It returns the attempts, and their chains.
-func (s *scene) twoRecords(rulings ...*audit.Draft) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
-	return s.twoRecordsUnder([2]*trust.Config{}, rulings...)
+func (s *scene) twoRecords(cuts ...*checkpoint.Tree) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
+	return s.twoRecordsUnder([2]*trust.Config{}, cuts...)
 }
 
 // twoRecordsUnder is twoRecords, with each record's roster, or nil for the old one.
-func (s *scene) twoRecordsUnder(rosters [2]*trust.Config, rulings ...*audit.Draft) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
+func (s *scene) twoRecordsUnder(rosters [2]*trust.Config, cuts ...*checkpoint.Tree) (attempts [2]recovery.Options, chains [2]*trust.Chain) {
 	for i, name := range []string{"a", "b"} {
 		s.options = s.attempt(name, s.options.Sources.Locations...)
 		s.options.Config = rosters[i]
-		if len(rulings) > 0 {
-			s.options.Ruling = rulings[i]
+		if len(cuts) > 0 {
+			s.options.CutAt = cuts[i]
 		}
 		for j := range s.options.Signatures.AtHand {
 			s.options.Signatures.AtHand[j].Ledger += name // as on a second machine
@@ -115,7 +114,8 @@ func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
 	saved := s.planted()
 	open := s.grow(saved, "open", 7, s.witnesses[:20]...)
 	s.options.Sources.Locations = []string{open.dir}
-	s.recoverAt(saved)
+	s.cutAt(saved)
+	s.options.CutAt = &open.Tree
 	for _, madeUp := range []checkpoint.Tree{checkpoint.EmptyTree(), {Size: 5, Root: checkpoint.Hash{1}}} {
 		faults := s.faultsOf(func(r *trust.Record) { r.Head, r.Unsaved, r.Abandoned = open.Tree, nil, []checkpoint.Tree{madeUp} }, open.dir)
 		if !strings.Contains(strings.Join(faults.Wrong, "\n"), "never saved") {

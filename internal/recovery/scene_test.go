@@ -87,12 +87,17 @@ func (s *scene) check(err error) {
 var stages = make(chan struct{}, 6)
 
 // generate makes a scene and starts nothing, so that a test can alter the disks.
+// Its epoch is of the old kind, in which the log key alone gets any tree cosigned.
 func generate(t *testing.T, attack string, changes uint64) *scene {
+	return generateWith(t, history.Options{Changes: changes, Attack: attack, Seed: 1, OldKind: true})
+}
+
+func generateWith(t *testing.T, options history.Options) *scene {
 	t.Parallel()
 	stages <- struct{}{}
 	t.Cleanup(func() { <-stages })
 	s := &scene{T: t, history: history.Dir(t.TempDir())}
-	s.Expected = must(history.Generate(t.Context(), s.history, history.Options{Changes: changes, Attack: attack, Seed: 1}, nil))
+	s.Expected = must(history.Generate(t.Context(), s.history, options, nil))
 	addresses := trust.Addresses{Cosigners: map[string]string{}}
 	listen := func(kind string, count int) (nodes []*node) {
 		for i := range count {

@@ -44,6 +44,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 			return errors.New("a source changed after the audit read it: run the recovery again")
 		}
 		addDocuments(ctx, seed, result)
+		seed.Documents = append(seed.Documents, r.unsavedDocuments(ctx, result, seed.Erased)...)
 		return archive.WriteSeed(dir, *seed)
 	})
 	if err := group.Wait(); err != nil {

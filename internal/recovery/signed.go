@@ -58,7 +58,7 @@ func (r *recovery) rulingOf(record *trust.Record) audit.Draft {
 		r.Log.Printf("passing over %s, which is damaged or cannot be read", r.path(name))
 	}
 	ruling := audit.DraftOf(record.Ruling)
-	ruling.GiveUp = audit.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record)), Branches: record.Abandoned}
+	ruling.GiveUp = audit.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	ruling.AdoptQuarantine = record.Adopted
 	return ruling
 }

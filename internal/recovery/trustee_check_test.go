@@ -37,7 +37,7 @@ func TestCheckRefusesToGiveUpASavedBranchThatItCanRead(t *testing.T) {
 	s.feed(saved, s.mirrors[1:]...)
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.draft()
 	if faults := s.faultsOf(unedited); len(faults.Wrong) != 1 || !strings.Contains(faults.Wrong[0], saved.Root.String()) {
 		t.Errorf("with the mirrors that hold it: %q", faults.Wrong)
@@ -62,7 +62,7 @@ func TestCheckLetsARoundGoOfWhichOneMirrorShowsOnlyTheEnd(t *testing.T) {
 	}, s.mirrors[0])
 	s.options.Sources.SkipMirrors = []string{s.mirrors[0].name}
 	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.draft()
 	if faults := s.faultsOf(unedited); len(faults.Wrong) > 0 {
 		t.Errorf("the record keeps all that can be read, and the check finds: %q", faults.Wrong)

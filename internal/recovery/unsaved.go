@@ -26,7 +26,7 @@ import (
 const (
 	// unsavedDir is that copy, until the recovery is complete. Any draft may yet come back
 	// signed, so each further head has a copy of its own, with a number after this name.
-	unsavedDir = audit.UnsavedDir
+	unsavedDir = "unsaved"
 	// unsavedHeadFile, in a copy, says whose end it is.
 	unsavedHeadFile = "head"
 )
@@ -121,7 +121,7 @@ func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
 func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*examined, error) {
 	result, err := r.audit(ctx, order)
 	refusal, _ := errors.AsType[*audit.Refusal](err)
-	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == audit.MissingEntries || refusal.Cause == audit.Scattered)
+	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == audit.MissingEntries || refusal.Cause == audit.Scattered || refusal.Cause == audit.BadCut)
 	lacksEntries := err == nil && len(result.Findings.Missing) > 0
 	dirs, _ := r.unsavedCopies()
 	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {

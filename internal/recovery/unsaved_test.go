@@ -16,7 +16,6 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
@@ -78,7 +77,7 @@ func TestTheReplicasSupplyTheHeadOfARecordThatNeverOpened(t *testing.T) {
 	s.teach(chains[0], s.witnesses...)
 	s.chain = chains[0]
 	s.options = s.attempt("third")
-	s.withReplica(open.dir)
+	s.bringReplica(open.dir)
 	s.wantHead(open)
 }
 
@@ -116,30 +115,19 @@ func (s *scene) hideSavedEntries(base round, withNote bool) (saved, open round) 
 }
 
 func TestAMirrorThatHidesWhereTheSavedLogEndsCostsNoSavedEntry(t *testing.T) {
-	s, saved, _ := hidingSavedEntries(t, false)
+	s, saved, open := hidingSavedEntries(t, false)
 	// The honest mirrors answer the fence after the witnesses have settled a head.
 	intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
 		return strings.HasSuffix(r.URL.Path, "/fence") && !sleep.For(r.Context(), 2*time.Second)
 	}, s.mirrors[1:]...)
-	refusal, _ := s.refused(audit.MissingEntries)
-	if offer := refusal.GiveUp; offer == nil || len(offer.Entries) > 0 || offer.KeepAtLeast != saved.Size {
-		t.Fatalf("%d entries were saved, and it offers %+v: %v", saved.Size, offer, refusal)
-	}
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	trustees := s.options.Signatures.AtHand
-	s.draft()
-	if faults := s.faultsOf(unedited); len(faults.Wrong) > 0 {
-		t.Errorf("the check finds: %q", faults.Wrong)
-	}
-	s.options.Signatures.AtHand = trustees
-	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
-		t.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
-	}
+	s.offersBoth(saved, open)
+	s.draftCut(saved.Tree)
+	s.keepsWhole(saved)
 }
 
-func TestAMirrorThatHidesWhereTheSavedLogEndsDoesNotKeepTheReplicasUnasked(t *testing.T) {
+func TestAMirrorThatHidesWhereTheSavedLogEndsIsMadeGoodByAReplica(t *testing.T) {
 	s, _, open := hidingSavedEntries(t, true)
-	s.withReplica(open.dir)
+	s.bringReplica(open.dir)
 	s.wantHead(open)
 }
 
@@ -151,7 +139,7 @@ func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) 
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 	s.draft()
 	setDown(false, s.mirrors[1:]...)
-	if faults := s.faultsOf(unedited); len(faults.Wrong) != 1 || !strings.Contains(faults.Wrong[0], "may have saved") {
+	if faults := s.faultsOf(unedited); len(faults.Wrong) != 1 || !strings.Contains(faults.Wrong[0], "may lose saved updates") {
 		t.Errorf("the check finds: %q", faults.Wrong)
 	}
 }
@@ -159,50 +147,16 @@ func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) 
 func TestHonestMirrorsThatAreLedDownLongerBranchesCostNoSavedEntry(t *testing.T) {
 	s, saved, _ := hidingSavedEntries(t, true)
 	s.feed(s.grow(saved, "elsewhere", 800), s.mirrors[1:]...)
-	refusal, _ := s.refused(audit.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
-		t.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
-	}
+	s.offered(audit.MissingEntries, plain(saved))
+	s.keepsWhole(saved)
 }
 
-func TestASecondRecoveryKeepsNothingForTheFirstOnesOpenRound(t *testing.T) {
-	s, in, replica := breakIn(t)
-	_, first := s.certified()
-	s.saveHonestRound(in)
-	must(in.Log(s.rename("open"), keys(s.Key(history.VictimKey))))
-	open := must(in.Seal())
-	s.check(in.Close())
-	s.showWitnesses(replica, s.witnesses, open)
-	s.options = s.attempt("second")
-	s.chain = first.Chain.WithAddresses(s.chain.Addresses())
-	s.withReplica(replica)
-	dir := s.file(audit.OpenRoundDir)
-	s.check(os.MkdirAll(dir, 0o755))
-	s.check((&tail.Tail{Version: 1, First: 1, Entries: [][]byte{[]byte("old")}}).Write(dir))
-	s.wantHead(round{replica, open})
-	if kept := must(tail.Read(dir)); kept.First < first.Record.Head.Size {
-		t.Errorf("it kept every entry from %d on", kept.First)
-	}
-}
-
-// keepsSaved follows the refusal, and wants a record that checks, and that keeps just the saved round.
-func (s *scene) keepsSaved(saved round) {
+// keepsWhole wants a cut to keep just the saved round, and all of it.
+func (s *scene) keepsWhole(saved round) {
 	s.Helper()
-	refusal, _ := s.refused(audit.MissingEntries)
-	if offer := refusal.GiveUp; offer == nil || len(offer.Entries) > 0 || offer.KeepAtLeast != saved.Size || len(refusal.Choices) > 1 {
-		s.Fatalf("%d entries were saved, and it offers %+v, of %d choices", saved.Size, offer, len(refusal.Choices))
-	}
-	s.keepsUnder(&audit.Draft{GiveUp: *refusal.GiveUp}, saved)
-}
-
-// keepsUnder wants a ruling to keep just the saved round, and all of it.
-func (s *scene) keepsUnder(ruling *audit.Draft, saved round) {
-	s.Helper()
-	s.options.Ruling = ruling
 	setDown(false, s.mirrors...) // to open the epoch
-	if record := s.recover().Record; record.Head != saved.Tree || len(record.Lost) > 0 {
-		s.Errorf("the head has %d of %d entries, and gives up %v", record.Head.Size, saved.Size, record.Lost)
+	if record := s.cutAt(saved); len(record.Lost) > 0 {
+		s.Errorf("the record gives up %v", record.Lost)
 	}
 }
 
@@ -212,26 +166,25 @@ func (s *scene) withoutHonestMirrors() {
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
 }
 
-func TestASavedRoundThatOnlyOneHonestMirrorHasIsKeptOnTheWitnessesWord(t *testing.T) {
-	s, saved, _ := hidingSavedEntries(t, false)
-	setDown(true, s.mirrors[2])
-	s.options.Sources.SkipMirrors = []string{s.mirrors[2].name}
-	if _, f := s.refused(audit.MissingEntries); f.Head != saved.Tree {
-		t.Fatalf("it goes by %d entries, and %d were saved", f.Head.Size, saved.Size)
-	}
-	// For all that is known, the silent mirror saved the longer round.
-	s.keepsUnder(s.choose(audit.MissingEntries, saved.Tree), saved)
+func TestASavedRoundThatOnlyOneHonestMirrorHasIsKept(t *testing.T) {
+	s, saved, open := hidingSavedEntries(t, false)
+	s.lose(s.mirrors[2])
+	s.offersBoth(saved, open) // For all that is known, the silent mirror saved the longer round.
+	s.keepsWhole(saved)
 }
 
 func TestASavedRoundThatOnlyADiskHasIsKept(t *testing.T) {
 	s, saved, _ := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
 	s.options.Sources.Locations = append(s.options.Sources.Locations, saved.dir)
-	s.keepsUnder(s.choose(audit.MissingEntries, saved.Tree), saved)
+	if refusal, _ := s.refused(audit.MissingEntries); refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, saved.dir) {
+		t.Errorf("it offers %+v: %v", refusal.GiveUp, refusal)
+	}
+	s.keepsWhole(saved)
 }
 
 func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.T) {
-	s, saved, _ := hidingSavedEntries(t, false)
+	s, saved, open := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
 	refusal, _ := s.refused(audit.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
@@ -239,7 +192,8 @@ func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.
 	s.draft()
 	setDown(false, s.mirrors[1:]...)
 	s.options.Sources.SkipMirrors, s.options.Signatures.AtHand = nil, trustees
-	s.keepsSaved(saved)
+	s.offersBoth(saved, open)
+	s.keepsWhole(saved)
 }
 
 func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *testing.T) {
@@ -265,19 +219,16 @@ func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *tes
 		t.Errorf("it offers %+v", refusal.GiveUp)
 	}
 	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Entries: f.Missing}, ReviveUntried: true}
-	s.draft()
-	if wrong := s.faultsOf(unedited).Wrong; len(wrong) != 1 || !strings.Contains(wrong[0], "may have saved") {
-		t.Errorf("the check finds: %q", wrong)
-	}
-	if advice := fmt.Sprint("--give-up ", saved.Size); !strings.Contains(refusal.WayOn, advice) {
+	refusal, _ = s.refused(audit.MissingEntries) // A ruling is not enough.
+	if advice := "cut at " + audit.CutName(open.Tree); !strings.Contains(refusal.WayOn, advice) {
 		t.Errorf("it does not advise %s: %s", advice, refusal.WayOn)
 	}
-	if wrong := s.faultsAgreeing([]uint64{saved.Size}, unedited).Wrong; len(wrong) > 0 {
-		t.Errorf("no trustee can agree to the last resort: %q", wrong)
+	if warnings := s.draftCut(open.Tree); !strings.Contains(warnings, fmt.Sprintf("(%d entries)", saved.Size)) {
+		t.Errorf("a trustee is told only: %s", warnings)
 	}
 }
 
-func TestTheReplicasAreAskedForSavedEntriesToo(t *testing.T) {
+func TestARefusalAsksForTheReplicasForSavedEntriesToo(t *testing.T) {
 	s := start(t, history.Standard)
 	saved := s.planted()
 	s.options.Sources.Locations = nil
@@ -289,7 +240,7 @@ func TestTheReplicasAreAskedForSavedEntriesToo(t *testing.T) {
 		}
 		return r.URL.Path == hidden
 	}, s.mirrors[0])
-	s.withReplica(saved.dir)
+	s.bringReplica(saved.dir)
 	s.wantHead(saved)
 }
 

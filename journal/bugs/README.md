@@ -15,7 +15,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
 | [backup-check-takes-an-editor-for-a-registrar](backup-check-takes-an-editor-for-a-registrar.md) | `backup check` took any contact of the pool for a registrar |
-| [bare-copy-is-weighed-only-at-its-end](bare-copy-is-weighed-only-at-its-end.md) | A saved round before the end of a bare copy can be given up unseen (open) |
+| [bare-copy-is-weighed-only-at-its-end](bare-copy-is-weighed-only-at-its-end.md) | A saved round before the end of a bare copy can be given up unseen |
 | [bind-restores-a-demoted-key](bind-restores-a-demoted-key.md) | Binding a list again gave a demoted key every role |
 | [bind-restores-a-removed-key](bind-restores-a-removed-key.md) | Binding a list again gave a removed key every role |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
@@ -220,18 +220,18 @@ An entry is named after the script that first showed its bug. The README lists t
 | [full-witness-passes-the-fence-check](full-witness-passes-the-fence-check.md) | A witness with a full disk passed the check before a fence |
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
-| [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size (open) |
+| [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
 | [hung-key-file-holds-the-lead](hung-key-file-holds-the-lead.md) | A replica whose log key's file hung won an election, and then stopped all writes |
 | [hung-key-file-stops-a-rotation](hung-key-file-stops-a-rotation.md) | A leader whose key file hung stopped all writes at a rotation of the log key |
-| [hung-replica-hides-anothers-round](hung-replica-hides-anothers-round.md) | One replica that hangs hides from a check the round that another serves (open) |
+| [hung-replica-hides-anothers-round](hung-replica-hides-anothers-round.md) | One replica that hangs hides from a check the round that another serves |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
-| [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory (open) |
+| [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |

@@ -1,4 +1,4 @@
-# A saved round before the end of a bare copy can be given up unseen (open)
+# A saved round before the end of a bare copy can be given up unseen
 
 **Found by** a model that fixed [the same bug for a mirror's whole directory](refused-upload-hides-a-disks-sale.md), by reading. A Go test shows it; it was not run on separate processes.
 
@@ -11,6 +11,6 @@
 - "Keep a copy at risk though its end is denied" kept every copy's end that is in doubt among the losses that a ruling must name. The test still showed the bug, probably because the witnesses' answers exclude that end before it counts as in doubt.
 - "Weigh a copy at its first entry past the base too" withheld the offer unless the witnesses rule out that entry. The test below then passed. But `TestARoundThatMayHaveBeenSavedIsNeitherDroppedNorForcedUnasked` failed, where it expects an offer from a run that skips the only mirror with the round. The cause was not found. The attempt also gave the trustees no way to keep the saved prefix. It is the one to start from.
 
-**What helps.** A member's `--receipt` settles it, as does the mirror's whole directory as a `--source`.
+**Fix.** No copy is weighed any more: see [one rule for the head](../one-head-rule.md). No ruling is offered. A cut is marked only if every mirror has answered, and each refusal, cut and check names the entries that may be lost, which cover that round. The trustees can cut at its end. In an epoch of the new kind the witnesses' answers name the round and its mirrors.
 
-**Test.** `TestKnownIssueABareCopyIsWeighedOnlyAtItsEnd` is expected to fail.
+**Test.** `TestARoundThatOnlyACopyHasIsNeverLostUnannounced`.

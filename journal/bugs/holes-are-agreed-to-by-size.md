@@ -1,4 +1,4 @@
-# Agreeing to lose a copy that ends in a hole loses any other of its size (open)
+# Agreeing to lose a copy that ends in a hole loses any other of its size
 
 **Found by** a model that fixed [the same bug for whole rounds](one-size-names-two-histories.md), by reading. A Go test shows it; it was not run on separate processes.
 
@@ -8,8 +8,6 @@
 
 **A fix that failed.** "Let no size stand for two copies that end in a hole" was committed and reverted. It held an agreed size void where copies with different roots end at it. The test still showed the bug, since a check that reads only the saved copy sees one root. Worse, with two junk copies of one size the check failed though the trustee had agreed to that size, so junk could block a recovery.
 
-The agreement itself would have to name the copy's root, which changes the ruling and `--give-up`. That was not tried, and no fix is shown to be impossible.
+**Fix.** Nobody agrees to a size any more: see [one rule for the head](../one-head-rule.md). A hole in which a copy ends takes a cut, by size and root, at the longer history or the shorter. Each check names every copy that it finds ending there.
 
-**What helps.** Run `recover` without `in_doubt` whenever the sources change, and choose again.
-
-**Test.** `TestKnownIssueACopyThatEndsInAHoleIsAgreedToBySizeAlone` is expected to fail.
+**Test.** `TestACheckNamesEachCopyThatEndsInAHole`.

@@ -1,4 +1,4 @@
-# One replica that hangs hides from a check the round that another serves (open)
+# One replica that hangs hides from a check the round that another serves
 
 **Found by** a model acting as tester of the final fixes. 0.6.0 passes such a loss too, since it does not ask.
 
@@ -6,6 +6,6 @@
 
 **Cause.** [The first fix](replicas-count-for-less-than-sources.md) is incomplete: all replicas share one pool and one limit of time, which the first uses up.
 
-**No second fix was attempted**, for want of time. One would ask each replica by itself, all at once.
+**Fix.** A check no longer asks the replicas on the side, and so no longer takes their silence for a pass: see [one rule for the head](../one-head-rule.md). It passes a cut only if the trustee types it, says which entries may be lost, and names the replicas that were not read. One that is given as a `--source` is read like any other.
 
-**Test.** `TestKnownIssueAHungReplicaHidesTheRoundThatAnotherServes` is expected to fail.
+**Test.** `TestNoReplicaIsReadUnbiddenAndNoneHidesAnothersRound`.

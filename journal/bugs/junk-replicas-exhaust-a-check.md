@@ -1,4 +1,4 @@
-# Hostile replicas can make `trustee check` run out of memory (open)
+# Hostile replicas can make `trustee check` run out of memory
 
 **Found by** a model acting as tester of the final fixes. 0.6.0 does not have it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `givenUpAtReplicas` searches all that the replicas claim, with a limit on time and none on bytes.
 
-**No fix was attempted**, for want of time. One would read no further than the branch that is sought. [The fix that brought it](replicas-count-for-less-than-sources.md) stays, since the bug before it lost a round unseen, and this one loses nothing.
+**Fix.** That search is gone, and nothing reads a replica that is not given as a `--source`: see [one rule for the head](../one-head-rule.md).
 
-**Test.** `TestKnownIssueACheckReadsAReplicasJunkPastTheRoundThatItSeeks` is expected to fail. It counts the tiles, and does not exhaust memory.
+**Test.** `TestNoReplicaIsReadUnbiddenAndNoneHidesAnothersRound` counts a hostile replica's requests.

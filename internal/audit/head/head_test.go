@@ -66,9 +66,15 @@ func (ev *Evidence) cosign(h history, witnesses []string) *Evidence {
 }
 
 func (ev *Evidence) mirrors(at ...history) *Evidence {
-	for i, h := range at {
-		ev.Mirrors = append(ev.Mirrors, Answer{fmt.Sprint("m", i), h.tree()})
+	for _, h := range at {
+		ev.Mirrors = append(ev.Mirrors, Answer{fmt.Sprint("m", len(ev.Mirrors)), h.tree()})
 	}
+	return ev
+}
+
+func (ev *Evidence) escrow(h history) *Evidence {
+	note := &checkpoint.Signed{Checkpoint: checkpoint.Checkpoint{Tree: h.tree()}}
+	ev.Escrowed = append(ev.Escrowed, Escrowed{note, []string{"m0", "m1"}})
 	return ev
 }
 
@@ -92,7 +98,18 @@ func TestLiarsCannotCutASavedUpdateFromTheHead(t *testing.T) {
 		}
 		rng.Shuffle(40, func(i, j int) { ev.Witnesses[i], ev.Witnesses[j] = ev.Witnesses[j], ev.Witnesses[i] })
 		ev.Witnesses = ev.Witnesses[rng.IntN(13):]
-		h, err := Find(*ev, poolOf(t, fork, tail), stitch.Exhaustive)
+		// One honest mirror has saved, the other may lag or be misled, and the third lies.
+		ev.mirrors(saved, []history{old, fork, saved}[rng.IntN(3)], []history{founding, fork, tail, phantom}[rng.IntN(4)])
+		pool := poolOf(t, fork, tail)
+		for _, c := range Cuts(*ev, pool) {
+			if c.Marked && !contains(pool.Prove(c.Size, c.Root, stitch.Exhaustive), saved.tree()) {
+				t.Fatalf("seed %d: the marked cut, of %d entries, lacks the saved update", seed, c.Size)
+			}
+		}
+		if risk := AtRisk(*ev, pool); risk.End < saved.tree().Size {
+			t.Fatalf("seed %d: %d entries were saved, and only %v are said to be at risk", seed, len(saved), risk)
+		}
+		h, err := Find(*ev, pool, stitch.Exhaustive)
 		if err != nil {
 			if stuck := new(Stuck); !errors.As(err, &stuck) {
 				t.Fatalf("seed %d: %v", seed, err)
@@ -100,56 +117,12 @@ func TestLiarsCannotCutASavedUpdateFromTheHead(t *testing.T) {
 			continue
 		}
 		found++
-		if !h.Tree.Contains(saved.tree().Size, saved.tree().Root) || len(h.Within) < 25 && !outsideIsUnsaved(ev, h, tail, fork, phantom) {
+		if !h.Tree.Contains(saved.tree().Size, saved.tree().Root) || len(h.Within) < 25 {
 			t.Fatalf("seed %d: a head of %d entries with %d answers lacks the saved update", seed, h.Tree.Size(), len(h.Within))
 		}
 	}
 	if found < 100 {
 		t.Fatalf("only %d runs found a head", found)
-	}
-}
-
-// outsideIsUnsaved reports whether a quorum of answers excludes each tree outside the head.
-func outsideIsUnsaved(ev *Evidence, h *Head, branches ...history) bool {
-	for _, branch := range branches {
-		for size := range branch {
-			if tree := branch[:size+1].tree(); contains(h.Tree, tree) {
-				continue
-			}
-			extending := 0
-			for _, a := range ev.Witnesses {
-				if slices.ContainsFunc(branches, func(b history) bool {
-					return size < int(a.Tree.Size) && int(a.Tree.Size) <= len(b) && b[:a.Tree.Size].tree() == a.Tree && b[:size+1].tree() == branch[:size+1].tree()
-				}) {
-					extending++
-				}
-			}
-			if len(ev.Witnesses)-extending < 25 {
-				return false
-			}
-			break // whatever excludes this excludes its extensions
-		}
-	}
-	return true
-}
-
-func TestTheHeadIsTheShortestHistoryThatWillDo(t *testing.T) {
-	a := founding.grow("a", 10)
-	b := a.grow("b", 5)
-	c := b.grow("c", 5)
-	for name, test := range map[string]struct {
-		ev   *Evidence
-		want history
-	}{
-		"a tail that few saw":            {evidence().answer(25, a).answer(15, c), a},
-		"a tail that the quorum needs":   {evidence().answer(24, a).answer(1, b).answer(3, c), b},
-		"a cosigned checkpoint is shown": {evidence().answer(25, a).cosign(b, names(0, 25)), b},
-		"an epoch that never opened":     {evidence().answer(25, nil), founding},
-	} {
-		h, err := Find(*test.ev, poolOf(t, c), stitch.Quick)
-		if err != nil || h.Tree.Root() != test.want.tree().Root {
-			t.Errorf("%s: got %+v, %v", name, h, err)
-		}
 	}
 }
 
@@ -177,78 +150,34 @@ func TestTwoCosignedHistoriesNameExactlyThoseWhoSignedBoth(t *testing.T) {
 	}
 }
 
-func TestOnlyARulingThatNamesTheBranchesGetsPastScatteredWitnesses(t *testing.T) {
+func TestOneMirrorProvesNothingUnsavedAndMarksNoCut(t *testing.T) {
 	saved := founding.grow("true", 10)
-	round, x, y := saved.grow("round", 2), saved.grow("x", 3), saved.grow("y", 3)
-	ev := evidence().answer(14, x).answer(14, y).cosign(saved, names(0, 25)).mirrors(saved, round, saved)
-	_, err := Find(*ev, poolOf(t, round, x), stitch.Exhaustive)
-	stuck := new(Stuck)
-	if !errors.As(err, &stuck) || len(stuck.Branches) != 3 || len(stuck.Options) != 2 || stuck.Missing != nil {
-		t.Fatalf("got %v", err)
+	open := saved.grow("open", 4)
+	ev := evidence().answer(20, saved).answer(20, open).mirrors(saved)
+	ev.MirrorQuorum, ev.AllMirrors = 1, 1
+	if h, err := Find(*ev, poolOf(t, open), stitch.Exhaustive); err != nil || treeOf(h.Tree) != open.tree() {
+		t.Fatalf("got %+v, %v", h, err)
 	}
-	offers := func(want ...checkpoint.Tree) {
-		t.Helper()
-		for i, option := range stuck.Options {
-			if option.Tree.Root() != want[i].Root || (option.Doubt == nil) != (want[i] == saved.tree()) {
-				t.Fatalf("option %d has %d entries, and the doubt %+v; want %v", i, option.Tree.Size(), option.Doubt, want[i])
-			}
-		}
-	}
-	offers(saved.tree(), round.tree())
-	if stuck.Settle(*ev, []checkpoint.Tree{x.tree()}) != nil {
-		t.Fatal("settled with 14 answers accounted for")
-	}
-	h := stuck.Settle(*ev, []checkpoint.Tree{x.tree(), y.tree()})
-	if h == nil || h.Tree.Root() != round.tree().Root {
-		t.Fatalf("got %+v", h)
-	}
-
-	// With the mirrors at odds, the ruling must choose.
-	ev.Mirrors[2].Tree = x.tree()
-	_, err = Find(*ev, poolOf(t, round, x), stitch.Exhaustive)
-	if !errors.As(err, &stuck) || len(stuck.Options) != 2 || stuck.Settle(*ev, []checkpoint.Tree{y.tree()}) != nil {
-		t.Fatalf("got %v", err)
-	}
-	offers(x.tree(), round.tree()) // 14 witnesses and a mirror signed x
-	if h = stuck.Settle(*ev, []checkpoint.Tree{x.tree(), y.tree()}); h == nil || h.Tree.Root() != round.tree().Root {
-		t.Fatalf("got %+v", h)
+	if cuts := Cuts(*ev, poolOf(t, saved)); !slices.Equal(cuts, []Cut{{Tree: founding.tree()}, {Tree: saved.tree()}}) {
+		t.Fatalf("the cuts are %v", cuts)
 	}
 }
 
-func TestARefusalNamesItsTrueCause(t *testing.T) {
-	saved := founding.grow("true", 10)
-	short, long := saved.grow("x", 3), saved.grow("y", 9)
-	partly := func(ev *Evidence) *Evidence {
-		ev.Cosigned[len(ev.Cosigned)-1].Full = false
-		return ev
+func TestARoundThatCannotBeReadDoesNotBlockACutBeforeIt(t *testing.T) {
+	saved := founding.grow("true", 15)
+	extension := saved.grow("liar", 46)
+	ev := evidence().answer(40, extension).cosign(saved, names(0, 25)).cosign(extension, names(0, 25)).mirrors(extension, saved, saved)
+	ev.Cosigned[1].Full = false
+	whole, holed := stitch.NewSparse("honest"), stitch.NewSparse("liar")
+	whole.AddEntries(0, saved...)
+	holed.AddEntries(0, extension[:32]...)
+	holed.AddHash(stitch.Span{First: 32, End: 48}, extension[32:48].tree().Root)
+	holed.AddEntries(48, extension[48:]...)
+	pool := stitch.NewPool(t.Context(), whole, holed)
+	if h, err := CutAt(*ev, pool, saved.tree()); err != nil || !slices.Equal(h.Abandoned(), []checkpoint.Tree{extension.tree()}) {
+		t.Fatalf("got %+v, %v", h, err)
 	}
-	start := func() *Evidence { return evidence().cosign(saved, names(0, 25)) }
-	for name, test := range map[string]struct {
-		ev        *Evidence
-		held      []history
-		want      string
-		turncoats int
-	}{
-		"a lost tail": {
-			start().answer(30, long), []history{saved},
-			"a quorum witnessed a history of 22 entries that the sources do not hold: some or all of entries 13 to 21 are in no source", 0,
-		},
-		"the mirrors hold a longer branch than the quorum's": {
-			start().answer(25, short).answer(15, long).mirrors(long, long), []history{long},
-			"a quorum witnessed a history of 16 entries that the sources do not hold (theirs, of 22 entries, is another branch): some or all of entries 13 to 15 are in no source", 0,
-		},
-		"the quorum's branch is held, and some of its witnesses are silent": {
-			partly(start().cosign(short, append(names(0, 20), names(35, 40)...))).answer(20, short).answer(15, long).mirrors(long, long), []history{short, long},
-			"the witnesses are split: no one history in the sources contains more than 20 of their answers, and it takes 25", 0,
-		},
-		"witnesses went back on what they cosigned": {
-			start().cosign(long, names(15, 40)).answer(25, short).answer(15, long), []history{short, long},
-			"a quorum of witnesses answered with one history, and a quorum cosigned another", 10,
-		},
-	} {
-		_, err := Find(*test.ev, poolOf(t, test.held...), stitch.Exhaustive)
-		if stuck, ok := errors.AsType[*Stuck](err); !ok || stuck.Error() != test.want || len(stuck.Turncoats) != test.turncoats {
-			t.Errorf("%s: %v", name, err)
-		}
+	if _, err := CutAt(*ev, pool, founding.tree()); err == nil {
+		t.Error("a cut may give up the saved round")
 	}
 }

@@ -8,113 +8,98 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
-// Stuck means that no history in the sources contains a quorum of answers and
-// every cosigned checkpoint. It describes what a ruling could settle for.
+// Stuck means that the sources hold no history that the rule allows as the head.
 type Stuck struct {
 	Quorum int
-	// Missing says that a quorum vouches for one tree that the sources do not prove.
+	// Missing, if set, is a tree that the sources do not hold, and that may be the head.
 	// Otherwise the witnesses are scattered over several.
 	Missing *checkpoint.Tree
-	// Witnessed is the size of the longest cosigned tree before Missing that they do prove.
-	Witnessed uint64
+	// Mirrors names those that escrowed Missing, in an epoch of the new kind. One of them is honest, and has it.
+	Mirrors []string
+	// Held is the size of the newest cosigned history before Missing that the sources do hold.
+	Held uint64
 	// Most is the most answers that any one history in the sources contains.
 	Most int
-	// Turncoats cosigned a tree that a quorum did, and answered with one that
-	// provably is on another branch.
-	Turncoats []string
-	// Excluded says that a history does contain a quorum's answers, but that another
-	// quorum provably never cosigned its end.
+	// Excluded says that a history does contain a quorum's answers, but that the answers prove its end unsaved.
 	Excluded bool
-	// Options are the heads that a ruling may choose, the one to offer first. There
-	// is one, unless something is in doubt, or none if even the latest record is lost.
-	Options []*Option
-	// Branches is all that the first option, if any, leaves out.
-	Branches []Branch
+	// LacksEntries says that somebody reported a tree that the sources do not hold.
+	LacksEntries bool
 
-	longest uint64 // of the histories in the sources
+	lacksFloor bool
 }
 
 func (e *Stuck) Error() string {
 	switch {
-	case len(e.Options) == 0:
+	case e.lacksFloor:
 		return "no source holds even the trustees' latest record and the hashes before it"
-	case e.Missing == nil && e.Excluded:
-		return "the only history that contains a quorum of the witnesses' answers ends in entries that a quorum provably never cosigned"
-	case e.Missing == nil && e.Most >= e.Quorum:
-		return "a quorum of witnesses answered with one history, and a quorum cosigned another"
-	case e.Missing == nil:
-		return fmt.Sprintf("the witnesses are split: no one history in the sources contains more than %d of their answers, and it takes %d", e.Most, e.Quorum)
+	case e.Missing != nil:
+		return fmt.Sprintf("witnesses signed a history of %d entries, with root %s, that the sources do not hold: some or all of %s are in no source",
+			e.Missing.Size, e.Missing.Root, stitch.Span{First: e.Held, End: e.Missing.Size})
+	case e.Excluded:
+		return "the only history that contains a quorum of the witnesses' answers ends in entries that provably were never saved"
+	case e.Most >= e.Quorum:
+		return "the histories that contain a quorum of the witnesses' answers all lack a note that a quorum cosigned, or the mirrors' escrow"
 	}
-	text := fmt.Sprintf("a quorum witnessed a history of %d entries that the sources do not hold", e.Missing.Size)
-	if e.longest >= e.Missing.Size {
-		text += fmt.Sprintf(" (theirs, of %d entries, is another branch)", e.longest)
-	}
-	return text + fmt.Sprintf(": some or all of %s are in no source", stitch.Span{First: e.Witnessed, End: e.Missing.Size})
-}
-
-// LacksEntries reports whether somebody answered with a tree that the sources do not hold.
-func (e *Stuck) LacksEntries() bool {
-	return slices.ContainsFunc(e.Branches, func(b Branch) bool { return !b.Held })
+	return fmt.Sprintf("the witnesses are split: no one history in the sources contains more than %d of their answers, and it takes %d", e.Most, e.Quorum)
 }
 
 func (ev *Evidence) stuck(pool *stitch.Pool, effort stitch.Effort) *Stuck {
-	e := &Stuck{Quorum: ev.Quorum, Branches: ev.describe(nil).Outside}
-	s := ev.survey(pool, effort)
-	e.Options = s.options(pool, effort)
-	var held []*stitch.Tree
-	for _, o := range e.Options {
-		held = append(held, o.Tree)
+	e := &Stuck{Quorum: ev.Quorum}
+	floor := ev.prove(pool, ev.Floor, effort)
+	if floor == nil {
+		e.Missing, e.LacksEntries, e.lacksFloor = &ev.Floor, true, true
+		return e
 	}
-	if len(e.Options) > 0 {
-		e.Branches = e.Options[0].Outside
-	}
-	for i := range e.Branches {
-		b := &e.Branches[i]
-		witnesses := slices.DeleteFunc(slices.Clone(ev.Witnesses), func(a Answer) bool { return a.Tree != b.Tree })
-		if tree := s.held[b.Tree]; tree != nil {
-			b.Held, held = true, append(held, tree)
-		} else if b.Cosigned || len(witnesses) >= ev.Quorum {
-			e.Missing = &b.Tree
+	e.Most = len(ev.place(floor).Within)
+	reported := ev.place(floor).Outside
+	var lacking []Branch
+	for _, b := range reported {
+		if tree := pool.Prove(b.Size, b.Root, effort); tree != nil && ev.placesNotes(tree) {
+			e.Most = max(e.Most, len(ev.place(tree).Within))
+		} else {
+			lacking = append(lacking, b)
 		}
 	}
-	for _, tree := range held {
-		e.Most = max(e.Most, len(ev.describe(tree).Within))
-		e.longest = max(e.longest, tree.Size())
+	e.LacksEntries = len(lacking) > 0
+	if e.Missing = ev.missing(lacking, e.Most); e.Missing == nil {
+		return e
 	}
-	e.examine(ev, held)
+	if escrowed := ev.escrowOf(*e.Missing); ev.Escrow && escrowed != nil {
+		e.Mirrors = escrowed.Mirrors
+	}
+	e.Held = min(ev.Floor.Size, e.Missing.Size)
+	for _, b := range reported {
+		if b.Cosigned && b.Size < e.Missing.Size && !slices.ContainsFunc(lacking, func(other Branch) bool { return other.Tree == b.Tree }) {
+			e.Held = max(e.Held, b.Size)
+		}
+	}
 	return e
 }
 
-// examine sets Witnessed and Turncoats from the trees that the sources prove.
-func (e *Stuck) examine(ev *Evidence, held []*stitch.Tree) {
-	holder := func(t checkpoint.Tree) *stitch.Tree {
-		if i := slices.IndexFunc(held, func(tree *stitch.Tree) bool { return tree.Contains(t.Size, t.Root) }); i >= 0 {
-			return held[i]
-		}
-		return nil
-	}
-	apart := func(a, b checkpoint.Tree) bool {
-		if a.Size > b.Size {
-			a, b = b, a
-		}
-		if longer := holder(b); longer != nil {
-			root, known := longer.RootAt(a.Size)
-			return known && root != a.Root
-		}
-		return a.Size == b.Size && a.Root != b.Root
-	}
-	if e.Missing != nil && ev.Floor.Size < e.Missing.Size {
-		e.Witnessed = ev.Floor.Size
-	}
-	for _, c := range ev.Cosigned {
-		if e.Missing != nil && c.Note.Size < e.Missing.Size && holder(c.Note.Tree) != nil {
-			e.Witnessed = max(e.Witnessed, c.Note.Size)
-		}
+// placesNotes reports whether the sources have the hashes that show which shorter notes a tree contains.
+func (ev *Evidence) placesNotes(tree *stitch.Tree) bool {
+	return !slices.ContainsFunc(ev.Cosigned, func(c Cosigned) bool {
+		_, known := tree.RootAt(c.Note.Size)
+		return c.Note.Size < tree.Size() && !known
+	})
+}
+
+// missing picks, among the trees that the sources lack, the first that could settle the head, or nil.
+// within is the most answers that the trees which they hold account for.
+func (ev *Evidence) missing(lacking []Branch, within int) *checkpoint.Tree {
+	candidates := ev.candidates()
+	for _, b := range lacking {
+		answers := 0
 		for _, a := range ev.Witnesses {
-			if slices.Contains(c.Witnesses, a.Name) && !slices.Contains(e.Turncoats, a.Name) && apart(a.Tree, c.Note.Tree) {
-				e.Turncoats = append(e.Turncoats, a.Name)
+			if a.Tree == b.Tree {
+				answers++
 			}
 		}
+		// Escrowed trees lie on one chain, so the shorter ones' answers count for a longer one.
+		couldSettle := ev.Escrow || b.Cosigned || answers > 0 && within+answers >= ev.Quorum
+		if couldSettle && slices.Contains(candidates, b.Tree) {
+			return &b.Tree
+		}
 	}
-	slices.Sort(e.Turncoats)
+	return nil
 }

@@ -60,7 +60,6 @@ func (f *fence) recover(found *head.Head, err error) {
 	}
 	record, kept := f.certify(found, abandoned, err != nil)
 	f.tryToCallSavedUnsaved()
-	f.tally.cuts += uint64(min(len(record.Unsaved), 1))
 	f.replay(record, kept)
 	f.seed, f.tails = kept, nil
 	f.tally.recoveries++
@@ -76,7 +75,6 @@ func (f *fence) certify(found *head.Head, abandoned []checkpoint.Tree, ruled boo
 	record.Abandoned = abandoned
 	if !ruled {
 		f.checkUnruled(kept)
-		record.Unsaved = found.Unsaved(quorum)
 	}
 	(&audit.Standing{Head: found}).Prove(&f.epoch, record)
 	if record.Cosigned != nil {
@@ -111,24 +109,31 @@ func (f *fence) tryToCallSavedUnsaved() {
 	}
 }
 
-// rule checks every ruling that a refusal offers, and takes one.
+// rule checks every cut that a refusal lists, and takes one.
 func (f *fence) rule(stuck *head.Stuck) (*head.Head, []checkpoint.Tree) {
-	options := f.options(f, stuck)
-	f.require(len(options) > 0, stopped, "no ruling helps: %v", stuck)
-	var heads []*history
-	for _, o := range options {
-		heads = append(heads, f.find(treeOf(o.Tree)))
-		f.checkHead(heads[len(heads)-1], f.histories(o.GiveUp))
+	ev := f.evidence(true)
+	cuts, risk := f.options(f), head.AtRisk(ev, f.pool)
+	f.require(len(cuts) > 0, stopped, "no cut helps: %v", stuck)
+	for _, c := range cuts {
+		kept := f.find(c.Tree)
+		for _, h := range f.signed {
+			if h.isSaved() && !kept.contains(h) {
+				f.require(!c.Marked, dropped, "the marked cut %v lacks %v", kept, h)
+				f.require(h.tree.Size <= risk.End, dropped, "the cut %v lacks %v, and only %v are said to be at risk", kept, h, risk)
+			}
+		}
+		if c.Marked {
+			f.tally.cuts++
+		}
 	}
-	f.checkOptions(heads)
-	chosen := options[f.rng.IntN(len(options))]
-	stuck.Options = options
-	f.require(stuck.Settle(f.evidence(true), chosen.GiveUp) == chosen.Head, stopped, "the ruling for %v leads elsewhere", treeOf(chosen.Tree))
+	at := cuts[f.rng.IntN(len(cuts))].Tree
+	chosen, err := head.CutAt(ev, f.pool, at)
+	f.require(err == nil, stopped, "the cut at %v is refused: %v", at, err)
 	f.tally.rulings++
-	if len(options) > 1 {
+	if len(cuts) > 1 {
 		f.tally.doubts++
 	}
-	return chosen.Head, chosen.GiveUp
+	return chosen, chosen.Abandoned()
 }
 
 func (f *fence) histories(trees []checkpoint.Tree) (all []*history) {

@@ -133,18 +133,21 @@ func signers(h *history) (all []int) {
 
 // evidence is what came promptly, or all that there is.
 func (f *fence) evidence(all bool) head.Evidence {
-	ev := head.EvidenceOf(&f.epoch.Config, f.floor.tree)
-	ev.KeepOpenRound = f.forUpkeep
+	ev := head.EvidenceOf(&f.epoch)
+	ev.Floor = f.floor.tree
+	if f.forUpkeep {
+		ev.Purpose = head.ForUpkeep
+	}
+	for i, read := range f.read {
+		if !read {
+			ev.Unread = append(ev.Unread, f.epoch.Config.Mirrors.Members[i].Name)
+		}
+	}
 	for i, h := range f.witnesses {
 		if h == nil || f.slow[i] && !all {
 			continue
 		}
 		ev.Witnesses = append(ev.Witnesses, head.Answer{Name: f.name(i), Tree: h.tree})
-		for _, past := range f.retained[i] {
-			if all {
-				ev.Retained = append(ev.Retained, head.Answer{Name: f.name(i), Tree: past.tree})
-			}
-		}
 	}
 	for i, h := range f.mirrors {
 		if h != nil {

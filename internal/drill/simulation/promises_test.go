@@ -66,7 +66,6 @@ func (f *fence) checkHead(head *history, named []*history) {
 			continue
 		}
 		f.require(slices.ContainsFunc(named, func(b *history) bool { return b.contains(h) }), dropped, "the head %v lacks %v, and no ruling names it", head, h)
-		f.require(!f.vouched(h), dropped, "the ruling for %v gives up %v, which is held and has a quorum's word", head, h)
 	}
 	if !f.floor.contains(head) {
 		f.require(f.excluding(f.witnesses[:], head) < quorum, unsaved, "a quorum of answers excludes the head %v", head)
@@ -84,24 +83,4 @@ func (f *fence) checkUnruled(head *history) {
 	for _, h := range f.signed {
 		f.require(head.contains(h) || !h.contains(f.floor) || !shown.vouched(h), dropped, "the head %v lacks %v, which is held and has a quorum's word", head, h)
 	}
-}
-
-// checkOptions holds the heads that a refusal offers to the promises.
-func (f *fence) checkOptions(options []*history) {
-	for _, h := range f.signed {
-		for i, read := range f.read {
-			if h.isSaved() && h.mirrored[i] && read {
-				f.require(slices.ContainsFunc(options, func(o *history) bool { return o.contains(h) }), dropped, "mirror %d holds %v, and no ruling keeps it", i, h)
-			}
-		}
-	}
-	for _, o := range options {
-		// Where branches part, all of them vouch for a prefix that none of them ends at.
-		if f.excluding(f.mirrors[:], o) == mirrors && !f.floor.contains(o) {
-			f.require(f.vouched(o), unsaved, "every mirror excludes the option %v", o)
-		}
-	}
-	first := options[0]
-	mirrored := slices.ContainsFunc(f.world.mirrors[:], func(m *mirror) bool { return m.last.contains(first) })
-	f.require(mirrored || f.honestWitnessSaw(first), unsaved, "only liars saw %v, which is offered", first)
 }

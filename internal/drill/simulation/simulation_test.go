@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -28,7 +27,7 @@ var (
 type rules struct {
 	upkeep     func(*fence, *head.Head) (record *trust.Record, tailFrom uint64)
 	approve    func(*trust.Epoch, *trust.Record) error
-	options    func(*fence, *head.Stuck) []*head.Option
+	options    func(*fence) []head.Cut
 	allow      func(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) bool
 	recomputed func(w *world, recovery *trust.Record, adopted, root entry.Hash) error
 }
@@ -39,7 +38,7 @@ var product = rules{
 		_, err := e.CheckDraft(r)
 		return err
 	},
-	options:    func(_ *fence, stuck *head.Stuck) []*head.Option { return stuck.Options },
+	options:    func(f *fence) []head.Cut { return head.Cuts(f.evidence(true), f.pool) },
 	allow:      (*proof.Notes).Allow,
 	recomputed: checkQuarantine,
 }
@@ -114,7 +113,6 @@ func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 		{"upkeep takes a replica's head", dropped, func(r *rules) { r.upkeep, r.approve = askAReplica, compareSizes }},
 		{"trustees compare only sizes", dropped, func(r *rules) { r.approve = compareSizes }},
 		{"a ruling keeps the longest mirror", dropped, func(r *rules) { r.options = longestMirror }},
-		{"a ruling keeps the longest mirror", unsaved, func(r *rules) { r.options = longestMirror }},
 		{"a mirror compares only sizes", ahead, func(r *rules) {
 			r.allow = func(notes *proof.Notes, last, _ checkpoint.Tree, _ func(checkpoint.Tree) bool) bool {
 				return max(notes.Witnessed.Size, notes.Claimed()) >= last.Size
@@ -153,7 +151,7 @@ func compareSizes(_ *trust.Epoch, r *trust.Record) error {
 	return nil
 }
 
-func longestMirror(f *fence, _ *head.Stuck) []*head.Option {
+func longestMirror(f *fence) []head.Cut {
 	base := f.floor
 	for _, n := range f.notes {
 		if n.full && n.contains(base) && f.held(n.history) {
@@ -166,11 +164,7 @@ func longestMirror(f *fence, _ *head.Stuck) []*head.Option {
 			longest = h
 		}
 	}
-	o := &head.Option{Head: head.Describe(f.evidence(true), f.pool, f.pool.Prove(longest.tree.Size, longest.tree.Root, stitch.Quick))}
-	for _, b := range o.Outside {
-		o.GiveUp = append(o.GiveUp, b.Tree)
-	}
-	return []*head.Option{o}
+	return []head.Cut{{Tree: longest.tree, Marked: true}}
 }
 
 // noNewHole takes a recomputed list unless entries were lost since the latest recovery.

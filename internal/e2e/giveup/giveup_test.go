@@ -9,15 +9,21 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 )
 
+// Only in an epoch of the old kind do witnesses cosign a round that no mirror has.
+var oldKind = cluster.Options{Replicas: 1, Witnesses: 40, Quorum: 25, OldKind: true}
+
 func TestMain(m *testing.M) { site.Main(m) }
 
 // Only the log key is misused. Every witness and mirror is honest and online.
-func TestTheOfferedRulingKeepsTheSavedRound(t *testing.T) {
-	s := site.Found(t)
+func TestACutOnOfferKeepsTheSavedRoundAndItsRivalIsNotMarked(t *testing.T) {
+	s := site.FoundWith(t, oldKind)
 	member := s.Client()
 	acme, acmeKey := s.Enrol(member, "ACME")
 	rival, rivalKey := s.Enrol(member, "RIVAL")
@@ -45,8 +51,13 @@ func TestTheOfferedRulingKeepsTheSavedRound(t *testing.T) {
 	// The witnesses then sign one more round on top of it, which is withheld.
 	s.Show(served, s.Forge(served, false, func(in *intruder.Intruder) { s.Check(in.Raw([]byte("withheld"))) }), site.Span(0, 40)...)
 
-	s.Recover(2, "--source", s.Disk)
-	s.Recover(0, "--source", s.Disk, "--ruling", s.GiveUp()) // as docs/recovery.md says: "Copy it from refusal.give_up"
+	// The answers fit either mirror's round, so neither is marked.
+	r := s.Refused(audit.MissingEntries, []string{"members' receipts", "may be lost"}, "--source", s.Disk)
+	isMarked := func(c head.Cut) bool { return c.Marked }
+	if !slices.Contains(r.Cuts, head.Cut{Tree: saved.Tree}) || slices.ContainsFunc(r.Cuts, isMarked) || r.AtRisk.End < saved.Tree.Size {
+		t.Fatalf("it says: %v", &r)
+	}
+	s.Recover(0, "--source", s.Disk, "--cut-at", audit.CutName(saved.Tree))
 	out, status := s.Text("verify", "--trust", s.Trust, filepath.Join(s.AuditDir, "certificate"), "--log", s.Seed())
 	t.Logf("verify --log: exit %d\n%s", status, out)
 	s.Serve()
@@ -57,8 +68,8 @@ func TestTheOfferedRulingKeepsTheSavedRound(t *testing.T) {
 
 // The same, over many rounds. The mirrors are shown each round's witnesses, as they
 // demand, but never the mirrors' own lines, so they hold no fully cosigned checkpoint past the first.
-func TestTheOfferedRulingKeepsManySavedRounds(t *testing.T) {
-	s := site.Found(t)
+func TestTheMarkedCutKeepsManySavedRounds(t *testing.T) {
+	s := site.FoundWith(t, oldKind)
 	member := s.Client()
 	acme, acmeKey := s.Enrol(member, "ACME")
 	s.StopReplicas()
@@ -82,7 +93,7 @@ func TestTheOfferedRulingKeepsManySavedRounds(t *testing.T) {
 	}
 	s.Show(served, s.Forge(served, false, func(in *intruder.Intruder) { s.Check(in.Raw([]byte("withheld"))) }), site.Span(0, 40)...)
 	s.Recover(2, "--source", s.Disk)
-	s.Recover(0, "--source", s.Disk, "--ruling", s.GiveUp())
+	s.Recover(0, "--source", s.Disk, s.Cut())
 	s.Serve()
 	lost, after := 0, s.Client()
 	for i := range rounds {

@@ -1,7 +1,6 @@
 package incidents
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -21,11 +20,11 @@ import (
 
 func words(w ...string) []string { return w }
 
-// finish completes a recovery under the ruling that the refusal asked for, and
+// finish completes a recovery under a ruling or a cut, and
 // fails unless the certificate owns up to it and the registry serves again.
-func (s *incident) finish(head checkpoint.Tree, admission string, sources ...string) {
+func (s *incident) finish(head checkpoint.Tree, admission string, args ...string) {
 	s.Helper()
-	if r := s.Recover(0, append(sources, "--ruling", s.GiveUp())...); r.Head != head {
+	if r := s.Recover(0, args...); r.Head != head {
 		s.Fatalf("the head is %v, want %v", r.Head, head)
 	}
 	if v := s.Verify(0, "--log", s.Seed(), "--log", s.Disk); !v.GivesUp || !v.Recomputed || !strings.Contains(strings.Join(v.NotProven, "\n"), admission) {
@@ -34,7 +33,7 @@ func (s *incident) finish(head checkpoint.Tree, admission string, sources ...str
 	s.Serve()
 }
 
-func TestTooFewWitnessesAreRefusedAndALostTailNeedsARuling(t *testing.T) {
+func TestTooFewWitnessesAreRefusedAndALostTailNeedsACut(t *testing.T) {
 	s := breakIn(t)
 	_, lost := s.Branch(40, 0, 1, 2, 3, 4)
 	s.Check(s.Stop(s.Witnesses[4:]...))
@@ -42,31 +41,38 @@ func TestTooFewWitnessesAreRefusedAndALostTailNeedsARuling(t *testing.T) {
 
 	s.Check(s.Start(s.Context(), s.Witnesses[4:]...))
 	s.Check(s.Wait(s.Context(), s.Witnesses[4:]...))
-	s.Refused(audit.MissingEntries, words(fmt.Sprintf("entries %d to %d are in no source", s.saved.Size, lost.Size-1), "--source", "give_up"), "--source", s.Disk)
-	s.finish(s.saved, "GAVE IT UP", "--source", s.Disk)
+	s.Refused(audit.MissingEntries, words(fmt.Sprintf("entries %d to %d are in no source", s.saved.Size, lost.Size-1), "--source", "--cut-at", "may be lost"), "--source", s.Disk)
+	cut := s.Cut()
+	if _, status := s.Text(s.RecoverArgs("--source", s.Disk, "--cut-at", fmt.Sprint(s.saved.Size))...); status != 1 {
+		t.Errorf("a cut by size alone ends with status %d", status)
+	}
+	s.Refused(audit.BadCut, nil, "--source", s.Disk, "--cut-at", audit.CutName(lost.Tree))
+	s.finish(s.saved, "GAVE IT UP", "--source", s.Disk, cut)
 }
 
-func TestACopyThatTurnsUpSparesTheRuling(t *testing.T) {
+func TestACopyThatTurnsUpSparesTheCut(t *testing.T) {
 	s := breakIn(t)
 	dir, signed := s.Branch(3, 0, 1, 2, 3, 4)
 	s.Refused(audit.MissingEntries, nil)
-	if r := s.Recover(0, "--source", dir, "--ruling", s.GiveUp()); r.Head != signed.Tree || r.Quarantined != 3 || s.Verify(0).GivesUp {
+	if r := s.Recover(0, "--source", dir, s.Cut()); r.Head != signed.Tree || r.Quarantined != 3 || s.Verify(0).GivesUp {
 		t.Fatalf("%+v", r)
 	}
 	s.Serve()
 }
 
-func TestSplitWitnessesAreNamedAsSuchAndARulingMustNameEnoughOfThem(t *testing.T) {
+func TestSplitWitnessesAreNamedAsSuchAndOnlyACutGetsPastThem(t *testing.T) {
 	s := breakIn(t)
 	left, short := s.Branch(2, 0, 1, 2, 3)
 	right, long := s.Branch(80, 4, 5)
 	third, _ := s.Branch(9, 6)
 	s.Check(s.Stop(s.Mirrors[0])) // with every mirror's answer, all three branches would be proven unsaved
 	sources := words("--source", left, "--source", right, "--source", third, "--skip-mirror", s.Mirrors[0].Name)
-	s.Refused(audit.Scattered, words("split", "more than 4 of their answers", short.Root.String(), long.Root.String(), "more copies will not help"), sources...)
-	one := s.Ruling(fmt.Sprintf(`{"give_up": {"branches": [%s]}}`, must(json.Marshal(short.Tree))))
-	s.Refused(audit.Scattered, words("does not name enough"), append(sources, "--ruling", one)...)
-	s.finish(short.Tree, "GAVE IT UP", sources...) // which the silent mirror and a lying one may have saved
+	r := s.Refused(audit.Scattered, words("split", "more than 4 of their answers", "more copies will not help"), sources...)
+	if len(r.Cuts) != 1 || r.Cuts[0].Marked || r.AtRisk.First != s.saved.Size || r.AtRisk.End < short.Size {
+		t.Fatalf("the silent mirror and a lying one may have saved %d entries, and it says: %v", short.Size, &r)
+	}
+	s.Refused(audit.BadCut, words("never saved"), append(sources, "--cut-at", audit.CutName(long.Tree))...)
+	s.finish(short.Tree, "GAVE IT UP", append(sources, "--cut-at", audit.CutName(short.Tree))...)
 }
 
 func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
@@ -83,7 +89,7 @@ func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
 	s.Serve()
 }
 
-func TestTooManyLiarsAreNamedAndNoRulingHelps(t *testing.T) {
+func TestTooManyLiarsAreNamedAndNoCutHelps(t *testing.T) {
 	s := breakIn(t)
 	left, first := s.Branch(2, 0, 1, 2, 3, 4)
 	right, second := s.Branch(9, 5, 6)
@@ -94,9 +100,8 @@ func TestTooManyLiarsAreNamedAndNoRulingHelps(t *testing.T) {
 	}
 	s.Check(archive.PutCheckpoint(left, first.Bytes()))
 	s.Check(archive.PutCheckpoint(right, second.Bytes()))
-	both := s.Ruling(fmt.Sprintf(`{"give_up": {"branches": %s}}`, must(json.Marshal([]checkpoint.Tree{first.Tree, second.Tree}))))
-	r := s.Refused(audit.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--ruling", both)
-	if !slices.Equal(r.Conflict.Liars, liars) || r.GiveUp != nil {
+	r := s.Refused(audit.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--cut-at", audit.CutName(first.Tree))
+	if !slices.Equal(r.Conflict.Liars, liars) || r.GiveUp != nil || r.Cuts != nil {
 		t.Fatalf("named %v, want %v", r.Conflict.Liars, liars)
 	}
 }
@@ -124,7 +129,7 @@ func TestAHoleNeedsARulingAndTheRegistryServesAroundIt(t *testing.T) {
 
 	s.Refused(audit.MissingEntries, words("entries 51200 to 51455"), "--source", s.Disk)
 	s.Refused(audit.MissingEntries, words("does not name them all"), "--source", s.Disk, "--ruling", s.Ruling(`{"give_up": {"entries": [{"first": 51200, "end": 51455}]}}`))
-	s.finish(head.Tree, "GAVE THEM UP", "--source", s.Disk)
+	s.finish(head.Tree, "GAVE THEM UP", "--source", s.Disk, "--ruling", s.GiveUp())
 }
 
 // Two copies are wrong by turns, and rehashed, in more places than any search could settle.

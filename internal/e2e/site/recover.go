@@ -80,3 +80,16 @@ func (s *Site) Serve() {
 	s.Check(s.WaitServing(s.Context()))
 	s.JSON(0, "pool", "add", "203.0.113.0/24", "--trust", s.Trust, "--key", s.NewPoolKey)
 }
+
+// Cut returns the --cut-at of the marked cut that the refusal lists, or else of its only one.
+func (s *Site) Cut() string {
+	s.Helper()
+	cuts := Must(audit.ReadFindings(s.AuditDir)).Refusal.Cuts
+	for _, c := range cuts {
+		if c.Marked || len(cuts) == 1 {
+			return "--cut-at=" + audit.CutName(c.Tree)
+		}
+	}
+	s.Fatalf("none of the cuts is marked: %v", cuts)
+	return ""
+}

@@ -50,7 +50,7 @@ func TestAuditFindsAnEarlierUpkeepThatDroppedSavedUpdates(t *testing.T) {
 	s.Check(in.Close())
 
 	s.Refused(audit.BadUpkeep, []string{"the upkeep that opened epoch 2"}, "--source", rewritten)
-	s.Recover(0, "--source", rewritten, "--ruling", s.GiveUp())
+	s.Recover(0, "--source", rewritten, s.Cut())
 	verified := s.Verify(0, "--log", s.Seed())
 	if !verified.GivesUp || !slices.ContainsFunc(verified.NotProven, func(line string) bool { return strings.Contains(line, "GAVE IT UP") }) {
 		t.Errorf("the certificate is silent about the loss: %q", verified.NotProven)

@@ -30,7 +30,7 @@ const (
 	maxFraming = 1 << 18
 )
 
-// A Tail is consecutive entries of the log. Only Held leaves any of them nil.
+// A Tail is consecutive entries of the log. In one that a recovery of a release up to 0.7.0 kept, some may be nil.
 type Tail struct {
 	Version int      `json:"version"`
 	First   uint64   `json:"first"`
@@ -44,47 +44,17 @@ type Tail struct {
 // Of reads the entries of a tree from index first on. It fails if any is in no source,
 // or if they are too large to be read back.
 func Of(tree *stitch.Tree, first uint64) (*Tail, error) {
-	reader := tree.NewReader()
-	return collect(first, tree.Size(), func(index uint64) ([]byte, error) {
-		entry := reader.Entry(index)
-		if entry == nil {
-			return nil, fmt.Errorf("entry %d was witnessed, and is in no source", index)
-		}
-		return entry, nil
-	})
-}
-
-// Held is Of, but goes on past entries that are in no source. It is to replace an earlier tail,
-// which may be nil, and so keeps that one's entries wherever the tree gives none.
-func Held(tree *stitch.Tree, first uint64, earlier *Tail) (*Tail, error) {
 	reader, end := tree.NewReader(), tree.Size()
-	if earlier != nil {
-		first, end = min(first, earlier.First), max(end, earlier.End())
-	}
-	t, err := collect(first, end, func(index uint64) ([]byte, error) {
-		entry := reader.Entry(index)
-		if entry == nil && earlier != nil && earlier.First <= index && index < earlier.End() {
-			entry = earlier.Entries[index-earlier.First]
-		}
-		return entry, nil
-	})
-	if err == nil && earlier != nil {
-		t.Witnessed, t.Saved = earlier.Witnessed, earlier.Saved
-	}
-	return t, err
-}
-
-func collect(first, end uint64, read func(index uint64) ([]byte, error)) (*Tail, error) {
 	if end > first+maxEntries {
 		return nil, fmt.Errorf("the witnesses are at size %d, and no source shows a fully cosigned checkpoint beyond size %d", end, first)
 	}
 	t, size := &Tail{Version: version, First: first}, maxFraming
 	for index := first; index < end; index++ {
-		entry, err := read(index)
-		if err != nil {
-			return nil, err
+		entry := reader.Entry(index)
+		if entry == nil {
+			return nil, fmt.Errorf("entry %d was witnessed, and is in no source", index)
 		}
-		size += max(base64.StdEncoding.EncodedLen(len(entry))+len(`"",`), len("null,"))
+		size += base64.StdEncoding.EncodedLen(len(entry)) + len(`"",`)
 		if size > maxBytes {
 			return nil, fmt.Errorf("the entries from %d on take over %d MiB in a file, far more than a leader leaves unsaved: run an audit", first, maxBytes>>20)
 		}

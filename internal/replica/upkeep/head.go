@@ -47,6 +47,7 @@ func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.F
 	}
 	epoch := j.Chain.Current()
 	record := epoch.Draft(trust.Upkeep, head, order, fencing.Answers())
+	record.Escrow = s.Head.Escrow
 	return record, addEvidence(epoch, record, s, unsaved)
 }
 

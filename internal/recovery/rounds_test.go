@@ -1,20 +1,26 @@
 package recovery_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -95,77 +101,6 @@ func (s *scene) claim(claimed round, liars ...*node) {
 	}, liars...)
 }
 
-// giveUp takes the ruling that a refusal offers, and fails unless it keeps exactly want.
-func (s *scene) giveUp(cause audit.Cause, want round) {
-	s.Helper()
-	refusal, _ := s.refused(cause)
-	if refusal.GiveUp == nil {
-		s.Fatalf("no ruling is offered: %v", refusal)
-	}
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	s.recover()
-	if _, v := s.certified(); v.Record.Head != want.Tree {
-		s.Fatalf("the ruling kept %d entries, and %d were saved", v.Record.Head.Size, want.Size)
-	}
-}
-
-func TestALyingMirrorCannotChooseWhatARulingKeeps(t *testing.T) {
-	for name, rounds := range map[string]int{"it claims an extension": 0, "it claims a fork from before saved rounds": 3} {
-		t.Run(name, func(t *testing.T) {
-			s := start(t, history.Standard)
-			saved := s.planted()
-			claimed := s.grow(saved, "claimed", 900)
-			for range rounds {
-				saved = s.grow(saved, "saved", 100, s.witnesses...)
-				s.feed(saved, s.mirrors[:2]...)
-			}
-			s.grow(saved, "x", 2, s.witnesses[:20]...)
-			s.grow(saved, "y", 2, s.witnesses[20:]...)
-			s.claim(claimed, s.mirrors[2])
-			s.options.Sources.Locations = []string{claimed.dir}
-			s.giveUp(audit.Scattered, saved)
-		})
-	}
-}
-
-func TestLosingTheLastBatchGivesUpOnlyThat(t *testing.T) {
-	s := generate(t, history.Standard, history.MinChanges)
-	s.startWitnesses()
-	kept := s.grow(s.planted(), "kept", 500, s.witnesses[:28]...)
-	s.grow(kept, "lost", 11, s.witnesses[:28]...)
-	setDown(true, s.witnesses[28:]...)
-	s.loseMirrors()
-	s.options.Sources.Locations = []string{kept.dir}
-	refusal, _ := s.refused(audit.MissingEntries)
-
-	// The same ruling must not keep less in a run that cannot ask what they retain.
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
-	setDown(true, s.witnesses[:4]...)
-	if again, _ := s.refused(audit.MissingEntries); !strings.Contains(again.WayOn, "keeps at least") {
-		t.Errorf("the way on: %s", again.WayOn)
-	}
-	setDown(false, s.witnesses[:4]...)
-	s.options.Ruling = nil
-	s.giveUp(audit.MissingEntries, kept)
-}
-
-func TestARoundInDoubtIsOfferedBothWays(t *testing.T) {
-	s := start(t, history.Standard)
-	base := s.planted()
-	claimed := s.grow(base, "claimed", 5)
-	s.grow(base, "withheld", 9, s.witnesses...)
-	s.claim(claimed, s.mirrors[2])
-	s.options.Sources.Locations = []string{claimed.dir}
-	refusal, _ := s.refused(audit.MissingEntries)
-	if c := refusal.Choices; len(c) != 2 || c[0].Head != base.Tree || c[1].Head != claimed.Tree || c[1].Doubt.Mirrors != 1 {
-		t.Fatalf("the choices are %+v", c)
-	}
-	s.options.Ruling = &audit.Draft{GiveUp: refusal.Choices[1].GiveUp}
-	if head := s.recover().Record.Head; head != claimed.Tree {
-		t.Fatalf("the trustees chose %v, and got %v", claimed.Tree, head)
-	}
-}
-
 func TestADeadBranchDatesNoTheft(t *testing.T) {
 	s := start(t, history.Standard)
 	base := s.planted()
@@ -213,4 +148,61 @@ func (s *scene) add(w *node, request gate.Request) (checkpoint.Signature, error)
 		request.Term = term
 		return w.witness.Store().Add(request, time.Now())
 	})
+}
+
+// falsify has a mirror serve junk for the entries of the tiles with these indexes in them.
+func falsify(mirror *node, indexes ...uint64) {
+	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
+		isHidden := slices.ContainsFunc(indexes, func(index uint64) bool {
+			return strings.HasPrefix(r.URL.Path, fmt.Sprintf("/log/tile/entries/%03d", index/segment.TileSize))
+		})
+		if isHidden {
+			_, _ = w.Write(bytes.Repeat([]byte("\x00\x01x"), segment.TileSize))
+		}
+		return isHidden
+	}, mirror)
+}
+
+// flood has witnesses sign so many checkpoints after a round that one reply cannot show what they forgot.
+func (s *scene) flood(from round, witnesses ...*node) {
+	last := s.grow(from, "flood", cosign.MaxRetained)
+	a := must(archive.Open(last.dir, archive.Options{}))
+	defer func() { s.check(a.Close()) }()
+	signer := must(s.chain.Current().Signer(s.Key("log")))
+	var requests []gate.Request
+	for size := from.Size + 1; size <= last.Size; size++ {
+		signed := signer.Sign(checkpoint.Tree{Size: size, Root: must(a.Log.Root(size))})
+		requests = append(requests, gate.Request{Old: size - 1, Proof: must(a.Log.ProveConsistency(size-1, size)), Signed: signed})
+	}
+	var wg sync.WaitGroup
+	for _, w := range witnesses {
+		wg.Go(func() {
+			for i, request := range requests {
+				if i == 0 { // it skips the round, and so looks like one that has forgotten it
+					request.Old, request.Proof = s.Head.Size, must(a.Log.ProveConsistency(s.Head.Size, request.Signed.Size))
+				}
+				must(s.add(w, request))
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// hideByFlood leaves the witnesses split, and unable to show that they never signed a round that follows base.
+func (s *scene) hideByFlood(base, forgotten round) {
+	s.flood(forgotten, s.witnesses[:16]...)
+	s.grow(base, "withheld", 9, s.witnesses[16:]...)
+}
+
+// lose takes a mirror down for good.
+func (s *scene) lose(mirror *node) {
+	setDown(true, mirror)
+	s.options.Sources.SkipMirrors = append(s.options.Sources.SkipMirrors, mirror.name)
+}
+
+// withNote returns the directory of a round, which then shows its note as a replica's does.
+func (s *scene) withNote(r round) string {
+	a := must(archive.Open(r.dir, archive.Options{}))
+	s.check(errors.Join(a.PutCheckpoint(r.Bytes()), a.Close()))
+	return r.dir
 }

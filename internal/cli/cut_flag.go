@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit"
+)
+
+// cutFlag is --cut-at. It leaves the tree nil unless it is given.
+type cutFlag struct{ tree **checkpoint.Tree }
+
+func (f cutFlag) Set(text string) error {
+	tree, err := audit.ParseCut(text)
+	*f.tree = &tree
+	return err
+}
+
+func (f cutFlag) String() string {
+	if *f.tree == nil {
+		return ""
+	}
+	return audit.CutName(**f.tree)
+}
+
+func (cutFlag) Type() string { return "SIZE:ROOT" }
