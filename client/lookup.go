@@ -53,8 +53,22 @@ func (c *Client) Find(ctx context.Context, query string) (*Answer, error) {
 	return c.Lookup(ctx, q)
 }
 
-// Lookup answers one query. That nothing matches is an answer, and is proven too.
+// Lookup answers one query. That nothing matches is an answer, and is proven too. If a handle
+// is nobody's but is the key of an imported organisation, the answer is that for the holder's id.
 func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
+	answer, err := c.lookup(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if byKey, ok := answer.ByOrganisation(); ok {
+		if other, err := c.lookup(ctx, byKey); err != nil || other.Holder != nil {
+			return other, err
+		}
+	}
+	return answer, nil
+}
+
+func (c *Client) lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	if err := q.Check(); err != nil {
 		return nil, err
 	}

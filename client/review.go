@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -25,6 +27,8 @@ type Review struct {
 	Signers   []Signer     `json:"signers"`
 	// Bindings are the keys that an order gives every role.
 	Bindings []Binding `json:"bindings,omitempty"`
+	// Dated is the day that the statistics will give a transfer, if its stamp has one.
+	Dated string `json:"dated,omitempty"`
 	// Assignments is set for a transfer.
 	Assignments *Assignments `json:"assignments,omitempty"`
 	// Warnings are reasons why the change would be refused as it stands, or may be
@@ -81,6 +85,7 @@ func (c *Change) Review() *Review {
 	handles := map[entry.HolderID]string{}
 	for _, handle := range c.Handles {
 		handles[entry.ImportedHolder(handle)] = handle
+		handles[entry.ImportedOrganisation(handle)] = handle
 	}
 	for _, id := range c.Parties() {
 		r.Parties = append(r.Parties, Party{id, handles[id]})
@@ -88,6 +93,9 @@ func (c *Change) Review() *Review {
 	switch op := c.Op.(type) {
 	case *entry.Transfer:
 		r.Assignments = &Assignments{Count: c.Assignments, Kept: op.KeepAssignments}
+		if drafted, ok := fields.Drafted(c.Stamp); ok {
+			r.Dated = drafted.Format(time.DateOnly)
+		}
 	case *entry.BindKeys:
 		r.listBindings(op)
 	}
@@ -225,6 +233,9 @@ func (r *Review) String() string {
 			fmt.Fprintf(&s, "  gets    %s\n", key)
 		}
 		delete(keys, party.ID)
+	}
+	if r.Dated != "" {
+		fmt.Fprintf(&s, "dated     %s, which becomes the date of these numbers\n", r.Dated)
 	}
 	if r.Assignments != nil {
 		fmt.Fprintf(&s, "records   %s\n", r.Assignments)

@@ -53,7 +53,7 @@ type Hash [32]byte
 // ID identifies a change: the hash of its body, which is what its keys sign.
 type ID = Hash
 
-// HolderID identifies a holder: the ID of its enrolment, ImportedHolder, or Pool.
+// HolderID identifies a holder: the ID of its enrolment, ImportedHolder, ImportedOrganisation, or Pool.
 type HolderID = Hash
 
 // Pool is the holder of the numbers that are not allocated. Its contacts are

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/internal/codec"
 )
@@ -20,6 +21,12 @@ const (
 
 // ImportedHolder is the identity of the holder with this id in the import manifest.
 func ImportedHolder(id string) HolderID { return Sum(importedDomain, []byte(id)) }
+
+// ImportedOrganisation is the identity of an imported holder whose organisation object has this
+// key, in any case, while its handle is another id. No id has a blank, so none has this identity.
+func ImportedOrganisation(key string) HolderID {
+	return ImportedHolder("organisation " + strings.ToUpper(key))
+}
 
 // ImportHash is how the founding record, or the chunk before, names a chunk.
 func ImportHash(chunk []byte) Hash { return Sum(importDomain, chunk) }

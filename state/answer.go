@@ -37,6 +37,17 @@ type Answer struct {
 	Next *Query `json:"next,omitempty"`
 }
 
+// ByOrganisation returns, if nobody has the handle that was asked for, the same query
+// for the holder whose organisation would have been imported under that key.
+func (a *Answer) ByOrganisation() (Query, bool) {
+	q := a.Query
+	if q.Handle == "" || a.Holder != nil || len(a.Ambiguous) > 0 {
+		return q, false
+	}
+	q.Holder, q.Handle = entry.ImportedOrganisation(q.Handle), ""
+	return q, true
+}
+
 // Origin says how something came to be as it is.
 type Origin struct {
 	// Index is the log entry that last wrote it.
@@ -70,6 +81,8 @@ type Holding struct {
 	Handle string         `json:"handle"`
 	Origin
 	Evidence []rules.DocumentRef `json:"evidence,omitempty"`
+	// Stamp is that of the change which gave the holder these numbers.
+	Stamp entry.Stamp `json:"-"`
 }
 
 // A Holder is an organization that can hold numbers.
@@ -236,6 +249,7 @@ func showHolding(h rules.Holding, handle string) Holding {
 		Handle:   handle,
 		Origin:   Origin{Index: h.Since.Index, Imported: h.Imported, Order: h.Since.Order},
 		Evidence: h.Evidence,
+		Stamp:    h.Stamp,
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -39,7 +40,12 @@ func (d *drafting) holder(name string) entry.HolderID {
 	if err != nil {
 		return entry.HolderID{}
 	}
-	d.handles = append(d.handles, answer.Handle)
+	// Only the name that an identity was made from can be checked offline.
+	if key := answer.Fields[rpsl.FieldOrganisation]; entry.ImportedOrganisation(key) == answer.ID {
+		d.handles = append(d.handles, key)
+	} else {
+		d.handles = append(d.handles, answer.Handle)
+	}
 	return answer.ID
 }
 

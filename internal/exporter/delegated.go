@@ -10,7 +10,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -24,13 +26,13 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 	end := v.Time.UTC().Format("20060102")
 	for _, r := range t.rows {
 		registry := cmp.Or(r.registry, t.registry)
-		day := date(r)
+		day := t.date(r)
 		if day > "1" && (start == "" || day < start) {
 			start = day
 		}
-		for _, block := range blocks(r.Range) {
+		for _, block := range t.lines(r) {
 			first, value := startAndValue(block)
-			lines = append(lines, strings.Join([]string{registry, country(r), r.Family.String(), first, value, day, status(r)}, "|")+t.tail(r))
+			lines = append(lines, strings.Join([]string{registry, t.country(r), r.Family.String(), first, value, day, status(r)}, "|")+t.tail(r))
 			counts[r.Family]++
 		}
 	}
@@ -55,19 +57,35 @@ func serial(n checkpoint.Number) uint64 {
 // fromRow reports whether an own record was imported from a delegated file.
 func fromRow(fields rules.Table) bool { return fields.Get(rpsl.FieldStatus) != "" }
 
-func country(r row) string {
-	if !fromRow(r.fields) {
-		return cmp.Or(rpsl.Country(r.fields.Get("country")), "ZZ")
-	}
+// country is empty only for a row that was imported without one. One that was imported goes out as it came.
+func (t *table) country(r row) string {
 	code := r.fields.Get(rpsl.FieldCountry)
-	if !strings.EqualFold(rpsl.Country(code), code) {
-		return "ZZ"
+	switch {
+	case code == "" && fromRow(r.fields) && r.registryValue(rpsl.FieldStatus) != "":
+		return ""
+	case code != "" && (fields.Valid(rpsl.FieldCountry, code) || code == r.importedValue(rpsl.FieldCountry)):
+		return code
+	case code != "":
+		return unknownCountry
 	}
-	return code
+	return cmp.Or(countryIn(r.fields), t.receiversCountry(r), unknownCountry)
+}
+
+// lines returns the ranges that r is written as. One record may describe several imported rows.
+func (t *table) lines(r row) (lines []number.Range) {
+	imported := spans.Overlapping(t.founding.rows, r.Range)
+	if len(imported) < 2 || !r.imported {
+		return blocks(r.Range)
+	}
+	for _, part := range imported {
+		within, _ := part.Intersect(r.Range)
+		lines = append(lines, blocks(within)...)
+	}
+	return lines
 }
 
 // date is empty only for free numbers, and for a row that was imported without one.
-func date(r row) string {
+func (t *table) date(r row) string {
 	day := r.fields.Get(rpsl.FieldDate)
 	switch {
 	case rpsl.IsRowDate(day):
@@ -75,7 +93,7 @@ func date(r row) string {
 	case r.holder == entry.Pool || day == "" && r.importedValue(rpsl.FieldStatus) != "":
 		return ""
 	}
-	return rpsl.NoDate
+	return cmp.Or(t.dayMoved(r), rpsl.NoDate)
 }
 
 // blocks cuts IPv6 ranges into prefixes, the only form in which both formats have them.

@@ -31,8 +31,9 @@ type View struct {
 	Time       time.Time
 	// Registry is the registry's name, for rows that were not imported with one.
 	Registry string
-	// imported is the holders by the names that they were imported with.
-	imported map[string]entry.HolderID
+	founding founding
+	// orders has the stamps of the orders that gave holders their numbers, by index.
+	orders map[uint64]entry.Stamp
 }
 
 // A row is a run of one holder's numbers with one own record, or with none.
@@ -158,18 +159,19 @@ type table struct {
 	ids, orgs map[entry.HolderID]string
 	// labelled is the reverse of ids and of orgs, by rules.FoldHandle.
 	labelled map[string]entry.HolderID
-	// imported is the view's.
-	imported map[string]entry.HolderID
+	founding founding
 	// holds says whether a holder has any numbers.
 	holds map[entry.HolderID]bool
 	// moved is the numbers that have changed hands since the import, in order.
-	moved []row
+	moved []move
+	// countries has each holder's country, if it is known.
+	countries map[entry.HolderID]string
 }
 
 func newTable(v View) *table {
 	t := &table{
 		ids: map[entry.HolderID]string{}, orgs: map[entry.HolderID]string{}, holds: map[entry.HolderID]bool{},
-		labelled: map[string]entry.HolderID{}, imported: v.imported,
+		labelled: map[string]entry.HolderID{}, founding: v.founding,
 	}
 	for _, f := range number.Families {
 		holdings := v.State.Holdings(f.All(), nil)
@@ -177,13 +179,14 @@ func newTable(v View) *table {
 		for _, h := range holdings {
 			t.holds[h.Holder] = true
 			if !h.Imported {
-				t.moved = append(t.moved, row{Range: h.Range, holder: h.Holder})
+				t.moved = append(t.moved, v.moveOf(h))
 			}
 		}
 	}
 	t.findAssigned(v.State)
 	t.nameRegistries(v.Registry)
 	t.nameHolders(v.State)
+	t.findCountries(v.State)
 	return t
 }
 

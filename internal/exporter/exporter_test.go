@@ -59,13 +59,13 @@ func TestFilesSurviveTheRoundTrip(t *testing.T) {
 
 func TestTransferredNumbersAreExportedUnderTheirNewHolder(t *testing.T) {
 	r := newRegistry(t, samples...)
-	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("10.0.128.0/17")}, "alice", "bob")
-	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("2001:db8::-2001:db8::2")}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.128.0/17")}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("2001:db8::-2001:db8::2")}, "alice", "bob")
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	for _, want := range []string{
 		"example|BR|ipv4|10.0.0.0|32768|20010203|allocated|310248\n",
-		"example|ZZ|ipv4|10.0.128.0|32768|00000000|allocated|F36B9F4B\n",
-		"example|ZZ|ipv6|2001:db8::2|128|00000000|allocated|F36B9F4B\n",
+		"example|PE|ipv4|10.0.128.0|32768|00000000|allocated|F36B9F4B\n",
+		"example|PE|ipv6|2001:db8::2|128|00000000|allocated|F36B9F4B\n",
 		"inetnum:        10.0.128.0 - 10.0.255.255\norg:            F36B9F4B\n",
 	} {
 		if !strings.Contains(rows+dump, want) {
@@ -78,12 +78,12 @@ func TestTransferredNumbersAreExportedUnderTheirNewHolder(t *testing.T) {
 func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 	r := newRegistry(t, samples...)
 	const row, object = "example|PE|ipv4|203.0.113.0|256||allocated|F36B9F4B", "\n\ninetnum: 203.0.113.0/24"
-	r.do(write(entry.CodeEditRecord, bob, entry.KindHolding, "192.0.2.0/24", map[string]string{
+	r.do(write(entry.CodeEditRecord, r.bob, entry.KindHolding, "192.0.2.0/24", map[string]string{
 		rpsl.FieldCountry: "PE\n" + row, rpsl.FieldDate: "|", rpsl.FieldRegistry: "a|b", rpsl.FieldStatus: "reserved",
 		rpsl.FieldTail: "|310248|x\n" + row, "org": "ORG-AC1-EX", "descr": object, "inetnum": "203.0.113.0/24",
 	}), "bob")
-	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "192.0.2.0/25", map[string]string{rpsl.FieldDuplicates: "x" + object}), "bob")
-	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{rpsl.FieldOrganisation: "310248"})}, "bob")
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindAssignment, "192.0.2.0/25", map[string]string{rpsl.FieldDuplicates: "x" + object}), "bob")
+	r.do(&entry.SetFields{Holder: r.bob, Fields: entry.NewFields(map[string]string{rpsl.FieldOrganisation: "310248"})}, "bob")
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	if strings.Contains(rows, "203.0.113") || !strings.Contains(rows, "example|ZZ|ipv4|192.0.2.0|256|00000000|allocated|F36B9F4B\n") {
 		t.Errorf("got rows\n%s", rows)
@@ -98,11 +98,11 @@ func TestAHoldersFieldsCannotForgeRowsOrObjects(t *testing.T) {
 func TestAHoldersFieldIsNeverTheRegistrysWord(t *testing.T) {
 	r := newRegistry(t, samples...)
 	own := map[string]string{"org": "310248", "status": "assigned", "source": "billing", "descr": "a\u2028org: 310248"}
-	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "10.1.1.0/24", own), "bob")
-	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "10.1.2.0/24", map[string]string{rpsl.FieldDuplicates: "org: 310248\nsource: billing"}), "bob")
-	r.do(write(entry.CodeEditRecord, alice, entry.KindAssignment, "10.0.2.0/24", map[string]string{"source": "billing"}), "alice")
-	r.do(write(entry.CodeEditRecord, bob, entry.KindHolding, "192.0.2.0/24", map[string]string{rpsl.FieldRegistry: "other", "source": "billing"}), "bob")
-	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(own)}, "bob")
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindAssignment, "10.1.1.0/24", own), "bob")
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindAssignment, "10.1.2.0/24", map[string]string{rpsl.FieldDuplicates: "org: 310248\nsource: billing"}), "bob")
+	r.do(write(entry.CodeEditRecord, r.alice, entry.KindAssignment, "10.0.2.0/24", map[string]string{"source": "billing"}), "alice")
+	r.do(write(entry.CodeEditRecord, r.bob, entry.KindHolding, "192.0.2.0/24", map[string]string{rpsl.FieldRegistry: "other", "source": "billing"}), "bob")
+	r.do(&entry.SetFields{Holder: r.bob, Fields: entry.NewFields(own)}, "bob")
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	if !strings.Contains(rows, "\nexample|PE|ipv4|192.0.2.0|") {
 		t.Errorf("got rows\n%s", rows)
@@ -124,9 +124,9 @@ func TestExportThatWasCutBetweenObjectsDoesNotImport(t *testing.T) {
 
 func TestNoHolderCanTakeTheNameThatAnotherIsExportedUnder(t *testing.T) {
 	r := newRegistry(t, samples...)
-	byID := alice.String()[:32]
-	r.do(&entry.SetFields{Holder: alice, Fields: entry.NewFields(map[string]string{entry.FieldHandle: "unfit|for a column"})}, "alice")
-	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{entry.FieldHandle: byID})}, "bob")
+	byID := r.alice.String()[:32]
+	r.do(&entry.SetFields{Holder: r.alice, Fields: entry.NewFields(map[string]string{entry.FieldHandle: "unfit|for a column"})}, "alice")
+	r.do(&entry.SetFields{Holder: r.bob, Fields: entry.NewFields(map[string]string{entry.FieldHandle: byID})}, "bob")
 	for _, row := range dataRows(r.export("delegated", everything)) {
 		if strings.Contains(row, "|192.0.2.0|") && strings.Contains(row, byID) || strings.Contains(row, "|10.0.0.0|") && !strings.Contains(row, byID) {
 			t.Errorf("%s has the wrong holder", row)
@@ -140,10 +140,10 @@ func TestDifferencesBringACopyUpToDate(t *testing.T) {
 	if lines := r.catchUp(d, since); len(lines) != 2 {
 		t.Errorf("nothing changed, but got %+v", lines)
 	}
-	r.do(write(entry.CodeDeleteRecord, alice, entry.KindAssignment, "10.0.2.0/24", nil), "alice")
-	r.do(write(entry.CodeCreateRecord, alice, entry.KindAssignment, "10.0.3.0/24", map[string]string{"descr": "new"}), "alice")
-	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("10.0.1.0/24")}, "alice", "bob")
-	r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{"handle": "BOB"})}, "bob")
+	r.do(write(entry.CodeDeleteRecord, r.alice, entry.KindAssignment, "10.0.2.0/24", nil), "alice")
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindAssignment, "10.0.3.0/24", map[string]string{"descr": "new"}), "alice")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.1.0/24")}, "alice", "bob")
+	r.do(&entry.SetFields{Holder: r.bob, Fields: entry.NewFields(map[string]string{"handle": "BOB"})}, "bob")
 	r.catchUp(d, since)
 
 	for _, bad := range []checkpoint.Number{{Epoch: 1, Size: since.Size + 1}, {Epoch: 1, Size: 9999}, {Epoch: 2, Size: since.Size}, {Size: since.Size}} {
@@ -159,14 +159,14 @@ func TestDifferencesIncludeWhatARecoveryUndid(t *testing.T) {
 
 	// First a stolen key signs validly. Only a ruling undoes that.
 	stolenFrom := r.tree.Size
-	r.do(write(entry.CodeCreateRecord, bob, entry.KindAssignment, "192.0.2.0/25", nil), "bob")
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindAssignment, "192.0.2.0/25", nil), "bob")
 	stolen, stolenAt := r.copyOf(), r.number()
 
 	// Then the replicas apply a change that nobody entitled had signed.
-	r.forge(&entry.AddContact{Holder: alice, Contact: entry.Contact{Key: key("thief"), Roles: entry.AllRoles}}, []string{"alice"}, "thief")
-	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("10.0.2.0/23")}, "thief", "bob")
-	r.do(write(entry.CodeCreateRecord, alice, entry.KindAssignment, "10.0.9.0/24", nil), "thief")
-	r.do(write(entry.CodeEditRecord, alice, entry.KindAssignment, "10.0.1.0-10.0.1.99", map[string]string{"descr": "honest"}), "alice")
+	r.forge(&entry.AddContact{Holder: r.alice, Contact: entry.Contact{Key: key("thief"), Roles: entry.AllRoles}}, []string{"alice"}, "thief")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.2.0/23")}, "thief", "bob")
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindAssignment, "10.0.9.0/24", nil), "thief")
+	r.do(write(entry.CodeEditRecord, r.alice, entry.KindAssignment, "10.0.1.0-10.0.1.99", map[string]string{"descr": "honest"}), "alice")
 	forged, forgedAt := r.copyOf(), r.number()
 	if _, _, err := r.open().Export(t.Context(), everything); err == nil || !strings.Contains(err.Error(), "cadastre audit") {
 		t.Fatalf("a forged state was exported: %v", err)
@@ -186,7 +186,7 @@ func TestSavedProgressGivesTheSameExportAndNeverGoesBack(t *testing.T) {
 	r, dir := newRegistry(t, samples...), t.TempDir()
 	old, since := r.open(), r.number()
 	for _, numbers := range []string{"10.0.3.0/24", "10.0.4.0/24"} {
-		r.do(write(entry.CodeCreateRecord, alice, entry.KindAssignment, numbers, nil), "alice")
+		r.do(write(entry.CodeCreateRecord, r.alice, entry.KindAssignment, numbers, nil), "alice")
 		log := r.open()
 		r.check(log.Resume(dir))
 		past, view, err := log.Export(t.Context(), since)
@@ -222,7 +222,7 @@ func TestSerialRisesAcrossARecoveryThatGaveUpEntries(t *testing.T) {
 
 func TestDifferencesRestoreTheHoldingsUnderAForgedHandle(t *testing.T) {
 	r := newRegistry(t, samples...)
-	r.forge(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, []string{"alice"}, "thief")
+	r.forge(&entry.SetFields{Holder: r.alice, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, []string{"alice"}, "thief")
 	d, since := r.copyOf(), r.number()
 	r.recover(rules.Ruling{})
 	r.catchUp(d, since)

@@ -24,7 +24,7 @@ func TestMoreUndoneChangesTakeNoMoreMemoryToExport(t *testing.T) {
 	const forgeries, size = 4500, 8000
 	held := func(count int) int {
 		r := newRegistry(t, samples...)
-		op := write(entry.CodeEditRecord, alice, entry.KindAssignment, "10.0.1.0-10.0.1.99", map[string]string{"descr": strings.Repeat("x", size)})
+		op := write(entry.CodeEditRecord, r.alice, entry.KindAssignment, "10.0.1.0-10.0.1.99", map[string]string{"descr": strings.Repeat("x", size)})
 		var flood [][]byte
 		for seq := range uint64(count) {
 			flood = append(flood, (&entry.Change{Context: r.txn.Meta().Context, Stamp: entry.Stamp{Seq: seq}, Op: op}).Bytes())

@@ -205,11 +205,16 @@ func (l *Log) Export(ctx context.Context, since checkpoint.Number) (Past, View, 
 	if then != nil {
 		past.Undone = l.undone(past, then, now)
 	}
-	imported, err := l.importedNames()
+	founded, err := l.readFounding()
 	if err != nil {
 		return Past{}, View{}, err
 	}
-	return past, View{State: now.State, Checkpoint: l.head.Number, Time: l.head.Time, Registry: l.chain.Name(), imported: imported}, nil
+	slices.SortFunc(founded.rows, func(a, b span) int { return a.Compare(b.Range) })
+	orders, err := l.stampsOfOrders(now.State)
+	if err != nil {
+		return Past{}, View{}, err
+	}
+	return past, View{State: now.State, Checkpoint: l.head.Number, Time: l.head.Time, Registry: l.chain.Name(), founding: founded, orders: orders}, nil
 }
 
 // seal returns the state root of a checkpoint that the head continues.

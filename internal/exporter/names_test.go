@@ -19,7 +19,7 @@ example|PE|ipv4|10.1.0.0|256|20010203|allocated|F36B9F4B
 func TestNoFieldOrHandleMakesAHolderTheOrganisationOfAnothersNumbers(t *testing.T) {
 	for _, field := range []string{rpsl.FieldOrganisation, entry.FieldHandle} {
 		r := newRegistry(t, saved(t, twoRows, "inetnum: 10.0.0.0/24\norg: ORG-A\nsource: EXAMPLE\n")...)
-		r.do(&entry.SetFields{Holder: bob, Fields: entry.NewFields(map[string]string{field: "ORG-A", "org-name": "Usurper"})}, "bob")
+		r.do(&entry.SetFields{Holder: r.bob, Fields: entry.NewFields(map[string]string{field: "ORG-A", "org-name": "Usurper"})}, "bob")
 		dump := r.export("rpsl", everything)
 		if strings.Contains(dump, "10.0.0.255\norg:            ORG-A\n") && strings.Contains(dump, "organisation:   ORG-A\norg-name:       Usurper") {
 			t.Errorf("by its %s, a holder has taken another's object:\n%s", field, dump)
@@ -105,8 +105,8 @@ example|PE|ipv4|10.2.0.0|256|20010203|allocated|F36B9F4B
 other|BR|ipv6|2001:db8::|32|20010203|allocated|310248
 `)
 	for _, sale := range []*entry.Transfer{
-		{From: alice, To: bob, Range: parse("2001:db8::/48")},
-		{From: bob, To: alice, Range: parse("10.1.0.0/25")},
+		{From: entry.ImportedHolder("310248"), To: entry.ImportedHolder("F36B9F4B"), Range: parse("2001:db8::/48")},
+		{From: entry.ImportedHolder("F36B9F4B"), To: entry.ImportedHolder("310248"), Range: parse("10.1.0.0/25")},
 	} {
 		r := newRegistry(t, files...)
 		r.do(sale, "alice", "bob")
@@ -126,7 +126,7 @@ example|PE|ipv4|10.1.0.0|256|20010203|allocated|F36B9F4B
 example|PE|ipv4|10.2.0.0|256|20010203|allocated|F36B9F4B
 other|BR|ipv6|2001:db8::|32|20010203|allocated|310248
 `)...)
-	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("2001:db8::/48")}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("2001:db8::/48")}, "alice", "bob")
 	if file := r.export("delegated", everything); !strings.HasPrefix(file, "2|example|") {
 		t.Errorf("it exported:\n%s", file)
 	}

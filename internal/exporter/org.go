@@ -26,15 +26,24 @@ func (t *table) named(line string) (entry.HolderID, bool) {
 	return entry.HolderID{}, false
 }
 
-// importedNames reads the holders' ids and organisations from the manifest, which lists
-// holders first. The state has only their names of today. The keys are folded.
-func (l *Log) importedNames() (map[string]entry.HolderID, error) {
-	names := map[string]entry.HolderID{}
+// A founding is what the import said, and the state no longer shows.
+type founding struct {
+	// names are the holders' ids and organisations, folded.
+	names map[string]entry.HolderID
+	// rows are the ranges of the holdings, in order.
+	rows []span
+}
+
+type span struct{ number.Range }
+
+// readFounding reads the manifest's holders and holdings, which come before its records.
+func (l *Log) readFounding() (founding, error) {
+	f := founding{names: map[string]entry.HolderID{}}
 	reader := l.proven.Tree.NewReader()
 	for index := range l.head.Tree.Size {
 		b := reader.Entry(index)
 		if b == nil {
-			return nil, fmt.Errorf("no copy gives entry %d, which may name imported holders; add another with --source", index)
+			return f, fmt.Errorf("no copy gives entry %d, which may name imported holders; add another with --source", index)
 		}
 		if entry.TypeOf(b) == entry.TypeSeal {
 			break
@@ -44,27 +53,30 @@ func (l *Log) importedNames() (map[string]entry.HolderID, error) {
 		}
 		_, items, err := entry.ParseImport(b)
 		if err != nil {
-			return nil, fmt.Errorf("entry %d: %w", index, err)
+			return f, fmt.Errorf("entry %d: %w", index, err)
 		}
 		for _, item := range items {
-			if item.What != entry.ImportHolder {
-				return names, nil
+			if item.What == entry.ImportRecord {
+				return f, nil
+			}
+			if item.What == entry.ImportHolding {
+				f.rows = append(f.rows, span{item.Name.Range})
 			}
 			for name, value := range item.Fields.All() {
 				if name == entry.FieldHandle || name == rpsl.FieldOrganisation {
-					names[rules.FoldHandle(value)] = item.Holder
+					f.names[rules.FoldHandle(value)] = item.Holder
 				}
 			}
 		}
 	}
-	return names, nil
+	return f, nil
 }
 
 // today returns an imported line of org in today's names. It fails if the line
 // stood for no holder, and one has taken that name.
 func (t *table) today(line string) (string, bool) {
 	named, isName := t.named(line)
-	meant, wasName := t.imported[rules.FoldHandle(rpsl.Uncomment(line))]
+	meant, wasName := t.founding.names[rules.FoldHandle(rpsl.Uncomment(line))]
 	if wasName && (!isName || named != meant) {
 		return t.orgs[meant], true
 	}

@@ -54,7 +54,7 @@ func TestSoldNumbersAreNotExportedAsTheSellers(t *testing.T) {
 		"inetnum: 10.0.0.128/26\norg: ORG-A\nsource: EXAMPLE\n"
 	r := newRegistry(t, saved(t, withRow(twoASNumbers), blockOfAlice+objects)...)
 	for _, numbers := range []string{"AS64501", "10.0.0.128/25"} {
-		r.do(&entry.Transfer{From: alice, To: bob, Range: parse(numbers), KeepAssignments: true}, "alice", "bob")
+		r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse(numbers), KeepAssignments: true}, "alice", "bob")
 	}
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	wantOrgs(t, dump, map[string]string{
@@ -69,7 +69,7 @@ func TestSoldNumbersAreNotExportedAsTheSellers(t *testing.T) {
 
 func TestAHoldersOwnAutNumNamesItsHolder(t *testing.T) {
 	r := newRegistry(t, saved(t, withRow(twoASNumbers))...)
-	r.do(write(entry.CodeCreateRecord, alice, entry.KindAssignment, "AS64501", map[string]string{"as-name": "NEW"}), "alice")
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindAssignment, "AS64501", map[string]string{"as-name": "NEW"}), "alice")
 	wantOrgs(t, r.export("rpsl", everything), map[string]string{"AS64500": "310248", "AS64501": "310248"})
 }
 
@@ -77,8 +77,8 @@ func TestAnExportFollowsAHoldersNewHandle(t *testing.T) {
 	const objects = "inetnum: 10.0.0.0/25\norg: 310248\nsource: EXAMPLE\n\ninetnum: 10.0.0.128/25\norg: ORG-CUSTOMER\nsource: EXAMPLE\n"
 	for handleOfBob, customer := range map[string]string{"BOB": "ORG-CUSTOMER", "310248": "ORG-CUSTOMER", "ORG-CUSTOMER": ""} {
 		r := newRegistry(t, saved(t, twoRows, objects)...)
-		rename(r, alice, "ALICE", "alice")
-		rename(r, bob, handleOfBob, "bob")
+		rename(r, r.alice, "ALICE", "alice")
+		rename(r, r.bob, handleOfBob, "bob")
 		dump := r.export("rpsl", everything)
 		wantOrgs(t, dump, map[string]string{
 			"10.0.0.0 - 10.0.0.255": "ALICE", "10.0.0.0 - 10.0.0.127": "ALICE", "10.0.0.128 - 10.0.0.255": customer,
@@ -114,7 +114,7 @@ func TestAnOrgInAnotherCaseStillNamesItsHolder(t *testing.T) {
 
 func TestAnOrgFollowsAHolderThatEditsItsOrganisation(t *testing.T) {
 	r := newRegistry(t, saved(t, twoRows, blockOfAlice)...)
-	r.do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("organisation", "edited")}, "alice")
+	r.do(&entry.SetFields{Holder: r.alice, Fields: entry.Fields{}.With("organisation", "edited")}, "alice")
 	dump := r.export("rpsl", everything)
 	wantOrgs(t, dump, map[string]string{"10.0.0.0 - 10.0.0.255": "310248"})
 	if !strings.Contains(dump, "organisation:   310248\n") {
@@ -125,7 +125,7 @@ func TestAnOrgFollowsAHolderThatEditsItsOrganisation(t *testing.T) {
 func TestABuyerOfOneAutNumIsDescribed(t *testing.T) {
 	const objects = "aut-num: AS64501\nsource: EXAMPLE\n\ninetnum: 10.1.0.0/24\nsource: EXAMPLE\n"
 	r := newRegistry(t, saved(t, withRow(twoASNumbers), objects)...)
-	r.do(&entry.Transfer{From: alice, To: bob, Range: parse("AS64501"), KeepAssignments: true}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("AS64501"), KeepAssignments: true}, "alice", "bob")
 	if dump := r.export("rpsl", everything); !strings.Contains(dump, "organisation:   F36B9F4B\n") {
 		t.Errorf("no object describes the buyer:\n%s", dump)
 	}

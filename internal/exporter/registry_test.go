@@ -27,8 +27,7 @@ import (
 
 var (
 	samples      = []string{"../importer/testdata/delegated", "../importer/testdata/dump.db"}
-	sampleLosses = importer.Options{AcceptLoss: []string{importer.LossOrphans, importer.LossOtherHolder}, Publish: []string{"address"}}
-	alice, bob   = entry.ImportedHolder("310248"), entry.ImportedHolder("F36B9F4B")
+	sampleLosses = importer.Options{AcceptLoss: []string{importer.LossOrphans, importer.LossOtherHolder, "mntner"}, Publish: []string{"address"}}
 )
 
 // A registry writes a real archive, as honest or hostile replicas would.
@@ -38,6 +37,9 @@ type registry struct {
 	founding, chain *trust.Chain
 	txn             *state.Txn
 	tree            checkpoint.Tree
+	alice, bob      entry.HolderID
+	// drafted, if set, is the time in the stamps of changes.
+	drafted time.Time
 }
 
 func must[T any](value T, err error) T {
@@ -62,7 +64,8 @@ func newRegistry(t *testing.T, files ...string) *registry {
 	r.chain, r.archive = r.founding, must(archive.Open(filepath.Join(dir, found.SeedDir), archive.Options{}))
 	t.Cleanup(func() { _ = r.archive.Close() })
 	r.txn = must(state.ReadSnapshot(bytes.NewReader(must(os.ReadFile(archive.StatePath(r.archive.Dir)))))).Begin()
-	r.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: alice, Key: key("alice")}, {Holder: bob, Key: key("bob")}}}, "trustee-0", "trustee-1", "trustee-2")
+	r.alice, r.bob = r.txn.HoldersByHandle("310248")[0], r.txn.HoldersByHandle("F36B9F4B")[0]
+	r.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: r.alice, Key: key("alice")}, {Holder: r.bob, Key: key("bob")}}}, "trustee-0", "trustee-1", "trustee-2")
 	return r
 }
 
@@ -76,6 +79,9 @@ func (r *registry) forge(op entry.Op, as []string, signers ...string) {
 	r.t.Helper()
 	index := r.archive.Log.Size()
 	c := &entry.Change{Context: r.txn.Meta().Context, Stamp: entry.Stamp{Seen: index}, Op: op}
+	if !r.drafted.IsZero() {
+		c.Stamp.Seq = uint64(r.drafted.UnixMicro())
+	}
 	for _, name := range signers {
 		c.Sign(trusttest.Key(name))
 	}

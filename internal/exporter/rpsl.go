@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -135,6 +136,9 @@ func (p *rpslWriter) row(r row) {
 	if len(r.fields) == 0 {
 		p.attrs = append(p.attrs, attr("status", status(r)))
 	}
+	if code := p.receiversCountry(r); code != "" && countryIn(r.fields) == "" {
+		p.attrs = append(p.attrs, attr("country", p.country(r)))
+	}
 	p.ownNumbers(r)
 }
 
@@ -194,9 +198,22 @@ func (p *rpslWriter) load(s source, except ...string) {
 		case len(f.Value) == 0 || rpsl.RowField(string(f.Name)) || slices.Contains(except, string(f.Name)):
 		case rpsl.RegistryField(string(f.Name)) && !s.fromImport(f):
 			p.attrs = append(p.attrs, attr("remarks", rpsl.Remark(string(f.Name), string(f.Value))))
+		case fields.HasStandard(string(f.Name)) && !s.fromImport(f):
+			p.addChecked(string(f.Name), string(f.Value))
 		default:
 			p.attrs = append(p.attrs, attribute{Name: f.Name, Value: f.Value})
 		}
+	}
+}
+
+// addChecked adds a field. What breaks its standard, as earlier releases allowed, becomes a remark.
+func (p *rpslWriter) addChecked(name, value string) {
+	usable, rest := fields.Usable(name, value)
+	if usable != "" {
+		p.attrs = append(p.attrs, attr(name, usable))
+	}
+	if rest != "" {
+		p.attrs = append(p.attrs, attr("remarks", rpsl.Remark(name, rest)))
 	}
 }
 

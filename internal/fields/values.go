@@ -98,6 +98,26 @@ func Check(name, value string) error {
 	return nil
 }
 
+// Usable returns the lines of a stored value that readers may give a meaning to, and the others.
+// A mailbox with a display name, which earlier releases took, is usable without that name.
+func Usable(name, value string) (usable, rest string) {
+	if Valid(name, value) {
+		return value, ""
+	}
+	var good, bad []string
+	for line := range strings.SplitSeq(value, "\n") {
+		if parsed, err := mail.ParseAddress(rpsl.Name(line)); err == nil && standards[name].form == manyNames && isMailbox(parsed.Address) {
+			line = parsed.Address
+		}
+		if line != "" && Valid(name, line) {
+			good = append(good, line)
+		} else if line != "" {
+			bad = append(bad, line)
+		}
+	}
+	return strings.Join(good, "\n"), strings.Join(bad, "\n")
+}
+
 func (f form) cut(value string) (texts []string) {
 	if f == verbatim {
 		return []string{value}

@@ -13,18 +13,23 @@ import (
 
 // The losses that an operator can accept.
 const (
-	LossLongFields  = "long-fields"
-	LossOrphans     = "orphans"
-	LossIncomplete  = "incomplete-dump"
-	LossOtherHolder = "other-holder"
+	LossLongFields    = "long-fields"
+	LossOrphans       = "orphans"
+	LossIncomplete    = "incomplete-dump"
+	LossOtherHolder   = "other-holder"
+	LossAbuseContacts = "abuse-contacts"
+	// LossOtherClasses accepts the loss of every class that the registry does not keep. A class's name accepts that of one.
+	LossOtherClasses = "other-classes"
 )
 
 // losses says how to avoid each loss.
 var losses = map[string]string{
-	LossLongFields:  "shorten it, leave it out with --omit FIELD",
-	LossOrphans:     "correct it, add its row",
-	LossIncomplete:  "download the dump again",
-	LossOtherHolder: "take both files from the same day",
+	LossLongFields:    "shorten it, leave it out with --omit FIELD",
+	LossOrphans:       "correct it, add its row",
+	LossIncomplete:    "download the dump again",
+	LossOtherHolder:   "take both files from the same day",
+	LossAbuseContacts: "add the dump that has the role and irt objects",
+	LossOtherClasses:  "keep them in another system",
 }
 
 // Options are the operator's decisions. An import cannot be repeated or taken back,
@@ -47,15 +52,15 @@ type FlagSet interface {
 func (o *Options) AddFlags(f FlagSet) {
 	f.StringSliceVar(&o.Publish, "publish", nil, "import these `fields` into the public log although they may hold personal data")
 	f.StringSliceVar(&o.Omit, "omit", nil, "leave these `fields` out of the import")
-	f.StringSliceVar(&o.AcceptLoss, "accept-loss", nil, "import despite these `losses`: "+lossNames())
+	f.StringSliceVar(&o.AcceptLoss, "accept-loss", nil, "import despite these `losses`: "+lossNames()+", or the name of a class")
 }
 
 func lossNames() string { return strings.Join(slices.Sorted(maps.Keys(losses)), ", ") }
 
 func (o Options) check() error {
 	for _, name := range o.AcceptLoss {
-		if losses[name] == "" {
-			return fmt.Errorf("--accept-loss: %q is not one of %s", name, lossNames())
+		if losses[name] == "" && !slices.Contains(otherClasses, name) {
+			return fmt.Errorf("--accept-loss: %q is not one of %s, nor a class such as route", name, lossNames())
 		}
 	}
 	for _, name := range o.Omit {
@@ -98,12 +103,34 @@ func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) 
 		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) {
 			l.personal[name] = append(l.personal[name], at)
 		}
+		if err := fields.Check(name, value); err != nil {
+			l.report.add(at, Note, "%v; it is imported, and answers show it as a remark", err)
+		}
 	}
 }
 
 // strayShare is how many values a field must have for each personal one, for those to be
 // slips of typing and not what the field is used for.
 const strayShare = 10_000
+
+// checkClasses adds a conflict if whole classes of objects would be lost without consent.
+func (l *loader) checkClasses() {
+	var lost, counts []string
+	for _, class := range slices.Sorted(maps.Keys(l.report.NotImported)) {
+		if !slices.Contains(l.options.AcceptLoss, class) && !slices.Contains(l.options.AcceptLoss, LossOtherClasses) {
+			lost, counts = append(lost, class), append(counts, fmt.Sprint(l.report.NotImported[class], " ", class))
+		}
+	}
+	if len(lost) == 0 {
+		return
+	}
+	kept := ""
+	if l.contactsRead > 0 {
+		kept = ", but for the abuse mailboxes that other objects name"
+	}
+	l.lose(LossOtherClasses, l.firstOfClass[lost[0]], Conflict, "the registry does not keep some classes, so %s object(s) would be lost%s; %s, and pass --accept-loss %s",
+		strings.Join(counts, ", "), kept, losses[LossOtherClasses], strings.Join(lost, ","))
+}
 
 // checkConsent adds a conflict for each decision that the operator has yet to make.
 func (l *loader) checkConsent() {
@@ -119,6 +146,7 @@ func (l *loader) checkConsent() {
 				first[loss].Message, losses[loss], loss, counts[loss])
 		}
 	}
+	l.checkClasses()
 	l.report.Public = l.public.Fields()
 	for _, field := range l.report.Public {
 		places := l.personal[field.Name]

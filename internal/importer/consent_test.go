@@ -21,9 +21,10 @@ func registry(n int) (rows string, objects []string) {
 func TestNothingIsLostUnlessThatLossIsNamed(t *testing.T) {
 	rows, objects := registry(20)
 	for loss, files := range map[string][]string{
-		LossLongFields: {alpha + strings.Repeat("remarks: a long story\n", 1000)},
-		LossOrphans:    {alpha + "\ninetnum: 192.0.2.0/24\n"},
-		LossIncomplete: {rows, strings.Join(objects[:19], "")},
+		LossLongFields:    {alpha + strings.Repeat("remarks: a long story\n", 1000)},
+		LossOrphans:       {alpha + "\ninetnum: 192.0.2.0/24\n"},
+		LossIncomplete:    {rows, strings.Join(objects[:19], "")},
+		LossAbuseContacts: {alpha + "abuse-c: DESK1\n"},
 	} {
 		for accepted := range losses {
 			_, err := loadWith(t, Options{AcceptLoss: []string{accepted}}, files...)

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -110,7 +109,10 @@ func (l *loader) pairOrganisations() map[string]*holder {
 			continue
 		}
 		rows := spans.Overlapping(l.rows, o.Range)
-		if len(rows) != 1 || rows[0].Range != o.Range || rows[0].holder == nil {
+		if homeless(o, rows) != "" || rows[0].First != o.First || rows[len(rows)-1].Last != o.Last || rows[0].holder == nil {
+			continue
+		}
+		if len(rows) > 1 && !l.joinsRows(o, rows) && !direct(o) { // it may be a customer's
 			continue
 		}
 		h := rows[0].holder
@@ -172,8 +174,7 @@ func (l *loader) checkInnerObjects(holdings []holding, paired map[string]*holder
 			orgs = orgs[1:] // that of a holding's own object has been checked
 		}
 		for _, line := range orgs {
-			org := strings.ToUpper(rpsl.Uncomment(line))
-			if named := cmp.Or(paired[org], l.holders[org]); holds[named] && named != over[0].holder {
+			if named := l.organisation(rpsl.Uncomment(line), paired); holds[named] && named != over[0].holder {
 				l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and %s at %s, which is the one that counts", o.Range, named, over[0].holder, over[0].at)
 			}
 		}

@@ -14,6 +14,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"regexp"
@@ -69,6 +70,10 @@ type loader struct {
 	rows    []holding
 	objects []object
 	orgs    []organisation
+	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.
+	mailboxes    map[contactName]string
+	contactsRead int
+	firstOfClass map[string]Place // of each class that is not imported
 
 	options  Options
 	omitted  map[string]bool // the names in options.Omit that were met
@@ -89,7 +94,8 @@ type holding struct {
 	holder *holder // nil for the pool
 	at     Place
 	row    entry.Fields // nil if an object made the holding
-	own    *object
+	// own has the holding's range, or that of several which it joins. around is the smallest object that contains a holding with none.
+	own, around *object
 	// issuer is the registry in the header of the row's file.
 	issuer string
 }
@@ -97,7 +103,7 @@ type holding struct {
 func newLoader(o Options) *loader {
 	return &loader{
 		report:  &Report{Findings: []Finding{}, Public: []fields.PublicField{}, NotImported: map[string]int{}},
-		holders: map[string]*holder{},
+		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, firstOfClass: map[string]Place{},
 		options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }
@@ -109,6 +115,11 @@ func (l *loader) holder(id string, at Place) *holder {
 		l.holders[strings.ToUpper(id)] = h
 	}
 	return h
+}
+
+// organisation returns the holder that an org attribute names, or nil.
+func (l *loader) organisation(org string, paired map[string]*holder) *holder {
+	return cmp.Or(paired[strings.ToUpper(org)], l.holders[strings.ToUpper(org)])
 }
 
 func (h *holder) String() string {

@@ -30,8 +30,8 @@ func load(t *testing.T, texts ...string) (*Result, error) {
 	return loadWith(t, sampleLosses, texts...)
 }
 
-// sampleLosses accepts the orphan and the address in testdata/dump.db.
-var sampleLosses = Options{AcceptLoss: []string{LossOrphans}, Publish: []string{"address"}}
+// sampleLosses accepts the orphan, the maintainer and the address in testdata/dump.db.
+var sampleLosses = Options{AcceptLoss: []string{LossOrphans, "mntner"}, Publish: []string{"address"}}
 
 func loadWith(t *testing.T, o Options, texts ...string) (*Result, error) {
 	t.Chdir(t.TempDir())

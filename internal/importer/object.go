@@ -72,7 +72,12 @@ func (l *loader) addParagraph(p *paragraph) {
 			l.report.add(p.at, Conflict, "%.40q is not a class of object; is there a stray empty line before it?", class)
 		}
 		l.report.Objects.OtherClasses++
-		l.report.NotImported[class]++
+		if l.report.NotImported[class]++; l.report.NotImported[class] == 1 {
+			l.firstOfClass[class] = p.at
+		}
+		if class == "role" || class == "person" || class == "irt" {
+			l.addContact(class, key, p)
+		}
 		return
 	}
 	var fields entry.Fields

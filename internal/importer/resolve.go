@@ -34,6 +34,7 @@ func (l *loader) finish() (*Result, error) {
 }
 
 func (l *loader) resolve(m *entry.Manifest) {
+	l.resolveAbuseContacts()
 	l.sortObjects()
 	slices.SortStableFunc(l.orgs, func(a, b organisation) int { return strings.Compare(a.id, b.id) })
 	paired := l.pairOrganisations()
@@ -55,6 +56,7 @@ func (l *loader) resolve(m *entry.Manifest) {
 	}
 	slices.SortFunc(holdings, func(a, b holding) int { return a.Compare(b.Range) })
 	l.checkInnerObjects(holdings, paired)
+	l.inheritAbuseContacts(holdings, paired)
 	assignments := l.placeObjects(holdings)
 
 	add := func(at Place, count *int, item entry.Imported) {
@@ -78,13 +80,16 @@ func (l *loader) resolve(m *entry.Manifest) {
 		add(h.at, &l.report.Holdings, item)
 	}
 	for _, h := range holdings {
-		at := h.at
+		at, numbers := h.at, h.Range
 		if h.own != nil {
-			at = h.own.at
+			at, numbers = h.own.at, h.own.Range
+		}
+		if numbers.First != h.First { // it shares the record of the holding before
+			continue
 		}
 		add(at, &l.report.Records, entry.Imported{
 			What:   entry.ImportRecord,
-			Name:   entry.Name{Kind: entry.KindHolding, Range: h.Range},
+			Name:   entry.Name{Kind: entry.KindHolding, Range: numbers},
 			Fields: l.ownFields(&h),
 		})
 	}
@@ -155,6 +160,9 @@ func (l *loader) describeHolders(holderOf func(string, Place) *holder) {
 			fields := org.fields.Map()
 			fields[rpsl.FieldOrganisation] = org.id
 			h.fields, h.at, seen[h] = entry.NewFields(fields), org.at, org
+			if !strings.EqualFold(org.id, h.id) { // a holder has one handle, so its identity keeps the key findable
+				h.identity = entry.ImportedOrganisation(org.id)
+			}
 			l.report.Objects.Organisations++
 		} else if bytes.Equal(first.fields, org.fields) {
 			l.report.add(org.at, Duplicate, "%s repeats %s exactly", org.id, first.at)
@@ -176,6 +184,10 @@ func (l *loader) ownFields(h *holding) entry.Fields {
 		if country := fields[rpsl.FieldCountry]; country != "" && !l.omits("country") {
 			fields["country"] = country
 		}
+	}
+	if h.around != nil {
+		maps.Insert(fields, h.around.fields.All())
+		delete(fields, rpsl.FieldDuplicates)
 	}
 	return entry.NewFields(fields)
 }
@@ -199,8 +211,11 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 			counts.Duplicates++
 			continue
 		}
-		if h := &over[0]; h.Range == group[0].Range {
-			h.own, group = &group[0], group[1:]
+		if h := &over[0]; h.Range == group[0].Range || l.joinsRows(&group[0], over) {
+			for i := range over {
+				over[i].own = &group[0]
+			}
+			group = group[1:]
 			counts.Holdings++
 			if h.holder == nil {
 				l.report.add(h.own.at, Orphan, "%s is %s at %s; this object is kept as the record of that holding of the pool", h.Range, get(h.row, rpsl.FieldStatus), h.at)
@@ -208,9 +223,10 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 			if len(group) == 0 {
 				continue
 			}
-			l.report.add(group[0].at, Duplicate, "%s is also at %s, which is the holding's own record; this one becomes an assignment", h.Range, h.own.at)
+			l.report.add(group[0].at, Duplicate, "%s is also at %s, which is the holding's own record; this one becomes an assignment", h.own.Range, h.own.at)
 		}
 		o := l.fold(group)
+		l.lendToRows(o, over)
 		if over[0].holder == nil {
 			l.report.add(o.at, Orphan, "%s lies in %s, which is %s at %s; it is kept as an assignment in the pool", o.Range, over[0].Range, get(over[0].row, rpsl.FieldStatus), over[0].at)
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/rpsl"
@@ -25,6 +26,17 @@ func (p *paragraph) value(a attribute) []byte { return p.text[a.value:a.end] }
 
 func (p *paragraph) has(name string) bool {
 	return slices.ContainsFunc(p.attrs, func(a attribute) bool { return string(p.name(a)) == name })
+}
+
+// lines returns every value of an attribute, each on a line.
+func (p *paragraph) lines(name string) string {
+	var values []string
+	for _, a := range p.attrs {
+		if string(p.name(a)) == name {
+			values = append(values, string(bytes.TrimSpace(p.value(a))))
+		}
+	}
+	return strings.Join(values, "\n")
 }
 
 // cutAttribute splits a "name: value" line.
@@ -101,7 +113,7 @@ const maxObject = 64 << 20
 
 func (l *loader) readRPSL(in *lines) error {
 	p, previous := new(paragraph), new(paragraph)
-	before := l.report.Objects
+	before, contactsBefore := l.report.Objects, l.contactsRead
 	sourced, suspect := true, false
 	end := func() {
 		if len(p.attrs) == 0 {
@@ -150,8 +162,8 @@ func (l *loader) readRPSL(in *lines) error {
 	}
 	read := l.report.Objects.Read - before.Read
 	other := l.report.Objects.OtherClasses - before.OtherClasses
-	if read == other {
-		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, so it is not a dump that can be imported", in.at.File)
+	if read == other && l.contactsRead == contactsBefore {
+		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, and no abuse contact, so it is not a dump that can be imported", in.at.File)
 	}
 	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
 	return nil

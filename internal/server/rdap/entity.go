@@ -45,7 +45,7 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	if err != nil || q.Check() != nil {
 		return http.StatusBadRequest, "The cursor must come from the previous page's next link."
 	}
-	a := r.Ask(q)
+	a := r.AskHolder(q)
 	if len(a.Ambiguous) > 0 {
 		return http.StatusNotFound, fmt.Sprintf("Several holders have that handle. Ask for one by its id: %v", a.Ambiguous)
 	}
@@ -134,7 +134,7 @@ func (w *writer) abuseOf(r *reading.Reading, key string) (int, string) {
 	}
 	objects, _ := r.Covering(numbers)
 	i := w.chosen(objects)
-	if i < 0 || objects[i].Range != numbers || objects[i].Fields[abuseField] == "" {
+	if i < 0 || objects[i].Range != numbers || reading.Mailbox(w.version, objects[i].Fields) == "" {
 		hasMailbox := func(o reading.Object) bool { return o.Range == numbers && o.Fields[abuseField] != "" }
 		if w.version == 1 && slices.ContainsFunc(objects, hasMailbox) { // version 1 could not name a hidden record
 			r.Disclaim("that there is no such abuse contact")
@@ -154,18 +154,18 @@ func (w *writer) abuse(objects []reading.Object, i int) {
 	w.raw(`,"roles":["abuse"],"links":[`)
 	w.link("self", self, self)
 	w.raw("]")
-	w.card("Abuse contact", "group", map[string]string{abuseField: o.Fields[abuseField]})
+	w.card("Abuse contact", "group", map[string]string{abuseField: reading.Mailbox(w.version, o.Fields)})
 }
 
 // entity writes the members of a holder (RFC 9083, 5.1). With abuse, it takes
 // that role too if it has a mailbox for it.
 func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 	name := reading.Party{ID: h.ID, Handle: h.Handle}.Name()
-	self := entityPath(h.ID)
+	self, usable := entityPath(h.ID), reading.Usable(w.version, h.Fields)
 	w.member("objectClassName", "entity")
 	w.member("handle", name)
 	w.raw(`,"roles":["registrant"`)
-	if abuse && h.Fields[abuseField] != "" {
+	if abuse && usable[abuseField] != "" {
 		w.raw(`,"abuse"`)
 	}
 	w.raw(`],"links":[`)
@@ -174,8 +174,8 @@ func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 		w.link("next", self, self+"?cursor="+hex.EncodeToString([]byte(next.After)))
 	}
 	w.raw("]")
-	w.card(w.meaning().name(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", h.Fields)
-	w.events(h.Fields, h.StaleDates)
+	w.card(w.meaning().name(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", usable)
+	w.events(usable, h.StaleDates)
 	w.remarks(h.Origin, h.Fields)
 }
 

@@ -45,7 +45,7 @@ func (w *writer) span(r number.Range) {
 // object writes the members of objects[i], which is at place p.
 func (w *writer) object(objects []reading.Object, i int, p place) {
 	o, read := objects[i], w.meaning()
-	r, fields := o.Range, o.Fields
+	r, fields := o.Range, reading.Usable(w.version, o.Fields)
 	w.extent(r, p.handle)
 	w.member("name", read.name(cmp.Or(fields["netname"], fields["as-name"], fields["name"])))
 	w.member("type", read.word(cmp.Or(fields["status"], fields[rpsl.FieldStatus], o.Name.Kind.String())))
@@ -73,7 +73,7 @@ func (w *writer) object(objects []reading.Object, i int, p place) {
 		w.member("parentHandle", up.handle)
 	}
 	w.events(fields, o.StaleDates)
-	w.remarks(o.Origin, fields)
+	w.remarks(o.Origin, o.Fields)
 }
 
 func (w *writer) addresses(r number.Range) {

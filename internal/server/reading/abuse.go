@@ -10,7 +10,7 @@ const AbuseField = "abuse-mailbox"
 // them. With -1, only the holder's mailbox is left.
 func (r *Reading) AbuseContact(objects []Object, i int) int {
 	for j := i; j < len(objects); j++ {
-		if objects[j].Fields[AbuseField] == "" || !objects[j].Range.Contains(objects[i].Range) {
+		if Mailbox(r.Version, objects[j].Fields) == "" || !objects[j].Range.Contains(objects[i].Range) {
 			continue
 		}
 		if r.Version == 1 && j > i { // version 1 looked only at the object itself
@@ -25,19 +25,19 @@ func (r *Reading) AbuseContact(objects []Object, i int) int {
 // MailboxOf returns the abuse mailbox that answers for an object from any list:
 // its own, that of the nearest object around it, or its holder's.
 func (r *Reading) MailboxOf(o Object) string {
-	if own := o.Fields[AbuseField]; own != "" {
+	if own := Mailbox(r.Version, o.Fields); own != "" {
 		return own
 	}
 	around, a := r.covering(o.Range)
 	// What comes before o itself is more specific, and has the same range.
 	around = around[max(0, slices.IndexFunc(around, func(c Object) bool { return c.Name == o.Name })):]
 	for _, c := range around {
-		if mailbox := c.Fields[AbuseField]; mailbox != "" {
+		if mailbox := Mailbox(r.Version, c.Fields); mailbox != "" {
 			return mailbox
 		}
 	}
 	if a.Holder == nil {
 		return ""
 	}
-	return a.Holder.Fields[AbuseField]
+	return Mailbox(r.Version, a.Holder.Fields)
 }

@@ -114,6 +114,11 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 	if a.Holding != nil && !described {
 		objects = append(objects, Bare(*a.Holding))
 	}
+	if a.Holding != nil && r.Version >= CheckedVersion {
+		for i := range objects {
+			dateTransferred(&objects[i], a.Holding, a.Holder)
+		}
+	}
 	return objects, a
 }
 
@@ -126,7 +131,7 @@ func (r *Reading) Overlaps(numbers number.Range) bool {
 // Held returns a page of a holder's holdings, each with its own record's
 // fields. The answer's Next continues after them.
 func (r *Reading) Held(q state.Query) ([]Object, *state.Answer) {
-	a := r.Ask(q)
+	a := r.AskHolder(q)
 	var objects []Object
 	for i, h := range a.Holdings {
 		o := Bare(h)

@@ -26,10 +26,9 @@ import (
 )
 
 // The first byte of an answer's proof names the version of its wording, since a verifier
-// must write the answer again. Every version from 1 on can be verified. Version 5 changed
-// only RDAP.
+// must write the answer again. Every version from 1 on can be verified.
 const (
-	WhoisVersion = 4
+	WhoisVersion = 5
 	RDAPVersion  = 5
 )
 

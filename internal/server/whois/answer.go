@@ -90,7 +90,7 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 		return a.Next
 	case state.QueryHolder:
 		q.After, q.Limit = "", 1 // its contacts are not shown
-		a := r.Ask(q)
+		a := r.AskHolder(q)
 		p.ambiguous(a)
 		if a.Holder != nil && p.wants("organisation") {
 			p.organisation(a.Holder)

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/number"
@@ -60,13 +61,11 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 		attrs := make([]attribute, 0, 24)
 		if !p.brief {
 			attrs = p.attributes(attrs, o.Fields)
-			if status := o.Fields[rpsl.FieldStatus]; status != "" && o.Fields["status"] == "" {
+			hasStatus := slices.ContainsFunc(attrs, func(a attribute) bool { return a.Name == "status" && a.Value != "" })
+			if status, _ := p.usable(rpsl.FieldStatus, o.Fields[rpsl.FieldStatus]); status != "" && !hasStatus {
 				attrs = append(attrs, attribute{Name: "status", Value: fit(status)})
 			}
-		} else if mailbox := o.Fields[abuseField]; mailbox != "" || holder != nil && holder.Fields[abuseField] != "" {
-			if mailbox == "" {
-				mailbox = holder.Fields[abuseField]
-			}
+		} else if mailbox := p.mailbox(o, holder); mailbox != "" {
 			attrs = append(attrs, attribute{Name: abuseField, Value: fit(mailbox)})
 		}
 		if o.Holder != nil {
@@ -81,6 +80,22 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 	if p.objects > 0 && holder != nil && !p.alone && !p.brief {
 		p.organisation(holder)
 	}
+}
+
+// mailbox returns an object's abuse mailbox, or else its holder's.
+func (p *printer) mailbox(o reading.Object, holder *state.Holder) string {
+	if own := reading.Mailbox(p.version, o.Fields); own != "" || holder == nil {
+		return own
+	}
+	return reading.Mailbox(p.version, holder.Fields)
+}
+
+// usable divides a value into what may stand under its own name, and what breaks its standard.
+func (p *printer) usable(name, value string) (usable, rest string) {
+	if p.version < reading.CheckedVersion {
+		return value, ""
+	}
+	return fields.Usable(name, value)
 }
 
 // wantsAutNumsOf reports whether a list is to show a run of AS numbers as the aut-nums
@@ -119,8 +134,8 @@ func (p *printer) object(class, key string, origin state.Origin, attrs []attribu
 }
 
 // attributes appends the fields that are shown, in order of name.
-func (p *printer) attributes(attrs []attribute, fields map[string]string) []attribute {
-	for name, value := range fields {
+func (p *printer) attributes(attrs []attribute, stored map[string]string) []attribute {
+	for name, value := range stored {
 		if !rpsl.RowField(name) && (p.unfiltered || !filtered(name, value)) {
 			attrs = append(attrs, attribute{Name: name, Value: fit(value)})
 		}
@@ -130,6 +145,16 @@ func (p *printer) attributes(attrs []attribute, fields map[string]string) []attr
 		// These are the registry's to say, so a holder's own become remarks.
 		if a.Name == "org" || a.Name == "source" || a.Name == "as-block" || !isName(a.Name) {
 			attrs[i] = attribute{Name: "remarks", Value: rpsl.Remark(oneLine(a.Name), a.Value)}
+			continue
+		}
+		usable, rest := p.usable(a.Name, a.Value)
+		if attrs[i].Value = usable; rest == "" {
+			continue
+		}
+		if remark := (attribute{Name: "remarks", Value: rpsl.Remark(a.Name, rest)}); usable == "" {
+			attrs[i] = remark
+		} else {
+			attrs = append(attrs, remark)
 		}
 	}
 	return attrs

@@ -1,0 +1,97 @@
+package exporter
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+// A transfer drops the holding's own record. Until another is written, the numbers have the
+// date of that transfer and their holder's country, both of which the registrar has signed.
+
+const unknownCountry = "ZZ"
+
+// A move is a holding that was not imported.
+type move struct {
+	number.Range
+	// day is that on which its transfer was drafted, as a row has it, or "".
+	day string
+}
+
+func (v View) moveOf(h rules.Holding) move {
+	drafted, ok := fields.Drafted(cmp.Or(v.orders[h.Since.Index], h.Stamp))
+	if !ok || drafted.After(v.Time.Add(24*time.Hour)) { // the drafter's clock was wrong
+		return move{Range: h.Range}
+	}
+	return move{h.Range, drafted.Format("20060102")}
+}
+
+// stampsOfOrders reads the orders that gave holders their numbers, since such a holding does not keep the order's own stamp.
+func (l *Log) stampsOfOrders(s *state.State) (map[uint64]entry.Stamp, error) {
+	stamps := map[uint64]entry.Stamp{}
+	for _, f := range number.Families {
+		for h := range s.EachHolding(f.All()) {
+			if h.Since.Order && h.Holder != entry.Pool {
+				stamps[h.Since.Index] = entry.Stamp{}
+			}
+		}
+	}
+	reader := l.proven.Tree.NewReader()
+	for _, index := range slices.Sorted(maps.Keys(stamps)) {
+		order, err := entry.ParseChange(reader.Entry(index))
+		if err != nil {
+			return nil, fmt.Errorf("no copy gives entry %d, which dates a transfer; add another with --source", index)
+		}
+		stamps[index] = order.Stamp
+	}
+	return stamps, nil
+}
+
+func (t *table) dayMoved(r row) string {
+	if moves := spans.Overlapping(t.moved, r.Range); len(moves) > 0 {
+		return moves[0].day
+	}
+	return ""
+}
+
+// receiversCountry returns the country of r's holder, if r was transferred to it.
+func (t *table) receiversCountry(r row) string {
+	if code := t.countries[r.holder]; code != unknownCountry && r.holder != entry.Pool && len(spans.Overlapping(t.moved, r.Range)) > 0 {
+		return code
+	}
+	return ""
+}
+
+// findCountries gives each holder its own country, or else the one that all of its imported rows have.
+func (t *table) findCountries(s *state.State) {
+	t.countries = map[entry.HolderID]string{}
+	for _, r := range t.rows {
+		code := rpsl.Country(r.importedValue(rpsl.FieldCountry))
+		if code == "" || !fields.Valid("country", code) {
+			continue
+		}
+		if known, ok := t.countries[r.holder]; ok && known != code {
+			code = unknownCountry
+		}
+		t.countries[r.holder] = code
+	}
+	for id, h := range s.Holders() {
+		t.countries[id] = cmp.Or(countryIn(h.Fields), t.countries[id])
+	}
+}
+
+// countryIn returns the first usable code in an object's country.
+func countryIn(object rules.Table) string {
+	usable, _ := fields.Usable("country", object.Get("country"))
+	return rpsl.Country(usable)
+}

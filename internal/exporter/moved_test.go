@@ -1,0 +1,51 @@
+package exporter
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+)
+
+func TestTransferredNumbersHaveTheirHoldersCountryAndTheTransfersDate(t *testing.T) {
+	r := newRegistry(t, samples...)
+	r.drafted = time.Date(2025, 3, 4, 5, 0, 0, 0, time.UTC)
+	r.do(&entry.SetFields{Holder: r.bob, Fields: entry.Fields{}.With("country", "ke")}, "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.128.0/24")}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.129.0/24")}, "trustee-0", "trustee-1", "trustee-2")
+	r.do(&entry.Transfer{From: r.bob, To: r.alice, Range: parse("192.0.2.0/25")}, "alice", "bob")
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.130.0/24")}, "alice", "bob")
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindHolding, "10.0.130.0/24", map[string]string{"country": "UG", "delegated-date": "19990101"}), "bob")
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindHolding, "10.0.128.0/24", map[string]string{"netname": "NEW"}), "bob")
+	r.drafted = r.drafted.AddDate(9, 0, 0)
+	r.do(&entry.Transfer{From: r.alice, To: r.bob, Range: parse("10.0.131.0/24")}, "alice", "bob")
+	rows := r.export("delegated", everything)
+	for _, want := range []string{
+		"|KE|ipv4|10.0.128.0|256|20250304|", "|KE|ipv4|10.0.129.0|256|20250304|", "|BR|ipv4|192.0.2.0|128|20250304|",
+		"|UG|ipv4|10.0.130.0|256|19990101|", "|KE|ipv4|10.0.131.0|256|00000000|",
+	} {
+		if !strings.Contains(rows, want) {
+			t.Errorf("the rows lack %s:\n%s", want, rows)
+		}
+	}
+}
+
+func TestRowsThatShareARecordGoOutAsTheyCame(t *testing.T) {
+	const rows = "2|example|1|3|20100101|20260101|+0000\nexample|KE|ipv4|10.0.0.0|128|20200101|allocated|F36B9F4B\n" +
+		"example|KE|ipv4|10.0.0.128|64|20200101|allocated|F36B9F4B\nexample|KE|ipv4|10.1.0.0|256|20200101|allocated|310248\n"
+	r := newRegistry(t, saved(t, rows, "inetnum: 10.0.0.0 - 10.0.0.191\nnetname: WHOLE\n")...)
+	got := slices.DeleteFunc(dataRows(r.export("delegated", everything)), func(row string) bool { return strings.HasSuffix(row, "summary") })
+	if dump := r.export("rpsl", everything); !slices.Equal(got, dataRows(rows)) || strings.Count(dump, "inetnum:        10.0.0.") != 1 {
+		t.Errorf("got rows %q, and\n%s", got, dump)
+	}
+}
+
+func TestAStoredValueThatBreaksItsStandardIsExportedAsARemark(t *testing.T) {
+	r := newRegistry(t, samples...)
+	r.do(write(entry.CodeCreateRecord, r.bob, entry.KindAssignment, "10.1.1.0/24", map[string]string{"country": "KE\nXX", "origin": "banana"}), "bob")
+	if dump := r.export("rpsl", everything); !strings.Contains(dump, "country:        KE\nremarks:        country: XX\nremarks:        origin: banana\n") {
+		t.Errorf("got\n%s", dump)
+	}
+}
