@@ -54,21 +54,26 @@ func TestExcelsSeparatorLineIsSkipped(t *testing.T) {
 
 func TestDoubtfulFileIsRefusedWithItsLine(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                                       "first row",
-		"Assignments\nrange,a\n":                 `it is "Assignments"`,
-		"range,a,A\n":                            "two columns",
-		"range,a?\n":                             "column 2",
-		"range,a\nAS1\n":                         `line 2: it ends before column "a"`,
-		"range,a\nAS1,x,y\n":                     "line 2: cell 3",
-		"range,a\nAS1,caf\xe9\n":                 "line 2: column \"a\" is not UTF-8",
-		"\ufeffrange,a\nAS1,caf\xe9\n":           "line 2: column \"a\" is not UTF-8",
-		"range,a\n10.1.0.1/24,x\n":               "line 2",
-		"range,a\nAS1,x\n\nas1,y\n":              "line 4: AS1 is also on line 2",
-		"range,a\nAS1,\"never closed\n":          "line 2",
-		"range,a\nAS1,\"open\nAS2,x\nAS3,19\"\n": "the row of AS2",
-		"a,range\n\"open,AS1\n19\",AS2\n":        "the row of AS1",
-		"range,a\nAS1,19\" rack\n":               "double those inside",
-		"range,a\nAS1,\x1b[2Jvanished\n":         "control character",
+		"":                                            "first row",
+		"Assignments\nrange,a\n":                      `it is "Assignments"`,
+		"range,a,A\n":                                 "two columns",
+		"range,a?\n":                                  "column 2",
+		"range,a\nAS1\n":                              `line 2: it ends before column "a"`,
+		"range,a\nAS1,x,y\n":                          "line 2: cell 3",
+		"range,a\nAS1,caf\xe9\n":                      "line 2: column \"a\" is not UTF-8",
+		"\ufeffrange,a\nAS1,caf\xe9\n":                "line 2: column \"a\" is not UTF-8",
+		"range,a\n10.1.0.1/24,x\n":                    "line 2",
+		"range,a\nAS1,x\n\nas1,y\n":                   "line 4: AS1 is also on line 2",
+		"range,a\nAS1,\"never closed\n":               "line 2",
+		"range,a\nAS1,\"open\nAS2,x\nAS3,19\"\n":      "the row of AS2",
+		"a,range\n\"open,AS1\n19\",AS2\n":             "the row of AS1",
+		"range,a\nAS1,19\" rack\n":                    "double those inside",
+		"range,a\nAS1,\x1b[2Jvanished\n":              "control character",
+		"range,mask\n10.1.0.0,26\n":                   `line 2: its range is the one number 10.1.0.0, and column "mask"`,
+		"range;Netzmaske\n10.1.0.0;255.255.255.192\n": "may be its mask",
+		"range,a\n2001:db8::,/48\n":                   "may be its mask",
+		"end,range\n2001:db8::ff,2001:db8::\n":        "or 2001:db8::-2001:db8:: if one number is meant",
+		"range,to\nAS1,AS9\n":                         "may be its mask",
 	} {
 		if _, err := Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", file, err, want)
@@ -113,6 +118,13 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 		if _, err := plan(file, false); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v", file, err)
 		}
+	}
+	if _, err := plan("range,a\n10.1.1.0,x\n", true); err == nil || !strings.Contains(err.Error(), "pruning would delete 10.1.1.0/24") {
+		t.Errorf("with the lengths left out: got %v", err)
+	}
+	must(plan("range,a,descr\n10.1.1.0/32,26,x\n10.1.0.0-10.1.0.0,26,x\n10.1.7.7,x,26\n", true))
+	if _, err := plan("range,PhoneNumber\n10.1.1.0/24,+1 555 0100\n", false); err == nil || !strings.Contains(err.Error(), "--omit phonenumber") {
+		t.Errorf("with a column that is not known to be public: got %v", err)
 	}
 	if _, err := plan("range,a\n", true); err == nil {
 		t.Error("an empty export would delete everything")

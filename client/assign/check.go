@@ -54,6 +54,21 @@ func checkEdits(edits []Row, options Options) ([]PublicField, error) {
 	return disclosure.Fields(), errors.Join(problems...)
 }
 
+// checkPruned stops a plan that would put one bare number in the place of an assignment
+// which starts there, as if the file had lost its column of lengths.
+func checkPruned(found matching, rows []Row) error {
+	pruned := map[number.Range]number.Range{}
+	for _, piece := range found.pruned {
+		pruned[number.Single(piece.Range.Family, piece.Range.First)] = piece.Range
+	}
+	for _, row := range rows {
+		if was, ok := pruned[row.Range]; ok && row.Bare && len(found.pieces[row.Range]) == 0 {
+			return fmt.Errorf("line %d: its range is the one number %s, so pruning would delete %s, which starts there; %s", row.Line, row.Range, was, spellOut(row.Range))
+		}
+	}
+	return nil
+}
+
 // selectFields returns the fields of a row, without those that the options leave alone.
 func (o Options) selectFields(row Row) map[string]string {
 	want := maps.Clone(row.Fields)

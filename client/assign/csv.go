@@ -6,10 +6,12 @@ package assign
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,6 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 )
 
@@ -31,6 +34,8 @@ const rangeColumn = "range"
 type Row struct {
 	Line  int
 	Range number.Range
+	// Bare means that the file gives one number, with no length and no end.
+	Bare bool
 	// Fields has every column. An empty value means that the field is absent.
 	Fields map[string]string
 }
@@ -165,8 +170,34 @@ func (t *table) row(cells []string) (row Row, err error) {
 	if row.Range, err = number.Parse(row.Fields[rangeColumn]); err != nil {
 		return row, err
 	}
+	row.Bare = row.Range.First == row.Range.Last && !strings.ContainsAny(row.Fields[rangeColumn], "/-")
 	delete(row.Fields, rangeColumn)
-	return row, entry.NewFields(row.Fields).Check()
+	return row, cmp.Or(t.checkExtent(row), entry.NewFields(row.Fields).Check())
+}
+
+var sizeOrLength = regexp.MustCompile(`^/? *[0-9][0-9,. ]*$`)
+
+// checkExtent finds a row whose range is only its start, with the mask, size or end in
+// another column. It goes by the cells, since such columns have names without number.
+func (t *table) checkExtent(row Row) error {
+	if !row.Bare {
+		return nil
+	}
+	for _, name := range t.columns {
+		cell := row.Fields[name]
+		if cell == "" || fields.Numbers.Known(name) {
+			continue
+		}
+		if end, err := number.Parse(cell); err == nil && end.Family == row.Range.Family || sizeOrLength.MatchString(cell) {
+			return fmt.Errorf("its range is the one number %s, and column %q has %.40q, which may be its mask, size or end; %s", row.Range, name, cell, spellOut(row.Range))
+		}
+	}
+	return nil
+}
+
+// spellOut says how to write a range that starts at r so that there is no doubt.
+func spellOut(r number.Range) string {
+	return fmt.Sprintf("write the whole range in the column %q, as START/LENGTH or START-END, or %s-%[2]s if one number is meant", rangeColumn, r.Family.Format(r.First))
 }
 
 // checkQuotes finds rows that a stray quote has drawn into one cell. That is

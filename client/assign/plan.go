@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -122,7 +123,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		return nil, err
 	}
 	found := match(existing, rows, options.Prune)
-	if err := checkRows(held, found.after(rows)); err != nil {
+	if err := cmp.Or(checkPruned(found, rows), checkRows(held, found.after(rows))); err != nil {
 		return nil, err
 	}
 	if plan.Public, err = checkEdits(found.edits(rows, options), options); err != nil {
