@@ -68,6 +68,7 @@ func TestRosterMistakesNameTheirLine(t *testing.T) {
 		"replica https://0.0.0.0:7380\n" + good:                      "address to listen on",
 		"registrar 58" + strings.Repeat("6", 61) + "7\n" + good:      "not a usable Ed25519 key",
 		good + "registrar " + tt.Key("log-1").Public().String():      "a registrar and the log have the same key",
+		good + "registrar " + tt.Key("second").Public().String():     `write "registrar-quorum 2"`,
 		"trustee t abc\n" + good:                                     "roster:1: \"abc\" is not a public key",
 		strings.ReplaceAll(good, "\n", "\r"):                         "CR alone",
 		"\xff\xfer\x00":                                              "not UTF-8",

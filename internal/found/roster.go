@@ -43,7 +43,7 @@ var rosterLines = map[string]string{
 }
 
 // ReadRoster reads a roster file, and checks its Config. A quorum that it leaves
-// out is a majority, or DefaultQuorum for witnesses, or 1 for the registrar.
+// out is a majority, or DefaultQuorum for witnesses. Only a lone registrar's may be left out.
 func ReadRoster(path string) (*Roster, error) {
 	r := &Roster{Config: trust.Config{Rules: rules.Version}}
 	c := &r.Config
@@ -93,6 +93,9 @@ func ReadRoster(path string) (*Roster, error) {
 	r.Pool.ManageThreshold = r.Pool.TransferThreshold
 	if err := cmp.Or(c.Check(), r.checkSharing()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(r.Pool.Contacts) > 1 && !once["registrar-quorum"] {
+		return nil, fmt.Errorf(`%s lists several registrars, and any one of their keys could empty the pool: write "registrar-quorum 2", or 1 if that is meant`, path)
 	}
 	return r, nil
 }
