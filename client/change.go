@@ -28,8 +28,9 @@ type Change struct {
 	InDoubt bool
 	// Assignments is how many the drafter counted in a transfer's range. It is not signed.
 	Assignments *int
-	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists. It is not signed.
-	Keeps bool
+	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists, and
+	// Replaces that it may. Neither is signed, and a program that signs a file may drop them: see MayReplace.
+	Keeps, Replaces bool
 	// Handles name imported parties. A Review uses only one that hashes to a
 	// party's id, so they need not be believed.
 	Handles []string
@@ -149,6 +150,10 @@ func (c *Change) Document(hash entry.Hash) entry.Document {
 	return nil
 }
 
+// MayReplace reports whether the change may take fields from a record, or roles from a contact. Only a note
+// allows that, so that a copy which has lost its notes is checked and loses nothing.
+func (c *Change) MayReplace() bool { return c.Replaces && !c.Keeps }
+
 // Merge adds the good signatures on a copy of the change that was signed apart.
 func (c *Change) Merge(other *Change) error {
 	id := c.ID()
@@ -156,7 +161,7 @@ func (c *Change) Merge(other *Change) error {
 		return fmt.Errorf("it is change %s, not a copy of %s", other.ID().Short(), id.Short())
 	}
 	c.InDoubt = c.InDoubt || other.InDoubt
-	c.Keeps = c.Keeps || other.Keeps // an earlier release drops the note from a copy that it signs
+	c.Keeps, c.Replaces = c.Keeps || other.Keeps, c.Replaces || other.Replaces
 	for _, s := range other.Signatures {
 		if sig.Verify(s.Key, id, s.Value) {
 			c.Signatures = append(slices.DeleteFunc(c.Signatures, func(old entry.Signature) bool { return old.Key == s.Key }), s)
@@ -183,6 +188,7 @@ type changeFile struct {
 	InDoubt     bool               `json:"in_doubt,omitempty"`
 	Assignments *int               `json:"assignments,omitempty"`
 	Keeps       bool               `json:"keeps,omitempty"`
+	Replaces    bool               `json:"replaces,omitempty"`
 	Handles     []string           `json:"handles,omitempty"`
 	Checkpoint  *checkpoint.Signed `json:"checkpoint,omitempty"`
 }
@@ -196,6 +202,7 @@ func (c *Change) Marshal() []byte {
 		InDoubt:     c.InDoubt,
 		Assignments: c.Assignments,
 		Keeps:       c.Keeps,
+		Replaces:    c.Replaces,
 		Handles:     c.Handles,
 		Checkpoint:  c.Checkpoint,
 	}, "", "  ")
@@ -220,7 +227,7 @@ func ParseChange(file []byte) (*Change, error) {
 	}
 	c := &Change{
 		Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt,
-		Assignments: f.Assignments, Keeps: f.Keeps, Handles: f.Handles, Checkpoint: f.Checkpoint,
+		Assignments: f.Assignments, Keeps: f.Keeps, Replaces: f.Replaces, Handles: f.Handles, Checkpoint: f.Checkpoint,
 	}
 	if err := c.Check(); err != nil {
 		return nil, err

@@ -174,7 +174,7 @@ func checkOrderStamp(cmd *cobra.Command, flags *clientFlags, change *client.Chan
 
 func changeSubmitCommand() *cobra.Command {
 	var flags signerFlags
-	var drop bool
+	var drop, replace bool
 	cmd := &cobra.Command{
 		Use:   "submit FILE [COPY]...",
 		Short: "Submit a signed change; doing so again is safe",
@@ -199,6 +199,9 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 				return err
 			}
 			change.InDoubt = change.InDoubt || sent
+			if replace {
+				change.Keeps, change.Replaces = false, true
+			}
 			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
 			return s.run(checkStillWanted(cmd, c, change, drop))
 		},
@@ -206,6 +209,8 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 	flags.add(cmd)
 	// --drop-assignments is off because the signers saw a lower count. Turn it on once they agree to the new one.
 	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
+	// --replace is off because the signers may not have seen what exists. Turn it on for a draft that was made with it and lacks the note.
+	cmd.Flags().BoolVar(&replace, "replace", false, "let a new record or contact take fields, roles or details from one that exists")
 	return cmd
 }
 
@@ -217,11 +222,11 @@ func checkStillWanted(cmd *cobra.Command, c *client.Client, change *client.Chang
 	case *entry.BindKeys:
 		return checkFirstKeys(cmd.Context(), c, op)
 	case *entry.RecordOp:
-		if change.Keeps {
+		if op.Action == entry.CodeCreateRecord && !change.MayReplace() {
 			return checkFieldsKept(cmd.Context(), c, op)
 		}
 	case *entry.AddContact:
-		if change.Keeps {
+		if !change.MayReplace() {
 			return checkContactKept(cmd.Context(), c, op.Holder, op.Contact)
 		}
 	}

@@ -34,6 +34,7 @@ func contactAddCommand() *cobra.Command {
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
 		holder := d.holder(d.args[0])
+		d.replaces = replace
 		if d.err == nil && !replace {
 			d.keeps = true
 			d.fail(checkContactKept(d.ctx, d.client, holder, contact))
@@ -51,7 +52,7 @@ func checkContactKept(ctx context.Context, c *client.Client, id entry.HolderID, 
 	for _, was := range holder.Contacts {
 		losesDetails := !was.Details.Hash.IsZero() && next.Details.IsZero()
 		if was.Key == next.Key && (was.Roles&^next.Roles != 0 || losesDetails) {
-			return fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace to \"contact add\"", was.Key, was.Roles)
+			return fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace", was.Key, was.Roles)
 		}
 	}
 	return nil

@@ -25,10 +25,10 @@ type drafting struct {
 	args      []string
 	keys      []*sig.PrivateKey
 	documents []entry.Document
-	// handles, assignments and keeps are notes for those who sign later.
-	handles     []string
-	assignments *int
-	keeps       bool
+	// handles, assignments, keeps and replaces are notes for those who sign later.
+	handles         []string
+	assignments     *int
+	keeps, replaces bool
 	// earlier is what the same command sent before, if its outcome is unknown.
 	earlier *client.Change
 	// differs is set once a file or a key is found not to be that of earlier.
@@ -120,7 +120,7 @@ func (d *drafting) sign(op entry.Op) (*client.Change, error) {
 	if err := change.Check(); err != nil {
 		return nil, err
 	}
-	change.Handles, change.Assignments, change.Keeps = d.handles, d.assignments, d.keeps
+	change.Handles, change.Assignments, change.Keeps, change.Replaces = d.handles, d.assignments, d.keeps, d.replaces
 	for _, warning := range change.Review().Warnings {
 		fmt.Fprintln(d.stderr, "Warning:", warning)
 	}

@@ -53,6 +53,7 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 			op.Addresses = d.numbers(at)
 		}
 		op.Holder = d.holderOf(op.Addresses, holder)
+		d.replaces = replace
 		if d.err == nil && action == entry.CodeCreateRecord && !replace {
 			d.keeps = true
 			d.fail(checkFieldsKept(d.ctx, d.client, op))
@@ -74,7 +75,7 @@ func checkFieldsKept(ctx context.Context, c *client.Client, op *entry.RecordOp) 
 		}
 		lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
 		if len(lost) > 0 {
-			return fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace to \"record create\"", op.Name, lost)
+			return fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost)
 		}
 	}
 	return nil
