@@ -197,6 +197,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [export-holds-every-undone-change](export-holds-every-undone-change.md) | `export --since` held every undone change in memory |
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
+| [export-new-allocation](export-new-allocation.md) | An edit key rewrote the registry's statistics, and a new allocation had no country or date |
 | [export-of-several-registries-does-not-import](export-of-several-registries-does-not-import.md) | After a sale, an export of several registries' rows did not import as it was |
 | [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
@@ -227,7 +228,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [hung-key-file-stops-a-rotation](hung-key-file-stops-a-rotation.md) | A leader whose key file hung stopped all writes at a rotation of the log key |
 | [hung-replica-hides-anothers-round](hung-replica-hides-anothers-round.md) | One replica that hangs hides from a check the round that another serves |
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
+| [import-drops-abuse-contacts](import-drops-abuse-contacts.md) | An import dropped whole classes, and the abuse mailboxes in them |
 | [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
+| [import-loses-organisation-key](import-loses-organisation-key.md) | An imported organisation's key was proven not to exist |
+| [import-object-over-several-rows](import-object-over-several-rows.md) | Rows hid the registration that they were parts of |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
@@ -383,6 +387,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
+| [personal-columns-run-together](personal-columns-run-together.md) | Columns such as `PhoneNumber` went into the permanent log |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
@@ -455,6 +460,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
 | [refused-upload-hides-a-disks-sale](refused-upload-hides-a-disks-sale.md) | An upload that a mirror refused hid the saved sale on its disk |
+| [registrar-quorum-defaults-to-one](registrar-quorum-defaults-to-one.md) | With several registrars, any one key could empty the pool |
 | [reimport-turns-an-as-row-into-assignments](reimport-turns-an-as-row-into-assignments.md) | Importing an export gave a row of AS numbers an assignment for each number |
 | [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
 | [replay-junk-blocks-stall-the-mender](replay-junk-blocks-stall-the-mender.md) | Junk blocks cost a recovery over a minute for each chunk |
@@ -569,6 +575,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
 | [swollen-decoy-hides-a-path-from-resumed-audit](swollen-decoy-hides-a-path-from-resumed-audit.md) | A deleted decoy hid a swollen path from every resumed audit |
+| [sync-address-and-mask-columns](sync-address-and-mask-columns.md) | A table with `range` and `mask` columns made assignments of one address |
 | [sync-cannot-restore-a-lost-part](sync-cannot-restore-a-lost-part.md) | A sync could never make a record whole that had lost a part |
 | [sync-dry-run-hides-a-refusal](sync-dry-run-hides-a-refusal.md) | A dry run listed a restoration that the real sync refused |
 | [sync-marker-conflicts-under-a-second-key](sync-marker-conflicts-under-a-second-key.md) | A sync with a second key failed if a late edit landed first |
@@ -605,6 +612,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
+| [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [verify-accepts-malformed-receipts](verify-accepts-malformed-receipts.md) | `verify` accepted receipts that the specs forbid |
 | [verify-misses-a-voided-piece](verify-misses-a-voided-piece.md) | `verify --certificate` misses a voided piece that WHOIS `-M` shows |

@@ -6,8 +6,7 @@
 
 **Cause.** `Merge` took the note from the first file only.
 
-**Fix.** It counts on any copy.
+**Fix.** At first the note counted on any copy, and a stripped copy that was submitted alone still went unchecked. Now the check is the default, and only the note `replaces`, or `change submit --replace`, turns it off.
+So losing a note costs a refusal, and never a field.
 
-**Not changed.** A copy from 0.6.0 that is submitted alone is sent unchecked, as that release would send it. It looks just like that release's draft with `--replace`, which must keep working. The guide says to give both files.
-
-**Test.** `TestADraftKeepsFieldsIfAnyOfItsCopiesSaysSo`.
+**Test.** `TestADraftKeepsFieldsIfAnyOfItsCopiesSaysSo`, and `slips.txtar` in `internal/e2e/members`.

@@ -62,7 +62,7 @@ func TestWrite(t *testing.T) {
 		c.Keys.Operator, strings.Join(trustees[:3], " --trustee-key "))
 	check(t, c.ReplaceReplicas(t.Context(), filepath.Join(work, "audit", "seed"), filepath.Join(work, "log.key")))
 	run("notices --dir audit --out notices")
-	run("holder set MEMBER country=NL --key member.key")
+	run("holder set MEMBER country=NL --key member.key --key registrar.key")
 	run("transfer 198.51.100.0/25 --to IMPORTED --drop-assignments --evidence contract --key member.key --out change")
 	run("lookup 198.51.100.1 --save answer")
 	run("history 198.51.100.129 --save history")
