@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -70,7 +69,7 @@ func (c *Copy) openTails() error {
 			continue
 		}
 		t := &copiedTail{file: f, first: chunk * segment.ChunkSize}
-		err = scanTail(io.NewSectionReader(f, 0, room), chunk, t.add)
+		err = scanTail(upTo(f, room), chunk, t.add)
 		if err == nil && info.Size() > room {
 			err = fmt.Errorf("%s: %w", path, ErrTailLimit)
 		}

@@ -11,7 +11,9 @@ import (
 
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestATailIsReadPastAnyLengthOfDamage(t *testing.T) {
@@ -136,5 +138,45 @@ func TestAFrameInsideAnEntryHidesNoLaterOnes(t *testing.T) {
 		if c.Size() != 2000 || !slices.EqualFunc(got[11:], entries[11:], bytes.Equal) {
 			t.Errorf("%s: the copy has %d entries, or not the true ones", name, c.Size())
 		}
+	}
+}
+
+type inMemory struct{ *bytes.Reader }
+
+func (inMemory) nextData(offset int64) int64 { return offset }
+
+type countedBytes struct {
+	tailBytes
+	read int
+}
+
+func (c *countedBytes) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := c.tailBytes.ReadAt(b, offset)
+	c.read += n
+	return n, err
+}
+
+func TestTheHolesOfASparseTailAreNotRead(t *testing.T) {
+	t.Parallel()
+	f, err := os.Create(filepath.Join(t.TempDir(), tailName(0)))
+	must(t, err)
+	defer f.Close()
+	// The heads of the first frames begin with zeros, which here lie in the holes.
+	offsets := []int64{int64(tailHeaderLen), 1<<30 - 1, 2<<30 - 1, 3 << 30}
+	for i, offset := range offsets {
+		b := appendFrame(nil, uint64(i), []byte("entry"))
+		zeros := len(b) - len(bytes.TrimLeft(b, "\x00"))
+		_, err := f.WriteAt(b[zeros:], offset+int64(zeros))
+		must(t, err)
+	}
+	must(t, f.Truncate(256<<30))
+	if durable.NextData(f, 1<<20) == 1<<20 {
+		testenv.Lacks(t, "this file system does not report holes")
+	}
+	counted := &countedBytes{tailBytes: upTo(f, maxTailBytes)}
+	var found []int64
+	must(t, scanTail(counted, 0, func(fr frame) { found = append(found, fr.offset) }))
+	if !slices.Equal(found, offsets) || counted.read > 32<<20 {
+		t.Errorf("found frames at %v, want %v, in %d bytes", found, offsets, counted.read)
 	}
 }

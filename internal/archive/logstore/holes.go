@@ -3,6 +3,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -162,7 +163,7 @@ func framesOf(dir string, chunk uint64) []place {
 	}
 	defer f.Close()
 	var t copiedTail
-	_ = scanTail(f, chunk, t.add)
+	_ = scanTail(upTo(f, math.MaxInt64), chunk, t.add)
 	return t.entries
 }
 

@@ -262,7 +262,7 @@ func FuzzTail(f *testing.F) {
 	f.Add(appendFrame(appendFrame(make([]byte, tailHeaderLen), 0, []byte("one")), 1, nil))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		last := -1
-		must(t, scanTail(bytes.NewReader(file), 0, func(fr frame) {
+		must(t, scanTail(inMemory{bytes.NewReader(file)}, 0, func(fr frame) {
 			if fr.position <= last || !bytes.HasPrefix(file[fr.offset+frameLen:], fr.entry) {
 				t.Fatalf("frame %+v after position %d", fr, last)
 			}

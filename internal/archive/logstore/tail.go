@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -67,7 +68,7 @@ func (t *tail) load(before merkle.Hash, holes merkle.Holes, logger *slog.Logger)
 	}
 	t.skipHoles(holes)
 	stranded := 0
-	err = scanTail(t.file, t.first/segment.ChunkSize, func(f frame) {
+	err = scanTail(upTo(t.file, math.MaxInt64), t.first/segment.ChunkSize, func(f frame) {
 		if !f.intact || f.position != t.count() || f.offset != t.end() {
 			stranded++
 			return

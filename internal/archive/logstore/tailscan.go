@@ -8,9 +8,28 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"os"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/durable"
 )
+
+// tailBytes are those of a tail file.
+type tailBytes interface {
+	io.ReaderAt
+	// nextData returns the end of the hole at offset, or offset if there is none.
+	nextData(offset int64) int64
+}
+
+// onDisk is the start of a file, up to a limit.
+type onDisk struct {
+	*io.SectionReader
+	file *os.File
+}
+
+func upTo(f *os.File, limit int64) onDisk { return onDisk{io.NewSectionReader(f, 0, limit), f} }
+
+func (d onDisk) nextData(offset int64) int64 { return durable.NextData(d.file, offset) }
 
 // A frame is one entry found in a tail file.
 type frame struct {
@@ -42,9 +61,10 @@ type tailScan struct {
 
 // scanTail visits each frame that it can find, in rising position, up to the end of the
 // file however long the damage. An entry is valid only during its visit.
-func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
+func scanTail(f tailBytes, chunk uint64, visit func(frame)) error {
+	from := func(offset int64) io.Reader { return io.NewSectionReader(f, offset, math.MaxInt64-offset) }
 	offset := int64(tailHeaderLen)
-	r := bufio.NewReaderSize(io.NewSectionReader(f, offset, math.MaxInt64-offset), 1<<18)
+	r := bufio.NewReaderSize(from(offset), 1<<18)
 	s := &tailScan{visit: visit, runStart: -segment.MaxEntry, runEnd: offset} // the first run lies in no entry
 	defer s.believe()
 	for {
@@ -57,6 +77,14 @@ func scanTail(f io.ReaderAt, chunk uint64, visit func(frame)) error {
 		}
 		_, _ = r.Discard(step) // Peek had these bytes.
 		offset += int64(step)
+		// Only zeros run to the end of the buffer in a step this long. They may be a hole in a sparse
+		// file, which costs an intruder no disk, and so must cost the reader no time.
+		if step > frameLen+segment.MaxEntry {
+			if next := f.nextData(offset) - 7; next > offset {
+				offset = next
+				r.Reset(from(offset))
+			}
+		}
 	}
 }
 
