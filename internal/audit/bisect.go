@@ -41,6 +41,9 @@ func bisect(c *Copies, tree *stitch.Tree, scan bool) []SourceFinding {
 			f.Rewritten = d.Rewritten
 			f.Foreign = d.Rewritten && d.Agreed == 0 && c.IsForeign(src)
 			f.Unchecked = f.Agreed > 0
+			if d.Differs && f.Agreed < f.Size {
+				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}
+			}
 			excuseUnread(src, f, unread)
 		})
 	}
@@ -93,12 +96,17 @@ func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tr
 				dateExactly(t.around(ctx, f.Agreed), tree, f)
 			default:
 				departs := f.Exact || f.Rewritten
-				dateByWitnesses(ctx, c, t, final, i, f)
-				// A hash that did not come looks like one that differs. The rest is tainted all the same, or one failed read would clear a forgery.
+				differs := dateByWitnesses(ctx, c, t, final, i, f) || f.Tainted != nil
 				if _, reason := c.Opened[i].EverUnread(); reason != "" && !departs {
 					f.Unread = cmp.Or(f.Unread, reason)
+					// Only a hash that came can accuse a source. One is enough, so a failed read clears no forgery.
+					if !differs {
+						f.When = Period{}
+						return
+					}
 				}
 			}
+			f.Tainted = nil
 			if f.Agreed < f.Size {
 				f.Tainted = &stitch.Span{First: f.Agreed, End: f.Size}
 			}
@@ -117,7 +125,8 @@ func dateExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
 	}
 }
 
-func dateByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) {
+// dateByWitnesses reports whether the source has a root that differs from one which a witness retains.
+func dateByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) (differs bool) {
 	// Sharing a dead branch makes no source true. A head that is not final may end too soon.
 	mayBeTrue := func(p cosign.Retained) bool { return t.inHead(p) || !final && p.Tree.Size > t.head.Size() }
 	var mu sync.Mutex // one probe at a time, since the witnesses mostly want the same ones
@@ -128,6 +137,7 @@ func dateByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, so
 		if _, probed := agrees[p.Tree]; !probed {
 			root, ok := c.Pool.ClaimedRoot(source, p.Tree.Size)
 			agrees[p.Tree] = ok && root == p.Tree.Root && mayBeTrue(p)
+			differs = differs || ok && root != p.Tree.Root && mayBeTrue(p)
 		}
 		return agrees[p.Tree]
 	})
@@ -141,4 +151,5 @@ func dateByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, so
 		f.LastAgreed = &p.Tree
 		f.Agreed = max(f.Agreed, p.Tree.Size)
 	}
+	return differs
 }

@@ -70,7 +70,7 @@ func TestAScanDoesNotCallAnUnreadCopyRewritten(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnUnreadHonestCopyIsTainted(t *testing.T) {
+func TestAnUnreadHonestCopyIsNotTainted(t *testing.T) {
 	t.Parallel()
 	const size = 2*segment.ChunkSize + 100
 	truth := newSketch(size, size, segment.ChunkSize)
@@ -95,7 +95,7 @@ func TestKnownIssueAnUnreadHonestCopyIsTainted(t *testing.T) {
 		}
 	}
 	if len(accused) > 0 {
-		t.Skipf("known issue: the dead copy: %+v", accused)
+		t.Errorf("the dead copy is accused: %+v", accused)
 	}
 }
 

@@ -565,6 +565,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
+| [sparse-tail-holds-an-audit](sparse-tail-holds-an-audit.md) | A sparse tail of 256 GB in one source held an audit for 20 s |
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |

@@ -12,6 +12,9 @@ type Departure struct {
 	// Rewritten says that the histories part before either ends: at Agreed if that is
 	// Exact, and otherwise later, in or just after damage.
 	Rewritten bool
+	// Differs is for a search that is not Exact. It says that some hash of the source was read, and
+	// is not the true one. Without it, the search may have met nothing but failed reads.
+	Differs bool
 	// Probes counts the hashes compared.
 	Probes int
 	// Damaged lists the chunks that were passed because either their entries or their
@@ -47,6 +50,7 @@ func (t *Tree) Departure(source int) Departure {
 	if b.Agreed < shared && gaveUp(t.pool.sources[source]) {
 		b.Exact, b.Rewritten = false, false // what differs may only be what was not read
 	}
+	b.Differs = b.Differs && !b.Exact
 	return b.Departure
 }
 
@@ -90,13 +94,18 @@ func (b *bisection) firstDifference(s Span, probe bool) bool {
 	if probe || s.Len() == 1 || s.Len() == 1<<tileLevel {
 		b.Probes++
 		truth, known := t.Node(s)
-		if known && t.pool.claim(b.source, s) == truth {
+		var claimed Hash
+		if known {
+			claimed = t.pool.claim(b.source, s)
+		}
+		if known && claimed == truth {
 			return false
 		}
 		if known && stored(t.pool.sources[b.source], s) == truth {
 			b.noteDamage(t.ChunkSpan(s.First / ChunkSize))
 			return false
 		}
+		b.Differs = b.Differs || claimed != Hash{}
 		if known && s.Len() == 1 {
 			return b.endsAt(s.First)
 		}
