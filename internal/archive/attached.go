@@ -255,5 +255,8 @@ func (c *Copy) Stored() *stored.Source {
 	if attached, ok := c.Log.(*attachedCopy); ok {
 		return stored.Node(attached.URL, attached.Client)
 	}
+	if c.client != nil {
+		return stored.Node(c.Name, c.client)
+	}
 	return StoredSource(c.Name)
 }

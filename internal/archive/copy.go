@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/link"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -35,6 +36,7 @@ type Copy struct {
 	witnessed  []byte
 	documents  documents
 	seed       bool
+	client     *http.Client // that of a node
 }
 
 type documents interface {
@@ -58,7 +60,7 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 	if !IsURL(location) {
 		return openDirectory(location)
 	}
-	r := NewRemote(location, key, nil)
+	r := NewRemote(location, key, link.NewRoute(ctx, defaultClient))
 	r.unlisted = !listed
 	// The checkpoints come first, so that the log covers them.
 	var witnessed []byte
@@ -80,6 +82,7 @@ func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed 
 		checkpoint: note,
 		witnessed:  witnessed,
 		documents:  remoteDocuments{ctx, r},
+		client:     r.client,
 	}, nil
 }
 

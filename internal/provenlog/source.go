@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/link"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
@@ -149,7 +150,7 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 		defer func() { took = time.Since(start) }()
 		if v.hasty || rationed != nil {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, limit)
+			ctx, cancel = node.Route().Within(ctx, link.Limit{Usual: limit})
 			defer cancel()
 		}
 		return read(node.Until(ctx).Within(v.tileTime))

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/link"
 )
 
 // A node is a server with a Handler. One of an older release seems to hold nothing.
@@ -20,7 +21,7 @@ type node struct {
 // idle connections to a host.
 func Node(url string, client *http.Client) *Source {
 	s := newSource(node{strings.TrimSuffix(url, "/") + Path, client}, true)
-	s.device = url
+	s.device, s.route = url, link.RouteOf(client)
 	return s
 }
 

@@ -11,12 +11,12 @@ import (
 )
 
 // A second source is asked beside one that has taken this long, and also dragFactor
-// times as long as the second usually does. Without that factor a link that is
-// merely full would be asked for everything twice.
+// times as long as the second usually does, but not while the link is full.
 const (
-	nodeDrags  = time.Second
-	diskDrags  = 5 * time.Second
-	dragFactor = 3
+	nodeDrags   = time.Second
+	diskDrags   = 5 * time.Second
+	dragFactor  = 3
+	crowdedPoll = 250 * time.Millisecond
 )
 
 var errTooLarge = errors.New("too many large chunks are in memory")
@@ -164,13 +164,17 @@ func (s *search) next() *copyOf {
 
 func (s *search) await() *copyOf {
 	for s.ctx.Err() == nil {
-		s.askAnother()
-		if len(s.running) == 0 {
-			return nil
+		wait := crowdedPoll
+		if !s.waitsForLink() {
+			s.askAnother()
+			if len(s.running) == 0 {
+				return nil
+			}
+			wait = s.patience()
 		}
 		select {
 		case <-s.ctx.Done():
-		case <-time.After(s.patience()):
+		case <-time.After(wait):
 		case c := <-s.arrived:
 			if s.receive(c) {
 				return c
@@ -178,6 +182,12 @@ func (s *search) await() *copyOf {
 		}
 	}
 	return nil
+}
+
+// waitsForLink reports whether the latest read is slow only because the link is full. A source that
+// holds back just this chunk is raced all the same, once the others have run out of work.
+func (s *search) waitsForLink() bool {
+	return len(s.running) > 0 && s.f.sources[s.running[len(s.running)-1]].route.Crowded()
 }
 
 // patience is how long to wait before asking yet another source.

@@ -74,7 +74,7 @@ func (seg *openSegment) shareWords(x *segment.Index) {
 }
 
 func (s *Source) index(ctx context.Context, n uint64) (x *segment.Index, err error) {
-	err = s.request(ctx, func(ctx context.Context) error {
+	err = s.request(ctx, 0, func(ctx context.Context) error {
 		x, err = s.files.index(ctx, n)
 		return err
 	})

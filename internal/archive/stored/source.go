@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/link"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	requestTime = 10 * time.Second
 	quickTime   = time.Second
 	slowTime    = 3 * time.Second
+	// slowestLink is the bytes a second at which a large chunk must come, once it has a full link to itself.
+	slowestLink = 128 << 10
 
 	// firstRest is how long a source is passed over after its first fault. Each
 	// fault after a rest doubles it, so that a hostile source costs only a few.
@@ -45,6 +48,7 @@ type files interface {
 type Source struct {
 	files  files
 	remote bool
+	route  *link.Route // nil unless it is a node whose link is measured
 	// Of the sources on one device only the first is read, until it lacks something.
 	device string
 	// A read takes weight of the window's Parallel units.
@@ -139,15 +143,15 @@ func (s *Source) fault(stalled bool) {
 	}
 }
 
-// request makes one request, within a node's time limit.
-func (s *Source) request(ctx context.Context, do func(context.Context) error) error {
+// request makes one request for about so many bytes, within a node's time limit.
+func (s *Source) request(ctx context.Context, bytes int64, do func(context.Context) error) error {
 	if !s.remote {
 		return do(ctx)
 	}
 	if standing, _ := s.rank(); standing == barred {
 		return errStalled
 	}
-	limited, cancel := context.WithTimeout(ctx, requestTime)
+	limited, cancel := s.route.Within(ctx, link.Limit{Usual: requestTime, Alone: time.Duration(bytes/slowestLink) * time.Second})
 	defer cancel()
 	err := do(limited)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, segment.ErrAbsent) {
@@ -158,7 +162,7 @@ func (s *Source) request(ctx context.Context, do func(context.Context) error) er
 
 // read reads a few bytes, at once.
 func (s *Source) read(ctx context.Context, name string, at segment.Extent, buf []byte) (b []byte, err error) {
-	err = s.request(ctx, func(ctx context.Context) error {
+	err = s.request(ctx, int64(at.Length), func(ctx context.Context) error {
 		b, err = s.files.read(ctx, name, at, buf)
 		return err
 	})

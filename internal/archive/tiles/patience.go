@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/link"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/sleep"
 )
@@ -33,12 +34,15 @@ func (c *Client) Learning(limit *outlast.Limit) *Client {
 // ErrUnfinished marks a reply that had begun, and was cut off by the limit of Within.
 var ErrUnfinished = errors.New("the reply began, but was too slow")
 
-// Within returns a client of the same log whose requests may take limit.
+// Within returns a client of the same log whose requests may take limit, or their share of a full link for so long.
 func (c *Client) Within(limit time.Duration) *Client {
 	other := *c
 	other.limit = limit
 	return &other
 }
+
+// Route returns the route by which the log is read, or nil if that is not measured.
+func (c *Client) Route() *link.Route { return link.RouteOf(c.http) }
 
 var errOverLimit = fmt.Errorf("the request took too long: %w", context.DeadlineExceeded)
 
@@ -63,7 +67,7 @@ func (c *Client) requestContext(ctx context.Context) (context.Context, context.C
 		}
 	}
 	if c.limit != 0 {
-		return context.WithTimeoutCause(ctx, c.limit, errOverLimit)
+		return c.Route().Within(ctx, link.Limit{Usual: c.limit, Cause: errOverLimit})
 	}
 	if c.arrived == nil {
 		return context.WithTimeout(ctx, RequestTimeout)

@@ -1,0 +1,112 @@
+// Package link tells a slow source from a slow link to it.
+//
+// A reader asks several sources for many things at once, and all the replies cross the reader's own
+// link. On a narrow one each reply is slow, though no source is. Timing such a request out, or asking
+// another source beside it, only adds to the queue. So a [Link] measures what arrives. While it is
+// full, and a source is delivering its part, that source's requests are charged only their share of the time.
+package link
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// leastRate is the bytes a second below which a source trickles, whatever the link.
+	leastRate = 32 << 10
+	// A link is full while it carries a third of its recent best. Below that it has shown that it
+	// has room, so a slow reply is its source's fault.
+	fullShare = 1.0 / 3
+	// Rates are averaged over about rateMemory, and the best is forgotten over about bestMemory.
+	rateMemory = time.Second
+	bestMemory = 15 * time.Second
+)
+
+// A Link is what the routes to some sources share. It is safe for concurrent use.
+type Link struct {
+	mu         sync.Mutex
+	routes     []*Route
+	rate, best fading
+	requests   int // those that are open
+}
+
+type linkKey struct{}
+
+// Share returns a context in which [NewRoute] makes routes over one new link.
+func Share(ctx context.Context) context.Context { return context.WithValue(ctx, linkKey{}, new(Link)) }
+
+// A Route is the way to one source. A nil Route is one that nobody measures.
+type Route struct {
+	link *Link
+	next http.RoundTripper
+	rate fading
+}
+
+// NewRoute returns client with its replies measured, as those of one source on the link of ctx.
+// If ctx has no link, it returns client itself.
+func NewRoute(ctx context.Context, client *http.Client) *http.Client {
+	l, ok := ctx.Value(linkKey{}).(*Link)
+	if !ok {
+		return client
+	}
+	r := &Route{link: l, next: cmp.Or(client.Transport, http.DefaultTransport)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.routes = append(l.routes, r)
+	measured := *client
+	measured.Transport = r
+	return &measured
+}
+
+// RouteOf returns the route of a client from [NewRoute], or nil.
+func RouteOf(client *http.Client) *Route {
+	r, _ := client.Transport.(*Route)
+	return r
+}
+
+// Crowded reports whether r and another route fill the link between them. Asking
+// a second source for what r is fetching would then only slow both.
+func (r *Route) Crowded() bool {
+	if r == nil {
+		return false
+	}
+	now := time.Now()
+	r.link.mu.Lock()
+	defer r.link.mu.Unlock()
+	for _, other := range r.link.routes {
+		if other != r && other.delivers(now) {
+			return r.waitsForLink(now)
+		}
+	}
+	return false
+}
+
+func (r *Route) delivers(now time.Time) bool { return r.rate.at(now, rateMemory) >= leastRate }
+
+func (r *Route) waitsForLink(now time.Time) bool {
+	l := r.link
+	return r.delivers(now) && l.rate.at(now, rateMemory) >= fullShare*l.best.at(now, bestMemory)
+}
+
+func (r *Route) arrived(bytes int) {
+	l, now, gain := r.link, time.Now(), float64(bytes)/rateMemory.Seconds()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.rate = fading{r.rate.at(now, rateMemory) + gain, now}
+	l.rate = fading{l.rate.at(now, rateMemory) + gain, now}
+	l.best = fading{max(l.best.at(now, bestMemory), l.rate.value), now}
+}
+
+// fading is a value that decays exponentially from the time that it was set.
+type fading struct {
+	value float64
+	set   time.Time
+}
+
+func (f fading) at(now time.Time, memory time.Duration) float64 {
+	return f.value * math.Exp(-max(0, now.Sub(f.set).Seconds())/memory.Seconds())
+}
