@@ -29,6 +29,8 @@ type Review struct {
 	Bindings []Binding `json:"bindings,omitempty"`
 	// Dated is the day that the statistics will give a transfer, if its stamp has one.
 	Dated string `json:"dated,omitempty"`
+	// Country is the field of a transfer's receiver that they will give the numbers. Only the registry can tell it.
+	Country string `json:"country,omitempty"`
 	// Assignments is set for a transfer.
 	Assignments *Assignments `json:"assignments,omitempty"`
 	// Warnings are reasons why the change would be refused as it stands, or may be
@@ -165,6 +167,9 @@ func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
 			return nil, err
 		}
 		r.Parties[i].Handle = party.Handle
+		if isTransfer && party.ID == transfer.To {
+			r.Country = party.Fields["country"]
+		}
 		if signed := r.labelContacts(party); isTransfer && signed < party.TransferThreshold && (!order || !party.LastResort) {
 			r.warn("%q needs %d signature(s) for a transfer, and has %d", party.Handle, party.TransferThreshold, signed)
 		}
@@ -236,6 +241,9 @@ func (r *Review) String() string {
 	}
 	if r.Dated != "" {
 		fmt.Fprintf(&s, "dated     %s, which becomes the date of these numbers\n", r.Dated)
+	}
+	if r.Country != "" {
+		fmt.Fprintf(&s, "country   %.40q, the receiver's, which becomes that of these numbers\n", r.Country)
 	}
 	if r.Assignments != nil {
 		fmt.Fprintf(&s, "records   %s\n", r.Assignments)
