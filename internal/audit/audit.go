@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
@@ -102,7 +103,7 @@ type Result struct {
 	job       replay.Job
 	saved     *saved
 	documents *documentCheck
-	timeline  *timeline
+	witnesses *snapshots.Set
 	// undecided is Replay as it was before any irregular change was voided.
 	undecided *replay.Result
 	// unruledRoot is that of the head's state without the draft ruling, or zero if no replay has given it.
@@ -124,8 +125,7 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	return unsure == nil
 }
 
-// Prepare starts to load any saved progress in the background. It also has Settle
-// ask the witnesses early for what the replay needs.
+// Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
 		load := sync.OnceValues(func() (*saved, error) { return readSaved(a.Dir, ProgressFile) })
@@ -190,7 +190,7 @@ func (r *Result) Save(dir string) error {
 	return r.saved.write(dir, ProgressFile)
 }
 
-func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
+func (a *Auditor) begin(s *Standing) *Result {
 	e := a.Chain.Current()
 	f := &Findings{Summary: Summary{
 		Version: findingsVersion, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
@@ -203,12 +203,7 @@ func (a *Auditor) begin(s *Standing) (*Result, *timeline) {
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
-	t := cmp.Or(s.asked, a.timeline(s.heard))
-	s.asked = nil // a second examination must not meet the calls that the first one cancelled
-	if s.Head != nil {
-		t.head = s.Head.Tree
-	}
-	return &Result{Standing: s, Findings: f, timeline: t}, t
+	return &Result{Standing: s, Findings: f, witnesses: a.snapshots(s.heard, s.proven())}
 }
 
 // noteStanding records the head, and how each cosigner's answer bears on it.
@@ -233,9 +228,9 @@ func (f *Findings) noteStanding(e *trust.Epoch, s *Standing) {
 
 // Survey only bisects the sources. It is what can still be said after a refusal.
 func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
-	r, t := a.begin(s)
-	r.Findings.Sources = bisect(s.Copies, t.head, a.Scan)
-	dateDepartures(ctx, s.Copies, t, t.head, false, r.Findings.Sources)
+	r := a.begin(s)
+	r.Findings.Sources = bisect(s.Copies, s.proven(), a.Scan)
+	dateDepartures(ctx, s.Copies, r.witnesses, s.proven(), false, r.Findings.Sources)
 	r.Findings.Sources = append(r.Findings.Sources, unusable(s.Copies)...)
 	return r
 }

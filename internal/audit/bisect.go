@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/clock"
 )
 
 // bisect finds the entry at which each source parts from the true tree, which
@@ -82,7 +85,7 @@ func noteUnread(s *provenlog.Source, f *SourceFinding) {
 // dateDepartures finds each departure among the witnesses' retained checkpoints. Where
 // the tree gives no exact answer, or is not final and may end too soon, the
 // source is bisected against those checkpoints instead.
-func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tree, final bool, found []SourceFinding) {
+func dateDepartures(ctx context.Context, c *Copies, witnesses *snapshots.Set, tree *stitch.Tree, final bool, found []SourceFinding) {
 	var wg sync.WaitGroup
 	for i := range found {
 		f := &found[i]
@@ -93,10 +96,10 @@ func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tr
 			switch {
 			case f.Foreign: // it was never this log, so it left it at no time
 			case f.Exact && (f.Rewritten || final):
-				dateExactly(t.around(ctx, f.Agreed), tree, f)
+				dateExactly(witnesses.Most(ctx).Around(f.Agreed), tree, f)
 			default:
 				departs := f.Exact || f.Rewritten
-				differs := dateByWitnesses(ctx, c, t, final, i, f) || f.Tainted != nil
+				differs := dateByWitnesses(ctx, c, witnesses, final, i, f) || f.Tainted != nil
 				if _, reason := c.Opened[i].EverUnread(); reason != "" && !departs {
 					f.Unread = cmp.Or(f.Unread, reason)
 					// Only a hash that came can accuse a source. One is enough, so a failed read clears no forgery.
@@ -115,41 +118,45 @@ func dateDepartures(ctx context.Context, c *Copies, t *timeline, tree *stitch.Tr
 	wg.Wait()
 }
 
-func dateExactly(b brackets, tree *stitch.Tree, f *SourceFinding) {
-	f.When, f.RoundTrips = b.period(), b.rounds
-	for _, p := range b.last {
-		if tree.Contains(p.Tree.Size, p.Tree.Root) {
-			f.LastAgreed = &p.Tree
-			return
+func dateExactly(b *dating.Brackets, tree *stitch.Tree, f *SourceFinding) {
+	f.When, f.RoundTrips = b.Likely(), 1
+	if size := b.Reached(); size > 0 {
+		if root, known := tree.RootAt(size); known {
+			f.LastAgreed = &checkpoint.Tree{Size: size, Root: root}
 		}
 	}
 }
 
-// dateByWitnesses reports whether the source has a root that differs from one which a witness retains.
-func dateByWitnesses(ctx context.Context, c *Copies, t *timeline, final bool, source int, f *SourceFinding) (differs bool) {
+// dateByWitnesses bisects each witness's checkpoints for the last that the source agrees with.
+// It reports whether the source has a root that differs from one which a witness retains.
+func dateByWitnesses(ctx context.Context, c *Copies, witnesses *snapshots.Set, final bool, source int, f *SourceFinding) (differs bool) {
 	// Sharing a dead branch makes no source true. A head that is not final may end too soon.
-	mayBeTrue := func(p cosign.Retained) bool { return t.inHead(p) || !final && p.Tree.Size > t.head.Size() }
-	var mu sync.Mutex // one probe at a time, since the witnesses mostly want the same ones
-	agrees := map[checkpoint.Tree]bool{}
-	b := t.search(ctx, func(p cosign.Retained) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		if _, probed := agrees[p.Tree]; !probed {
-			root, ok := c.Pool.ClaimedRoot(source, p.Tree.Size)
-			agrees[p.Tree] = ok && root == p.Tree.Root && mayBeTrue(p)
-			differs = differs || ok && root != p.Tree.Root && mayBeTrue(p)
+	mayBeTrue := func(t checkpoint.Tree) bool {
+		head := witnesses.Head
+		return head == nil || head.Contains(t.Size, t.Root) || !final && t.Size > head.Size()
+	}
+	probed := map[checkpoint.Tree]bool{} // the witnesses mostly retain the same ones
+	agreed := map[uint64]checkpoint.Tree{}
+	agrees := func(r clock.Row) bool {
+		if _, done := probed[r.Tree]; !done {
+			root, ok := c.Pool.ClaimedRoot(source, r.Tree.Size)
+			probed[r.Tree] = ok && root == r.Tree.Root && mayBeTrue(r.Tree)
+			differs = differs || ok && root != r.Tree.Root && mayBeTrue(r.Tree)
 		}
-		return agrees[p.Tree]
-	})
-	mu.Lock()
-	defer mu.Unlock()
-	f.Exact = false
-	f.When = b.period()
-	f.RoundTrips = b.rounds
-	f.Probes += len(agrees)
-	if p, ok := b.vouched(b.last); ok {
-		f.LastAgreed = &p.Tree
-		f.Agreed = max(f.Agreed, p.Tree.Size)
+		return probed[r.Tree]
+	}
+	b := dating.NewBrackets(witnesses.Most(ctx).Group)
+	for rows := range witnesses.Rows() {
+		n := sort.Search(len(rows), func(i int) bool { return !agrees(rows[i]) })
+		if n > 0 {
+			agreed[rows[n-1].Tree.Size] = rows[n-1].Tree
+		}
+		b.Add(dating.Marks(rows, func(clock.Row) bool { return true }), n)
+	}
+	f.Exact, f.When, f.RoundTrips = false, b.Likely(), 1
+	f.Probes += len(probed)
+	if last, ok := agreed[b.Reached()]; ok {
+		f.LastAgreed, f.Agreed = &last, max(f.Agreed, last.Size)
 	}
 	return differs
 }

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -78,7 +79,7 @@ func check(t testing.TB, err error) {
 }
 
 // slowWitnesses serves 28 real stores that retain a checkpoint for each chunk.
-func slowWitnesses(t testing.TB, truth *sketch, roundTrip time.Duration) *timeline {
+func slowWitnesses(t testing.TB, truth *sketch, roundTrip time.Duration) *witnessesUp {
 	chain, dir := trusttest.Found(t, trusttest.Founding(40, 25, 0)), t.TempDir()
 	e := chain.Current()
 	first, err := witness.OpenSimulated(filepath.Join(dir, "first"), trusttest.Key("witness-0"), chain)
@@ -106,11 +107,28 @@ func slowWitnesses(t testing.TB, truth *sketch, roundTrip time.Duration) *timeli
 		w.URL = server.URL
 		up = append(up, w)
 	}
-	return &timeline{client: cosign.NewClient(nil), chain: chain, witnesses: up}
+	return &witnessesUp{chain, up}
+}
+
+// witnessesUp are those of a chain's witnesses that can be reached.
+type witnessesUp struct {
+	chain     *trust.Chain
+	witnesses []trust.Cosigner
+}
+
+// dating returns their snapshots for a head, which may be nil.
+func (w *witnessesUp) dating(t testing.TB, head *stitch.Tree) *snapshots.Set {
+	addresses, heard := trust.Addresses{Cosigners: map[string]string{}}, Heard{Last: map[string]checkpoint.Tree{}}
+	for _, up := range w.witnesses {
+		addresses.Cosigners[up.Name], heard.Last[up.Name] = up.URL, checkpoint.Tree{}
+	}
+	a := Auditor{Client: cosign.NewClient(nil), Chain: w.chain.WithAddresses(addresses), Dir: t.TempDir()}
+	t.Cleanup(a.Client.Close)
+	return a.snapshots(heard, head)
 }
 
 // bisectFirst bisects the first of some logs, against the head if they prove it.
-func bisectFirst(t testing.TB, witnesses *timeline, head checkpoint.Tree, logs ...*sketch) SourceFinding {
+func bisectFirst(t testing.TB, witnesses *witnessesUp, head checkpoint.Tree, logs ...*sketch) SourceFinding {
 	c := new(Copies)
 	var sources []stitch.Source
 	for i, log := range logs {
@@ -120,7 +138,7 @@ func bisectFirst(t testing.TB, witnesses *timeline, head checkpoint.Tree, logs .
 	c.Pool = stitch.NewPool(t.Context(), sources...)
 	tree := c.Pool.Prove(head.Size, head.Root, stitch.Quick)
 	found := bisect(c, tree, false)
-	dateDepartures(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, true, found)
+	dateDepartures(t.Context(), c, witnesses.dating(t, tree), tree, true, found)
 	return found[0]
 }
 
@@ -168,7 +186,7 @@ func TestLandmarksAreAllThatTheWitnessesRetainAndNotOnePage(t *testing.T) {
 	const chunks = 2*cosign.MaxRetained + 9
 	const size = chunks*segment.ChunkSize + 100
 	truth := newSketch(size, size, segment.ChunkSize)
-	landmarks := slowWitnesses(t, truth, 0).landmarks(t.Context())
+	landmarks := landmarks(t.Context(), slowWitnesses(t, truth, 0).dating(t, nil))
 	for i, l := range landmarks {
 		if root, _ := merkle.Root(truth, l.Size); l.Size != uint64(i+1)*segment.ChunkSize || l.Root != root {
 			t.Fatalf("landmark %d is %v", i, l)

@@ -61,7 +61,7 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 	var left undated
 	find := func() iter.Seq[irregular] {
 		var lapsed *spill.Array[bool]
-		lapsed, left = r.timeline.lapsed(ctx, r.Replay, since, a.Dir)
+		lapsed, left = findLapsed(ctx, r.witnesses, r.Replay, since, a.Dir)
 		f.Irregulars.Undated = left.all
 		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed, a.Dir)
 	}

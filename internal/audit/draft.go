@@ -10,11 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -137,28 +136,9 @@ func DraftOf(r rules.Ruling) Draft {
 	return d
 }
 
-// dates turns each time into an index. They wait for slow witnesses together.
-func (d *Draft) dates(ctx context.Context, t *timeline, size uint64) (dates []Date, err error) {
-	for _, theft := range d.Stolen {
-		if theft.From == nil {
-			dates = append(dates, Date{Key: theft.Key, Since: *theft.Since})
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(mostAsked)
-	for i := range dates {
-		date := &dates[i]
-		group.Go(func() (err error) {
-			date.From, date.Until, err = t.resolve(ctx, date.Since, size)
-			return err
-		})
-	}
-	return dates, group.Wait()
-}
-
 // resolve turns times into indexes, and looks up the changes to void.
-func (d *Draft) resolve(ctx context.Context, t *timeline, tree *stitch.Tree) (r rules.Ruling, dates []Date, err error) {
-	if dates, err = d.dates(ctx, t, tree.Size()); err != nil {
+func (d *Draft) resolve(ctx context.Context, witnesses *snapshots.Set, tree *stitch.Tree) (r rules.Ruling, dates []Date, err error) {
+	if dates, err = d.dates(ctx, witnesses, tree.Size()); err != nil {
 		return r, nil, err
 	}
 	next := dates

@@ -51,11 +51,11 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	defer cancel() // before the wait, which an early return would otherwise sit out
-	r, t := a.begin(s)
+	r := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
 	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
-	seenBy := make(chan []int64, 1)
-	beside.Go(func() { seenBy <- t.seenBy(ctx) })
+	seen := make(chan []int64, 1)
+	beside.Go(func() { seen <- seenBy(ctx, r.witnesses, tree) })
 	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
 	agreed := sync.OnceValue(func() (agreed []uint64) {
 		f.Sources = bisect(s.Copies, tree, a.Scan)
@@ -67,10 +67,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	})
 	beside.Go(func() {
 		agreed()
-		dateDepartures(ctx, s.Copies, t, tree, s.Refusal == nil, f.Sources)
+		dateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
 	})
 	var err error
-	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, t, tree); err != nil {
+	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, r.witnesses, tree); err != nil {
 		return nil, err
 	}
 	if drafted == nil { // a record's ruling is past correcting
@@ -111,7 +111,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed(), earlier)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
-	job.SeenBy = <-seenBy
+	job.SeenBy = <-seen
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}

@@ -223,12 +223,6 @@ type SourceFinding struct {
 	BadDocuments uint64 `json:"bad_documents"`
 }
 
-// A Period is bounded by witnesses' timestamps. Either end may be unknown.
-type Period struct {
-	After  time.Time `json:"after,omitzero"`
-	Before time.Time `json:"before,omitzero"`
-}
-
 // A Date is how a ruling's "since" became an index. The log reached From before
 // that time and Until after it, and the witnesses retain nothing between them.
 type Date struct {

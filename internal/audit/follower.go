@@ -261,7 +261,7 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 // firstIrregular returns the alarm for the first irregular change that the follower
 // has just replayed, from index first on, or nil.
 func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *Alarm {
-	lapsed, undated := f.witnessed().lapsed(ctx, next, first, f.Dir)
+	lapsed, undated := findLapsed(ctx, f.snapshotsFrom(first), next, first, f.Dir)
 	if undated.all > 0 {
 		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated.all)
 	}

@@ -29,16 +29,18 @@ type Standing struct {
 	IsCut bool
 
 	heard Heard
-	// asked, if set, has put the replay's question to the witnesses already.
-	asked *timeline
 	// pinned is the record that names the head, or nil.
 	pinned *trust.Record
 	// atRisk, if the head is a cut that leaves out answers, is where it may lose saved entries.
 	atRisk *stitch.Span
 }
 
-func (a *Auditor) timeline(heard Heard) *timeline {
-	return &timeline{client: a.Client, chain: a.Chain, heard: heard, witnesses: heard.Up(a.Chain.Current().Config.Witnesses)}
+// proven returns the head's tree, or nil if there is no head.
+func (s *Standing) proven() *stitch.Tree {
+	if s.Head == nil {
+		return nil
+	}
+	return s.Head.Tree
 }
 
 // Settle finds the head by the rule in package head, or takes the cut at CutAt. It calls hear first for the answers that come promptly.
@@ -52,10 +54,6 @@ func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Stand
 		s.heard = hear(all)
 		if s.heard.Fenced {
 			s.Basis = Fenced
-		}
-		if replayFollows := a.progress != nil; replayFollows {
-			s.asked = a.timeline(s.heard)
-			s.asked.askAhead(ctx)
 		}
 		err = a.findHead(ctx, s, all, effort)
 		if err == nil && a.CutAt == nil && (all || a.needsNoMoreAnswers(s)) {

@@ -33,7 +33,7 @@ func (s SourceFinding) Describe() string {
 	default:
 		text = fmt.Sprintf("true for its first %d entries; the other %d are unproven", s.Agreed, s.Size-s.Agreed)
 	}
-	if when := s.When.String(); when != "" && s.Rewritten {
+	if when := describePeriod(s.When); when != "" && s.Rewritten {
 		text += ", logged " + when
 	}
 	text += fmt.Sprintf(" (%d probes)", s.Probes)
@@ -52,7 +52,7 @@ func (s SourceFinding) Describe() string {
 	return s.Name + ": " + text
 }
 
-func (p Period) String() string {
+func describePeriod(p Period) string {
 	var parts []string
 	if !p.After.IsZero() {
 		parts = append(parts, "after "+p.After.Format(time.RFC3339))

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/clock"
 	"meridian.example/cadastre/rules"
 )
 
@@ -27,11 +28,13 @@ func TestATimeIsResolvedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T)
 	const size = 4 * segment.ChunkSize
 	witnesses := slowWitnesses(t, newSketch(size, size, size/2), 0)
 	for i, w := range witnesses.witnesses[:18] {
+		name := w.Name
 		honest, err := url.Parse(w.URL)
 		check(t, err)
 		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if i < 9 {
-				_, _ = w.Write([]byte("[]"))
+				q, _ := clock.ParseQuery(r.URL.Query())
+				_, _ = w.Write(q.Sign(witnesses.chain.ID(), nil, trusttest.Key(name)))
 				return
 			}
 			time.Sleep(4 * cosigners.Grace)
@@ -40,9 +43,9 @@ func TestATimeIsResolvedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T)
 		t.Cleanup(front.Close)
 		witnesses.witnesses[i].URL = front.URL
 	}
-	from, _, err := witnesses.resolve(t.Context(), time.Unix(1e9, 0).Add(6*time.Hour), size)
-	if err != nil || from != size/2 {
-		t.Errorf("it resolves to %d, and not %d: %v", from, size/2, err)
+	d := Draft{Stolen: []DraftTheft{{Since: new(time.Unix(1e9, 0).Add(6 * time.Hour))}}}
+	if dates, err := d.dates(t.Context(), witnesses.dating(t, nil), size); err != nil || dates[0].From != size/2 {
+		t.Errorf("it resolves to %+v, and not %d: %v", dates, size/2, err)
 	}
 }
 
@@ -87,7 +90,7 @@ func TestAnUnreadHonestCopyIsNotTainted(t *testing.T) {
 			tree = c.Pool.Prove(size, truth.head().Root, stitch.Quick)
 		}
 		found := bisect(c, tree, false)
-		dateDepartures(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, proven, found)
+		dateDepartures(t.Context(), c, witnesses.dating(t, tree), tree, proven, found)
 		if f := found[1]; f.Unread == "" {
 			t.Errorf("with the head proven (%t), the dead copy: %+v", proven, f)
 		} else if f.Tainted != nil || f.When != (Period{}) {
@@ -149,7 +152,7 @@ func TestAFailedReadDoesNotClearAForgedCopy(t *testing.T) {
 	c.Pool = stitch.NewPool(t.Context(), c.Opened[0], c.Opened[1])
 	tree := c.Pool.Prove(size, truth.head().Root, stitch.Quick)
 	found := bisect(c, tree, false)
-	dateDepartures(t.Context(), c, &timeline{client: witnesses.client, chain: witnesses.chain, witnesses: witnesses.witnesses, head: tree}, tree, true, found)
+	dateDepartures(t.Context(), c, witnesses.dating(t, tree), tree, true, found)
 	if f := found[1]; f.Tainted == nil || f.Tainted.First > at {
 		t.Errorf("the forged copy: %+v", f)
 	}

@@ -78,7 +78,7 @@ func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Co
 	}
 	copies.Pool.Guide(func() []stitch.Landmark {
 		a.Log.Printf("the sources differ in many places: settling them between the checkpoints that the witnesses retain")
-		return a.timeline(heard).landmarks(ctx)
+		return landmarks(ctx, a.snapshots(heard, nil))
 	})
 	return copies
 }

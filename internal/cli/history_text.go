@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/explain"
 )
 
@@ -39,7 +38,7 @@ func printItem(w io.Writer, item history.Item) {
 	for line := range strings.SplitSeq(item.Says, "\n") {
 		fmt.Fprintf(w, "  %s\n", printable(line))
 	}
-	if when := explain.During(audit.Period(item.Logged)); when != "" {
+	if when := explain.During(item.Logged); when != "" {
 		fmt.Fprintf(w, "  logged %s, by the witnesses' clocks\n", when)
 	}
 	for _, key := range item.Signers {

@@ -59,6 +59,11 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if err := checkAddresses(r.Chain.Addresses(), &next); err != nil {
 		return nil, err
 	}
+	if r.Ruling != nil {
+		if err := r.FixDates(ctx, r.Ruling); err != nil {
+			return nil, fmt.Errorf("nothing was fenced, since %w", err)
+		}
+	}
 	if err := r.decideBeforeFence(ctx); err != nil {
 		return nil, err
 	}

@@ -2,13 +2,15 @@ package recovery_test
 
 import (
 	"net/http"
-	"strconv"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/witness/clock"
 )
 
 func TestWitnessesThatJoinedLaterDoNotDateATheftAtTheFirstEntry(t *testing.T) {
@@ -22,8 +24,8 @@ func dateWithNewcomers(t *testing.T, newDisks int) {
 	points := must(s.options.Client.Retained(t.Context(), witnesses.Members[0], s.chain, 0, s.Head.Size, 9))
 	// One too few remember the time. The others have nothing from before the second epoch, or before their new disk.
 	old := witnesses.Credible() - 1
-	forgetBefore(s.Head.Size, s.witnesses[old:old+newDisks]...)
-	forgetBefore(s.Head.Size+1, s.witnesses[old+newDisks:]...)
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size >= s.Head.Size }, s.witnesses[old:old+newDisks]...)
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size > s.Head.Size }, s.witnesses[old+newDisks:]...)
 	s.options = s.attempt("second")
 	since := points[len(points)/2].Time.Add(time.Second)
 	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key(history.VictimKey).Public(), Since: &since}}}
@@ -36,20 +38,31 @@ func dateWithNewcomers(t *testing.T, newDisks int) {
 	}
 }
 
-// forgetBefore has witnesses retain no checkpoint of less than a size.
-func forgetBefore(size uint64, witnesses ...*node) {
-	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
-		if !strings.HasSuffix(r.URL.Path, "/retained") {
+func TestADateThatCannotBeResolvedFencesNothing(t *testing.T) {
+	s, _, _ := breakIn(t)
+	s.showOnly(func(clock.Row) bool { return false }, s.witnesses...)
+	s.options = s.attempt("second")
+	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key(history.VictimKey).Public(), Since: new(time.Now())}}}
+	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), `give "from"`) {
+		t.Fatal(err)
+	}
+	for _, w := range s.witnesses {
+		if w.witness.Store().State().Fence != nil {
+			t.Fatalf("%s is fenced", w.name)
+		}
+	}
+}
+
+// showOnly has witnesses leave rows out of their clocks.
+func (s *scene) showOnly(keep func(clock.Row) bool, witnesses ...*node) {
+	intercept(func(n *node, w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/clock" {
 			return false
 		}
-		query := r.URL.Query()
-		low := max(must(strconv.ParseUint(query.Get("low"), 10, 64)), size)
-		if must(strconv.ParseUint(query.Get("high"), 10, 64)) < low {
-			_, _ = w.Write([]byte("[]"))
-			return true
-		}
-		query.Set("low", strconv.FormatUint(low, 10))
-		r.URL.RawQuery = query.Encode()
-		return false
+		q, key := must(clock.ParseQuery(r.URL.Query())), s.Key(n.name)
+		registry := n.witness.Store().Chain().ID()
+		rows := must(q.Open(registry, must(n.witness.Store().Clock(q)), key.Public()))
+		_, _ = w.Write(q.Sign(registry, slices.DeleteFunc(rows, func(r clock.Row) bool { return !keep(r) }), key))
+		return true
 	}, witnesses...)
 }

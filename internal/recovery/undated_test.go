@@ -2,8 +2,6 @@ package recovery_test
 
 import (
 	"net/http"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/witness/clock"
 	"meridian.example/cadastre/rules"
 )
 
@@ -25,7 +24,7 @@ func TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate(t *testing.T) {
 	for _, w := range s.witnesses {
 		honest := *w.handler.Load()
 		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if mute.Load() && strings.HasSuffix(r.URL.Path, "/retained") {
+			if mute.Load() && r.URL.Path == "/clock" {
 				panic(http.ErrAbortHandler)
 			}
 			honest.ServeHTTP(w, r)
@@ -49,16 +48,7 @@ func TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint(t 
 	}
 	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
 	s.save(in)
-	for _, w := range s.witnesses[s.chain.Current().Config.Witnesses.Liars():] {
-		honest := *w.handler.Load()
-		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, "/retained") && r.URL.Query().Get("low") == strconv.FormatUint(index+1, 10) {
-				_, _ = w.Write([]byte("[]"))
-				return
-			}
-			honest.ServeHTTP(w, r)
-		}))
-	}
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
 	s.options = s.attempt("second")
 	if _, f := s.refused(audit.NoQuorum); f.Irregulars.Undated != 1 {
 		t.Errorf("the irregular changes are %+v", f.Irregulars)
@@ -76,19 +66,13 @@ func TestASaleIsDatedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
 	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
 	s.save(in)
 	credible := s.chain.Current().Config.Witnesses.Credible()
-	for i, w := range s.witnesses {
-		honest := *w.handler.Load()
-		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasSuffix(r.URL.Path, "/retained") && r.URL.Query().Get("low") == strconv.FormatUint(index+1, 10) {
-				if i >= credible { // it missed the last round
-					_, _ = w.Write([]byte("[]"))
-					return
-				}
-				time.Sleep(4 * cosigners.Grace)
-			}
-			honest.ServeHTTP(w, r)
-		}))
-	}
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses[credible:]...) // they missed the last round
+	intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/clock" {
+			time.Sleep(4 * cosigners.Grace)
+		}
+		return false
+	}, s.witnesses[:credible]...)
 	s.options = s.attempt("second")
 	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
 		t.Errorf("the irregular changes are %+v", f.Irregulars)

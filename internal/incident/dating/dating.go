@@ -28,8 +28,7 @@ type Mark struct {
 	firstEpoch bool
 }
 
-// MarkOf returns the mark of a row.
-func MarkOf(r clock.Row) Mark {
+func markOf(r clock.Row) Mark {
 	return Mark{Size: r.Tree.Size, second: uint32(min(max(r.Time, 1), math.MaxUint32)), adjacent: r.Adjacent, firstEpoch: r.Epoch == 1}
 }
 
@@ -56,7 +55,7 @@ func Marks(rows []clock.Row, inHead func(clock.Row) bool) []Mark {
 		}
 		for _, r := range rows[:inside] {
 			r.Adjacent = r.Adjacent && !dropped
-			marks, dropped = append(marks, MarkOf(r)), false
+			marks, dropped = append(marks, markOf(r)), false
 		}
 		rows, dropped = rows[n:], dropped || inside < n
 	}

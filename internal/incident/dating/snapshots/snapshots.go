@@ -40,7 +40,7 @@ type Options struct {
 	Dir string
 	// Head, unless nil, is the history to date. Without one, every row counts that no record has cut off.
 	Head Head
-	// Up is how many witnesses are known to be up. Only [Set.All] waits for more than that.
+	// Up is how many witnesses are known to be up. Only [Set.All] and [Set.Until] wait for more.
 	Up int
 	// From is the first entry to date. With a Dir it must be 0.
 	From uint64
@@ -87,8 +87,8 @@ func New(o Options) *Set {
 	return s
 }
 
-// InHead reports whether a row can date entries of the head.
-func (s *Set) InHead(r clock.Row) bool {
+// inHead reports whether a row can date entries of the head.
+func (s *Set) inHead(r clock.Row) bool {
 	if s.Head == nil {
 		return true
 	}
@@ -106,7 +106,7 @@ func (s *Set) loadFiles() {
 	for _, w := range s.witnesses {
 		group.Go(func() error {
 			rows := s.read(w.from)
-			w.marks = dating.Marks(rows, s.InHead)
+			w.marks = dating.Marks(rows, s.inHead)
 			if s.Head != nil && len(rows) > 0 && endOf(rows) >= s.Head.Size() {
 				w.state = complete
 			}
@@ -127,48 +127,57 @@ func endOf(rows []clock.Row) uint64 {
 type Heard struct {
 	dating.Book
 	// Complete counts the witnesses that have shown all that they retain of the head, Outstanding
-	// those that yet may, and Retaining all that are not stock.
+	// those that are still waited for, and Retaining all that are not stock.
 	Complete, Outstanding, Retaining int
 }
 
 // Enough returns once a credible number of honest witnesses must have answered.
-func (s *Set) Enough(ctx context.Context) Heard { return s.wait(ctx, s.enoughUp(), 0) }
+func (s *Set) Enough(ctx context.Context) Heard { return s.wait(ctx, atLeast(s.enoughUp()), 0) }
 
 // Most is Enough with a moment's grace for the rest.
-func (s *Set) Most(ctx context.Context) Heard { return s.wait(ctx, s.enoughUp(), cosigners.Grace) }
+func (s *Set) Most(ctx context.Context) Heard {
+	return s.wait(ctx, atLeast(s.enoughUp()), cosigners.Grace)
+}
 
 // Quorum is Most for a quorum, which the start of a sure period takes.
 func (s *Set) Quorum(ctx context.Context) Heard {
-	return s.wait(ctx, min(s.group.Quorum, s.Up), cosigners.Grace)
+	return s.wait(ctx, atLeast(min(s.group.Quorum, s.Up)), cosigners.Grace)
 }
 
 // All waits for every witness, since the quickest may be those that were away at the time in question.
-func (s *Set) All(ctx context.Context) Heard { return s.wait(ctx, len(s.witnesses), 0) }
+func (s *Set) All(ctx context.Context) Heard { return s.Until(ctx, atLeast(len(s.witnesses))) }
+
+// Until is All, but returns as soon as what is heard will do.
+func (s *Set) Until(ctx context.Context, willDo func(Heard) bool) Heard {
+	return s.wait(ctx, willDo, 0)
+}
+
+func atLeast(n int) func(Heard) bool { return func(h Heard) bool { return h.Complete >= n } }
 
 func (s *Set) enoughUp() int { return min(dating.Enough(s.group), s.Up) }
 
-// wait asks the witnesses that it must, and returns a grace after want of them are complete.
-// Calls that it does not wait for go on until ctx ends.
-func (s *Set) wait(ctx context.Context, want int, grace time.Duration) Heard {
+// wait asks the witnesses that it must, and returns a grace after what is heard will do, or when the
+// set's patience ends. Calls that it does not wait for go on until ctx ends.
+func (s *Set) wait(ctx context.Context, willDo func(Heard) bool, grace time.Duration) Heard {
 	s.load()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.save()
-	var wanted time.Time // when want were complete
+	var wanted time.Time // when what was heard would do
 	for {
 		s.ask(ctx)
 		heard := s.heard()
-		if wanted.IsZero() && heard.Complete >= want {
+		if wanted.IsZero() && willDo(heard) {
 			wanted = time.Now()
 		}
-		left := fetchLimit
-		if !s.enough.IsZero() {
-			left = time.Until(s.enough.Add(max(patience, s.enough.Sub(s.began))))
+		left := s.patienceLeft()
+		if left <= 0 || ctx.Err() != nil {
+			heard.Outstanding = 0
 		}
 		if !wanted.IsZero() {
 			left = min(left, time.Until(wanted.Add(grace)))
 		}
-		if heard.Outstanding == 0 || left <= 0 || ctx.Err() != nil {
+		if heard.Outstanding == 0 || left <= 0 {
 			return heard
 		}
 		changed := s.changed
@@ -180,6 +189,14 @@ func (s *Set) wait(ctx context.Context, want int, grace time.Duration) Heard {
 		}
 		s.mu.Lock()
 	}
+}
+
+// patienceLeft needs s.mu.
+func (s *Set) patienceLeft() time.Duration {
+	if s.enough.IsZero() {
+		return fetchLimit
+	}
+	return time.Until(s.enough.Add(max(patience, s.enough.Sub(s.began))))
 }
 
 // heard needs s.mu.
@@ -233,7 +250,7 @@ func (s *Set) fetch(ctx context.Context, w *snapshot) {
 	}
 	var marks []dating.Mark
 	if len(rows) > had && ctx.Err() == nil {
-		marks = dating.Marks(rows, s.InHead)
+		marks = dating.Marks(rows, s.inHead)
 	}
 
 	s.mu.Lock()

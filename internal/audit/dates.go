@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
+)
+
+type (
+	// A Period is bounded by witnesses' timestamps.
+	Period = dating.Period
+	// A Calendar dates every entry of a head.
+	Calendar = dating.Calendar
+)
+
+// DatesDir is where, in its directory, an audit keeps the witnesses' snapshots and sinceFile.
+const DatesDir = "dates"
+
+const sinceFile = "since.json"
+
+// snapshots returns what dates a head, which may be nil.
+func (a *Auditor) snapshots(heard Heard, head *stitch.Tree) *snapshots.Set {
+	o := snapshots.Options{Client: a.Client, Chain: a.Chain, Up: len(heard.Up(a.Chain.Current().Config.Witnesses))}
+	if a.Dir != "" {
+		o.Dir = filepath.Join(a.Dir, DatesDir)
+	}
+	if head != nil {
+		o.Head = head
+	}
+	return snapshots.New(o)
+}
+
+// seenBy returns, for each chunk of the head, a Unix time by which an honest witness had cosigned it, or 0.
+// A transfer that expires later cannot have lapsed, which clears nearly all of them before the replay starts.
+func seenBy(ctx context.Context, witnesses *snapshots.Set, head *stitch.Tree) []int64 {
+	book := witnesses.Enough(ctx) // A transfer that more would have cleared is only dated later.
+	seen := make([]int64, head.Chunks())
+	for chunk := range seen {
+		last := min(uint64(chunk+1)*replay.ChunkSize, head.Size()) - 1
+		seen[chunk] = max(0, book.Around(last).SeenBy().Unix())
+	}
+	return seen
+}
+
+// fixedDates are the times that were turned into indexes during one epoch. More witnesses
+// could move an index, and a ruling must mean the same when it is tried and when it is signed.
+type fixedDates struct {
+	Version int        `json:"version"`
+	Epoch   trust.Hash `json:"epoch_record"`
+	Dates   []Date     `json:"dates"`
+}
+
+// readFixedDates takes a damaged file, or one of another epoch, as empty.
+func readFixedDates(dir string, e *trust.Epoch) *fixedDates {
+	if dir != "" {
+		fixed, err := durable.Load(filepath.Join(dir, sinceFile), func(file []byte) (*fixedDates, error) {
+			fixed := new(fixedDates)
+			return fixed, json.Unmarshal(file, fixed)
+		})
+		if err == nil && fixed != nil && fixed.Version == 1 && fixed.Epoch == e.Digest {
+			return fixed
+		}
+	}
+	return &fixedDates{Version: 1, Epoch: e.Digest}
+}
+
+func (f *fixedDates) find(since time.Time) (Date, bool) {
+	i := slices.IndexFunc(f.Dates, func(d Date) bool { return d.Since.Equal(since) })
+	if i < 0 {
+		return Date{}, false
+	}
+	return f.Dates[i], true
+}
+
+func (f *fixedDates) write(dir string) error {
+	file, err := json.Marshal(f)
+	if err != nil || dir == "" {
+		return err
+	}
+	return cmp.Or(durable.MkdirAll(dir, 0o755), durable.WriteFile(filepath.Join(dir, sinceFile), file, 0o644))
+}
+
+// dates turns each of the draft's times into an index of a head of size entries.
+func (d *Draft) dates(ctx context.Context, witnesses *snapshots.Set, size uint64) (dates []Date, err error) {
+	fixed := readFixedDates(witnesses.Dir, witnesses.Chain.Current())
+	known := len(fixed.Dates)
+	for _, theft := range d.Stolen {
+		if theft.From != nil {
+			continue
+		}
+		date, found := fixed.find(*theft.Since)
+		if !found {
+			date = Date{Key: theft.Key, Since: *theft.Since}
+			date.From, date.Until, err = witnesses.All(ctx).IndexAt(date.Since, size)
+			if err = cmp.Or(ctx.Err(), err); err != nil {
+				return nil, err
+			}
+			fixed.Dates = append(fixed.Dates, date)
+		}
+		dates = append(dates, Date{theft.Key, *theft.Since, min(date.From, size), min(date.Until, size)})
+	}
+	if len(fixed.Dates) > known {
+		err = fixed.write(witnesses.Dir)
+	}
+	return dates, err
+}
+
+// FixDates turns a draft's times into indexes while the registry still runs, and keeps them in Dir.
+// A recovery calls it before its fence, so that no date can refuse or hold it up once writes have stopped.
+func (a *Auditor) FixDates(ctx context.Context, draft *Draft) error {
+	fixed := readFixedDates(filepath.Join(a.Dir, DatesDir), a.Chain.Current())
+	if !slices.ContainsFunc(draft.Stolen, func(theft DraftTheft) bool {
+		if theft.From != nil {
+			return false
+		}
+		_, found := fixed.find(*theft.Since)
+		return !found
+	}) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s, err := a.Settle(ctx, a.askLive(ctx))
+	if err != nil || !s.hasHistory() { // with no history there is nothing to date, and the audit will say so
+		return err
+	}
+	_, err = draft.dates(ctx, a.snapshots(s.heard, s.Head.Tree), s.Head.Tree.Size())
+	return err
+}
+
+// DateCauses adds what people ask first: whose the keys are, and when, by the witnesses,
+// the chief root causes and every other entry were logged. It is apart from
+// Examine because a recovery need not wait for it.
+func (r *Result) DateCauses(ctx context.Context) {
+	if r.Replay == nil {
+		return
+	}
+	chain := r.witnesses.Chain
+	r.Findings.Trust = string(chain.Marshal())
+	r.Findings.addPeople(chain, r.Replay.State, r.certified)
+	r.Findings.addHarms(r.Replay, r.certified, latestRecoverySize(chain), r.Head.Tree.NewReader().Entry)
+	book := hearForCalendar(ctx, r.witnesses, r.heard.Fenced)
+	r.Findings.Calendar = book.Calendar(r.Head.Tree.Size())
+	const chief = 8
+	roots, _ := r.Findings.RootCauses()
+	dated := slices.Clone(roots[:min(len(roots), chief)])
+	if roots = slices.DeleteFunc(roots, r.Findings.Told); len(roots) > 0 {
+		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
+		dated = append(dated, slices.MinFunc(roots, inOrder), slices.MaxFunc(roots, inOrder))
+	}
+	for _, c := range dated {
+		c.When = book.Around(c.Index).Likely()
+	}
+}
+
+// hearForCalendar waits for the quorum that a period's start takes. While writes are stopped, that is not worth a wait.
+func hearForCalendar(ctx context.Context, witnesses *snapshots.Set, fenced bool) snapshots.Heard {
+	if fenced {
+		return witnesses.Most(ctx)
+	}
+	return witnesses.Quorum(ctx)
+}
