@@ -21,6 +21,8 @@ type (
 	Period = dating.Period
 	// A Calendar dates every entry of a head.
 	Calendar = dating.Calendar
+	// A Stretch is a part of a Calendar.
+	Stretch = dating.Stretch
 )
 
 // DatesDir is where, in its directory, an audit keeps the witnesses' snapshots and sinceFile.

@@ -5,19 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/checkpoint"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness"
-	wt "meridian.example/cadastre/internal/witness/witnesstest"
 	"meridian.example/cadastre/trust"
 )
 
-// BenchmarkLocate shows a witness, with real signatures and proofs, the
-// checkpoints that it would retain of six years. It then narrows down one of
-// them over HTTP, 32 ways at a time, as an audit does.
-func BenchmarkLocate(b *testing.B) {
-	chain, nodes := wt.New(b, tt.Found(b, tt.Founding(1, 1, 0)))
-	s, err := witness.OpenSimulated(nodes[0].Dir, tt.Key(nodes[0].Name), chain)
+// BenchmarkSnapshot shows a witness, with real signatures and proofs, the checkpoints that it
+// would retain of six years. It then fetches them all over HTTP, as an audit does.
+func BenchmarkSnapshot(b *testing.B) {
+	chain := tt.Found(b, tt.Founding(1, 1, 0))
+	s, err := witness.OpenSimulated(b.TempDir(), tt.Key("witness-0"), chain)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -28,28 +25,19 @@ func BenchmarkLocate(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	if err := s.Close(); err != nil {
-		b.Fatal(err)
-	}
-	wt.Start(nodes...)
-	calls, target := 0, size/3
-	for b.Loop() {
-		for low, high := uint64(0), uint64(checkpoint.MaxSize); high-low > 1; calls++ {
-			checkpoints, err := client.Retained(b.Context(), nodes[0].Cosigner, chain, low, high, 32)
-			if err != nil || len(checkpoints) < 3 {
-				b.Fatal(checkpoints, err)
-			}
-			for _, p := range checkpoints {
-				if p.Tree.Size <= target {
-					low = p.Tree.Size
-				} else {
-					high = min(high, p.Tree.Size)
+	defer s.Close()
+	for name, hasClock := range map[string]bool{"clock": true, "retained": false} {
+		b.Run(name, func(b *testing.B) {
+			w := serveStore(b, s, hasClock)
+			for b.Loop() {
+				rows, err := client.Rows(b.Context(), w, chain, 0)
+				if err != nil {
+					b.Fatal(err)
 				}
+				b.ReportMetric(float64(len(rows)), "rows")
 			}
-		}
+		})
 	}
-	b.ReportMetric(float64(calls)/float64(b.N), "calls")
-	b.ReportMetric(float64(size), "checkpoints")
 }
 
 // BenchmarkOpenEpoch is one witness's share of a recovery among 1,000: it parses,

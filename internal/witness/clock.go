@@ -11,11 +11,11 @@ import (
 // Clock returns the signed page of retained checkpoints that q asks for.
 func (s *Store) Clock(q clock.Query) ([]byte, error) {
 	chain := s.Chain()
-	all, err := s.history.rows(keptUpTo(chain, q.Epoch))
+	rows, err := s.history.rows(q, keptUpTo(chain, q.Epoch))
 	if err != nil {
 		return nil, err
 	}
-	return q.Sign(chain.ID(), q.Select(all), s.key), nil
+	return q.Sign(chain.ID(), rows, s.key), nil
 }
 
 func (h *routes) clock(w http.ResponseWriter, r *http.Request) ([]byte, error) {
@@ -32,39 +32,39 @@ func (h *routes) clock(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	return h.store.Clock(q)
 }
 
-// rows returns the checkpoints that match, oldest first. It reads the files and nothing that add changes.
-func (h *history) rows(match matcher) ([]clock.Row, error) {
+// rows returns what q selects among the checkpoints that match. It reads the files and nothing that add changes.
+func (h *history) rows(q clock.Query, match matcher) ([]clock.Row, error) {
 	var all []clock.Row
 	for i := range h.rings {
 		tier, err := h.rings[i].rows(match)
 		if err != nil {
 			return nil, err
 		}
-		all = mergeRows(all, tier)
+		all = mergeRows(all, q.Select(tier))
 	}
-	return all, nil
+	return q.Select(all), nil
 }
 
 // rows marks as adjacent those of the first tier that follow each other in size and in the file.
 func (r *ring) rows(match matcher) ([]clock.Row, error) {
-	type placed struct {
-		clock.Row
-		slot int64
+	info, err := r.file.Stat()
+	if err != nil {
+		return nil, err
 	}
-	var found []placed
-	if info, err := r.file.Stat(); err == nil {
-		found = make([]placed, 0, info.Size()/slotSize)
-	}
-	err := r.scan(func(slot int64, p retained) {
-		if match(p.number()) {
-			found = append(found, placed{clock.Row{Tree: p.tree, Time: p.time, Epoch: uint32(p.epoch)}, slot})
+	rows := make([]clock.Row, 0, info.Size()/slotSize)
+	slots := map[uint64]int64{} // by size
+	err = r.scan(func(slot int64, p retained) {
+		if !match(p.number()) {
+			return
+		}
+		rows = append(rows, clock.Row{Tree: p.tree, Time: p.time, Epoch: uint32(p.epoch)})
+		if r.period == 0 {
+			slots[p.tree.Size] = slot
 		}
 	})
-	slices.SortFunc(found, func(a, b placed) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
-	rows := make([]clock.Row, len(found))
-	for i, p := range found {
-		rows[i] = p.Row
-		rows[i].Adjacent = r.period == 0 && i > 0 && p.slot == (found[i-1].slot+1)%r.slots
+	slices.SortFunc(rows, func(a, b clock.Row) int { return cmp.Compare(a.Tree.Size, b.Tree.Size) })
+	for i := 1; i < len(rows) && r.period == 0; i++ {
+		rows[i].Adjacent = slots[rows[i].Tree.Size] == (slots[rows[i-1].Tree.Size]+1)%r.slots
 	}
 	return rows, err
 }

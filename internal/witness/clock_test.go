@@ -18,7 +18,7 @@ import (
 )
 
 // serveStore serves a store's shared calls. One of release 0.7.0 has no clock.
-func serveStore(t *testing.T, store *witness.Store, hasClock bool) trust.Cosigner {
+func serveStore(t testing.TB, store *witness.Store, hasClock bool) trust.Cosigner {
 	mux := http.NewServeMux()
 	witness.Routes(mux, store)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -49,8 +49,6 @@ type Client struct {
 	http      *http.Client
 	dial      map[string]string
 	downloads chan struct{}
-
-	logSignatures logSignatures
 }
 
 // NewClient returns a client. A cosigner whose URL is a key of dial, which may be

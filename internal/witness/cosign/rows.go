@@ -65,54 +65,60 @@ func ExtendRows(chain *trust.Chain, rows, more []clock.Row) []clock.Row {
 	return rows
 }
 
-// rowsFromRetained is Rows for a witness of release 0.7.0, which has no clock. It gives only
-// samples, so each lane narrows its window until one holds all that the witness has there.
-func (c *Client) rowsFromRetained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, size uint64) ([]clock.Row, error) {
-	const lanes = 4 // the witness searches for one caller at a time, so more would only queue
-	sample, err := c.Kept(ctx, from, chain, size+1, checkpoint.MaxSize, MaxRetained)
-	if err != nil {
-		return nil, err
-	}
-	parts := make([][]Retained, 1+lanes)
-	var group errgroup.Group
+// rowsFromRetained is Rows for a witness of release 0.7.0, which has no clock. That takes a signature
+// for each row, so with an error it returns the leading shares that are whole, and a later run goes on from there.
+func (c *Client) rowsFromRetained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, size uint64) (rows []clock.Row, _ error) {
+	const shares, atOnce = 16, 4 // the witness searches for one caller at a time, so more would only queue
 	if size > 0 {
-		group.Go(func() (err error) {
-			parts[0], err = c.Kept(ctx, from, chain, 0, size, 1)
-			return err
+		last, err := c.kept(ctx, from, chain, 0, size, 1)
+		if err != nil {
+			return nil, err
+		}
+		rows = ExtendRows(chain, nil, rowsOf(last))
+	}
+	sample, err := c.kept(ctx, from, chain, size+1, checkpoint.MaxSize, MaxRetained)
+	if len(sample) < MaxRetained {
+		return ExtendRows(chain, rows, rowsOf(sample)), err
+	}
+	var found [shares][]clock.Row
+	var failed [shares]error
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i := range shares {
+		low, high := size+1, sample[(i+1)*MaxRetained/shares-1].Tree.Size
+		size = high
+		group.Go(func() error {
+			found[i], failed[i] = c.allRetained(ctx, from, chain, low, high, MaxRows/shares)
+			return nil
 		})
 	}
-	if len(sample) < MaxRetained {
-		parts[1] = sample
-	} else {
-		low := size + 1
-		for lane, share := range slices.Collect(slices.Chunk(sample, MaxRetained/lanes)) {
-			first, last := low, share[len(share)-1].Tree.Size
-			low = last + 1
-			group.Go(func() (err error) {
-				parts[1+lane], err = c.allRetained(ctx, from, chain, first, last, MaxRows/lanes)
-				return err
-			})
+	_ = group.Wait() // each share keeps its own error
+	for i := range shares {
+		if failed[i] != nil {
+			return rows, failed[i]
 		}
+		rows = ExtendRows(chain, rows, found[i])
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	var rows []clock.Row
-	for _, p := range slices.Concat(parts...) {
+	return rows, nil
+}
+
+func rowsOf(checkpoints []Retained) (rows []clock.Row) {
+	for _, p := range checkpoints {
 		rows = append(rows, clock.Row{Tree: p.Tree, Time: p.Time.Unix(), Epoch: uint32(p.Number.Epoch)})
 	}
-	return ExtendRows(chain, nil, rows), nil
+	return rows
 }
 
 // allRetained returns every checkpoint that a witness keeps with a size in [low, high], if they are at most limit.
-func (c *Client) allRetained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) (all []Retained, _ error) {
+// The witness gives only samples, so it narrows a window until that holds all that is there.
+func (c *Client) allRetained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) (all []clock.Row, _ error) {
 	width := high - low
 	for calls := 0; low <= high; calls++ {
 		if len(all) > limit || calls > limit/16 {
 			return nil, errTooManyRows
 		}
 		end := min(low+width, high)
-		window, err := c.Kept(ctx, from, chain, low, end, MaxRetained)
+		window, err := c.kept(ctx, from, chain, low, end, MaxRetained)
 		if err != nil {
 			return nil, err
 		}
@@ -120,10 +126,7 @@ func (c *Client) allRetained(ctx context.Context, from trust.Cosigner, chain *tr
 			width = window[MaxRetained/4].Tree.Size - low
 			continue
 		}
-		for _, p := range window {
-			p.Signed = nil
-			all = append(all, p)
-		}
+		all = append(all, rowsOf(window)...)
 		if low = end + 1; len(window) < MaxRetained/2 {
 			width = min(2*width+1, checkpoint.MaxSize)
 		}
