@@ -99,3 +99,4 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Vote, escrow, cosign](vote-escrow-cosign.md)
 - [How the votes reach a mirror, and when it lets go of a round](mirror-votes.md)
 - [One rule for the head, and one way out](one-head-rule.md)
+- [Dates from snapshots](dating.md)

@@ -20,7 +20,7 @@ files in 300 s. It skips signatures and fsync, as the signatures alone would tak
 | MiB | 2.73 | 3.74 | 4.74 | 5.74 | 6.75 | 7.75 |
 
 The heap stays at 1.0 MiB, and 65,929 checkpoints remain. The widest gaps are 1 s within an hour, a
-minute within 2 days, 10 minutes within 60 days, and an hour beyond. `BenchmarkLocate` builds the
+minute within 2 days, 10 minutes within 60 days, and an hour beyond. `BenchmarkLocate`, now `BenchmarkSnapshot`, builds the
 thinned history with real signatures, and finds one checkpoint in 4 calls of 32, in 86 ms on loopback.
 
 A search reads every slot and sorts. Binary search would be faster, but would have to cope with damaged

@@ -119,7 +119,7 @@ func dateDepartures(ctx context.Context, c *Copies, witnesses *snapshots.Set, tr
 }
 
 func dateExactly(b *dating.Brackets, tree *stitch.Tree, f *SourceFinding) {
-	f.When, f.RoundTrips = b.Likely(), 1
+	f.When, f.RoundTrips = b.Enclosing(), 1
 	if size := b.Reached(); size > 0 {
 		if root, known := tree.RootAt(size); known {
 			f.LastAgreed = &checkpoint.Tree{Size: size, Root: root}
@@ -153,7 +153,7 @@ func dateByWitnesses(ctx context.Context, c *Copies, witnesses *snapshots.Set, f
 		}
 		b.Add(dating.Marks(rows, func(clock.Row) bool { return true }), n)
 	}
-	f.Exact, f.When, f.RoundTrips = false, b.Likely(), 1
+	f.Exact, f.When, f.RoundTrips = false, b.Enclosing(), 1
 	f.Probes += len(probed)
 	if last, ok := agreed[b.Reached()]; ok {
 		f.LastAgreed, f.Agreed = &last, max(f.Agreed, last.Size)

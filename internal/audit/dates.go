@@ -161,7 +161,7 @@ func (r *Result) DateCauses(ctx context.Context) {
 		dated = append(dated, slices.MinFunc(roots, inOrder), slices.MaxFunc(roots, inOrder))
 	}
 	for _, c := range dated {
-		c.When = book.Around(c.Index).Likely()
+		c.When = book.Around(c.Index).Enclosing()
 	}
 }
 

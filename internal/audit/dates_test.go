@@ -113,7 +113,7 @@ func TestABranchThatWasGivenUpDatesNoLaterSale(t *testing.T) {
 	if lapsed, left := findLapsed(t.Context(), witnesses, r, 0, t.TempDir()); lapsed.Get(first) || !lapsed.Get(first+1) || left.all > 0 {
 		t.Errorf("the timely sale has lapsed: %t; the late one: %t; %d are undated", lapsed.Get(first), lapsed.Get(first+1), left.all)
 	}
-	if got := witnesses.Most(t.Context()).Around(first).Likely(); got.After.Sub(dawn) != 1000*time.Second || got.Before.Sub(dawn) != 1990*time.Second {
+	if got := witnesses.Most(t.Context()).Around(first).Enclosing(); got.After.Sub(dawn) != 1000*time.Second || got.Before.Sub(dawn) != 1990*time.Second {
 		t.Errorf("the timely sale was logged %v", got)
 	}
 }

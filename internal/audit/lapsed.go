@@ -31,7 +31,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 	var when Period
 	bracket := func(h snapshots.Heard, index uint64) {
 		heard, b = h, h.Around(index)
-		when = b.Likely()
+		when = b.Enclosing()
 	}
 	now := time.Now()
 	for remark := range r.Remarks(first) {
@@ -51,7 +51,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 		if !isSettled(heard, b, when, op) {
 			bracket(witnesses.Until(ctx, func(h snapshots.Heard) bool {
 				b := h.Around(remark.Index)
-				return isSettled(h, b, b.Likely(), op)
+				return isSettled(h, b, b.Enclosing(), op)
 			}), remark.Index)
 		}
 		switch timingOf(op, when) {

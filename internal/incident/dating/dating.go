@@ -174,12 +174,12 @@ func between(after, before time.Time) Period {
 	return Period{After: after, Before: before}
 }
 
-// Likely starts at an honest witness's time on an earlier checkpoint. That takes fewer
+// Enclosing starts at an honest witness's time on the checkpoint before. That takes fewer
 // witnesses than Sure does, but a witness that was shown an old checkpoint late can move it.
-func (b *Brackets) Likely() Period {
+func (b *Brackets) Enclosing() Period {
 	p := b.Sure()
 	after := timeOf(largest(b.group.Credible(), b.last, secondOf))
-	if after.After(p.After) && (p.Before.IsZero() || !after.After(p.Before)) {
+	if p.Before.IsZero() || !after.After(p.Before) { // or else some were shown an old checkpoint late
 		p.After = after
 	}
 	return p

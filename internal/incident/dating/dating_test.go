@@ -97,7 +97,7 @@ func TestEveryEntryWasSavedInItsPeriodWhoeverAnswers(t *testing.T) {
 		for index := uint64(0); index < 10*rounds; index += 3 {
 			saved := at(int64(100 * (index/10 + 1)))
 			wide, narrow := few.Around(index).Sure(), all.Around(index).Sure()
-			for _, p := range []dating.Period{wide, narrow, few.Around(index).Likely(), calendars[0].When(index), calendars[1].When(index)} {
+			for _, p := range []dating.Period{wide, narrow, few.Around(index).Enclosing(), calendars[0].When(index), calendars[1].When(index)} {
 				if p.After.After(saved) || !p.Before.IsZero() && p.Before.Before(saved) {
 					t.Fatalf("seed %d: entry %d was saved at %v, and is dated %v", seed, index, saved, p)
 				}
