@@ -1,86 +1,117 @@
 package simulation
 
-import "slices"
+import (
+	"slices"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/trust"
+)
 
 // What a schedule can break.
 const (
-	dropped = "a saved round was dropped"
-	unsaved = "something provably unsaved was applied"
-	shrunk  = "a quarantine shrank"
-	ahead   = "a mirror went beyond its proof"
-	stopped = "recovery was stopped"
+	dropped     = "a saved round was dropped"
+	unwitnessed = "something unwitnessed was kept"
+	forked      = "two rounds that a quorum signed conflict"
+	shrunk      = "a quarantine shrank"
+	ahead       = "a mirror went beyond its proof"
+	stranded    = "a cosigner was stranded"
+	stopped     = "recovery was stopped"
 )
 
-// statements returns all that a witness is shown to have signed.
-func (f *fence) statements(witness int) (all []*history) {
-	if f.witnesses[witness] != nil {
-		all = append(slices.Clip(f.retained[witness]), f.witnesses[witness])
-	}
-	for _, n := range f.notes {
-		if witness >= honestWitnesses || n.witnessed[witness] {
-			all = append(all, n.history)
+// checkRounds holds every epoch to the promises, the closed ones too.
+func (w *world) checkRounds() {
+	for _, e := range w.epochs {
+		longest := e.longest((*round).isVoted)
+		for _, r := range e.rounds {
+			w.require(!r.isVoted() || longest.contains(r.history), forked, "in epoch %d, %v and %v", e.Number, r, longest)
+			if e.head != nil && w.isSaved(r) && r.tree.Size > e.atRisk {
+				w.require(e.head.contains(r.history), dropped, "epoch %d ended at %v, which lacks %v", e.Number, e.head, r)
+			}
 		}
 	}
-	return all
 }
 
-// vouched reports whether a quorum is shown to have signed h or a held extension of it.
-func (f *fence) vouched(h *history) bool {
-	shows := map[*history]bool{}
-	for _, t := range f.signed {
-		shows[t] = t.contains(h) && f.held(t)
+func (w *world) checkMirrorMayCosign(m *cosigner, r *round) {
+	if r.epoch.Escrows() {
+		w.require(r.isVoted(), ahead, "%v cosigns %v, which no quorum voted for", m, r)
+		return
 	}
-	n := 0
-	for i := range witnesses {
-		if slices.ContainsFunc(f.statements(i), func(t *history) bool { return shows[t] }) {
-			n++
+	witnessed := r.epoch.longest((*round).isWitnessed)
+	w.require(r.tree == m.gate.Last || witnessed.holds(m.gate.Last), ahead, "%v went on from size %d, which no quorum witnessed", m, m.gate.Last.Size)
+}
+
+// checkHead holds the head of any record to the promises, but for what checkRounds demands.
+func (f *fence) checkHead(kept *history) {
+	f.require(kept.contains(f.floor), dropped, "the head %v lacks the last epoch's, %v", kept, f.floor)
+	if kept == f.floor {
+		return
+	}
+	if r := f.find(kept.tree); f.Escrows() {
+		f.require(r.isVoted(), unwitnessed, "no quorum signed the head %v", kept)
+		if !r.isSaved() {
+			f.reached["unsaved heads"]++
 		}
+		return
 	}
-	return n >= quorum
+	f.require(f.excluding(trust.Witness, kept) < f.quorum(), unwitnessed, "a quorum of answers excludes the head %v", kept)
+}
+
+// checkUncut holds a recovery's head, if no cut chose it, to more.
+func (f *fence) checkUncut(found *head.Head) {
+	kept := f.historyOf(treeOf(found))
+	if kept == f.floor || f.Escrows() {
+		return
+	}
+	honestSaw := slices.ContainsFunc(f.rounds, func(r *round) bool { return r.contains(kept) && len(r.cosigned) > len(f.lyingWitnesses) })
+	f.require(honestSaw || found.Unproven > 0, unwitnessed, "only liars saw the head %v, which passes for proven", kept)
+	mirrorsRemember := slices.ContainsFunc(f.answers, func(a trust.Answer) bool {
+		_, role := f.Cosigner(a.Cosigner)
+		return role == trust.Mirror && a.Tree != f.floor.tree
+	})
+	if mirrorsRemember && f.excluding(trust.Mirror, kept) == len(f.Config.Mirrors.Members) {
+		f.require(f.vouched(kept), unwitnessed, "every mirror excludes the head %v", kept)
+	}
+}
+
+// checkCut demands that a cut lose a saved round only if it is not marked, and only where the trustees are told.
+func (f *fence) checkCut(cut head.Cut, risk stitch.Span) {
+	kept := f.historyOf(cut.Tree)
+	for _, r := range f.rounds {
+		if !f.isSaved(r) || kept.contains(r.history) {
+			continue
+		}
+		f.require(!cut.Marked, dropped, "the marked cut %v lacks %v", kept, r)
+		f.require(risk.First <= uint64(kept.shared(r.history)) && r.tree.Size <= risk.End, dropped, "the cut %v lacks %v, and only %v are said to be at risk", kept, r, risk)
+		f.reached["cuts that would lose"]++
+	}
+}
+
+// vouched reports whether a quorum is shown to have signed h, or a held extension of it.
+func (f *fence) vouched(h *history) bool {
+	shows := func(other *history) bool { return other.contains(h) && f.held(other) }
+	if slices.ContainsFunc(f.notes, func(note *checkpoint.Signed) bool {
+		r := f.find(note.Tree)
+		return r != nil && r.isWitnessed() && shows(r.history)
+	}) {
+		return true
+	}
+	return f.count(trust.Witness, shows) >= f.quorum()
 }
 
 // excluding counts the answers that can be shown not to extend h.
-func (f *fence) excluding(answers []*history, h *history) (n int) {
-	excludes := map[*history]bool{}
-	for _, t := range f.signed {
-		excludes[t] = !t.contains(h) && (t.tree.Size <= h.tree.Size || f.held(t))
-	}
-	for _, a := range answers {
-		if excludes[a] {
+func (f *fence) excluding(role trust.Role, h *history) int {
+	return f.count(role, func(answer *history) bool {
+		return !answer.contains(h) && (answer.tree.Size <= h.tree.Size || f.held(answer))
+	})
+}
+
+func (f *fence) count(role trust.Role, passes func(answer *history) bool) (n int) {
+	for _, a := range f.answers {
+		if _, its := f.Cosigner(a.Cosigner); its == role && passes(f.historyOf(a.Tree)) {
 			n++
 		}
 	}
 	return n
-}
-
-// honestWitnessSaw reports whether any cosigned h or an extension of it.
-func (w *world) honestWitnessSaw(h *history) bool {
-	return slices.ContainsFunc(w.cosigned[:], func(own []*history) bool { return own[len(own)-1].contains(h) })
-}
-
-// checkHead holds a head to the promises. named is what its ruling gives up, if it has one.
-func (f *fence) checkHead(head *history, named []*history) {
-	f.require(head.contains(f.floor), dropped, "the head %v lacks the last epoch's, %v", head, f.floor)
-	for _, h := range f.signed {
-		if !h.isSaved() || head.contains(h) {
-			continue
-		}
-		f.require(slices.ContainsFunc(named, func(b *history) bool { return b.contains(h) }), dropped, "the head %v lacks %v, and no ruling names it", head, h)
-	}
-	if !f.floor.contains(head) {
-		f.require(f.excluding(f.witnesses[:], head) < quorum, unsaved, "a quorum of answers excludes the head %v", head)
-	}
-}
-
-// checkUnruled holds a recovery's head, if no ruling chose it, to more.
-func (f *fence) checkUnruled(head *history) {
-	remember := slices.ContainsFunc(f.mirrors[:], func(h *history) bool { return h != nil && h.tree != f.floor.tree })
-	if remember && f.excluding(f.mirrors[:], head) == mirrors && !f.floor.contains(head) {
-		f.require(f.vouched(head), unsaved, "every mirror excludes the head %v", head)
-	}
-	shown := *f // without what witnesses retain, which no record shows
-	shown.retained = [witnesses][]*history{}
-	for _, h := range f.signed {
-		f.require(head.contains(h) || !h.contains(f.floor) || !shown.vouched(h), dropped, "the head %v lacks %v, which is held and has a quorum's word", head, h)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
 )
 
@@ -41,11 +42,13 @@ func rootOf(list []uint64) entry.Hash {
 
 // replay gives a recovery its verdicts, after the sources have lost some more.
 func (w *world) replay(record *trust.Record, head *history) {
-	if w.chance(50) {
-		w.lost = append(w.lost, w.rng.Uint64N(w.floor.tree.Size))
+	if floor := w.current().floor.tree.Size; floor > 0 && w.chance(50) {
+		w.lost = append(w.lost, w.rng.Uint64N(floor))
+		slices.Sort(w.lost)
+		w.lost = slices.Compact(w.lost)
 	}
 	for _, index := range w.lost {
-		record.Lost = append(record.Lost, trust.Hole{First: index, End: index + 1})
+		record.Lost = append(record.Lost, trust.Hole{First: index, End: index + 1, Hash: merkle.Leaf(head.entries[index])})
 	}
 	list := w.verdicts(head.entries, nil)
 	if n := len(w.recoveries); n > 0 {
@@ -71,7 +74,7 @@ func (w *world) earlier(head *history) (list []uint64, adopted bool) {
 	if w.recomputed(w, record, entry.Hash{}, rootOf(recomputed)) == nil {
 		return recomputed, false
 	}
-	w.tally.lostLists++
+	w.reached["lost lists"]++
 	if w.chance(70) { // The refusal sends the operator to the published certificate.
 		return w.lists[len(w.lists)-1], false
 	}

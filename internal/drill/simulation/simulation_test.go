@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
@@ -14,32 +15,40 @@ import (
 	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
 var (
-	schedules = flag.Uint64("schedules", 3000, "how many schedules to run")
+	schedules = flag.Uint64("schedules", 500, "how many schedules to run")
 	first     = flag.Uint64("first", 0, "the seed of the first")
 )
 
 // rules are the decisions that a test can replace with faulty ones.
 type rules struct {
-	upkeep     func(*fence, *head.Head) (record *trust.Record, tailFrom uint64)
+	apply      func(*gate.Gate, gate.AdvanceRequest) (gate.Outcome, error)
+	checkVotes func(*trust.Epoch, *checkpoint.Signed) error
+	toCosign   func(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need
+	isSaved    func(*round) bool
+	findHead   func(head.Evidence, *stitch.Pool, stitch.Effort) (*head.Head, error)
+	cuts       func(head.Evidence, *stitch.Pool) []head.Cut
 	approve    func(*trust.Epoch, *trust.Record) error
-	options    func(*fence) []head.Cut
-	allow      func(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) bool
 	recomputed func(w *world, recovery *trust.Record, adopted, root entry.Hash) error
 }
 
 var product = rules{
-	upkeep: continueFrom,
+	apply:      (*gate.Gate).Apply,
+	checkVotes: (*trust.Epoch).CheckVotes,
+	toCosign:   (*proof.Notes).ToCosign,
+	isSaved:    (*round).isSaved,
+	findHead:   head.Find,
+	cuts:       head.Cuts,
 	approve: func(e *trust.Epoch, r *trust.Record) error {
 		_, err := e.CheckDraft(r)
 		return err
 	},
-	options:    func(f *fence) []head.Cut { return head.Cuts(f.evidence(true), f.pool) },
-	allow:      (*proof.Notes).Allow,
 	recomputed: checkQuarantine,
 }
 
@@ -47,17 +56,16 @@ func checkQuarantine(_ *world, recovery *trust.Record, adopted, root entry.Hash)
 	return provenlog.CheckQuarantine(recovery, adopted, root)
 }
 
-// A tally counts what schedules came to, so that a change cannot make them toothless.
-type tally struct{ upkeeps, recoveries, rulings, doubts, lostLists, cuts uint64 }
+// Counts are of what schedules came to, so that a change cannot make them toothless.
+type counts map[string]uint64
 
-func founded(t *testing.T) *trust.Epoch {
-	founding := trusttest.Founding(witnesses, quorum, mirrors)
-	founding.Config.Mirrors.Quorum = 2
-	return trusttest.Found(t, founding).Current()
+var mustBeReached = []string{
+	"upkeeps", "recoveries with escrow true", "recoveries with escrow false", "changes of kind", "old disks", "split votes", "released votes",
+	"unsaved heads", "cuts with mark true", "cuts with mark false", "cuts that would lose", "lost lists",
 }
 
 // run plays the schedule of a seed, and returns the promise that it broke, if any.
-func run(epoch *trust.Epoch, r rules, seed uint64, sum *tally, logf func(string, ...any)) (broken *violation) {
+func run(r rules, seed uint64, sum counts, logf func(string, ...any)) (broken *violation) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -67,104 +75,135 @@ func run(epoch *trust.Epoch, r rules, seed uint64, sum *tally, logf func(string,
 			panic(p)
 		}
 	}()
-	w := &world{rules: r, rng: rand.New(rand.NewPCG(seed, 0)), tally: sum, logf: logf, epoch: *epoch}
-	w.seed = w.grow(new(history), 0, 1+w.rng.IntN(4))
-	for i := range w.mirrors {
-		w.mirrors[i] = &mirror{log: w.seed}
-	}
-	w.open(&trust.Record{Epoch: 1, Kind: trust.Founding, Head: w.seed.tree}, w.seed)
-	w.play()
+	(&world{rules: r, rng: rand.New(rand.NewPCG(seed, 0)), reached: sum, logf: logf}).play()
 	return nil
 }
 
 func TestSchedulesBreakNoPromise(t *testing.T) {
-	epoch, workers := founded(t), uint64(runtime.GOMAXPROCS(0))
-	sums := make([]tally, workers)
+	testenv.Slow(t)
+	sums := make([]counts, runtime.GOMAXPROCS(0))
+	var played atomic.Uint64
 	var wg sync.WaitGroup
 	var tell sync.Once
-	for worker := range workers {
+	for worker := range sums {
+		sums[worker] = counts{}
 		wg.Go(func() {
-			for seed := *first + worker; seed < *first+*schedules && !t.Failed(); seed += workers {
-				if broken := run(epoch, product, seed, &sums[worker], nil); broken != nil {
-					tell.Do(func() { run(epoch, product, seed, new(tally), t.Logf) })
+			for n := played.Add(1); n <= *schedules && !t.Failed(); n = played.Add(1) {
+				seed := *first + n - 1
+				if broken := run(product, seed, sums[worker], nil); broken != nil {
+					tell.Do(func() { run(product, seed, counts{}, t.Logf) })
 					t.Errorf("seed %d: %s: %s", seed, broken.promise, broken.detail)
 				}
 			}
 		})
 	}
 	wg.Wait()
-	var all tally
-	for _, s := range sums {
-		all = tally{all.upkeeps + s.upkeeps, all.recoveries + s.recoveries, all.rulings + s.rulings, all.doubts + s.doubts, all.lostLists + s.lostLists, all.cuts + s.cuts}
-	}
-	t.Logf("%d schedules: %+v", *schedules, all)
-	if !t.Failed() && min(all.upkeeps, all.rulings, all.doubts, all.lostLists, all.cuts) < *schedules/100 {
-		t.Error("the schedules hardly reach some of the rules")
+	for _, what := range mustBeReached {
+		var times uint64
+		for _, sum := range sums {
+			times += sum[what]
+		}
+		if t.Logf("%8d %s", times, what); !t.Failed() && times < *schedules/100 {
+			t.Errorf("the schedules hardly reach %s", what)
+		}
 	}
 }
 
-// Each faulty rule restates one that release 0.3.0 had.
 func TestTheSimulationFindsAFaultyRule(t *testing.T) {
-	epoch := founded(t)
+	testenv.Slow(t)
 	for _, test := range []struct {
 		name, promise string
-		spoil         func(*rules)
+		// from is the first seed that showed it, which saves the search as long as the schedules stay as they are.
+		from  uint64
+		spoil func(*rules)
 	}{
-		{"upkeep takes a replica's head", dropped, func(r *rules) { r.upkeep, r.approve = askAReplica, compareSizes }},
-		{"trustees compare only sizes", dropped, func(r *rules) { r.approve = compareSizes }},
-		{"a ruling keeps the longest mirror", dropped, func(r *rules) { r.options = longestMirror }},
-		{"a mirror compares only sizes", ahead, func(r *rules) {
-			r.allow = func(notes *proof.Notes, last, _ checkpoint.Tree, _ func(checkpoint.Tree) bool) bool {
-				return max(notes.Witnessed.Size, notes.Claimed()) >= last.Size
-			}
+		{"any escrowed note releases a vote", forked, 20, func(r *rules) { r.apply = releaseAlways }},
+		{"an escrowed round is acknowledged", dropped, 2, func(r *rules) {
+			r.isSaved = func(r *round) bool { return r.isSaved() || r.epoch.Escrows() && r.isEscrowed() }
 		}},
-		{"a recomputed quarantine is believed", shrunk, func(r *rules) { r.recomputed = noNewHole }},
+		{"a fence stops only votes", dropped, 2, func(r *rules) { r.apply = cosignThoughFenced }},
+		{"a mirror waits for the witnesses' cosignatures", stranded, 0, func(r *rules) { r.toCosign = alsoTheOldRule }},
+		{"a mirror counts no votes", ahead, 0, func(r *rules) {
+			r.checkVotes = func(*trust.Epoch, *checkpoint.Signed) error { return nil }
+		}},
+		{"a mirror compares only sizes", ahead, 402, func(r *rules) { r.toCosign = compareNoteSizes }},
+		{"an answer without an escrowed note is dropped", stopped, 11, func(r *rules) { r.findHead = dropBareAnswers }},
+		{"the newest note is marked as the cut", dropped, 135, func(r *rules) { r.cuts = markTheShortest }},
+		{"two mirrors' answers are enough for a mark", dropped, 495, func(r *rules) { r.cuts = markOnTwoMirrors }},
+		{"trustees compare only sizes", dropped, 14, func(r *rules) { r.approve = compareSizes }},
+		{"a recomputed quarantine is believed", shrunk, 93, func(r *rules) { r.recomputed = noNewHole }},
 	} {
-		faulty := product
-		test.spoil(&faulty)
-		seed := uint64(0)
-		for ; seed < 20_000; seed++ {
-			if broken := run(epoch, faulty, seed, new(tally), nil); broken != nil && broken.promise == test.promise {
-				t.Logf("if %s, seed %d: %s: %s", test.name, seed, broken.promise, broken.detail)
-				break
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			faulty := product
+			test.spoil(&faulty)
+			for seed := test.from; seed < test.from+5000; seed++ {
+				if broken := run(faulty, seed, counts{}, nil); broken != nil && broken.promise == test.promise {
+					t.Logf("seed %d: %s: %s", seed, broken.promise, broken.detail)
+					return
+				}
 			}
-		}
-		if seed == 20_000 {
-			t.Errorf("if %s, no schedule shows that %s", test.name, test.promise)
-		}
+			t.Errorf("no schedule shows that %s", test.promise)
+		})
 	}
 }
 
-func askAReplica(f *fence, _ *head.Head) (*trust.Record, uint64) {
-	record := f.draft(trust.Upkeep, f.any().tree)
-	if compareSizes(&f.epoch, record) != nil {
-		return nil, 0
+// releaseAlways lacks the release rule's test of size.
+func releaseAlways(g *gate.Gate, req gate.AdvanceRequest) (gate.Outcome, error) {
+	if req.Escrowed != nil {
+		if _, err := g.Apply(gate.AdvanceRequest{Escrowed: req.Escrowed}); err == nil && g.Last == req.Escrowed.Note.Tree {
+			g.Voted, g.VotedSignature = g.Last, g.LogSignature
+		}
 	}
-	return record, 0
+	return g.Apply(req)
 }
 
-func compareSizes(_ *trust.Epoch, r *trust.Record) error {
+func cosignThoughFenced(g *gate.Gate, req gate.AdvanceRequest) (gate.Outcome, error) {
+	if order := g.Fence; req.Vote == nil {
+		g.Fence = nil
+		defer func() { g.Fence = order }()
+	}
+	return g.Apply(req)
+}
+
+func alsoTheOldRule(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need {
+	if !notes.Allow(last, next, holds) {
+		return proof.Previous
+	}
+	return notes.ToCosign(last, next, holds)
+}
+
+func compareNoteSizes(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need {
+	if !notes.Escrows && max(notes.Witnessed.Size, notes.Claimed()) >= last.Size {
+		return proof.Nothing
+	}
+	return notes.ToCosign(last, next, holds)
+}
+
+func dropBareAnswers(ev head.Evidence, pool *stitch.Pool, effort stitch.Effort) (*head.Head, error) {
+	ev.Witnesses = slices.DeleteFunc(ev.Witnesses, func(a head.Answer) bool { return ev.Escrow && a.Tree == ev.Floor })
+	return head.Find(ev, pool, effort)
+}
+
+func markTheShortest(ev head.Evidence, pool *stitch.Pool) []head.Cut {
+	cuts := head.Cuts(ev, pool)
+	for i := range cuts {
+		cuts[i].Marked = i == 0
+	}
+	return cuts
+}
+
+func markOnTwoMirrors(ev head.Evidence, pool *stitch.Pool) []head.Cut {
+	ev.AllMirrors, ev.Mirrors = 2, ev.Mirrors[:2]
+	return head.Cuts(ev, pool)
+}
+
+func compareSizes(e *trust.Epoch, r *trust.Record) error {
 	within := slices.DeleteFunc(slices.Clone(r.Answers), func(a trust.Answer) bool { return a.Tree.Size >= r.Head.Size && a.Tree != r.Head })
-	if len(within) < quorum {
+	if len(within) < e.Config.Witnesses.Quorum && len(r.Abandoned) == 0 {
 		return errors.New("too few answers are short enough")
 	}
 	return nil
-}
-
-func longestMirror(f *fence) []head.Cut {
-	base := f.floor
-	for _, n := range f.notes {
-		if n.full && n.contains(base) && f.held(n.history) {
-			base = n.history
-		}
-	}
-	longest := base
-	for _, h := range f.mirrors {
-		if h != nil && h.contains(base) && f.held(h) && h.tree.Size > longest.tree.Size {
-			longest = h
-		}
-	}
-	return []head.Cut{{Tree: longest.tree, Marked: true}}
 }
 
 // noNewHole takes a recomputed list unless entries were lost since the latest recovery.

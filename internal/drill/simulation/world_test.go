@@ -7,103 +7,28 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/mirror/proof"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
-
-const (
-	witnesses, quorum, honestWitnesses = 40, 25, 31
-	liars                              = witnesses - honestWitnesses
-	mirrors, honestMirrors             = 3, 2
-)
-
-// A history is a log that the log key signed. Every entry is new when it is made,
-// so two histories that share one share all before it.
-type history struct {
-	entries [][]byte
-	tree    checkpoint.Tree
-	// witnessed and mirrored say which of the honest cosigned exactly this.
-	witnessed [honestWitnesses]bool
-	mirrored  [honestMirrors]bool
-}
-
-func newHistory(entries [][]byte) *history {
-	return &history{entries: entries, tree: checkpoint.Tree{Size: uint64(len(entries)), Root: merkle.RootOf(entries, 0, nil)}}
-}
-
-func (h *history) contains(other *history) bool {
-	n := len(other.entries)
-	return n <= len(h.entries) && slices.Equal(h.entries[n-1], other.entries[n-1])
-}
-
-// Hash implements merkle.Tree.
-func (h *history) Hash(level int, n uint64) (checkpoint.Hash, error) {
-	return merkle.RootOf(h.entries[n<<level:(n+1)<<level], n<<level, nil), nil
-}
-
-func count(flags []bool) (n int) {
-	for _, set := range flags {
-		if set {
-			n++
-		}
-	}
-	return n
-}
-
-// The liars cosign anything, so these two go by the honest alone.
-func (h *history) isWitnessed() bool { return count(h.witnessed[:])+liars >= quorum }
-func (h *history) isSaved() bool     { return h.isWitnessed() && count(h.mirrored[:]) > 0 }
-
-func (h *history) note() *checkpoint.Signed {
-	return &checkpoint.Signed{Checkpoint: checkpoint.Checkpoint{Tree: h.tree}}
-}
-
-// follows puts h to a cosigner whose last checkpoint is last, with the best proof there is.
-func (h *history) follows(last *history) bool {
-	request := gate.Request{Old: last.tree.Size, Signed: h.note()}
-	if last.tree.Size <= h.tree.Size {
-		request.Proof, _ = merkle.ProveConsistency(h, last.tree.Size, h.tree.Size) // Hash never fails.
-	}
-	return request.Extends(last.tree) == nil
-}
-
-// A mirror is an honest one.
-type mirror struct {
-	log   *history // what it holds, which may go beyond what it cosigned
-	last  *history
-	notes proof.Notes
-	kept  []proof.Note // the two on its disk
-}
-
-func (m *mirror) holds(t checkpoint.Tree) bool {
-	return t.Size <= m.log.tree.Size && merkle.RootOf(m.log.entries[:t.Size], 0, nil) == t.Root
-}
-
-func (m *mirror) keep(n proof.Note) error {
-	m.kept = append(slices.DeleteFunc(m.kept, func(old proof.Note) bool { return old.Full == n.Full }), n)
-	return nil
-}
 
 // A world is one schedule's registry.
 type world struct {
 	rules
-	rng    *rand.Rand
-	tally  *tally
-	logf   func(string, ...any) // nil unless the schedule is being told
-	serial uint32
+	rng     *rand.Rand
+	reached counts
+	logf    func(string, ...any) // nil unless the schedule is being told
+	serial  uint32
 
-	epoch trust.Epoch
-	floor *history
-	// signed is all that the log key signed in this epoch, after the floor.
-	signed []*history
-	// cosigned is each honest witness's checkpoints in this epoch, after the floor.
-	cosigned [honestWitnesses][]*history
-	mirrors  [honestMirrors]*mirror
-	// seed and tails are what the trustees kept of earlier heads.
-	seed  *history
-	tails []span
+	epochs []*epoch
+	// witnesses and mirrors run the product. The liars are only names.
+	witnesses, mirrors           []*cosigner
+	lyingWitnesses, lyingMirrors []string
+	// stock witnesses know only tlog-witness: no votes, and no fence.
+	stock []string
+	// forgetful are those whose disks may go back in this epoch. They count among the liars.
+	forgetful []*cosigner
+	// kept is what the trustees have of earlier heads.
+	kept []span
 
 	quarantine
 }
@@ -113,6 +38,67 @@ type span struct {
 	*history
 	first uint64
 }
+
+// rosters are the witnesses, and their quorum. The small ones reach a threshold far more often.
+var rosters = [][2]int{{4, 3}, {4, 3}, {6, 4}, {6, 4}, {7, 5}, {7, 5}, {8, 5}, {11, 7}}
+
+// found starts the registry.
+func (w *world) found() {
+	roster := rosters[w.rng.IntN(len(rosters))]
+	if w.chance(1) {
+		roster = [2]int{40, 25}
+	}
+	record := trusttest.Founding(roster[0], roster[1], 3)
+	record.V2 = w.chance(50)
+	if group := record.Config.Witnesses; w.chance(30) {
+		for i := range len(group.Members) - group.Quorum - group.Liars() {
+			member := &group.Members[len(group.Members)-1-i]
+			member.Stock, w.stock = true, append(w.stock, member.Name)
+		}
+	}
+	chain, err := trust.NewChain(approve(record))
+	w.require(err == nil, stopped, "the founding: %v", err)
+
+	config := chain.Current().Config
+	liars := config.Witnesses.Liars()
+	if w.chance(40) {
+		liars = w.rng.IntN(liars)
+	}
+	w.lyingWitnesses, w.witnesses = cast(chain, config.Witnesses, liars)
+	w.lyingMirrors, w.mirrors = cast(chain, config.Mirrors, min(1, w.rng.IntN(4)))
+	w.tell("%d witnesses with a quorum of %d; lying: %v %v; stock: %v", roster[0], roster[1], w.lyingWitnesses, w.lyingMirrors, w.stock)
+	w.open(chain, newHistory(nil))
+}
+
+func cast(chain *trust.Chain, group trust.Group, liars int) (lying []string, honest []*cosigner) {
+	for i, member := range group.Members {
+		if i < liars {
+			lying = append(lying, member.Name)
+		} else if !member.Stock {
+			honest = append(honest, newCosigner(member, chain))
+		}
+	}
+	return lying, honest
+}
+
+func approve[S trust.Statement](s S) S {
+	for i := range 3 {
+		s.Sign(keyOf(fmt.Sprint("trustee-", i)))
+	}
+	return s
+}
+
+// open starts the chain's last epoch. No cosigner has heard of it yet.
+func (w *world) open(chain *trust.Chain, head *history) {
+	e := &epoch{Epoch: chain.Current(), chain: chain, floor: head, logKey: keyOf(fmt.Sprint("log-", chain.Current().Number))}
+	w.epochs = append(w.epochs, e)
+	w.forgetful = slices.Concat(w.some(w.witnesses, e.Config.Witnesses.Liars()-len(w.lyingWitnesses)), w.some(w.mirrors, 1-len(w.lyingMirrors)))
+	w.tell("epoch %d opens at %v; escrows: %t; forgetful: %v", e.Number, head, e.Escrows(), w.forgetful)
+}
+
+func (w *world) current() *epoch { return w.epochs[len(w.epochs)-1] }
+
+func (w *world) cosigners() []*cosigner { return slices.Concat(w.witnesses, w.mirrors) }
 
 // A violation ends a schedule, by a panic.
 type violation struct{ promise, detail string }
@@ -129,57 +115,44 @@ func (w *world) tell(format string, args ...any) {
 	}
 }
 
-func (h *history) String() string { return fmt.Sprintf("%d:%.6s", h.tree.Size, h.tree.Root.String()) }
-
 func (w *world) chance(percent int) bool { return w.rng.IntN(100) < percent }
 
-// grow returns the first n entries of h, and then some new ones.
-func (w *world) grow(h *history, n, more int) *history {
-	entries := slices.Clip(h.entries[:n])
-	for range more {
+// some picks up to n, in any order.
+func (w *world) some(from []*cosigner, n int) (picked []*cosigner) {
+	for _, i := range w.rng.Perm(len(from))[:max(0, min(n, len(from)))] {
+		picked = append(picked, from[i])
+	}
+	return picked
+}
+
+// sign makes a round that drops the last few entries of from, and adds others.
+func (w *world) sign(e *epoch, from *history, drop, add int) *round {
+	entries := slices.Clip(from.entries[:max(len(from.entries)-drop, len(e.floor.entries))])
+	for range add {
 		w.serial++
 		entries = append(entries, binary.BigEndian.AppendUint32(nil, w.serial))
 	}
-	return newHistory(entries)
+	r := &round{
+		history: newHistory(entries), epoch: e,
+		votes: map[string]checkpoint.Signature{}, cosigned: map[string]checkpoint.Signature{}, mirrored: map[string]checkpoint.Signature{},
+	}
+	r.note = checkpoint.NewSigner(e.Origin, e.logKey).Sign(r.tree)
+	for _, name := range w.lyingWitnesses {
+		r.cosigned[name] = cosignature(name, r)
+	}
+	for _, name := range w.lyingMirrors {
+		r.mirrored[name] = cosignature(name, r)
+	}
+	e.rounds = append(e.rounds, r)
+	w.tell("epoch %d: signed %v on %v less %d", e.Number, r, from, drop)
+	return r
 }
 
-// open starts an epoch at a head. A mirror keeps any dead branch until it is fed.
-func (w *world) open(record *trust.Record, head *history) {
-	w.epoch.Number, w.epoch.Record = record.Epoch, record
-	w.floor = newHistory(head.entries)
-	w.signed = []*history{w.floor}
-	for i := range w.cosigned {
-		w.cosigned[i] = []*history{w.floor}
+// any picks one of an epoch's rounds, most often a late one.
+func (w *world) any(e *epoch) *round {
+	if len(e.rounds) == 0 {
+		w.sign(e, e.floor, 0, 1)
 	}
-	for _, m := range w.mirrors {
-		m.last, m.notes, m.kept = w.floor, proof.New(w.floor.tree), nil
-	}
-}
-
-func (w *world) last(witness int) *history { return w.cosigned[witness][len(w.cosigned[witness])-1] }
-
-// any picks something that the log key signed, most often of late.
-func (w *world) any() *history {
-	n := len(w.signed)
-	return w.signed[max(w.rng.IntN(n), w.rng.IntN(n))]
-}
-
-func (w *world) find(t checkpoint.Tree) *history {
-	for _, h := range w.signed {
-		if t.Size <= h.tree.Size && merkle.RootOf(h.entries[:t.Size], 0, nil) == t.Root {
-			return newHistory(h.entries[:t.Size])
-		}
-	}
-	panic(violation{unsaved, fmt.Sprintf("nobody signed the head %v", t)})
-}
-
-// newest returns the last history that a quorum of witnesses cosigned, or the floor.
-func (w *world) newest() *history {
-	newest := w.floor
-	for _, h := range w.signed {
-		if h.isWitnessed() && h.tree.Size > newest.tree.Size {
-			newest = h
-		}
-	}
-	return newest
+	n := len(e.rounds)
+	return e.rounds[max(w.rng.IntN(n), w.rng.IntN(n))]
 }
