@@ -21,7 +21,7 @@ func TestRecomputingCatchesRootsThatTrusteesSignedInError(t *testing.T) {
 		}
 	}
 	dir := history.Dir(t.TempDir())
-	planted, err := history.Generate(t.Context(), dir, history.Options{Changes: history.MinChanges, Attack: history.Standard, Seed: 1}, nil)
+	planted, err := history.Generate(t.Context(), dir, history.Options{Changes: history.MinChanges, Attack: history.Standard, Seed: 1, OldKind: true}, nil)
 	check(err)
 	file, _ := os.ReadFile(dir.Trust())
 	founded, err := trust.Parse(file)

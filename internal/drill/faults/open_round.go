@@ -5,15 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/liar"
+	"meridian.example/cadastre/internal/drill/promises"
 )
 
 func (r *run) recoveryMidRound() (activeFault, error) { return r.intrudeAndRecover(r.withARoundOpen) }
 
 // withARoundOpen runs recover while the leader's last round is one witness short
 // of its quorum, and the suspects sign a fork with the stolen log key.
-func (r *run) withARoundOpen(_ string, args []string) (began int64, _ activeFault, _ error) {
+func (r *run) withARoundOpen(dir string, args []string) (began int64, _ activeFault, _ error) {
 	c := r.cluster
 	stolen, err := cluster.ReadKeys(c.Keys.Log)
 	if err != nil {
@@ -23,7 +25,7 @@ func (r *run) withARoundOpen(_ string, args []string) (began int64, _ activeFaul
 	if err != nil {
 		return 0, activeFault{}, err
 	}
-	began, err = r.recoverCutOff(args)
+	began, err = r.recoverCutOff(dir, args)
 	if err != nil {
 		return 0, activeFault{}, errors.Join(err, lies.lift())
 	}
@@ -33,17 +35,40 @@ func (r *run) withARoundOpen(_ string, args []string) (began int64, _ activeFaul
 // recoveryUnmirrored runs recover while the leader's last round is one witness short of
 // its quorum, and has reached no mirror. The answers then prove that round unsaved.
 func (r *run) recoveryUnmirrored() (activeFault, error) {
-	return r.intrudeAndRecover(func(_ string, args []string) (int64, activeFault, error) {
-		began, err := r.recoverCutOff(args, r.cluster.Mirrors...)
+	return r.intrudeAndRecover(func(dir string, args []string) (int64, activeFault, error) {
+		began, err := r.recoverCutOff(dir, args, r.cluster.Mirrors...)
 		return began, activeFault{"with a round at no mirror", func() error { return nil }}, err
 	})
 }
 
 // recoverCutOff runs recover once, with the replicas cut off from one witness too many, and from some others.
-func (r *run) recoverCutOff(args []string, others ...*cluster.Node) (began int64, _ error) {
+func (r *run) recoverCutOff(dir string, args []string, others ...*cluster.Node) (began int64, _ error) {
 	c := r.cluster
+	chain, _, err := r.lookAround()
+	if err != nil {
+		return 0, err
+	}
 	reconnect := r.sever(c.Replicas, slices.Concat(r.take(c.Witnesses, len(c.Witnesses)-c.Quorum+1), others))
 	r.sleep(time.Second)
 	began = r.recorder.Now()
-	return began, errors.Join(r.must(args...), reconnect())
+	if chain.Current().Escrows() {
+		return began, errors.Join(r.must(args...), reconnect())
+	}
+	return began, errors.Join(r.recoverOrCut(dir, args), reconnect())
+}
+
+// recoverOrCut is for an open round of the old kind, which may leave no head. The refusal must then mark a cut.
+func (r *run) recoverOrCut(dir string, args []string) error {
+	refusal := r.cadastre(commandLimit, args...)
+	if refusal == nil {
+		return nil
+	}
+	cut, err := cluster.MarkedCut(dir)
+	if err != nil {
+		r.recorder.Saw(promises.Progress, "%v: %v", err, refusal)
+		return errStuck
+	}
+	r.say("the recovery was refused, and takes the marked cut at size %d", cut.Size)
+	r.recorder.With(func(record *promises.Record) { record.MarkedCuts = append(record.MarkedCuts, cut) })
+	return r.must(append(args, "--cut-at", audit.CutName(cut))...)
 }

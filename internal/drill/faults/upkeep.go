@@ -33,9 +33,11 @@ func (r *run) cadastre(limit time.Duration, args ...string) error {
 	return nil
 }
 
+const commandLimit = 3 * time.Minute
+
 // must is cadastre for a command that has no reason to fail.
 func (r *run) must(args ...string) error {
-	if err := r.cadastre(3*time.Minute, args...); err != nil {
+	if err := r.cadastre(commandLimit, args...); err != nil {
 		r.recorder.Saw(promises.Progress, "%v", err)
 		return errStuck
 	}

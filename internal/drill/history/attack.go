@@ -93,12 +93,6 @@ func Attacks() []string {
 	return names
 }
 
-// NeedsEscrow reports whether an attack cannot be made on an epoch of the old kind.
-func NeedsEscrow(name string) bool {
-	a, _ := findAttack(name) // an unknown attack needs nothing
-	return a.needsEscrow
-}
-
 // DescribeAttacks returns a line about each attack.
 func DescribeAttacks() string {
 	var b strings.Builder

@@ -60,6 +60,16 @@ func TestBytesDoNotDependOnWhereASliceStarts(t *testing.T) {
 	}
 }
 
+func TestAHistoryOfRelease070IsOfTheOldKind(t *testing.T) {
+	dir := Dir(t.TempDir())
+	must(t, os.WriteFile(dir.expectations(), []byte(`{"version":1,"changes":2000,"attack":"standard","seed":1,"record_factor":1}`), 0o644))
+	e, err := dir.Expected()
+	must(t, err)
+	if epoch := testWorld(t, e.Options).chain.Current(); epoch.Escrows() || len(epoch.Config.Witnesses.Members) != 40 {
+		t.Error("its past would be written for another registry")
+	}
+}
+
 func TestAFoundingMayBeLongerThanAChunk(t *testing.T) {
 	// A real one takes 9 million changes, so the cuts are made closer instead.
 	w := testWorld(t, Options{Changes: 9000, Attack: "imported", Seed: 1})

@@ -31,8 +31,6 @@ type Options struct {
 	Witnesses int `json:"witnesses,omitempty"`
 	// OldKind founds the registry as release 0.7.0 did, with no votes and no escrow. Earlier Rules imply it.
 	OldKind bool `json:"old_kind,omitempty"`
-	// NewKind is needed for the other kind, until a founding is of that kind.
-	NewKind bool `json:"new_kind,omitempty"`
 }
 
 // WitnessCount returns how many witnesses the history has.
@@ -123,7 +121,7 @@ func newWorld(o Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.OldKind = o.OldKind || o.Rules != 0 && o.Rules < rules.Version || !o.NewKind && !attack.needsEscrow
+	o.OldKind = o.OldKind || o.Rules != 0 && o.Rules < rules.Version
 	if o.OldKind && attack.needsEscrow {
 		return nil, fmt.Errorf("the %s attack stops at a step that the old kind of epoch lacks: leave out --old-kind and --rules", o.Attack)
 	}

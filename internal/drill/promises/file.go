@@ -112,6 +112,7 @@ func (r *Record) merge(name string, o *Record) {
 	r.Submissions = append(r.Submissions, o.Submissions...)
 	r.Served = append(r.Served, o.Served...)
 	r.Points = append(r.Points, o.Points...)
+	r.MarkedCuts = append(r.MarkedCuts, o.MarkedCuts...)
 	r.Ends = append(r.Ends, o.Ends...)
 	r.Faults = append(r.Faults, o.Faults...)
 	r.Outages = append(r.Outages, o.Outages...)

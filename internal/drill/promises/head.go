@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/trust"
 )
@@ -8,11 +10,19 @@ import (
 // checkRecoveredHead holds a recovery's head to the answers in its own record. It counts
 // them itself, so that it shares no rule with the product.
 func (c *checker) checkRecoveredHead(r *trust.Record) {
-	if r.GivesUp() {
+	fenced := c.chain.Epoch(r.Epoch - 1)
+	mayCut := !fenced.Escrows() && len(r.Lost) == 0 && slices.Contains(c.MarkedCuts, r.Head)
+	if r.GivesUp() && !mayCut {
 		c.broke(P1, "the recovery of epoch %d says that it gave up what may have been saved, and no drill calls for that", r.Epoch)
 	}
-	fenced := c.chain.Epoch(r.Epoch - 1)
 	if r.Head == fenced.Record.Head {
+		return
+	}
+	if fenced.Escrows() {
+		// An honest mirror among those has counted a quorum's votes. Liars' answers can seem to exclude any head.
+		if note := r.Escrow; note == nil || note.Tree != r.Head || len(cosignatureTimes(note, fenced.Config.Mirrors)) < fenced.Config.Mirrors.Quorum {
+			c.broke(P3, "the recovery of epoch %d applied %d entries, which no quorum of mirrors cosigned", r.Epoch, r.Head.Size)
+		}
 		return
 	}
 	lacking, reaching := map[trust.Role]int{}, map[trust.Role]int{}

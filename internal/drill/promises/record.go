@@ -45,7 +45,9 @@ type Record struct {
 	Log    [][]byte
 	Copies []Copy
 	Points []SeenCheckpoint
-	Ends   []End `json:",omitempty"`
+	// MarkedCuts are the heads at which the drill cut the log, on a refusal's word that they lose nothing.
+	MarkedCuts []checkpoint.Tree
+	Ends       []End `json:",omitempty"`
 
 	// What was done to the registry.
 	Faults     []Fault

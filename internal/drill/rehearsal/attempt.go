@@ -103,6 +103,13 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 		// Up to release 0.3.0, this history gave members handles that were taken.
 		flags = append(flags, "--irregular", "keep")
 	}
+	if r.expected.NeedsCut {
+		cut, err := r.cutFlags(ctx, a, flags)
+		if err != nil {
+			return err
+		}
+		flags = append(flags, cut...)
+	}
 	deliver, err := r.startWaitingReplicas(ctx, a)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster/clustertest"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 var binary string
@@ -44,7 +45,7 @@ func expectRight(t *testing.T, r *Result) {
 }
 
 func TestNoAttackGetsAWrongVerdict(t *testing.T) {
-	for i, attack := range history.Attacks()[:16] {
+	for i, attack := range history.Attacks() {
 		o := history.Options{Changes: 4000, Attack: attack, Seed: uint64(i)}
 		switch attack {
 		case "no-good-copy", "every-chunk-damaged":
@@ -54,6 +55,18 @@ func TestNoAttackGetsAWrongVerdict(t *testing.T) {
 		}
 		t.Run(attack, func(t *testing.T) {
 			t.Parallel()
+			expectRight(t, rehearse(t, generate(t, o)))
+		})
+	}
+}
+
+// Two of these leave no head, so the rehearsal takes the cut that the refusal marks.
+func TestNoAttackOnTheOldKindOfEpochGetsAWrongVerdict(t *testing.T) {
+	testenv.Slow(t)
+	for i, attack := range []string{history.Standard, history.StolenKeys, history.LyingWitnesses, "hidden-note", "split-votes", "checkpoint-flood", "lying-mirror"} {
+		t.Run(attack, func(t *testing.T) {
+			t.Parallel()
+			o := history.Options{Changes: history.MinChanges, Attack: attack, Seed: uint64(i), OldKind: true, Witnesses: 11}
 			expectRight(t, rehearse(t, generate(t, o)))
 		})
 	}
