@@ -22,7 +22,7 @@ var log = tt.NewLog(100, 100)
 
 func lie(t *testing.T, n *wt.Node, mode liar.Mode, logKey *sig.PrivateKey) {
 	n.Wrap = func(w *witness.Witness) http.Handler {
-		h, err := liar.Handler(w, liar.Config{Mode: mode, Key: tt.Key(n.Name), LogKey: logKey, After: 20})
+		h, err := liar.Handler(w, liar.Config{Mode: mode, Key: tt.Key(n.Name), LogKey: logKey, MirrorKey: tt.Key("mirror-0"), After: 20})
 		if err != nil {
 			t.Fatal(err)
 		}

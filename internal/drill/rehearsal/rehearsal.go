@@ -128,6 +128,9 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	if err := errors.Join(o.checkFault(), o.checkAudits(expected.Attack), o.Machines.check(o.UntilWhole || expected.RecoversTwice())); err != nil {
 		return nil, err
 	}
+	if o.AuditFirst && expected.NeedsCut {
+		return nil, fmt.Errorf("after the %s attack an audit finds no head, and prepares nothing: recover this history with no audit first", expected.Attack)
+	}
 	if o.MirrorsOnly {
 		expected.KeepMirrors()
 	}

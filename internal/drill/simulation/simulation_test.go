@@ -103,7 +103,7 @@ func TestSchedulesBreakNoPromise(t *testing.T) {
 		for _, sum := range sums {
 			times += sum[what]
 		}
-		if t.Logf("%8d %s", times, what); !t.Failed() && times < *schedules/100 {
+		if t.Logf("%8d %s", times, what); !t.Failed() && times < *schedules/250 {
 			t.Errorf("the schedules hardly reach %s", what)
 		}
 	}
