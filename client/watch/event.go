@@ -2,67 +2,69 @@ package watch
 
 import (
 	"fmt"
-	"slices"
 
+	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
 // An Event is a logged change that names the holder or touches its numbers, or
 // else a recovery.
 type Event struct {
-	Index    uint64   `json:"index"`
-	Recovery bool     `json:"recovery,omitempty"`
-	ID       entry.ID `json:"id,omitzero"`
-	Says     string   `json:"says"`
+	// Holder is the one whose watch it is.
+	Holder   entry.HolderID `json:"holder"`
+	Index    uint64         `json:"index"`
+	Recovery bool           `json:"recovery,omitempty"`
+	ID       entry.ID       `json:"id,omitzero"`
+	Says     string         `json:"says"`
+	// Numbers are those of the change, if it has any.
+	Numbers number.Range `json:"numbers,omitzero"`
 	// Signers are the keys whose signatures are good.
 	Signers []sig.PublicKey `json:"signers,omitempty"`
-	// Foreign means that no signer was a contact of the holder at that entry. A key
-	// counts only if the holder's own manager or the trustees added it.
-	// It is also set with Dead, and on a transfer of the holder's whose signers fall short of its transfer threshold.
-	Foreign bool `json:"foreign,omitempty"`
-	// Dead says why a sale that a contact signed could no longer apply when it was logged.
-	Dead string `json:"dead,omitempty"`
-	// NotHeld means that the change does not name the holder, and came before the holder
-	// got the numbers or after it signed them away. Such a change is not Foreign.
-	NotHeld bool `json:"not_held,omitempty"`
-	// Revised means that the change came before the recovery last reported, and is
-	// reported again since it does not stand.
-	Revised bool `json:"revised,omitempty"`
+	// Foreign means that the change is not shown to be the holder's own, and Reason says why:
+	//
+	//	unknown-key     no key that counts signed it
+	//	too-few-keys    too few did, of those with the role that it needs
+	//	stale-change    it was signed before a recovery, or is dated ahead of the log
+	//	another-holder  it is another holder's change to the watched numbers
+	//	sold-numbers    the same, at numbers that the holder's keys or the trustees signed away
+	Foreign bool   `json:"foreign,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+	// Confirm is set on every sale, change of contacts and order, whoever signed it. Only the holder
+	// can tell one that it meant from one by a stolen key, or from an old one that is logged again.
+	Confirm bool `json:"confirm,omitempty"`
+	// Order means that a quorum of the trustees signed it, as the holder's last resort.
+	Order bool `json:"order,omitempty"`
+	// Relist means that from here on the watch may lack a true key, power or number. See Options.Relist.
+	Relist bool `json:"relist,omitempty"`
+
 	// LostKeys are the holder's keys that a recovery removed as stolen.
 	LostKeys []sig.PublicKey `json:"lost_keys,omitempty"`
-	// Standing is what a later recovery made of the change, and empty if none came
-	// after it. Verdict is set if that set it aside, wholly or in part.
+	// More means that the recovery set aside more changes by other holders than are reported.
+	More bool `json:"more,omitempty"`
+	// Revised means that the change came before the recovery last reported, which set it aside.
+	// Standing and Verdict then say whether wholly or in part, and why.
+	Revised  bool             `json:"revised,omitempty"`
 	Standing history.Standing `json:"standing,omitempty"`
 	Verdict  *verdict.Verdict `json:"verdict,omitempty"`
 	// Causes are the root causes of a change that relied on others.
 	Causes []history.Item `json:"causes,omitempty"`
 
-	// about is a subject in whose history the change is.
-	about history.Subject
-	// An event has a change, or else a recovery's record. order says that a quorum of the
-	// trustees signed the change, until take finds that the holder refused them.
-	change *entry.Change
-	order  bool
-	record *trust.Record
-	// judgedBy is the epoch of the recovery whose word Standing is, or 0.
-	judgedBy uint64
-	// unsure says that Foreign was set for want of the holder's past.
-	unsure bool
-	// doubted says that the change bears on contacts, and that for want of that past nobody can tell if it applied.
-	doubted bool
-	// unrivalled says that the change bears on contacts, and that nothing between its signing and the watch's start outranks it.
-	unrivalled bool
-	// tooFew says that a contact signed the transfer, and that Foreign was set for want of others with the transfer role.
-	tooFew bool
-	// unchecked says that the change is a sale which, for want of that past, may yet turn out to be dead.
-	unchecked bool
+	// Deprecated: Dead is never set. Every sale has Confirm.
+	Dead string `json:"dead,omitempty"`
+	// Deprecated: NotHeld is never set. See Reason.
+	NotHeld bool `json:"not_held,omitempty"`
+}
+
+// Flagged reports whether a person should look at the event.
+func (e Event) Flagged() bool { return e.Foreign || e.Confirm || e.Recovery || e.Revised }
+
+func changeEvent(holder entry.HolderID, index uint64, c *entry.Change, signers []sig.PublicKey) Event {
+	numbers, _ := entry.Addresses(c.Op)
+	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Numbers: numbers, Signers: signers}
 }
 
 func (e Event) String() string {
@@ -70,67 +72,43 @@ func (e Event) String() string {
 	if e.Revised {
 		text = "REVISED " + text
 	}
+	line := func(format string, args ...any) { text += "\n  " + fmt.Sprintf(format, args...) }
 	for _, key := range e.LostKeys {
-		text += "\n  LOST KEY: the trustees ruled " + key.String() + " stolen, and it is no longer a contact"
+		line("LOST KEY: the trustees ruled %s stolen, and it is no longer a contact", key)
 	}
 	for _, key := range e.Signers {
-		text += "\n  signed by " + key.String()
+		line("signed by %s", key)
 	}
-	switch {
-	case e.Dead != "":
-		text += "\n  NOT a sale that the holder still agreed to: " + e.Dead
-	case e.tooFew:
-		text += "\n  NOT signed by enough of the holder's contacts with the transfer role"
-	case e.Foreign:
-		text += "\n  NOT signed by any contact that the holder or the trustees had added"
+	switch doubt := filter.Doubt(e.Reason); {
+	case e.Order:
+		line("an ORDER of the trustees, who are the holder's last resort")
+	case doubt == filter.UnknownKey:
+		line("NOT signed by any contact that the holder or the trustees had added")
+	case doubt == filter.TooFewKeys:
+		line("NOT signed by enough of the holder's contacts with the role that it needs")
+	case doubt == filter.StaleChange:
+		line("NOT a change that the holder could still make: it was signed before a recovery, or is dated ahead of the log")
+	case doubt == filter.AnotherHolder:
+		line("NOT the holder's change, though the numbers are the holder's")
+	case doubt == filter.SoldNumbers:
+		line("another holder's change to numbers that were sold: if that sale was right, stop watching them with --drop %s", e.Numbers)
 	}
-	if e.NotHeld {
-		text += "\n  the numbers were not the holder's at the time"
+	if e.Confirm {
+		line("CONFIRM that this was meant, and meant now")
 	}
-	text += e.standingLine()
+	if e.More {
+		line("MORE changes by other holders to these numbers were set aside than are listed below: see cadastre history")
+	}
+	if e.Relist {
+		line("the watch may now lack a true key, power or number: to take the registry's lists again, run it once with --relist")
+	}
+	if v := e.Verdict; v != nil && v.Partly() {
+		line("QUARANTINED IN PART: set aside by a recovery at %v (%s)", v.Skipped, v.Grounds())
+	} else if v != nil {
+		line("QUARANTINED: set aside by a recovery (%s), so it has no effect", v.Grounds())
+	}
 	for _, cause := range e.Causes {
-		text += "\n  " + cause.AsCause()
+		line("%s", cause.AsCause())
 	}
 	return text
-}
-
-// A subject is the holder being watched.
-type subject struct {
-	id entry.HolderID
-	// numbers only ever grow, so that stolen ones are followed as they are resold.
-	// The slice is replaced, never changed, so a subject can be copied.
-	numbers []number.Range
-	// only, if set, picks among the changes that name the holder, and no numbers are followed.
-	only func(entry.Op) bool
-}
-
-// see returns the event for a log entry, if it concerns the subject.
-func (s *subject) see(chain *trust.Chain, index uint64, logged []byte) (Event, bool) {
-	if entry.TypeOf(logged) != entry.TypeChange {
-		return Event{}, false
-	}
-	change, err := entry.ParseChange(logged)
-	if err != nil {
-		return Event{}, false
-	}
-	if s.only != nil && !s.only(change.Op) {
-		return Event{}, false
-	}
-	r, hasNumbers := entry.Addresses(change.Op)
-	named := slices.Contains(change.Parties(), s.id)
-	if !named && (!hasNumbers || len(spans.Overlapping(s.numbers, r)) == 0) {
-		return Event{}, false
-	}
-	if named && s.only == nil && (change.Op.Code() == entry.CodeTransfer || addsNumbers(change)) {
-		s.numbers = number.Union(append(slices.Clone(s.numbers), r)...)
-	}
-	change, _ = entry.ParseChange(slices.Clone(logged)) // the event outlives the read's buffer
-	event := Event{Index: index, ID: change.ID(), Says: change.Op.String(), Signers: signers.Of(change)}
-	event.about = history.Subject{Holder: s.id}
-	if !named {
-		event.about = history.Subject{Range: r}
-	}
-	event.change = change
-	event.order = signers.Quorum(signers.EpochAt(chain, index), event.Signers)
-	return event, true
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
 )
 
@@ -55,4 +56,21 @@ func (o overflow) restore(text string) (list, missing string) {
 		return short, digest
 	}
 	return string(whole), ""
+}
+
+// keepLast stores a position, for a watch that is given only its index.
+func (o overflow) keepLast(p Position) error {
+	text := p.String()
+	if err := o.write("keys-"+p.Holder, text+"\n"+digestOf(text)); err != nil {
+		return fmt.Errorf("the position could not be stored, so give the next watch all of it: %w", err)
+	}
+	return nil
+}
+
+// last returns the stored position of a holder, if that is at an entry.
+func (o overflow) last(holder entry.HolderID, next uint64) (Position, bool) {
+	file, _ := os.ReadFile(filepath.Join(o.dir, "keys-"+holder.String())) // without it, the registry's list is believed
+	text, digest, _ := strings.Cut(string(file), "\n")
+	p, err := ParsePosition(text)
+	return p, err == nil && digest == digestOf(text) && p.Next == next
 }

@@ -1,260 +1,193 @@
 package watch
 
 import (
-	"fmt"
-	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/server/servertest"
-	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
 )
 
-// ordered are the signers of an order that ALICE signs too.
-var ordered = []string{"ALICE", "trustee-0", "trustee-1", "trustee-2"}
-
-// deadSales return a sale of the block that ALICE signed, and that the rules no longer take.
-var deadSales = map[string]func(*resumer, *servertest.Registry, *entry.Transfer) *entry.Change{
-	"bought back": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
-		sale := r.Change(op, "ALICE", "THIEF", "registrar")
-		r.Forge(sale, sale)
-		r.Do(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, "ALICE", "THIEF", "registrar")
+// deadSales return a sale of 10.1.5.0/24 that ALICE signed, and that the rules no longer take.
+var deadSales = map[string]func(s *scene, signers ...string) *entry.Change{
+	"bought back": func(s *scene, signers ...string) *entry.Change {
+		sale := s.Change(s.sale("10.1.5.0/24"), signers...)
+		s.save(sale)
+		s.Do(s.purchase("10.1.5.0/24"), deal...)
 		return sale
 	},
-	"withdrawn": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
-		sale := r.Change(op, "ALICE", "THIEF", "registrar")
-		r.Do(&entry.Withdraw{Holder: op.From, Transfer: sale.ID()}, "ALICE")
+	"withdrawn": func(s *scene, signers ...string) *entry.Change {
+		sale := s.Change(s.sale("10.1.5.0/24"), signers...)
+		s.Do(&entry.Withdraw{Holder: s.alice, Transfer: sale.ID()}, signers...)
 		return sale
 	},
-	"an order, bought back": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
-		sale := r.Change(op, ordered...)
-		r.Forge(sale, sale)
-		r.Do(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, "ALICE", "THIEF", "registrar")
+	"postdated and withdrawn": func(s *scene, signers ...string) *entry.Change {
+		sale := s.stamped(entry.Stamp{Seen: 5 * segment.TileSize}, s.sale("10.1.5.0/24"), signers...)
+		s.Do(&entry.Withdraw{Holder: s.alice, Transfer: sale.ID()}, signers...)
+		s.Pad(6 * segment.TileSize)
 		return sale
 	},
-	"an order, withdrawn by an order": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
-		sale := r.Change(op, ordered...)
-		r.Do(&entry.Withdraw{Holder: op.From, Transfer: sale.ID()}, ordered...)
+	"bought back by an older order": func(s *scene, signers ...string) *entry.Change {
+		back := s.Change(s.purchase("10.1.5.0/24"), trustees...)
+		s.editBy("ALICE")
+		sale := s.Change(s.sale("10.1.5.0/24"), signers...)
+		s.save(sale)
+		s.save(back)
 		return sale
 	},
-	"bought back by an older order": func(_ *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
-		back := r.Change(&entry.Transfer{From: op.To, To: op.From, Range: op.Range}, ordered...)
-		r.Do(&entry.SetFields{Holder: op.From, Fields: entry.Fields{}.With("descr", "Alice")}, "ALICE")
-		sale := r.Change(op, "ALICE", "THIEF", "registrar")
-		r.Forge(sale, sale)
-		r.Forge(back, back)
-		return sale
-	},
-	"signed before a recovery": func(w *resumer, r *servertest.Registry, op *entry.Transfer) *entry.Change {
-		sale := r.Change(op, "ALICE", "THIEF", "registrar")
-		w.recover(r)
+	"signed before a recovery": func(s *scene, signers ...string) *entry.Change {
+		sale := s.Change(s.sale("10.1.5.0/24"), signers...)
+		s.recover()
 		return sale
 	},
 }
 
-func TestASaleThatCanNoLongerApplyIsATheft(t *testing.T) {
+func TestASaleThatCanNoLongerApplyIsFlaggedAndItsNumbersFollowed(t *testing.T) {
 	for name, kill := range deadSales {
-		for _, when := range []string{"read", "before the position", "before the position, with no past"} {
+		for kind, signers := range map[string][]string{"own": deal, "ordered": append([]string{"ALICE"}, trustees...)} {
+			for _, when := range []string{"read", "before the position", "before the first run"} {
+				t.Run(name+"/"+kind+"/"+when, func(t *testing.T) {
+					t.Parallel()
+					s := newScene(t)
+					sale := kill(s, signers...)
+					switch when {
+					case "before the position":
+						s.events()
+					case "before the first run":
+						s.startAfresh()
+					}
+					s.Forge(s.Change(sale.Op, "ALICE", "THIEF"), sale)
+					resale := s.resell("10.1.5.0/24")
+					events := s.events()
+					sold, resold := events[len(events)-2], events[len(events)-1]
+					if sold.ID != sale.ID() || !sold.Confirm || sold.Foreign != (name == "signed before a recovery") || resold.ID != resale || !resold.Foreign {
+						t.Errorf("it printed %v", events)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAnHonestSaleIsToConfirmAndNotForeign(t *testing.T) {
+	s := newScene(t)
+	s.Do(s.add("clerk", entry.RoleTransfer), "ALICE")
+	s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+	s.wantForeign()
+	// They are drafted together, and one sells numbers that are yet to be bought.
+	var drafts []*entry.Change
+	for i, op := range []*entry.Transfer{s.sale("10.1.0.0/22"), s.purchase("10.1.1.0/24"), s.sale("10.1.1.0/25"), s.purchase("10.2.5.0/24"), s.sale("10.2.5.0/24")} {
+		drafts = append(drafts, s.stamped(entry.Stamp{Seq: uint64(i)}, op, "ALICE", "clerk", "THIEF", "registrar"))
+	}
+	for _, change := range drafts {
+		s.save(change)
+		events, isSale := s.wantForeign(), change.Op.(*entry.Transfer).From == s.alice
+		if len(events) != 1 || events[0].Confirm != isSale || events[0].Flagged() != isSale || len(s.warnings) > 0 {
+			t.Errorf("it printed %v, and warned %q", events, s.warnings)
+		}
+	}
+}
+
+func TestASaleByAContactThatCannotSellIsForeign(t *testing.T) {
+	// Each gives ALICE a key that cannot sell alone, and returns the change that would let it.
+	for name, weaken := range map[string]func(*scene) entry.Op{
+		"edit only": func(s *scene) entry.Op {
+			s.Do(s.add("clerk", entry.RoleEdit), "ALICE")
+			return &entry.SetRole{Holder: s.alice, Key: key("clerk"), Role: entry.RoleTransfer, Grant: true}
+		},
+		"one of two": func(s *scene) entry.Op {
+			s.Do(s.add("clerk", entry.RoleTransfer), "ALICE")
+			s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+			return s.need(entry.RoleTransfer, 1)
+		},
+	} {
+		for _, when := range []string{"read", "before the position", "the list is altered", "the list is altered, and the position has fingerprints"} {
 			t.Run(name+"/"+when, func(t *testing.T) {
 				t.Parallel()
-				r, alice, thief, _ := aliceAndThief(t)
-				fence := r.Member("FENCE", "10.3.0.0/16")
-				w, op := newResumer(t, r), &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-				sale := kill(w, r, op)
+				s := newScene(t)
+				strengthen := weaken(s)
 				if when != "read" {
-					w.wantFlagged()
+					s.wantForeign()
 				}
-				r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
-				resale := r.Do(&entry.Transfer{From: thief, To: fence, Range: op.Range}, "THIEF", "FENCE", "registrar")
-				if when == "before the position, with no past" {
-					if !slices.Contains(w.withNoPast().flagged(t), resale) {
-						t.Error("the resale is excused")
-					}
+				if strings.HasSuffix(when, "fingerprints") {
+					s.position.Keys = s.fingerprints()
 				}
-				if flagged := w.flagged(); w.position.Stolen != op.Range.String() {
-					t.Errorf("it flagged %v, and stopped at %s", flagged, w.position)
-				} else if when != "before the position, with no past" && !slices.Equal(flagged, []entry.ID{sale.ID(), resale}) {
-					t.Errorf("it flagged %v", flagged)
+				if strings.HasPrefix(when, "the list is altered") {
+					s.Forge(s.Change(strengthen, "ALICE"), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
+					s.wantForeign()
+				}
+				events := s.wantForeign(s.log(s.Change(s.sale("10.1.5.0/24"), "clerk", "THIEF", "registrar")), s.resell("10.1.5.0/24"))
+				if resale := events[len(events)-1]; resale.Reason != "another-holder" {
+					t.Errorf("the resale is %v", resale)
 				}
 			})
 		}
 	}
 }
 
-func TestASaleThatWasSignedBeforeItsPurchaseWasSavedIsNoTheft(t *testing.T) {
-	r, alice, thief, _ := aliceAndThief(t)
-	w, block := newResumer(t, r), servertest.Range("10.2.5.0/24")
-	sale := r.Change(&entry.Transfer{From: alice, To: thief, Range: block})
-	sale.Stamp.Seq++
-	for _, name := range []string{"ALICE", "THIEF", "registrar"} {
-		sale.Sign(trusttest.Key(name))
+func TestAnOrderIsMarkedAsOne(t *testing.T) {
+	s := newScene(t)
+	order := s.Do(s.sale("10.1.5.0/24"), append(trustees, "THIEF", "registrar")...)
+	if e := s.wantForeign(order)[0]; !e.Order || !e.Confirm || !strings.Contains(e.String(), "ORDER") || strings.Contains(e.String(), "NOT") || s.position.Next != s.size() {
+		t.Errorf("it printed %v, and stopped at %s", e, s.position)
 	}
-	r.Do(&entry.Transfer{From: thief, To: alice, Range: block}, "ALICE", "THIEF", "registrar")
-	w.wantFlagged()
-	r.Forge(sale, sale)
-	w.wantFlagged()
-	if w.position.Stolen != "" || w.position.Next != uint64(r.View().Tree.N) || len(w.warnings) > 0 {
-		t.Errorf("it warned %q, and stopped at %s", w.warnings, w.position)
-	}
-}
-
-func TestSalesThatWereDraftedTogetherAreNoTheft(t *testing.T) {
-	r, alice, buyer, _ := aliceAndThief(t)
-	w := newResumer(t, r)
-	var deal []*entry.Change
-	for i, op := range []*entry.Transfer{
-		{From: alice, To: buyer, Range: servertest.Range("10.1.0.0/22")},
-		{From: buyer, To: alice, Range: servertest.Range("10.1.1.0/24")},
-		{From: alice, To: buyer, Range: servertest.Range("10.1.1.0/25")},
-	} {
-		change := r.Change(op)
-		change.Stamp.Seq += uint64(i)
-		for _, name := range []string{"ALICE", "THIEF", "registrar"} {
-			change.Sign(trusttest.Key(name))
-		}
-		deal = append(deal, change)
-	}
-	for _, change := range deal {
-		r.Forge(change, change)
-		w.wantFlagged()
+	setup := entry.Setup{Contacts: []entry.Contact{s.add("BOB", entry.AllRoles).Contact}, TransferThreshold: 1, ManageThreshold: 1}
+	bob := s.Do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "BOB"), Setup: setup}, "BOB", "registrar")
+	s.name = "BOB"
+	s.startAfresh()
+	refused := s.log(s.Change(&entry.Transfer{From: bob, To: s.thief, Range: block("10.9.0.0/24")}, trustees...))
+	if e := s.wantForeign(refused)[0]; e.Order {
+		t.Errorf("a holder that refused the trustees is shown %v", e)
 	}
 }
 
-func TestAnOrderThatPrevailsIsNoTheft(t *testing.T) {
-	r, alice, buyer, _ := aliceAndThief(t)
-	w, op := newResumer(t, r), &entry.Transfer{From: alice, To: buyer, Range: servertest.Range("10.1.5.0/24")}
-	order := r.Change(op, ordered...)
-	r.Do(&entry.Withdraw{Holder: alice, Transfer: order.ID()}, "ALICE")
-	r.Do(op, "ALICE", "THIEF", "registrar")
-	r.Do(&entry.Transfer{From: buyer, To: alice, Range: op.Range}, "ALICE", "THIEF", "registrar")
-	w.wantFlagged()
-	r.Forge(order, order)
-	w.wantFlagged()
-	if w.position.Stolen != "" {
-		t.Errorf("it stopped at %s", w.position)
+func TestAResumedWatchSeesATheftThatDoesNotNameTheHolder(t *testing.T) {
+	s := newScene(t)
+	s.wantForeign(s.stealUnnamed("10.1.5.0/24"))
+	s.wantForeign() // the numbers outlast a run that sees nothing
+	s.wantForeign(s.resell("10.1.5.0/24"))
+	s.Do(s.purchase("10.2.5.0/24"), deal...)
+	s.wantForeign()
+	s.wantForeign(s.stealUnnamed("10.2.5.0/24"))
+}
+
+func TestSoldNumbersAreWatchedUntilTheyAreDropped(t *testing.T) {
+	s := newScene(t)
+	s.Do(s.sale("10.1.5.0/24"), deal...)
+	s.wantForeign()
+	if e := s.wantForeign(s.resell("10.1.5.0/24"))[0]; e.Reason != "sold-numbers" || !strings.Contains(e.String(), "--drop 10.1.5.0/24") {
+		t.Errorf("the buyer's change is %v", e)
 	}
+	s.options.Drop = []number.Range{block("10.0.0.0/8")} // which takes none that ALICE still holds
+	s.resell("10.1.5.0/24")
+	s.wantForeign(s.resell("10.1.6.0/24"))
+	s.resell("10.1.5.0/24")
+	s.wantForeign()
 }
 
-func TestAWatchWithNoListSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.T) {
-	r, alice, thief, _ := aliceAndThief(t)
-	w, block := newResumer(t, r), servertest.Range("10.1.5.0/24")
-	w.position = Position{Next: w.position.Next}
-	forged := r.Change(&entry.Transfer{From: entry.Pool, To: thief, Range: block}, "THIEF", "registrar")
-	r.Forge(forged, forged)
-	r.Do(&entry.Transfer{From: alice, To: thief, Range: block}, "ALICE", "THIEF", "registrar")
-	w.wantFlagged(forged.ID())
+func TestAWatchOfTheWholeLogSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.T) {
+	s := newScene(t)
+	forged := s.log(s.Change(&entry.Transfer{From: entry.Pool, To: s.thief, Range: block("10.1.5.0/24")}, "THIEF", "registrar"))
+	s.Do(s.sale("10.1.5.0/24"), deal...)
+	s.position = Position{Next: 1}
+	s.wantForeign(forged)
 }
 
-func TestADeadSaleIsFlaggedThoughTheReplicaHidesWhatAnEarlierRunRead(t *testing.T) {
-	for _, name := range []string{"bought back", "withdrawn", "an order, bought back", "an order, withdrawn by an order"} {
+func TestAWatchOfThePoolAccusesNoBuyerAndFollowsNumbersThatAreAdded(t *testing.T) {
+	for name, from := range map[string]Position{"from now": {}, "from the start": {Next: 1}} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, alice, thief, _ := aliceAndThief(t)
-			earlier, op := newResumer(t, r), &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-			sale := deadSales[name](nil, r, op)
-			earlier.wantFlagged()
-			earlier.wantFlagged()
-			w := newResumer(t, r, uint64(r.View().Tree.N)-2) // the last change, before its seal
-			w.position = earlier.position
-			r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
-			w.wantFlagged(sale.ID())
+			s := newScene(t)
+			s.name, s.position = "POOL", from
+			s.wantForeign()
+			s.Do(&entry.AddNumbers{Range: block("192.0.2.0/24")}, "registrar")
+			s.Do(&entry.Transfer{From: entry.Pool, To: s.alice, Range: block("192.0.2.128/25")}, "ALICE", "registrar")
+			s.Do(s.sale("192.0.2.128/25"), deal...)
+			if events := s.wantForeign(s.resell("192.0.2.0/25")); len(events) != 3 || !events[1].Confirm {
+				t.Errorf("it printed %v", events)
+			}
+			s.Do(&entry.Transfer{From: s.thief, To: entry.Pool, Range: block("192.0.2.128/25")}, "THIEF", "registrar")
+			s.wantForeign(s.resell("192.0.2.128/25"))
 		})
-	}
-}
-
-func TestADeadSaleIsFlaggedThoughTheReplicaHidesWhatCameBeforeTheFirstRun(t *testing.T) {
-	for _, name := range []string{"bought back", "withdrawn", "an order, bought back", "an order, withdrawn by an order", "bought back by an older order"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, alice, thief, now := aliceAndThief(t)
-			op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-			sale := deadSales[name](nil, r, op)
-			w := newResumer(t, r, entriesFrom(r, now.Next)...)
-			r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
-			w.wantFlagged(sale.ID())
-		})
-	}
-}
-
-func entriesFrom(r *servertest.Registry, first uint64) (indexes []uint64) {
-	for ; first < uint64(r.View().Tree.N); first++ {
-		indexes = append(indexes, first)
-	}
-	return indexes
-}
-
-func TestAResaleAfterAnOrderIsDeadOnlyIfItsSellerHadLastResort(t *testing.T) {
-	for _, lastResort := range []bool{false, true} {
-		r, alice, _, _ := aliceAndThief(t)
-		setup := entry.Setup{Contacts: []entry.Contact{addKey(entry.Pool, "BOB").Contact}, TransferThreshold: 1, ManageThreshold: 1}
-		bob := r.Do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "BOB"), Setup: setup, LastResort: lastResort}, "BOB", "registrar")
-		r.Do(&entry.Transfer{From: entry.Pool, To: bob, Range: servertest.Range("10.3.0.0/16")}, "BOB", "registrar")
-		w := newResumer(t, r)
-		purchase := r.Change(&entry.Transfer{From: bob, To: alice, Range: servertest.Range("10.3.0.0/24")}, append([]string{"BOB"}, ordered...)...)
-		sale := r.Change(&entry.Transfer{From: alice, To: bob, Range: servertest.Range("10.3.0.0/25")})
-		sale.Stamp.Seq++
-		for _, name := range []string{"ALICE", "BOB", "registrar"} {
-			sale.Sign(trusttest.Key(name))
-		}
-		r.Forge(purchase, purchase)
-		r.Forge(sale, sale)
-		if flagged := w.flagged(); len(flagged) > 0 != lastResort {
-			t.Errorf("with last resort %t it flagged %v", lastResort, flagged)
-		}
-	}
-}
-
-func TestSalesThatWereDraftedTogetherAreEachTriedOnce(t *testing.T) {
-	const sales = 100
-	for _, signers := range [][]string{{"ALICE", "THIEF", "registrar"}, ordered} {
-		r, alice, buyer, _ := aliceAndThief(t)
-		w := newResumer(t, r)
-		var batch []*entry.Change
-		for i := range sales {
-			batch = append(batch, r.Change(&entry.Transfer{From: alice, To: buyer, Range: servertest.Range(fmt.Sprintf("10.1.%d.0/24", i))}, signers...))
-		}
-		for _, sale := range batch {
-			r.Forge(sale, sale)
-		}
-		x := w.poll()
-		rest := x.events[1:]
-		x.events = x.events[:1]
-		flagged := x.flagged(t)
-		first := x.rivals.trial
-		x.events = rest
-		if flagged = append(flagged, x.flagged(t)...); len(flagged) > 0 {
-			t.Errorf("it flagged %v", flagged)
-		}
-		if x.rivals.trial != first || first.applied != sales {
-			t.Errorf("the first trial applied %d deals, and the last %d", first.applied, x.rivals.trial.applied)
-		}
-	}
-}
-
-func TestAnHonestSaleNeedsNoOldEntries(t *testing.T) {
-	r, alice, buyer, _ := aliceAndThief(t)
-	w, block := newResumer(t, r), servertest.Range("10.1.5.0/24")
-	r.Do(&entry.Transfer{From: alice, To: buyer, Range: block}, "ALICE", "THIEF", "registrar")
-	r.Do(&entry.Transfer{From: buyer, To: entry.Pool, Range: block}, "THIEF", "registrar")
-	if flagged := w.withNoPast().flagged(t); len(flagged) > 0 || len(w.warnings) > 0 {
-		t.Errorf("it flagged %v, and warned %q", flagged, w.warnings)
-	}
-}
-
-func TestKnownIssuePostdatedSaleEscapesAWithdrawalBeforeTheFirstWatch(t *testing.T) {
-	r, alice, thief, _ := aliceAndThief(t)
-	op := &entry.Transfer{From: alice, To: thief, Range: servertest.Range("10.1.5.0/24")}
-	sale := r.Change(op)
-	sale.Stamp.Seen += 5 * segment.TileSize
-	for _, name := range []string{"ALICE", "THIEF", "registrar"} {
-		sale.Sign(trusttest.Key(name))
-	}
-	r.Do(&entry.Withdraw{Holder: alice, Transfer: sale.ID()}, "ALICE")
-	lengthen(t, r, thief)
-	w := newResumer(t, r)
-	r.Forge(r.Change(op, "ALICE", "THIEF"), sale)
-	if !slices.Contains(w.flagged(), sale.ID()) {
-		t.Skip("known issue: the withdrawn sale passes for the holder's own")
 	}
 }

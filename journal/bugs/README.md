@@ -661,3 +661,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
 | [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |
 | [one-absent-witness-undoes-until](one-absent-witness-undoes-until.md) | With a bare quorum, one witness that had been away made `explain --until` select too much |
+| [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |

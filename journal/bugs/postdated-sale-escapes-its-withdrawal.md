@@ -2,7 +2,7 @@
 
 **Found by** a model acting as tester of the fixes to `watch`.
 
-**Promise.** members.md: a sale that is logged after its withdrawal is flagged. Low. Open. 0.6.0 flagged no withdrawn sale.
+**Promise.** members.md: a sale that is logged after its withdrawal is flagged. Low. Open in 0.7.0. 0.6.0 flagged no withdrawn sale.
 
 **How it showed.** A buyer drafted a sale with a stamp ahead of the log. The holder signed it and withdrew it, and began to watch after that. An intruder logged the sale, and it passed for the holder's own. The leader and the audit reject it.
 
@@ -12,4 +12,6 @@
 A sale is given 10 s, and after that the buyer's honest changes are flagged: `TestAnHonestSaleNeedsNoOldEntries` fails. The replicas' histories are no way out, since the intruder can leave the withdrawal out of them.
 A position that began with `--from 0`, or before the withdrawal, has it.
 
-**Test.** `TestKnownIssuePostdatedSaleEscapesAWithdrawalBeforeTheFirstWatch`.
+**Fix.** A watch [no longer judges a sale](../watch-forward.md). It marks every one `confirm`, and goes on following its numbers.
+
+**Test.** `TestASaleThatCanNoLongerApplyIsFlaggedAndItsNumbersFollowed`, in its case "postdated and withdrawn".

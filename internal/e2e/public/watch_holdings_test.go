@@ -1,8 +1,12 @@
 package public
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
+	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
@@ -28,14 +32,14 @@ func (r *scene) forge(op entry.Op) (index uint64) {
 	return index
 }
 
-func TestAWatchFlagsChangesToNumbersOnlyWhileTheyWereTheHolders(t *testing.T) {
+func TestAWatchFlagsOthersChangesFromAPurchaseOnAndTellsSoldNumbersApart(t *testing.T) {
 	t.Parallel()
 	r := newScene(site.FoundSmall(t))
 	seller := r.victim
 	before := r.describe(seller, "100.71.1.0/24")
 	bought := r.sell(seller, r.buyer, "100.71.0.0/17")
 	elsewhere := r.describe(seller, "100.71.200.0/24")
-	r.sell(r.buyer, r.thief, "100.71.64.0/18")
+	sold := r.sell(r.buyer, r.thief, "100.71.64.0/18")
 	afterSale := r.describe(r.thief, "100.71.65.0/24")
 	whileHeld := r.forge(recordOf(r.thief, "100.71.2.0/24"))
 	// It must not pass for the purchase that made those numbers the buyer's.
@@ -43,20 +47,25 @@ func TestAWatchFlagsChangesToNumbersOnlyWhileTheyWereTheHolders(t *testing.T) {
 	stolen := r.forge(&entry.Transfer{From: r.buyer.id, To: r.thief.id, Range: site.Block("100.71.3.0/24")})
 	afterTheft := r.forge(recordOf(r.thief, "100.71.3.0/24"))
 
-	want := map[uint64]bool{before: false, bought: false, afterSale: false, whileHeld: true, gift: true, stolen: true, afterTheft: true}
+	want := map[uint64]string{
+		bought: "", sold: "", afterSale: "sold-numbers",
+		whileHeld: "another-holder", gift: "unknown-key", stolen: "unknown-key", afterTheft: "another-holder",
+	}
 	for _, from := range []uint64{0, before, bought} {
-		events := r.catchUp("BUYER", from)
-		for index, foreign := range want {
-			e, listed := events[index]
-			if listed != (index >= from) || listed && (e.Foreign != foreign || e.NotHeld != (index == before || index == afterSale)) {
+		events, _, _ := r.watch("BUYER", "--from", fmt.Sprint(from))
+		for index, reason := range want {
+			if e, listed := events[index]; !listed || e.Reason != reason || e.Foreign != (reason != "") || e.Confirm != (index == sold || index == stolen) {
 				t.Errorf("from %d: entry %d is listed: %t, as %v", from, index, listed, e)
 			}
 		}
 		for index, e := range events {
-			if e.Foreign && !want[index] || index == elsewhere {
+			if e.Foreign && want[index] == "" || index == before || index == elsewhere {
 				t.Errorf("from %d: another holder's own business is reported: %v", from, e)
 			}
 		}
+	}
+	if events, _, _ := r.watch("POOL", "--from", "0"); slices.ContainsFunc(slices.Collect(maps.Values(events)), func(e watch.Event) bool { return e.Foreign }) {
+		t.Errorf("the pool's watch flags changes to numbers that it has allocated: %v", events)
 	}
 }
 

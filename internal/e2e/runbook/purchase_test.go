@@ -40,9 +40,10 @@ func TestABuyerOfStolenNumbersIsToldThatThePurchaseWasQuarantined(t *testing.T) 
 
 	watched, status := r.Text("watch", "BUYER", "--trust", r.Trust, "--from", "0", "--once")
 	for index, quarantined := range map[uint64]bool{purchase.Index: true, clean.Index: false} {
-		_, after, listed := strings.Cut(watched, fmt.Sprintf("entry %d: ", index))
-		event, _, _ := strings.Cut(after, "\nentry ")
-		if status != 0 || !listed || strings.Contains(event, "QUARANTINED") != quarantined || strings.Contains(event, "MAY") {
+		_, after, revised := strings.Cut(watched, fmt.Sprintf("REVISED entry %d: ", index))
+		event, _, _ := strings.Cut(after, "\nREVISED ")
+		listed := strings.Contains(watched, fmt.Sprintf("\nentry %d: ", index))
+		if status != 0 || !listed || revised != quarantined || strings.Contains(event, "QUARANTINED") != quarantined {
 			t.Errorf("entry %d is wrongly marked:\n%s", index, watched)
 		}
 	}

@@ -1,0 +1,237 @@
+// Package filter decides which of the log's entries a holder is shown, and which of those are flagged.
+//
+// It judges no change valid, since that takes the whole state. A stolen key signs validly in any
+// case, so only the member can tell that a sale is not its own, and every sale is put to it.
+//
+// This package does no I/O and reads no clock. A Filter is a plain value that only moves
+// forward, so one that is written down and read back goes on exactly as the first would have.
+package filter
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/keyring"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
+)
+
+// A Filter is all that a watch knows of a holder, just before some entry.
+type Filter struct {
+	Holder entry.HolderID
+	// Numbers only grow, so that stolen ones are followed as they are resold.
+	Numbers Numbers
+	// Sold are those of them that the holder's keys, or the trustees, last signed away.
+	Sold     Numbers
+	Contacts Contacts
+}
+
+// Clone returns a filter with a future of its own.
+func (f *Filter) Clone() *Filter {
+	return &Filter{f.Holder, slices.Clone(f.Numbers), slices.Clone(f.Sold), f.Contacts.clone()}
+}
+
+// Doubt is why a change is not shown to be the holder's own.
+type Doubt string
+
+// The doubts. A change with none is signed by enough keys that count.
+const (
+	UnknownKey    Doubt = "unknown-key"
+	TooFewKeys    Doubt = "too-few-keys"
+	StaleChange   Doubt = "stale-change"
+	AnotherHolder Doubt = "another-holder"
+	// SoldNumbers is AnotherHolder, at numbers that are all in Sold.
+	SoldNumbers Doubt = "sold-numbers"
+)
+
+// A Mark is what a filter says of a change.
+type Mark struct {
+	Change  *entry.Change
+	Signers []sig.PublicKey
+	Doubt   Doubt
+	// Order says that a quorum of the trustees signed it, and that they are the holder's last resort.
+	Order bool
+	// Confirm is set on every sale, change of contacts and order, whoever signed it.
+	Confirm bool
+	// Uncounted says that it may have added a key or a power that the filter does not count.
+	Uncounted bool
+
+	// contacts are those after it, if it could alter them. The numbers that it moves
+	// come to the holder, or leave with its authority, or leave without.
+	contacts             *Contacts
+	gains, sales, forged []number.Range
+}
+
+// Shown reports whether the entry is a change that the holder is shown.
+func (m *Mark) Shown() bool { return m.Change != nil }
+
+// Look marks the next entry, and leaves the filter before it. epochs are those that have
+// opened by then, of which Open has been given every recovery since the filter began.
+func (f *Filter) Look(epochs []rules.Epoch, index uint64, logged []byte) *Mark {
+	if entry.TypeOf(logged) == entry.TypeImport && f.Contacts.Since == 0 {
+		return &Mark{gains: imported(logged, func(id entry.HolderID) bool { return id == f.Holder })}
+	}
+	change, err := entry.ParseChange(logged)
+	if err != nil {
+		return new(Mark)
+	}
+	if slices.Contains(change.Parties(), f.Holder) {
+		return f.markNamed(epochs, index, change)
+	}
+	if doubt := f.Touched(change); doubt != "" {
+		return &Mark{Change: change, Signers: signers.Of(change), Doubt: doubt}
+	}
+	return new(Mark)
+}
+
+// Pass moves the filter past the entry that it last looked at.
+func (f *Filter) Pass(m *Mark) {
+	if m.contacts != nil {
+		f.Contacts = *m.contacts
+	}
+	for _, r := range m.gains {
+		f.Numbers.Add(r)
+		f.Sold.Remove(r)
+	}
+	for _, r := range m.forged {
+		f.Numbers.Add(r)
+	}
+	for _, r := range m.sales {
+		f.Numbers.Add(r)
+		f.Sold.Add(r)
+	}
+}
+
+// Watched returns the numbers at which other holders' changes are shown. Nearly all of
+// the log is about numbers that the pool once allocated, so for the pool those are left out.
+func (f *Filter) Watched() (watched []number.Range) {
+	if f.Holder != entry.Pool {
+		return f.Numbers
+	}
+	for _, r := range f.Numbers {
+		watched = append(watched, f.Sold.Lacks(r)...)
+	}
+	return watched
+}
+
+// Touched returns the doubt of a change that does not name the holder, or "" if it is not to be shown.
+func (f *Filter) Touched(change *entry.Change) Doubt {
+	r, _ := entry.Addresses(change.Op)
+	if !f.Numbers.Meets(r) {
+		return ""
+	}
+	for _, unsold := range f.Sold.Lacks(r) {
+		if f.Numbers.Meets(unsold) {
+			return AnotherHolder
+		}
+	}
+	if f.Holder == entry.Pool { // see Watched
+		return ""
+	}
+	return SoldNumbers
+}
+
+func (f *Filter) markNamed(epochs []rules.Epoch, index uint64, change *entry.Change) *Mark {
+	m := &Mark{Change: change, Signers: signers.Of(change), Confirm: keyring.BearsOn(change.Op)}
+	s, c := newStep(epochs, index, change, m.Signers), &f.Contacts
+	enrolment, isEnrolment := change.Op.(*entry.Enrol)
+	if m.Confirm || change.Op.Code() == entry.CodeSetDetails {
+		c = new(c.clone())
+		m.contacts = c
+	}
+	if isEnrolment {
+		c.enrol(enrolment, m.Signers, s)
+	}
+	switch signed := c.authorize(change.Op, m.Signers); {
+	case !signed && c.signing(m.Signers, 0) == 0:
+		m.Doubt = UnknownKey
+	case !signed:
+		m.Doubt = TooFewKeys
+	case !s.current:
+		m.Doubt = StaleChange
+	}
+	m.Order = s.current && s.trustees && c.LastResort && !isEnrolment
+	s.authorized = m.Order || m.Doubt == ""
+	m.Uncounted = !c.take(f.Holder, change.Op, s) && s.authorized
+	m.Confirm = m.move(f.Holder, s.authorized) || m.Confirm || m.Order
+	return m
+}
+
+// move notes the numbers that the change would move, and reports whether it is the holder's sale.
+func (m *Mark) move(holder entry.HolderID, authorized bool) (sale bool) {
+	r, moves := moved(m.Change.Op)
+	transfer, _ := m.Change.Op.(*entry.Transfer)
+	switch {
+	case !moves:
+	case transfer == nil || transfer.To == holder:
+		m.gains = []number.Range{r}
+	case authorized:
+		m.sales = []number.Range{r}
+	default:
+		m.forged = []number.Range{r}
+	}
+	return transfer != nil && transfer.From == holder
+}
+
+// moved returns the numbers that op would take from a holder or give to one.
+func moved(op entry.Op) (number.Range, bool) {
+	r, _ := entry.Addresses(op)
+	return r, op.Code() == entry.CodeTransfer || op.Code() == entry.CodeAddNumbers
+}
+
+// imported returns the holdings that a chunk of the import gives to some holders.
+func imported(logged []byte, wanted func(entry.HolderID) bool) (ranges []number.Range) {
+	_, items, _ := entry.ParseImport(logged) // junk gives nothing
+	for _, item := range items {
+		if item.What == entry.ImportHolding && wanted(item.Holder) {
+			ranges = append(ranges, item.Name.Range)
+		}
+	}
+	return ranges
+}
+
+// Undo takes back a change that names the holder, and that a recovery has newly set aside. Give it those in order of index.
+func (f *Filter) Undo(change *entry.Change, v *verdict.Verdict) {
+	if keyring.BearsOn(change.Op) {
+		f.Contacts.undo(f.Holder, change.Op, v.Index)
+	}
+	r, moves := moved(change.Op)
+	if !moves {
+		return
+	}
+	f.Numbers.Add(r) // a sale may be from before the filter began
+	if transfer, ok := change.Op.(*entry.Transfer); ok && transfer.From == f.Holder {
+		skipped := v.Skipped
+		if !v.Partly() {
+			skipped = []number.Range{r}
+		}
+		for _, r := range skipped {
+			f.Sold.Remove(r)
+		}
+	}
+}
+
+// Lose takes back entries that the filter may have followed, and that a recovery with this head gave up.
+func (f *Filter) Lose(head uint64, lost func(index uint64) bool) {
+	f.Contacts.forget(func(index uint64) bool { return index >= head || lost(index) })
+	f.Contacts.rewind(head)
+	f.Sold = nil
+}
+
+// Open follows the last of epochs, after the Undo of all that it set aside. It returns the keys that counted, and were ruled stolen.
+func (f *Filter) Open(epochs []rules.Epoch) (lost []sig.PublicKey) {
+	c, epoch := &f.Contacts, &epochs[len(epochs)-1]
+	for _, theft := range epoch.Ruling.Stolen {
+		if c.Keys[theft.Key].Counts {
+			lost = append(lost, theft.Key)
+		}
+		delete(c.Keys, theft.Key)
+	}
+	if f.Holder == entry.Pool && epoch.Pool != nil {
+		c.setUp(epoch.Pool, epoch.Index, entry.Stamp{Seen: epoch.Index}, ruledStolen(epochs))
+	}
+	return lost
+}

@@ -1,0 +1,127 @@
+package watch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+)
+
+// A position's Keys has one of three forms:
+//
+//   - keysForm, and then a filter's contacts in base64;
+//   - from 0.7.0, fingerprints with commas between, and then rosterForm and a roster;
+//   - from 0.6.0, the fingerprints alone.
+const (
+	keysForm   = "v2."
+	rosterForm = "k"
+)
+
+var errBadKeys = errors.New("the position's keys cannot be read, so give it as the last watch printed it")
+
+func formatKeys(c *filter.Contacts) string {
+	flag := func(set bool) byte {
+		if set {
+			return 1
+		}
+		return 0
+	}
+	b := c.Floor.Append(binary.AppendUvarint([]byte{flag(c.LastResort), flag(c.Enrolled)}, c.Since))
+	for _, t := range []filter.Threshold{c.Transfer, c.Manage} {
+		b = t.Floor.Append(binary.AppendUvarint(append(b, byte(t.Need)), t.Lowered))
+	}
+	b = binary.AppendUvarint(b, uint64(len(c.Keys)))
+	for _, key := range slices.SortedFunc(maps.Keys(c.Keys), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		contact := c.Keys[key]
+		b = append(append(b, key[:]...), flag(contact.Counts), byte(contact.Roles))
+		b = contact.Floor.Append(binary.AppendUvarint(binary.AppendUvarint(b, contact.Added), contact.Dropped))
+	}
+	return keysForm + base64.RawURLEncoding.EncodeToString(b)
+}
+
+// contacts returns the list that p has, or nil if it has only fingerprints, or its file is gone.
+func (p Position) contacts(o overflow) (*filter.Contacts, error) {
+	if !strings.HasPrefix(p.Keys, keysForm) {
+		return p.roster(o), nil
+	}
+	whole, missing := o.restore(p.Keys)
+	if missing != "" {
+		return nil, nil
+	}
+	b, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(whole, keysForm))
+	if err != nil {
+		return nil, errBadKeys
+	}
+	r := codec.NewReader(b)
+	stamp := func() entry.Stamp { return entry.Stamp{Seen: r.Uint(), Seq: r.Uint()} }
+	threshold := func() filter.Threshold {
+		return filter.Threshold{Need: max(int(r.Byte()), 1), Lowered: r.Uint(), Floor: stamp()}
+	}
+	c := &filter.Contacts{
+		LastResort: r.Byte() == 1, Enrolled: r.Byte() == 1, Since: r.Uint(), Floor: stamp(),
+		Transfer: threshold(), Manage: threshold(), Keys: map[sig.PublicKey]filter.Contact{},
+	}
+	for range r.Count(len(sig.PublicKey{})) {
+		key := sig.PublicKey(r.Hash())
+		c.Keys[key] = filter.Contact{Counts: r.Byte() == 1, Roles: entry.Roles(r.Byte()), Added: r.Uint(), Dropped: r.Uint(), Floor: stamp()}
+	}
+	if r.Finish() != nil {
+		return nil, errBadKeys
+	}
+	return c, nil
+}
+
+// roster reads TRANSFER.MANAGE.LASTRESORT, and then /ROLES.KEY for each contact.
+func (p Position) roster(o overflow) *filter.Contacts {
+	text, found := strings.CutPrefix(p.Keys[strings.LastIndex(p.Keys, ",")+1:], rosterForm)
+	if !found {
+		return nil
+	}
+	text, _ = o.restore(text)
+	parts := strings.Split(text, "/")
+	var transfer, manage uint8
+	var lastResort bool
+	if _, err := fmt.Sscanf(parts[0], "%d.%d.%t", &transfer, &manage, &lastResort); err != nil {
+		return nil
+	}
+	c := filter.Listed(p.Next, int(transfer), int(manage), lastResort)
+	for _, part := range parts[1:] {
+		var roles uint8
+		var keyText string
+		_, err := fmt.Sscanf(part, "%d.%s", &roles, &keyText)
+		key, keyErr := sig.ParsePublicKey(keyText)
+		if err != nil || keyErr != nil {
+			return nil
+		}
+		c.Believe(key, entry.Roles(roles), 0)
+	}
+	return &c
+}
+
+// vouchedRoles returns those of a listed contact's roles that p's fingerprints bear out, and whether they name it at all.
+// A fingerprint stands for a key and, if that had the transfer role, for the holder's threshold too.
+func (p Position) vouchedRoles(contact state.Contact, holder *state.Holder) (entry.Roles, bool) {
+	has := func(text string) bool {
+		sum := sha256.Sum256([]byte(text))
+		return slices.Contains(strings.Split(p.Keys, ","), hex.EncodeToString(sum[:12]))
+	}
+	if has(fmt.Sprintf("%s transfer %d", contact.Key, holder.TransferThreshold)) {
+		return contact.Roles, true
+	}
+	return contact.Roles &^ entry.RoleTransfer, has(contact.Key.String())
+}
+
+// hasFingerprints reports whether p's Keys are of a release up to 0.7.0, and name any key.
+func (p Position) hasFingerprints() bool { return p.Keys != "" && !strings.HasPrefix(p.Keys, keysForm) }

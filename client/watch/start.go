@@ -1,0 +1,182 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// A starter makes members from their positions. This is the only place where the registry's word is
+// taken, and then only for what a position lacks.
+type starter struct {
+	client  *client.Client
+	options *Options
+	// unanswered is set once the replicas have failed, so that each holder does not wait for them again.
+	unanswered bool
+}
+
+func (s *starter) start(ctx context.Context, target Target) (*member, error) {
+	p, o := target.From, overflowOf(s.client)
+	id, err := s.findHolder(ctx, target.Holder, p.Holder)
+	if err != nil {
+		return nil, err
+	}
+	m := &member{filter: &filter.Filter{Holder: id}, byIndex: p.Holder == ""}
+	if last, ok := o.last(id, p.Next); ok && p == (Position{Epoch: p.Epoch, Next: p.Next}) && (p.Epoch == 0 || p.Epoch == last.Epoch) {
+		p = last
+	}
+	_, _ = fmt.Sscanf(p.Told, toldForm, &m.told.epoch, &m.told.end) // one of another form means that none was told
+	numbers, missing, numbersErr := p.numbers(o)
+	sold, soldErr := p.sold(o)
+	contacts, keysErr := p.contacts(o)
+	if err := errors.Join(numbersErr, soldErr, keysErr); err != nil {
+		return nil, err
+	}
+	m.epoch, m.next, m.filter.Numbers, m.filter.Sold = p.Epoch, p.Next, numbers, sold
+	if chain := s.client.Chain(); p.Epoch == 0 && p.Next > 0 {
+		m.epoch, m.next = chain.Current().Number, min(p.start(chain), max(s.size(), 1))
+	}
+	// A stored position of 0.7.0 has keys, and no numbers.
+	listsNumbers := contacts != nil && (!m.byIndex || !p.hasFingerprints())
+	if contacts == nil && m.next == 1 { // only the founding record is earlier
+		m.filter.Contacts = filter.Unborn()
+		m.filter.Open(s.client.Chain().Effects()[:1])
+		contacts, listsNumbers = &m.filter.Contacts, true
+	}
+	if !listsNumbers || missing != "" || s.options.Relist || len(s.options.Drop) > 0 {
+		if err := s.listNumbers(ctx, m, !listsNumbers, missing); err != nil {
+			return nil, err
+		}
+	}
+	if contacts != nil && !s.options.Relist {
+		m.filter.Contacts = *contacts
+		return m, nil
+	}
+	return m, s.listContacts(ctx, m, p, contacts)
+}
+
+// size is that of the newest checkpoint that the client has seen.
+func (s *starter) size() uint64 {
+	if head := s.client.Head(); head != nil {
+		return head.Tree.Size
+	}
+	return 0
+}
+
+// findHolder returns whom to watch. A handle can be moved, so a resumed watch stays with
+// the holder of its position, even one whose enrolment a recovery has undone.
+func (s *starter) findHolder(ctx context.Context, name, was string) (entry.HolderID, error) {
+	if was == "" {
+		holder, err := s.client.Holder(ctx, name)
+		if err != nil {
+			return entry.HolderID{}, err
+		}
+		return holder.ID, nil
+	}
+	id, err := entry.ParseHash(was)
+	if err != nil {
+		return id, fmt.Errorf("the position's holder %.80q is not a holder's id: give the position as the last watch printed it", was)
+	}
+	asked, err := state.ParseQuery("holder:" + state.HolderName(name))
+	if err != nil {
+		return id, err
+	}
+	other := fmt.Errorf("the position is that of holder %s, and %q names another: if the handle was yours, it has been moved, "+
+		"so watch that id from the same position to see how", id, name)
+	if asked.Handle == "" && asked.Holder != id {
+		return id, other
+	}
+	if s.unanswered {
+		return id, nil
+	}
+	switch answer, err := s.client.LookupAll(ctx, asked); {
+	case ctx.Err() != nil:
+		return id, ctx.Err()
+	case err != nil: // The replicas may be down, or an intruder's, just when a watch matters.
+		s.unanswered = true
+		s.options.Trouble(fmt.Errorf("the replicas gave no answer, so the watch goes on by its position and the mirrors alone: %w", err))
+	case answer.Holder != nil && answer.Holder.ID != id:
+		return id, other
+	case answer.Holder == nil && asked.Handle != "":
+		s.options.Trouble(fmt.Errorf("%q names no one holder any more, so the watch stays with holder %s", name, id))
+	}
+	return id, nil
+}
+
+// listNumbers takes the registry's list of the holder's numbers. A member that starts now starts where that was true.
+func (s *starter) listNumbers(ctx context.Context, m *member, unlisted bool, missing string) error {
+	f := m.filter
+	answer, err := s.client.LookupAll(ctx, state.Query{Kind: state.QueryHoldings, Holder: f.Holder, Limit: state.MaxLimit})
+	if err != nil {
+		return err
+	}
+	if m.next == 0 {
+		m.epoch, m.next = answer.Head.Number.Epoch, answer.Head.Tree.Size
+	}
+	var held, older []number.Range
+	for _, h := range answer.Holdings {
+		// The filter follows a later purchase for itself, and the seller's changes before that are not the member's concern.
+		if held = append(held, h.Range); h.Index < m.next || len(h.Evidence) > 0 {
+			older = append(older, h.Range)
+		}
+	}
+	listed := filter.Numbers(number.Union(held...))
+	if missing != "" && !s.options.Relist && digestOf(formatNumbers(listed)) != missing {
+		err := fmt.Errorf("a theft may have been missed: the registry does not list just the numbers that the position had, and their list is not in %s: "+
+			"copy the file %s there from the last watch's memory, or check the holdings yourself and run once with --relist", overflowOf(s.client).dir, missing)
+		if s.options.Once {
+			return err
+		}
+		s.options.Trouble(err)
+	}
+	if unlisted || missing != "" || s.options.Relist {
+		for _, r := range number.Union(older...) {
+			f.Numbers.Add(r)
+			f.Sold.Remove(r)
+		}
+	}
+	for _, unwanted := range s.options.Drop {
+		for _, r := range listed.Lacks(unwanted) {
+			f.Numbers.Remove(r)
+			f.Sold.Remove(r)
+		}
+	}
+	return nil
+}
+
+// listContacts believes the registry's present list, less what has been written since the
+// member's place. The filter follows that for itself, so a key that an intruder added there does not count.
+func (s *starter) listContacts(ctx context.Context, m *member, p Position, known *filter.Contacts) error {
+	answer, err := s.client.LookupAll(ctx, state.Query{Kind: state.QueryHolder, Holder: m.filter.Holder})
+	if err != nil {
+		return err
+	}
+	holder := state.Holder{ID: m.filter.Holder, LastResort: true}
+	if answer.Holder != nil {
+		holder = *answer.Holder
+	}
+	contacts, listed := filter.Listed(m.next, holder.TransferThreshold, holder.ManageThreshold, holder.LastResort), holder.Contacts
+	holder.Contacts = nil
+	for _, contact := range listed {
+		believed := contact.Index < m.next || p.Next == 0 || known != nil && known.Keys[contact.Key].Counts
+		if p.hasFingerprints() && !s.options.Relist {
+			contact.Roles, believed = p.vouchedRoles(contact, &holder)
+		}
+		if believed {
+			contacts.Believe(contact.Key, contact.Roles, min(contact.Index, m.next-1))
+			holder.Contacts = append(holder.Contacts, contact)
+		}
+	}
+	m.filter.Contacts = contacts
+	if p.Next > 0 && !s.options.Relist && !p.hasFingerprints() {
+		s.options.Trouble(fmt.Errorf("the position has no keys, so the watch believes those that the registry lists now, and dates from before entry %d", m.next))
+	}
+	s.options.Believes(&holder)
+	return nil
+}
