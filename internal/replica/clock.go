@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -67,15 +68,12 @@ func (l *leader) awaitClocks(ctx context.Context, changes []logged, decisions []
 		case <-ctx.Done():
 		}
 	}
-	return func() { l.held.Add(-1) }
+	return sync.OnceFunc(func() { l.held.Add(-1) })
 }
-
-// heldPatience bounds the wait for held changes, since a wide one may have to wait for its turn.
-const heldPatience = 100 * time.Millisecond
 
 // awaitHeld lets the changes that waited for the first quorum into the first round. Otherwise
 // the quickest would get a round of its own, and the rest would wait for that too.
 func (l *leader) awaitHeld() {
-	for began := time.Now(); l.held.Load() > 0 && time.Since(began) < heldPatience && sleep.For(l.ctx, time.Millisecond); {
+	for l.held.Load() > 0 && sleep.For(l.ctx, time.Millisecond) {
 	}
 }

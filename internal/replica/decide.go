@@ -122,8 +122,7 @@ func (l *leader) decide(ctx context.Context, a attempt, batch []server.Submissio
 		decisions[i] = l.findRepeat(ctx, c)
 	}
 	admitted := l.awaitClocks(ctx, changes, decisions)
-	admissions := l.admitInOrder(ctx, a, changes, prepared, decisions)
-	admitted()
+	admissions := l.admitInOrder(ctx, a, changes, prepared, decisions, admitted)
 	leads := sync.OnceValue(l.raft.Confirm)
 	for i, c := range changes {
 		switch result := admissions[i]; {
@@ -147,7 +146,9 @@ type admission struct {
 
 // admitInOrder admits the changes that have no decision yet. Once one has missed
 // its turn, the rest are turned away too, since they may build on it.
-func (l *leader) admitInOrder(ctx context.Context, a attempt, changes []logged, prepared []submission, decisions []decision) []admission {
+// It calls admitted when it ends, and before it waits for a turn.
+func (l *leader) admitInOrder(ctx context.Context, a attempt, changes []logged, prepared []submission, decisions []decision, admitted func()) []admission {
+	defer admitted()
 	admissions := make([]admission, len(changes))
 	var denied error
 	// admitRun takes the lock once, and returns the first change that it left.
@@ -180,6 +181,7 @@ func (l *leader) admitInOrder(ctx context.Context, a attempt, changes []logged, 
 		if next == end {
 			continue
 		}
+		admitted()
 		if !l.wide.take(ctx, actingHolder(changes[next]), giveUp) {
 			denied = errWideBusy
 			continue
