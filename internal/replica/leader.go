@@ -57,7 +57,7 @@ type leader struct {
 func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders *senders) error {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
-		Replica: r, ctx: ctx, raft: raft, senders: senders, pace: rate.NewLimiter(rate.Every(lead.RoundInterval), roundBurst),
+		Replica: r, ctx: ctx, raft: raft, senders: senders, pace: rate.NewLimiter(paceOf(r.line.Load().tip()), roundBurst),
 		wide: newWideTurns(), wake: make(chan struct{}, 1), upkeeps: make(chan upkeepRequest), run: newRun(), began: time.Now(),
 	}
 	l.restart(r.line.Load().tip(), nil)
@@ -94,6 +94,10 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	}
 }
 
+func paceOf(tip *sealedState) rate.Limit {
+	return rate.Every(lead.RoundInterval(tip.epoch().Escrows()))
+}
+
 // quiet returns how long this replica has had no checkpoint, or 0 before its first.
 func (r *Replica) quiet() time.Duration {
 	at := r.published.Load().at
@@ -124,6 +128,7 @@ func (l *leader) nextRound() error {
 		l.awaken()
 		return nil
 	}
+	l.pace.SetLimit(paceOf(l.line.Load().tip())) // an upkeep may have changed the kind of epoch
 	if err := l.pace.Wait(l.ctx); err != nil {
 		return err
 	}

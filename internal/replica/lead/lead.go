@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// RoundInterval is how often a round starts under steady load. An update waits half of it on average.
-	// Each round costs every busy client a check and a write to its disk: see journal/round.md.
-	RoundInterval = 100 * time.Millisecond
 	// StaleAfter is how long a quorum is taken to be still there.
 	StaleAfter = 500 * time.Millisecond
 	// RefreshAfter is how long an idle checkpoint goes without fresh cosignatures.
@@ -38,6 +35,17 @@ const (
 	// reclaimEvery separates a stalled leader's looks for a lost round.
 	reclaimEvery = 5 * time.Second
 )
+
+// RoundInterval returns how often a round starts under steady load. An update waits half of it on average, and
+// each round costs every busy client a check and a write to its disk. See journal/round.md.
+func RoundInterval(escrows bool) time.Duration {
+	if escrows {
+		return 75 * time.Millisecond
+	}
+	// Such an epoch may have witnesses of 0.7.0. They keep and report their latest
+	// checkpoints by number, so more of them would shorten the time that those cover.
+	return 500 * time.Millisecond
+}
 
 // A Watch follows one leader's waits for the cosigners. It is for one goroutine.
 type Watch struct {
