@@ -104,9 +104,6 @@ func (r *Replica) askIfClosed(ctx context.Context, status consensus.Status, pati
 	defer cancel()
 	defer context.AfterFunc(status.Reign, cancel)()
 	reply, err := r.group.Client(status.Leader).Call(ctx, closedPath, nil)
-	if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
-		return nil
-	}
 	if err != nil || bounded.JSON(reply, &refusal, nil) != nil {
 		return new(undone(errNotLeading))
 	}

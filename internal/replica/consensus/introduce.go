@@ -46,7 +46,7 @@ func (s *session) introduce(id uint64) {
 			err = s.Group.ShowPapers(ctx, id, introducePath, papers)
 			cancel()
 		}
-		if err != nil { // it is down, or of release 0.5.0 or earlier
+		if err != nil { // it is down
 			s.Logger.Debug("not introduced", "replica", id, "cause", err)
 		}
 	}

@@ -54,7 +54,7 @@ func (s *session) seekReplacements(id uint64) {
 			continue
 		}
 		made, err := s.askReplacements(id)
-		if err != nil { // it is down, or of release 0.5.0 or earlier
+		if err != nil { // it is down
 			continue
 		}
 		if err := s.takeReplacements(made); err != nil {
