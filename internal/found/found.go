@@ -44,7 +44,7 @@ type Founding struct {
 // none, and the record that commits to both.
 func Draft(roster *Roster, chunks [][]byte) (*Founding, error) {
 	r := &trust.Record{
-		Registry: roster.Registry, Epoch: 1, Kind: trust.Founding, Head: checkpoint.EmptyTree(),
+		Registry: roster.Registry, Epoch: 1, Kind: trust.Founding, Head: checkpoint.EmptyTree(), V2: true,
 		Config: roster.Config.Clone(), Pool: roster.Pool,
 		StateRoot: trust.Hash{1}, // stands in until the root is known
 	}

@@ -48,7 +48,7 @@ func TestTimeThatPassedWhileTheReplicasWereDownCounts(t *testing.T) {
 	g.hold(g.save(0, g.fresh()))
 	g.stop(0)
 	g.ahead.Store(nil)
-	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !strings.HasSuffix(r.URL.Path, "/add-checkpoint") }))
+	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !shows(r) }))
 	g.start(0)
 	g.eventually("the replica leads", func() bool {
 		l := g.at(0).leader.Load()
@@ -89,7 +89,7 @@ func TestNewLeaderJudgesNoTransferByItsOwnClock(t *testing.T) {
 			held, release := context.WithCancel(t.Context())
 			defer release()
 			g.intercept.Store(new(func(_ string, r *http.Request) bool {
-				if strings.HasSuffix(r.URL.Path, "/add-checkpoint") {
+				if shows(r) {
 					<-held.Done()
 				}
 				return true

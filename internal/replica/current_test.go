@@ -31,12 +31,13 @@ func (g *registry) logs(message string) *atomic.Bool {
 	return seen
 }
 
-// awaitWitnesses waits until every witness has signed the leader's tip.
+// awaitWitnesses waits until every witness has voted for the leader's tip or cosigned it, and cosigned it if it is saved.
 func (g *registry) awaitWitnesses() {
 	r := g.at(g.leading())
 	g.eventually("every witness has signed the tip", func() bool {
 		s, err := r.surveyCosigners(g.t.Context(), g.chain.Current().Config.Witnesses.Members...)
-		return err == nil && s.witnesses[r.line.Load().tip().tree] == 4
+		tip := r.line.Load().tip()
+		return err == nil && s.witnesses[tip.tree] == 4 && (tip.note == nil || s.cosigned[tip.tree] == 4)
 	})
 }
 
@@ -166,9 +167,10 @@ func TestOldDiskThatGetsOneRoundShortStillAnswersNoRead(t *testing.T) {
 	g.hold(last)
 }
 
+// Only in an epoch of the old kind do witnesses cosign such rounds.
 func TestFenceEndsTheWaitForRoundsThatNoMirrorSigned(t *testing.T) {
 	testenv.Slow(t)
-	g := newRegistry(t, 1)
+	g := newOldRegistry(t, 1)
 	saved := g.save(0, g.fresh())
 	g.hold(saved)
 	g.awaitWitnesses()

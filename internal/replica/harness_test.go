@@ -99,6 +99,22 @@ func newRegistry(t *testing.T, replicas int) *registry {
 }
 
 func newRegistryUnder(t *testing.T, replicas int, version uint32) *registry {
+	return foundRegistry(t, replicas, version, true)
+}
+
+// newOldRegistry is in an epoch of the old kind, which has no votes.
+func newOldRegistry(t *testing.T, replicas int) *registry {
+	return foundRegistry(t, replicas, rules.Version, false)
+}
+
+// inBothKinds plays a scene in an epoch that escrows, and in one of the old kind.
+func inBothKinds(t *testing.T, replicas int, scene func(*testing.T, *registry)) {
+	t.Parallel()
+	t.Run("escrows", func(t *testing.T) { scene(t, newRegistry(t, replicas)) })
+	t.Run("old kind", func(t *testing.T) { scene(t, newOldRegistry(t, replicas)) })
+}
+
+func foundRegistry(t *testing.T, replicas int, version uint32, escrows bool) *registry {
 	t.Parallel()
 	g := &registry{t: t, dir: t.TempDir(), running: make([]*running, replicas)}
 	g.logKeys.Store(&[]*sig.PrivateKey{logKey})
@@ -121,6 +137,7 @@ func newRegistryUnder(t *testing.T, replicas int, version uint32) *registry {
 	pool := entry.Setup{Contacts: []entry.Contact{{Key: registrarKey.Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
 	founding, err := found.Draft(&found.Roster{Registry: "registry.example", Config: config, Pool: pool}, nil)
 	check(t, err)
+	founding.Record.V2 = escrows
 	founding.Record.Sign(trusteeKey)
 	g.chain, err = founding.Finish(g.dir)
 	check(t, err)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -25,7 +26,14 @@ import (
 
 // Nine witnesses lie, and one honest witness is simply not sent the later checkpoints.
 func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
-	s := site.Found(t)
+	for name, oldKind := range map[string]bool{"escrows": false, "old kind": true} {
+		t.Run(name, func(t *testing.T) {
+			ageGivesAway(t, site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 40, Quorum: 25, OldKind: oldKind}))
+		})
+	}
+}
+
+func ageGivesAway(t *testing.T, s *site.Site) {
 	member := s.Client()
 	acme, key := s.Enrol(member, "ACME")
 	time.Sleep(time.Second) // every witness has the checkpoint
@@ -37,7 +45,11 @@ func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
 	newer := s.Forge(s.Disk, false, func(in *intruder.Intruder) {
 		site.Must(in.Log(&entry.Transfer{From: entry.Pool, To: acme, Range: site.Block("10.200.0.0/24")}, site.Keys{key, s.Registrar()}))
 	})
-	note := s.Show(s.Disk, newer, site.Span(10, 40)...)
+	escrowed := newer // as the mirrors would make it, on the same witnesses' votes
+	for _, m := range s.Mirrors {
+		escrowed = escrowed.With(checkpoint.NewSigner(m.Name, site.Must(sig.ReadKeyFile(m.Key))).Cosign(newer.Checkpoint, time.Now()))
+	}
+	note := newer.With(s.Show(s.Disk, escrowed, site.Span(10, 40)...).Signatures[len(escrowed.Signatures):]...)
 	a := site.Must(archive.Open(s.Disk, archive.Options{}))
 	for i := range s.Mirrors {
 		lines := s.Push(a, i, newer, note.Bytes())

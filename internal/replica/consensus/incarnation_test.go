@@ -111,3 +111,24 @@ func TestRestartedNodeVotesOnlyInALaterTermForALongEnoughLog(t *testing.T) {
 		}
 	}
 }
+
+func TestSilentLeaderIsGivenUpAfterTheLeastWait(t *testing.T) {
+	p := newPuppet(t, 5, position{})
+	ticks := func(n int) uint64 {
+		for range n {
+			p.do(p.tick)
+		}
+		return p.node.Status().Leader
+	}
+	for range 3 {
+		p.hear(2, 0, pb.MsgHeartbeat, 5, &pb.Message{})
+		if ticks(electionTicks-2) != 2 {
+			t.Fatal("a leader that was heard in time is given up")
+		}
+	}
+	p.hear(3, 0, pb.MsgPreVote, 6, &pb.Message{}) // no sign of the leader
+	// The library would not before the next tick, and most likely much later.
+	if ticks(1) != 0 {
+		t.Fatal("the node still follows")
+	}
+}

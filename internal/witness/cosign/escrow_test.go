@@ -37,10 +37,12 @@ type escrowWorld struct {
 	pushes      atomic.Int32
 }
 
-func newEscrowWorld(t *testing.T) *escrowWorld {
+func newEscrowWorld(t *testing.T) *escrowWorld { return newWorld(t, true) }
+
+func newWorld(t *testing.T, escrows bool) *escrowWorld {
 	t.Parallel()
 	founding := tt.Founding(7, 5, 3)
-	founding.V2 = true
+	founding.V2 = escrows
 	w := &escrowWorld{t: t}
 	w.chain, w.nodes = wt.New(t, tt.Found(t, founding))
 	w.epoch = w.chain.Current()
@@ -71,18 +73,24 @@ func (w *escrowWorld) push(ctx context.Context, m trust.Cosigner, _ gate.Term, r
 		return nil, errors.New("down")
 	}
 	w.pushes.Add(1)
+	if r.Escrows() {
+		if err := w.checkVotes(ctx, r); err != nil {
+			return nil, err
+		}
+	}
+	return checkpoint.NewSigner(m.Name, tt.Key(m.Name)).Cosign(r.Signed.Checkpoint, time.Now()).Line(), nil
+}
+
+func (w *escrowWorld) checkVotes(ctx context.Context, r *cosign.Round) error {
 	body, err := r.Votes(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	votes, err := checkpoint.Parse(body)
-	if err == nil {
-		err = w.epoch.CheckVotes(votes)
+	if err != nil || votes.Tree != r.Signed.Tree {
+		return errors.Join(err, errors.New("the votes are not for the round"))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return checkpoint.NewSigner(m.Name, tt.Key(m.Name)).Cosign(votes.Checkpoint, time.Now()).Line(), nil
+	return w.epoch.CheckVotes(votes)
 }
 
 // leader starts the collector of a leader whose newest fully cosigned note, if any, is saved.
@@ -289,4 +297,36 @@ func TestMirrorsThatWaitForVotesAreNotBlamed(t *testing.T) {
 	}
 	w.onAdvance.Store(nil)
 	collect(t, c, w.chain, log.Tree(10))
+}
+
+func TestWitnessesAreSentOnlyTheMirrorsLinesOfASavedNote(t *testing.T) {
+	w := newEscrowWorld(t)
+	saved := w.save(1, nil, log.Tree(10))
+	// A request would otherwise grow with the roster, and a round's traffic with its square.
+	w.onAdvance.Store(new(func(_ int, req gate.AdvanceRequest) bool {
+		if req.Escrowed != nil && len(req.Escrowed.Note.Signatures) != 3 {
+			t.Errorf("the note has %d lines", len(req.Escrowed.Note.Signatures))
+		}
+		return true
+	}))
+	w.save(2, w.save(2, saved, log.Tree(10)), log.Tree(20))
+}
+
+func TestLostRoundWithNoTermMovesNobodyAfterAPlainElection(t *testing.T) {
+	for name, escrows := range map[string]bool{"escrows": true, "old kind": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, escrows)
+			saved := w.save(2, w.save(1, nil, log.Tree(10)), log.Tree(10))
+			// A liar passes on the old leader's round, which bears the log's signature.
+			liar := collector(t, w.chain, cosign.Options{Prove: lostLog.Prove, Saved: saved, Push: w.push})
+			w.stall(liar, lostLog.Tree(20))
+			liar.Close()
+			for _, n := range w.nodes {
+				if g := n.Witness.Store().State(); g.Last.Size != 10 || g.Voted.Size > 10 {
+					t.Fatalf("%s has taken the lost round", n.Name)
+				}
+			}
+			w.save(2, saved, log.Tree(15))
+		})
+	}
 }
