@@ -86,6 +86,9 @@ func (r *Record) Describe() string {
 			}
 		}
 	}
+	for _, key := range r.Operators {
+		t.line("Operator's key:  %s", key)
+	}
 	r.Config.describe(&t)
 	return t.String()
 }

@@ -62,6 +62,9 @@ type Record struct {
 	// VerdictIndex, unless zero, commits to the verdicts by holder and by range: see
 	// package verdictindex. Only a record of version 2 can have one.
 	VerdictIndex Hash
+	// Operators are the keys that the trustees know to be made for after this recovery. A node that cannot
+	// date an operator's key goes by them. The list gives no powers by itself. Only version 2 has it.
+	Operators []sig.PublicKey
 	// KeptIrregular counts the irregular changes that the trustees let stand. It changes no state.
 	KeptIrregular uint64
 	// Adopted, unless zero, is the root of the verdicts that stood in for those of the
@@ -145,6 +148,9 @@ func (r *Record) body() *text {
 	r.Config.write(t)
 	if len(r.Pool.Contacts) > 0 {
 		t.json("pool", r.Pool)
+	}
+	for _, key := range r.Operators {
+		t.line("operator %s", key)
 	}
 	optional("import", r.Import)
 	optional("state-root", r.StateRoot)
@@ -260,6 +266,8 @@ func (r *Record) read(keyword string, l *line, config *configReader) {
 		r.Escrow = l.note()
 	case "pool":
 		l.json(&r.Pool)
+	case "operator":
+		r.Operators = append(r.Operators, l.key())
 	case "import":
 		r.Import = l.hash()
 	case "state-root":
@@ -325,6 +333,8 @@ func (r *Record) checkKind() error {
 		return errors.New("only a record of version 2 that follows an epoch holds an escrowed note")
 	case r.VerdictIndex != zero && (r.Kind != Recovery || !r.V2):
 		return errors.New("only a recovery's record of version 2 can index verdicts")
+	case len(r.Operators) > 0 && (r.Kind != Recovery || !r.V2):
+		return errors.New("only a recovery's record of version 2 can name operators")
 	case r.Kind == Upkeep && len(r.Pool.Contacts) > 0:
 		return errors.New("upkeep cannot set the pool's contacts")
 	case r.Kind != Recovery && (r.QuarantineRoot != zero || r.Adopted != zero || r.GivesUp() || len(r.Unsaved) > 0 || !r.Ruling.IsEmpty() || r.KeptIrregular > 0):

@@ -2,7 +2,8 @@
 //
 // A recovery assumes that the operators' keys were stolen, and nobody may have to visit a node to
 // take them away. So each key belongs to an epoch, and counts from then until the next recovery.
-// KEY@EPOCH names that epoch. For a bare KEY the node notes it in its directory, at first sight.
+// KEY@EPOCH names that epoch, and so does a recovery's record for the keys that were made for it.
+// For any other bare KEY the node notes the epoch in its directory, at first sight.
 package operators
 
 import (
@@ -59,16 +60,28 @@ type Set map[sig.PublicKey]uint64
 // Has reports whether key is an operator's, given the newest records that the node knows.
 func (s Set) Has(chain *trust.Chain, key sig.PublicKey) bool {
 	epoch, given := s[key]
-	return given && epoch <= chain.Current().Number && !recoveredSince(chain, epoch)
+	return given && epoch <= chain.Current().Number && !retired(chain, key, epoch)
 }
 
-func recoveredSince(chain *trust.Chain, epoch uint64) bool {
-	return epoch < chain.Current().Number && slices.ContainsFunc(chain.Records(epoch), func(r *trust.Record) bool { return r.Kind == trust.Recovery })
+// retired reports whether a recovery has come since a key's epoch, and did not name the key.
+func retired(chain *trust.Chain, key sig.PublicKey, epoch uint64) bool {
+	last := lastRecovery(chain)
+	return epoch < last.Epoch && !slices.Contains(last.Operators, key)
+}
+
+// lastRecovery returns the founding's record if there was none.
+func lastRecovery(chain *trust.Chain) *trust.Record {
+	n := chain.Current().Number
+	for chain.Epoch(n).Record.Kind == trust.Upkeep {
+		n--
+	}
+	return chain.Epoch(n).Record
 }
 
 // Open dates the grants of a node that starts in dir and knows chain. A bare key keeps the epoch that
 // dir has for it, and one that is new there takes chain's. If dir has no such memory, as on an empty
-// disk, a bare key may be from any time, and takes the epoch unremembered.
+// disk, a bare key may be from any time. It is then taken for the founding's, unless the last recovery
+// names no operator to tell it from: then it takes the epoch unremembered.
 func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, log *slog.Logger) Set {
 	path, now := filepath.Join(dir, File), chain.Current().Number
 	before, err := read(path)
@@ -79,6 +92,9 @@ func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, l
 	maps.Copy(known, before)
 	if before == nil {
 		newcomers = unremembered
+		if len(lastRecovery(chain).Operators) > 0 {
+			newcomers = 1
+		}
 	}
 	for _, g := range grants {
 		if g.Epoch != 0 {
@@ -97,7 +113,7 @@ func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, l
 	s := Set{}
 	for _, g := range grants {
 		s[g.Key] = known[g.Key]
-		if recoveredSince(chain, s[g.Key]) {
+		if retired(chain, g.Key, s[g.Key]) {
 			log.Warn(fmt.Sprintf("an operator's key counts for nothing, since it may be from before a recovery: if it was made since, give it as KEY@%d", now), "key", g.Key)
 		}
 	}

@@ -9,16 +9,17 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 var (
 	quiet          = slog.New(slog.DiscardHandler)
-	retired, fresh = trusttest.Key("retired").Public(), trusttest.Key("fresh").Public()
+	stolen, fresh = trusttest.Key("retired").Public(), trusttest.Key("fresh").Public()
 )
 
-// history returns the chains after a founding, an upkeep, a recovery and another upkeep.
-func history(t *testing.T) []*trust.Chain {
+// history returns the chains after a founding, an upkeep, a recovery and another upkeep. The recovery names these operators.
+func history(t *testing.T, named ...sig.PublicKey) []*trust.Chain {
 	chains := []*trust.Chain{trusttest.Found(t, trusttest.Founding(1, 1, 1))}
 	for _, kind := range []trust.Kind{trust.Upkeep, trust.Recovery, trust.Upkeep} {
 		last := chains[len(chains)-1]
@@ -26,6 +27,8 @@ func history(t *testing.T) []*trust.Chain {
 		r.Pool = last.Epoch(1).Record.Pool
 		if kind == trust.Upkeep {
 			r.Kind, r.Pool, r.StateRoot = kind, entry.Setup{}, trust.Hash{}
+		} else {
+			r.V2, r.Operators = r.V2 || len(named) > 0, named
 		}
 		chains = append(chains, trusttest.Extend(t, last, r))
 	}
@@ -38,7 +41,7 @@ func TestKeyCountsFromItsEpochUntilTheNextRecovery(t *testing.T) {
 	for epoch, want := range map[uint64]string{1: "yy--", 2: "-y--", 3: "--yy", 4: "---y", 99: "----"} {
 		s := Open(t.TempDir(), []Grant{{fresh, epoch}}, chains[0], 1, quiet)
 		for i, chain := range chains {
-			if s.Has(chain, fresh) != (want[i] == 'y') || s.Has(chain, retired) {
+			if s.Has(chain, fresh) != (want[i] == 'y') || s.Has(chain, stolen) {
 				t.Errorf("a key of epoch %d, in epoch %d: want %c", epoch, i+1, want[i])
 			}
 		}
@@ -48,22 +51,47 @@ func TestKeyCountsFromItsEpochUntilTheNextRecovery(t *testing.T) {
 func TestRetiredKeyDoesNotPassForANewOne(t *testing.T) {
 	t.Parallel()
 	chains, dir := history(t), t.TempDir()
-	both, now := []Grant{{Key: retired}, {Key: fresh}}, chains[2]
+	both, now := []Grant{{Key: stolen}, {Key: fresh}}, chains[2]
 	Open(dir, both[:1], chains[0], 1, quiet)
 	Open(dir, nil, now, 1, quiet) // It is left out for one start.
-	if s := Open(dir, both, now, 1, quiet); s.Has(now, retired) || !s.Has(now, fresh) {
+	if s := Open(dir, both, now, 1, quiet); s.Has(now, stolen) || !s.Has(now, fresh) {
 		t.Fatalf("the keys have the epochs %v", s)
 	}
 	path := filepath.Join(dir, File)
 	whole, _ := os.ReadFile(path)
-	line := Grant{retired, 1}.String() + "\n"
+	line := Grant{stolen, 1}.String() + "\n"
 	for _, damaged := range []string{"", stamp, strings.Replace(string(whole), line, "", 1), strings.Replace(string(whole), "@1", "@3", 1)} {
 		if err := os.WriteFile(path, []byte(damaged), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if Open(dir, both, now, 1, quiet).Has(now, retired) {
+		if Open(dir, both, now, 1, quiet).Has(now, stolen) {
 			t.Errorf("it counts again after %q", damaged)
 		}
+	}
+}
+
+func TestRecordTellsANewNodeWhichBareKeyIsNew(t *testing.T) {
+	t.Parallel()
+	chains, both := history(t, fresh), []Grant{{Key: stolen}, {Key: fresh}}
+	for _, known := range chains {
+		s := Open(t.TempDir(), both, known, known.Current().Number, quiet)
+		for _, now := range chains[2:] {
+			if s.Has(now, stolen) || !s.Has(now, fresh) {
+				t.Errorf("started in epoch %d, the keys have the epochs %v", known.Current().Number, s)
+			}
+		}
+	}
+	now := chains[3]
+	if Open(t.TempDir(), nil, now, 4, quiet).Has(now, fresh) {
+		t.Error("the record gave powers to a key that the node was not given")
+	}
+	next := trusttest.Extend(t, now, func() *trust.Record {
+		r := trusttest.Recovery(now.Current(), now.Current().Record.Head)
+		r.Pool = now.Registrars()
+		return r
+	}())
+	if Open(t.TempDir(), both, now, 4, quiet).Has(next, fresh) {
+		t.Error("a named key outlives the next recovery")
 	}
 }
 

@@ -234,6 +234,11 @@ func (c *Cluster) replaceReplicas(ctx context.Context, seed, logKeyFile string, 
 	if err := errors.Join(err, c.Kill(c.Replicas...)); err != nil {
 		return err
 	}
+	if paths[1] != c.Keys.Log {
+		if err := c.replaceOperator(filepath.Dir(paths[1])); err != nil {
+			return err
+		}
+	}
 	c.mu.Lock()
 	c.Keys.Log = paths[1]
 	for _, n := range c.Replicas {
