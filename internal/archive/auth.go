@@ -183,7 +183,7 @@ func (g *Guard) Require(next http.HandlerFunc) http.HandlerFunc {
 		var s sig.Signature
 		if err != nil || s.UnmarshalText([]byte(fields[3])) != nil || !g.accepts(key) ||
 			!sig.Verify(key, requestDigest(fields[1], r.Method, r.URL.RequestURI(), fields[2]), s) {
-			http.Error(w, "the request is not signed by a key that may make it", http.StatusForbidden)
+			http.Error(w, "the request is not signed by a key that may make it (after a recovery, an operator needs a new key, given to this node as --operator KEY@EPOCH)", http.StatusForbidden)
 			return
 		}
 		size := r.ContentLength

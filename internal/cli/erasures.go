@@ -123,7 +123,7 @@ func erasuresDraftCommand() *cobra.Command {
 				}
 			}
 			if len(draft.List) > 0 {
-				if err := outfile.Write(out, draft.Marshal(), 0o644); err != nil {
+				if err := writeErasuresDraft(out, draft); err != nil {
 					return err
 				}
 			}
@@ -139,6 +139,16 @@ func erasuresDraftCommand() *cobra.Command {
 	cmd.Flags().StringVar(&out, "out", "", "write the draft to this `file`, unless there is nothing to pass on")
 	command.Require(cmd, "out")
 	return cmd
+}
+
+// writeErasuresDraft replaces an earlier draft only if no trustee has signed that.
+func writeErasuresDraft(path string, draft *trust.Erasures) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if old, err := readText(path, trust.MaxFileBytes, trust.ParseErasures); err == nil && len(old.Signatures) == 0 {
+			return outfile.Rewrite(path, draft.Marshal(), 0o644)
+		}
+	}
+	return outfile.Write(path, draft.Marshal(), 0o644)
 }
 
 // readErasures reads a statement, adds the signatures on further copies, and finds its epoch.
@@ -191,7 +201,7 @@ func erasuresSignCommand() *cobra.Command {
 			for _, key := range keys {
 				s.Sign(key)
 			}
-			if err := outfile.Write(args[0], s.Marshal(), 0o644); err != nil {
+			if err := outfile.Rewrite(args[0], s.Marshal(), 0o644); err != nil {
 				return err
 			}
 			have, need := len(e.Config.Signers(s)), e.Config.TrusteeQuorum

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/witness"
@@ -108,7 +109,18 @@ func (m *Mirror) serveAddErasures(w http.ResponseWriter, r *http.Request) ([]byt
 	if err := durable.WriteFile(filepath.Join(dir, s.Digest().String()+erasuresSuffix), s.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
+	saved := m.saved.Load()
 	m.archive.Erasures().PassOn(s.List)
+	// The list of those that wait comes from the saved log, and would pass over an erasure beyond it.
+	for _, e := range s.List {
+		if e.By < saved {
+			continue
+		}
+		if _, err := m.archive.Documents.Get(document.Key{Index: e.Index, Hash: e.Document}); !errors.Is(err, document.ErrNotHeld) {
+			return nil, gate.Refuse(http.StatusServiceUnavailable,
+				"the mirror's saved log has %d entries, and entry %d erases a document that it holds: it will do that once it has caught up", saved, e.By)
+		}
+	}
 	return m.waitingErasures()
 }
 

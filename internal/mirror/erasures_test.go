@@ -184,3 +184,17 @@ func TestMirrorErasesWhatBothAMemberAndTheTrusteesAskFor(t *testing.T) {
 	_, err = AskErasures(t.Context(), f.url, statement)
 	wantStatus(t, refusal(err), http.StatusGone)
 }
+
+func TestMirrorThatIsBehindDoesNotSayThatNoErasureWaits(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	ann, key, data := f.person("ann")
+	f.save()
+	f.eventually("the start's check is over", f.mirror.archive.Complete)
+	ahead := trust.Erasure{By: f.leader.Log.Size(), Index: key.Index, Document: key.Hash}
+	_, err := AskErasures(t.Context(), f.url, trusttest.Approve(f.chain.Current().Erasures([]trust.Erasure{ahead})))
+	wantStatus(t, refusal(err), http.StatusServiceUnavailable)
+	f.erase(ann, key)
+	f.save()
+	f.eventually("it has caught up and erased", func() bool { return f.copiesOnDisk(data) == 0 })
+}

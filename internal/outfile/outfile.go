@@ -24,7 +24,7 @@ import (
 var (
 	privateKey = regexp.MustCompile(`(?m)^\s*(cadastre-private-key|-----BEGIN [A-Z0-9 ]*PRIVATE KEY)`)
 	ledger     = regexp.MustCompile(`^cadastre ledger v`)
-	signed     = regexp.MustCompile(`^(\{\s*"format":\s*"cadastre change |cadastre (record|fence) v)`)
+	signed     = regexp.MustCompile(`^(\{\s*"format":\s*"cadastre change |cadastre (record|fence|erasures) v)`)
 )
 
 // Check reports what would stop Write, and changes nothing. Call it before work

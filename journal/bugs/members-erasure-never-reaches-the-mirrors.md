@@ -13,4 +13,7 @@ erasure, and its own saved log holds it, by a party and for personal data. So th
 A file of ordinary orders, signed by one command, needs no new format. It was not built, since it leaves out the holders that refused a last resort. Nor was one statement for "all erasures up to entry N":
 the trustees would not see how many they pass on, and a flood by an intruder is just what they should notice.
 
-**Tests.** `TestMirrorErasesWhatBothAMemberAndTheTrusteesAskFor`, `TestTrusteesPassAMembersErasureOnToEveryMirror`.
+A second model then used the commands as an operator would. A new draft, or any `--out`, replaced a signed file. And a mirror whose saved log ended before an erasure answered that none waits,
+so `send` exited 0 with the data still there. That mirror now keeps the statement and answers 503.
+
+**Tests.** `TestMirrorThatIsBehindDoesNotSayThatNoErasureWaits`, `TestMirrorErasesWhatBothAMemberAndTheTrusteesAskFor`, `TestTrusteesPassAMembersErasureOnToEveryMirror`.

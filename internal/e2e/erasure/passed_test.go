@@ -38,10 +38,16 @@ func TestTrusteesPassAMembersErasureOnToEveryMirror(t *testing.T) {
 		text, status := run("erasures", "draft", "--out", file)
 		return status == 0 && strings.Count(text, ": 1.\n") == len(s.Mirrors)
 	})
+	s.JSON(0, "erasures", "draft", "--out", file, "--trust", s.Trust) // Nobody has signed it yet.
 	s.JSON(1, "erasures", "sign", file, "--key", keyFile, "--trust", s.Trust)
 	for _, trustee := range s.Keys.Trustees[:3] {
 		s.JSON(1, "erasures", "send", file, "--trust", s.Trust)
 		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust)
+	}
+	for _, args := range [][]string{{"erasures", "draft", "--out", file}, {"lookup", "ACME", "--save", file}} {
+		if text, status := run(args...); status != 1 || !strings.Contains(text, "may hold signatures") {
+			t.Fatalf("%s took the place of the signed file, with status %d: %s", args[0], status, text)
+		}
 	}
 	down := s.Mirrors[0]
 	s.Check(s.Stop(down))
