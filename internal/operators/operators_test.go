@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	quiet          = slog.New(slog.DiscardHandler)
+	quiet         = slog.New(slog.DiscardHandler)
 	stolen, fresh = trusttest.Key("retired").Public(), trusttest.Key("fresh").Public()
 )
 
