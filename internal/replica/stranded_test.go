@@ -6,9 +6,8 @@ import (
 	"testing"
 )
 
-// This test is expected to fail, and is skipped when it does. See journal/bugs/record-known-k11-witnesses-stranded.md.
-func TestKnownIssueWitnessThatSignedALostRoundIsStranded(t *testing.T) {
-	g := newRegistry(t, 3)
+// loseRoundAtOneWitness has w1 alone sign a round that is lost, and the others save its rival.
+func loseRoundAtOneWitness(g *registry) {
 	d := &delay{release: make(chan struct{}), only: "w1"}
 	lost, next := g.fresh(), g.fresh()
 	leader := loseRound(g, lost, d)
@@ -18,6 +17,19 @@ func TestKnownIssueWitnessThatSignedALostRoundIsStranded(t *testing.T) {
 	g.start((leader + 2) % 3)
 	g.hold(g.save((leader+1)%3, next))
 	g.silence()
+}
+
+func TestWitnessThatVotedForALostRoundSignsOn(t *testing.T) {
+	g := newRegistry(t, 3)
+	loseRoundAtOneWitness(g)
+	g.silence("w2") // so that no round has a quorum without w1's vote and cosignature
+	g.hold(g.save(g.leading(), g.fresh()))
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/bugs/record-known-k11-witnesses-stranded.md.
+func TestKnownIssueWitnessThatSignedALostRoundIsStranded(t *testing.T) {
+	g := newOldRegistry(t, 3)
+	loseRoundAtOneWitness(g)
 	var last string
 	g.eventually("w1 cosigns, or refuses the log's branch", func() bool {
 		for _, w := range g.at(g.leading()).Status().Witnesses {

@@ -406,7 +406,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
 | [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
 | [record-known-k1-unwitnessed-round-applied](record-known-k1-unwitnessed-round-applied.md) | A recovery applied a round that no quorum had witnessed |
-| [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch (open) |
+| [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch (open where there are no votes) |
 | [record-known-k15-frozen-replica-not-refused](record-known-k15-frozen-replica-not-refused.md) | In an outage, changes went to a frozen replica and ended unknown |
 | [record-known-k16-old-disks-serve-stale](record-known-k16-old-disks-serve-stale.md) | Replicas on old disks served a state from before a saved change |
 | [record-known-k2-lost-round-and-liar](record-known-k2-lost-round-and-liar.md) | After a lost round, one lying witness stopped writes |

@@ -1,4 +1,4 @@
-# Witnesses that signed a lost round cosign nothing more in that epoch (open)
+# Witnesses that signed a lost round cosign nothing more in that epoch (open where there are no votes)
 
 **Found by** a model reproducing known issues.
 
@@ -7,7 +7,8 @@ were out of reach, and they never cosigned again.
 
 **Cause.** A witness never leaves a branch within an epoch.
 
-**Fix.** None yet; an upkeep brings them back. Letting a witness leave its branch would break its one promise, and fork evidence would accuse it.
+**Fix.** In an epoch that [escrows](../vote-escrow-cosign.md), a witness only votes at first sight, and a vote can be released. The rest of this page is about other epochs.
+There is no fix for those; an upkeep brings them back. Letting a witness leave its branch would break its one promise, and fork evidence would accuse it.
 
 The new leader cannot prevent it. To the replicas and cosigners that it reaches, this run is the same as one in which no round was sealed and the same
 nodes are down, and there it must go on. Only the old leader can, by showing no witness a round before a quorum of mirrors holds it, as it does for
@@ -33,4 +34,4 @@ their case up, since they need a witness to see a round that the mirrors lack. I
 
 Even with honest mirrors, some cosigner signs each round first, and steps 2 to 4 strand that one. The order only chooses whether it is a witness or a mirror.
 
-**Test.** `TestKnownIssueWitnessThatSignedALostRoundIsStranded` in `internal/replica`. It is skipped when it fails.
+**Test.** `TestWitnessThatVotedForALostRoundSignsOn`, and for other epochs `TestKnownIssueWitnessThatSignedALostRoundIsStranded` in `internal/replica`. It is skipped when it fails.
