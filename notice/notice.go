@@ -29,6 +29,8 @@ const (
 	Format = formatKind + "1"
 	// FormatGivenUp is that of a notice which also tells of entries that were given up.
 	FormatGivenUp = formatKind + "2"
+	// FormatIndexed is that of a notice with an Index. It tells of entries that were given up if GivenUp is set.
+	FormatIndexed = formatKind + "3"
 )
 
 // A File is a notice, unchecked.
@@ -47,8 +49,11 @@ type File struct {
 	// More says that the writer left changes out of this file, since there were too many.
 	More bool `json:"more,omitempty"`
 	// Moved are numbers that the writer found to have come to the holder, or left it,
-	// for want of an entry that was given up. Only FormatGivenUp has them.
+	// for want of an entry that was given up. Only a notice that tells of such entries has them.
 	Moved []Lookup `json:"moved,omitempty"`
+	// Index is the proof that answers IndexQuery. Only FormatIndexed has it, or GivenUp.
+	Index   []byte `json:"index,omitempty"`
+	GivenUp bool   `json:"given_up,omitempty"`
 }
 
 // Marshal returns the notice's file.
@@ -74,7 +79,9 @@ type Notice struct {
 	LostKeys []sig.PublicKey `json:"lost_keys"`
 	Keyless  bool            `json:"keyless"`
 	Undone   []Undone        `json:"undone"`
-	// GivenUp and Moved are empty unless the format is FormatGivenUp.
+	// Complete says that Undone is proven to lack no change that names the holder and was newly set aside.
+	Complete bool `json:"complete"`
+	// GivenUp and Moved are empty unless the notice tells of entries that were given up.
 	GivenUp []GivenUp `json:"given_up,omitempty"`
 	Moved   []Moved   `json:"moved,omitempty"`
 
@@ -94,8 +101,8 @@ type Undone struct {
 func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
 	var f File
 	format := Format
-	if codec.FormatOf(b) == FormatGivenUp {
-		format = FormatGivenUp
+	if claimed := codec.FormatOf(b); claimed == FormatGivenUp || claimed == FormatIndexed {
+		format = claimed
 	}
 	if err := codec.VersionedJSON(b, format, &f); err != nil {
 		return nil, fmt.Errorf("reading the notice: %w", err)
@@ -147,6 +154,13 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	}
 	if err := n.addGivenUp(v, f); err != nil {
 		return nil, err
+	}
+	incomplete, err := n.proveComplete(v.Chain, f)
+	if err != nil {
+		return nil, err
+	}
+	if incomplete != "" {
+		n.NotProven = slices.Insert(n.NotProven, 0, incomplete)
 	}
 	if len(n.Undone)+len(n.LostKeys)+len(n.GivenUp) == 0 {
 		return nil, errors.New("it shows nothing that happened to its holder")
@@ -205,12 +219,8 @@ func isKeyless(roster *state.Roster) bool {
 
 func (f *File) caveats(v *certificate.Verified) []string {
 	lines := []string{
-		"That the list of changes is complete. Compare it with cadastre history, or cadastre watch --from 0.",
 		"That the verdicts follow from the log. The trustees signed them, and cadastre verify --log checks a certificate's.",
 		"That a ruling is just, or who was behind any key. That is the trustees' judgement.",
-	}
-	if f.More {
-		lines[0] = "What else was undone. The writer says that there were too many changes for one notice: read its other parts, or use cadastre history --all."
 	}
 	if len(f.Drafted) > 0 {
 		lines = append(lines, "That a draft will be admitted, or is still wanted. Read it with cadastre change show before you sign.")

@@ -62,6 +62,13 @@ func Recompute(ctx context.Context, pool *worker.Pool, v *certificate.Verified, 
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
 			result.Ledger.Len(), root, v.Quarantined, record.QuarantineRoot)
 	}
+	wrong, err := CheckVerdictIndex(result.Ledger, v.Chain, record, job.Scratch)
+	if err != nil {
+		return 0, err
+	}
+	if wrong != "" {
+		return 0, fmt.Errorf("the certificate is WRONG: %s", wrong)
+	}
 	if root := result.State.Root(); root != record.StateRoot {
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives state root %x, and it has %s", root, record.StateRoot)
 	}

@@ -48,6 +48,9 @@ func printNotice(w io.Writer, n *notice.Notice) {
 		}
 	}
 	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
+	if n.Complete {
+		fmt.Fprintln(w, "The list is complete: this recovery set aside no other change that names this holder.")
+	}
 	printList(w, "Not proven:", n.NotProven)
 }
 

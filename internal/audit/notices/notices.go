@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
+	"meridian.example/cadastre/verdict/verdictindex"
 )
 
 // A Recovery is a finished one, with all that its notices are made from.
@@ -52,6 +53,8 @@ type tally struct {
 	holders map[entry.HolderID]*news
 	// forgers are the keys that signed a proven forgery.
 	forgers map[sig.PublicKey]bool
+	// index is nil if the record has none.
+	index *verdictindex.Index
 }
 
 func (t *tally) of(id entry.HolderID) *news {
@@ -83,7 +86,10 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 				return err
 			}
 			f := &notice.File{Format: notice.Format, Holder: id, More: len(parts[id]) > 1}
-			if t.holders[id].givenUp {
+			if t.index != nil && !f.More {
+				f.Format, f.GivenUp = notice.FormatIndexed, t.holders[id].givenUp
+				f.Index = t.index.Prove(notice.IndexQuery(r.Chain, r.Record.Epoch, id))
+			} else if t.holders[id].givenUp {
 				f.Format = notice.FormatGivenUp
 			}
 			letter, err := r.letter(ctx, f, parts[id][n-1], drafted)
@@ -105,15 +111,22 @@ func (r *Recovery) wasTold(v *verdict.Verdict) bool { return v.Index < r.toldBel
 
 func (r *Recovery) count(ctx context.Context) (*tally, error) {
 	t := &tally{holders: map[entry.HolderID]*news{}, forgers: maps.Clone(r.forgers)}
-	var fresh []uint64
+	indexed, builder := !r.Record.VerdictIndex.IsZero(), verdictindex.NewBuilder("")
+	var needed []uint64
 	for v := range r.verdicts.All() {
-		if !r.wasTold(&v) {
-			fresh = append(fresh, v.Index)
+		if indexed || !r.wasTold(&v) {
+			needed = append(needed, v.Index)
 		}
 	}
 	verdicts := r.verdicts.Finder()
-	err := r.eachChange(ctx, fresh, func(index uint64, change *entry.Change) {
+	err := r.eachChange(ctx, needed, func(index uint64, change *entry.Change) {
+		if indexed && !r.isLost(index) {
+			builder.Add(index, change)
+		}
 		v := verdicts.Find(index)
+		if r.wasTold(v) {
+			return
+		}
 		for _, id := range change.Parties() {
 			t.of(id).add(kind{class: v.Class, fault: v.Fault, code: change.Op.Code(), holds: r.holdsFirst(id, change.Op), old: index < r.toldBelow}, index)
 		}
@@ -123,6 +136,9 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 			}
 		}
 	})
+	if err == nil && indexed {
+		t.index, err = builder.Finish()
+	}
 	if err != nil {
 		return nil, err
 	}
