@@ -201,6 +201,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Progress = meter.Set
 	r.job = job
 	r.job.KeepWaypoint, r.job.Scanned = nil, nil // they are for this replay alone
+	job.Second = new(a.allowance(job.Size))
 	r.Replay, err = replay.Run(ctx, job)
 	meter.Stop()
 	if errors.Is(err, replay.ErrFilled) {

@@ -140,10 +140,12 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 // it returns the verdicts on authority, or none, and the doubts that stand in for the rest.
 func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger, *replay.Doubts, error) {
 	a.Log.Printf("looking for forgeries that the ruling makes valid")
-	unruled, err := a.replayUnruled(ctx, r, r.unruledJob())
+	job := a.unruledJob(r)
+	job.Fork = r.undecided.TakeFork()
+	unruled, err := a.replayUnruled(ctx, r, job)
 	if errors.Is(err, replay.ErrTooWide) {
 		a.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
-		authority, err := a.authorityUnruled(ctx, r, r.unruledJob())
+		authority, err := a.authorityUnruled(ctx, r, a.unruledJob(r))
 		return authority, replay.NewDoubts(r.job.Epochs, r.Findings.Ruling, r.Replay, authority), err
 	}
 	if err != nil {

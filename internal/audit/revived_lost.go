@@ -67,8 +67,8 @@ func wholeUntil(result *replay.Result, f *Findings) uint64 {
 
 // goOnUnruled is withLostEntries for one progress. What that proves stays proven, however costly the later entries are.
 func (a *Auditor) goOnUnruled(ctx context.Context, r *Result, earlier *replay.Result) (verdicts *replay.Ledger, complete uint64, err error) {
-	job := r.unruledJob()
-	job.From, job.CountFrom = earlier, 0
+	job := a.unruledJob(r)
+	job.From, job.CountFrom, job.Fleet = earlier, 0, nil
 	if !replay.GoesOnWithin(job) {
 		return nil, 0, errors.New("a replay without the ruling cannot go on from it, as when it was saved under one")
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
@@ -76,45 +75,22 @@ func (a *Auditor) checkStretch(ctx context.Context, r *Result, job replay.Job, s
 	job.CountFrom = r.firstFallen(max(since, ruling.Reach()), job.Size)
 	end = max(first, job.CountFrom)
 	if first < end {
-		found, err = replay.CheckSeals(ctx, endingAt(job, end), first, r.job.From)
+		found, err = replay.CheckSeals(ctx, job.EndingAt(end), first, r.job.From)
 	}
 	if err != nil || end == job.Size {
 		return found, end, err
 	}
 	allowance := a.sealsAllowance(r.Findings.Head.Size)
-	flooded, err := r.floodedAt(job.CountFrom, job.Size, allowance.Bytes)
+	// The trie counts only wide changes and cuts, and a flood of other changes fills memory too.
+	flooded, err := r.Replay.Ledger.FloodedAt(job.CountFrom, job.Size, allowance.Bytes)
 	if err != nil || flooded <= end {
 		return found, end, err
 	}
 	report, done := job.Progress, end-first
 	job.Progress = func(more uint64) { report(done + more) }
-	later, end, err := replay.CheckSealsWithin(ctx, endingAt(job, flooded), end, r.job.From, allowance)
+	later, end, err := replay.CheckSealsWithin(ctx, job.EndingAt(flooded), end, r.job.From, allowance)
 	found.Join(later)
 	return found, end, err
-}
-
-func endingAt(job replay.Job, size uint64) replay.Job {
-	job.Size = size
-	job.Epochs = slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
-	return job
-}
-
-// floodedAt is the index at which the changes that fell, from one index on, take more than so many
-// bytes, or else end. The trie counts only wide changes, and a flood of narrow ones fills memory too.
-func (r *Result) floodedAt(from, end uint64, bytes int64) (uint64, error) {
-	_, first := r.Replay.Ledger.Finder().From(from)
-	for line := range r.Replay.Ledger.Lines(first) {
-		if line.Index >= end {
-			break
-		}
-		if !failsUnderAnyRuling(line.Fault) {
-			bytes -= fallenSize(line, contactBytes)
-		}
-		if bytes < 0 {
-			return line.Index, nil
-		}
-	}
-	return end, r.Replay.Ledger.Err()
 }
 
 // firstFallen is the index of the first verdict from one index up to end, or else end. Until then the rulings change nothing.

@@ -16,23 +16,51 @@ type Cost = stage.Cost
 // n × n time and memory, so it fails with ErrTooWide once they have cost more than the allowance.
 // If only the state would pass that, the result has the verdicts and no State. It has no remarks to rely on.
 //
-// Whether it gives up depends on the log, the epochs, the allowance and the entries that From
-// spares it, and on nothing else. So it takes no waypoint, and neither a fleet nor a trie, which count nothing.
+// Whether it gives up depends on the log, the epochs, the allowance and CountFrom, and on nothing else, unless it
+// goes on from a From that ends later. A shard that loads a state has other spans of holdings than one that followed the
+// log, and so counts otherwise. It therefore always loads the state at the start of CountFrom's chunk, however it comes by that.
 func RunWithin(ctx context.Context, job Job, allowance Cost) (*Result, error) {
+	if job.Fork.answers(job.CountFrom, allowance) {
+		return job.Fork.within(allowance)
+	}
 	return Run(ctx, job.within(allowance))
 }
 
 func (job Job) within(allowance Cost) Job {
-	job.allowance = &allowance
-	job.Fleet, job.Waypoints, job.KeepWaypoint = nil, nil, nil
+	job.allowance, job.loadsAtCount = &allowance, true
+	job.KeepWaypoint, job.Second = nil, nil
 	job.IgnoreExpiries, job.CheckSeals = true, false
 	return job
+}
+
+// uncounted is how many entries the run may take from a waypoint or a fleet, neither of which counts anything.
+func (r *run) uncounted() uint64 {
+	if r.loadsAtCount {
+		return min(r.Size, forkSize(r.CountFrom))
+	}
+	return r.Size
+}
+
+// replayUncounted takes base up to the first chunk that is counted, if it ends before that.
+func (r *run) replayUncounted(ctx context.Context, base *Result) (*Result, error) {
+	size := r.uncounted()
+	if base.Size >= size {
+		return base, nil
+	}
+	plain := *r
+	plain.allowance, plain.loadsAtCount, plain.onlyAuthority = nil, false, false
+	if base.Size == 0 && plain.canSpreadUpTo(size) {
+		return plain.spreadUpTo(ctx, size)
+	}
+	p := plain.loadTables(base, plain.newPlan(plain.shardsNeeded()))
+	defer p.sequence.Finish()
+	return p.playUpTo(ctx, size)
 }
 
 // GoesOnWithin reports whether RunWithin would keep the state and verdicts of job.From.
 func GoesOnWithin(job Job) bool {
 	r, err := newRun(job.within(Cost{}))
-	return err == nil && r.base() != nil
+	return err == nil && r.From != nil && r.fits(r.From)
 }
 
 // OnlySignatures is a Job.From that spares a replay the checks of r's signatures, and no entry.
@@ -41,8 +69,7 @@ func (r *Result) OnlySignatures() *Result { return r.signaturesUpTo(r.Size) }
 // JudgeAuthority is RunWithin, but judges no change at any number, so that none can be wide, and applies no edit to a holder
 // whose fields are large. No authority depends on either. So a change that fails as a whole has its true fault, and no other verdict is to be relied on.
 func JudgeAuthority(ctx context.Context, job Job, allowance Cost) (*Ledger, error) {
-	job.onlyAuthority = true
-	job.Shards = 1 // each would keep a copy of every contact
+	job.onlyAuthority, job.Fork = true, nil
 	result, err := RunWithin(ctx, job, allowance)
 	if err != nil {
 		return nil, err

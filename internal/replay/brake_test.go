@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // CostOf and WithRoom are for the tests on random histories.
@@ -223,5 +225,69 @@ func TestEditsOfALargeHolderDoNotStopTheJudgingOfAuthority(t *testing.T) {
 	s := parseScript(t, lines+"times 100 a set alpha name=x\nb set alpha name=forged")
 	if ledger, err := JudgeAuthority(t.Context(), s.job(s.size()), Cost{}); err != nil || ledger.Len() != 1 {
 		t.Errorf("it ends with %v, or has not just the forgery's verdict", err)
+	}
+}
+
+// ruledOver voids a first change, which lies in the log's second chunk, and has the lines follow it.
+func ruledOver(t *testing.T, before, lines string) (ruled, unruled Job) {
+	s := parseScript(t, twoHolders+before+fmt.Sprintf("pass %d\nfirst: a details alpha a\n%s\nstolen a first\npass %[1]d", ChunkSize, lines))
+	ruled, unruled = s.job(s.size()), s.job(s.size())
+	ruled.Pending, unruled.CountFrom = s.ruling, s.labels["first"]
+	return ruled, unruled
+}
+
+func TestBothReplaysShareOneReadingOfTheLog(t *testing.T) {
+	ruled, _ := ruledOver(t, "", "a set alpha descr=x")
+	var read atomic.Uint64
+	newReader := ruled.NewReader
+	ruled.Second, ruled.NewReader = &ample, func() Reader {
+		return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+			read.Add(count)
+			return newReader()(ctx, first, count)
+		}
+	}
+	shown := 0
+	ruled.Building = func(*state.Preview) { shown++ }
+	first := must(Run(t.Context(), ruled))
+	ruled.Pending, ruled.CountFrom, ruled.Fork = rules.Ruling{}, ruled.Pending.Reach(), first.TakeFork()
+	second := must(RunWithin(t.Context(), ruled, ample))
+	if read.Load() != ruled.Size || first.Ledger.Len() != 2 || second.Ledger.Len() != 0 || shown != 1 {
+		t.Errorf("it reads %d entries of %d, gives %d and %d verdicts, and shows %d states", read.Load(), ruled.Size, first.Ledger.Len(), second.Ledger.Len(), shown)
+	}
+}
+
+func TestAForkGivesUpExactlyWhereAReplayOfItsOwnDoes(t *testing.T) {
+	before := wholeBlock + "a create alpha 10.0.0.0/16" + largeFields + "\n" + strings.ReplaceAll(eachAddress("registrar+a transfer pool alpha", 50, 2), " 10.0.", " 10.1.")
+	ruled, unruled := ruledOver(t, before, "a create alpha 10.0.0.0/8 descr=wide\n"+eachAddress("a+b transfer alpha beta", 50, 2))
+	whole := must(RunWithin(t.Context(), unruled, ample))
+	judging, all := whole.judgingCost, whole.cost
+	if judging.Reads == 0 || all.Bytes <= judging.Bytes {
+		t.Fatalf("the verdicts cost %+v, and with the state %+v", judging, all)
+	}
+	for _, left := range []Cost{all, {Reads: all.Reads, Bytes: all.Bytes - 1}, judging, {Reads: judging.Reads - 1, Bytes: ample.Bytes}} {
+		want, wantErr := RunWithin(t.Context(), unruled, left)
+		for _, ruled.Second = range []*Cost{&ample, &left} {
+			job := unruled
+			job.Fork = must(Run(t.Context(), ruled)).TakeFork()
+			got, err := RunWithin(t.Context(), job, left)
+			if !errors.Is(err, wantErr) || err == nil && (got.State == nil) != (want.State == nil) {
+				t.Errorf("within %+v of %+v it ends with %v and not %v, or differs in having a state", left, *ruled.Second, err, wantErr)
+			}
+		}
+	}
+}
+
+func TestTheFirstReplayGoesOnWhenTheSecondEnds(t *testing.T) {
+	for name, lines := range map[string]string{
+		"wide changes": "times 100 a create alpha 10.0.0.0/16 descr=wide",
+		"a flood":      "times 100 a set alpha descr=" + strings.Repeat("x", 2000),
+	} {
+		ruled, _ := ruledOver(t, eachAddress("registrar+a transfer pool alpha", 100, 2), lines)
+		want := must(Run(t.Context(), ruled))
+		ruled.Second = &Cost{Reads: 1000, Bytes: 100 << 10}
+		got := must(Run(t.Context(), ruled))
+		if fork := got.TakeFork(); fork != nil && fork.result != nil || got.State.Root() != want.State.Root() || got.Ledger.Root() != want.Ledger.Root() {
+			t.Errorf("%s: the second replay finishes, or changes the first", name)
+		}
 	}
 }

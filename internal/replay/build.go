@@ -18,14 +18,14 @@ func (r *run) borrowForState() *memory.Loan {
 }
 
 // buildState makes the trie of the tables and the records, after a replay of so many entries.
-func (r *run) buildState(replayed uint64, tables *holdings.Tables, putRecords func(*state.Builder) error) (*state.State, error) {
+func buildState(replayed uint64, tables *holdings.Tables, show func(*state.Preview), putRecords func(*state.Builder) error) (*state.State, error) {
 	if replayed >= 1<<20 {
 		// The trie then reuses the memory of the work that was in flight.
 		runtime.GC()
 		defer memory.Growing()()
 	}
 	builder := state.NewBuilder()
-	builder.ShowTo(r.Building)
+	builder.ShowTo(show)
 	var wait sync.WaitGroup
 	wait.Go(func() { tables.Put(builder) })
 	err := putRecords(builder)

@@ -18,21 +18,34 @@ var growHeap = sync.OnceFunc(func() { memory.Expect(16 << 30) })
 
 // bulk replays the log after base in hash tables, and builds the Merkle trie once at the end.
 func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
+	p := r.loadTables(base, r.newPlan(r.shardsNeeded()))
+	result, err := p.completeTables(ctx, p.playPastWaypoints(ctx, base))
+	if fork := p.second.await(err); err == nil {
+		result.fork = fork
+	}
+	return result, err
+}
+
+// loadTables returns a pipeline whose tables and shards have base's state.
+func (r *run) loadTables(base *Result, plan *stage.Plan) *pipeline {
 	tables := holdings.NewTables()
 	effects := tables.Load(base.State, base.Opened)
-	p := r.newPipeline(base, cmp.Or(r.Shards, r.shardsNeeded()), func(plan *stage.Plan) *holdings.Sequence {
-		return tables.NewSequence(plan, base.Tally)
-	})
-	p.shards = records.Load(p.plan, base.State, effects)
-	result, err := p.complete(p.playPastWaypoints(ctx, base.Size, tables))
+	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
+	p.tables, p.shards = tables, records.Load(plan, base.State, effects)
+	return p
+}
+
+// completeTables is complete, with the state.
+func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, error) {
+	result, err := p.complete(played)
 	if err != nil {
 		return nil, err
 	}
-	result.State = nil
-	if r.onlyAuthority {
+	if p.onlyAuthority {
 		return result, nil
 	}
-	err = p.putState(ctx, result, base.Size, tables)
+	result.judgingCost = p.plan.Brake.Spent()
+	err = p.putState(ctx, result, p.Building)
 	result.cost = p.plan.Brake.Spent()
 	if errors.Is(err, ErrTooWide) { // the verdicts are complete
 		return result, nil
@@ -40,18 +53,28 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	return result, err
 }
 
-// putState gives a result the state as it is now, after a play from start.
-func (p *pipeline) putState(ctx context.Context, result *Result, start uint64, tables *holdings.Tables) (err error) {
+// putState gives a result the state as it is now. show is as Job.Building.
+func (p *pipeline) putState(ctx context.Context, result *Result, show func(*state.Preview)) (err error) {
 	p.plan.Brake.Done = ctx.Done() // that of the play is closed
 	for _, shard := range p.shards {
-		shard.EachOrder(tables.PutOrdered)
+		shard.EachOrder(p.tables.PutOrdered)
 	}
 	result.FalseSeals, result.bulky, result.weighed = FalseSeals{}, nil, false
-	result.State, err = p.buildState(p.end-start, tables, func(builder *state.Builder) error {
+	result.State, err = buildState(p.end-p.start, p.tables, show, func(builder *state.Builder) error {
 		p.putRecords(builder)
 		return cmp.Or(context.Cause(ctx), p.plan.Brake.Err())
 	})
 	return err
+}
+
+// shardAppliers has an applier for each of the pipeline's own shards.
+func (p *pipeline) shardAppliers() (appliers []applier) {
+	for n, shard := range p.shards {
+		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {
+			return shard.Apply(&c.Chunk, &c.Records[n], c.Effects), nil
+		})
+	}
+	return appliers
 }
 
 // putRecords gives the builder the shards' records, and at the end of the log lets go of the shards.
@@ -73,9 +96,12 @@ func (p *pipeline) putRecords(builder *state.Builder) {
 // effects, so each further one adds work.
 func (r *run) shardsNeeded() int {
 	const most = 16
+	if r.onlyAuthority {
+		return 1 // each would keep a copy of every contact
+	}
 	coresEach := 3
 	if r.From != nil { // the scan checks few signatures
 		coresEach = 2
 	}
-	return min(most, (r.Workers+coresEach-1)/coresEach)
+	return cmp.Or(r.Shards, min(most, (r.Workers+coresEach-1)/coresEach))
 }

@@ -1,13 +1,16 @@
 package replay_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker/workertest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -49,6 +52,103 @@ func TestEveryMachineCountsTheSameCost(t *testing.T) {
 		})
 	}
 }
+
+// The operator and each trustee come by the state where a ruling begins in their own ways.
+func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
+	var counted, beforeRecovery atomic.Int32
+	t.Cleanup(func() {
+		if !testing.Short() && (counted.Load() == 0 || beforeRecovery.Load() == 0) {
+			t.Errorf("%d histories cost anything after a fork, and %d fork before a recovery", counted.Load(), beforeRecovery.Load())
+		}
+	})
+	for seed := range *histories {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := shortHistory(seed)
+			h.episode(0, 1000)
+			ruled := h.job()
+			for ruled.Pending.Reach() >= ruled.Size || seed%4 > 0 && ruled.Pending.Reach() < replay.ChunkSize {
+				ruled.Pending = h.ruling()
+			}
+			reach := ruled.Pending.Reach()
+			unruled := h.job()
+			unruled.CountFrom = reach
+			plain, wantRuled := must(replay.Run(t.Context(), unruled)), must(replay.Run(t.Context(), ruled))
+			want := replay.CostOf(must(replay.RunWithin(t.Context(), unruled, anyCost)))
+			if reach >= replay.ChunkSize && want != (replay.Cost{}) {
+				counted.Add(1)
+				if slices.ContainsFunc(h.epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > reach }) {
+					beforeRecovery.Add(1)
+				}
+			}
+			check := func(way string, job replay.Job) {
+				got := must(replay.RunWithin(t.Context(), job, anyCost))
+				if replay.CostOf(got) != want || !sameOutcome(got, plain) {
+					t.Errorf("%s it counts %+v of %+v, and has the plain result: %t", way, replay.CostOf(got), want, sameOutcome(got, plain))
+				}
+			}
+			beside := func(way string, job replay.Job) (forked bool) {
+				job.Second, job.Workers = &anyCost, 1+h.IntN(4)
+				got := must(replay.Run(t.Context(), job))
+				if !sameOutcome(got, wantRuled) {
+					t.Errorf("%s the second replay changes the first", way)
+				}
+				// With no reader, only the fork can answer.
+				if fork := got.TakeFork(); fork != nil {
+					check(way, replay.Job{CountFrom: reach, Fork: fork})
+					return true
+				}
+				return false
+			}
+
+			var kept savedWaypoints
+			job := ruled
+			job.Stored, job.KeepWaypoint = h.log.store(t), kept.keep
+			if !beside("in one pass", job) && h.epochs[len(h.epochs)-1].Index < job.Size {
+				t.Error("one pass gives no fork")
+			}
+			job = replay.InPieces(ruled, 20<<10)
+			job.Shards, job.From, job.Waypoints = 3, plain, &kept
+			beside("from a waypoint", job)
+
+			job = unruled
+			job.From, job.Waypoints = plain.OnlySignatures(), &kept
+			check("after later progress", job)
+			kept = kept[:min(1, len(kept))]
+			check("from an earlier waypoint", job)
+			if seed%3 == 0 {
+				job, ruled.Fleet = unruled, workertest.Start(t, 2).For(nil)
+				job.Fleet = ruled.Fleet
+				check("on workers", job)
+				beside("after workers", ruled)
+			}
+		})
+	}
+}
+
+func sameOutcome(a, b *replay.Result) bool {
+	return a.State.Root() == b.State.Root() && a.Ledger.Root() == b.Ledger.Root()
+}
+
+// savedWaypoints are kept as they are on a disk.
+type savedWaypoints []*replay.Result
+
+func (w *savedWaypoints) keep(r *replay.Result) {
+	var file bytes.Buffer
+	if err := r.Save(&file); err != nil {
+		panic(err)
+	}
+	*w = append(*w, must(replay.Load(&file)))
+}
+
+func (w *savedWaypoints) Sizes() (sizes []uint64) {
+	for _, r := range *w {
+		sizes = append(sizes, r.Size)
+	}
+	return sizes
+}
+
+func (w *savedWaypoints) Load(size uint64) *replay.Result { return (*w)[slices.Index(w.Sizes(), size)] }
 
 func TestNoChangeFaresOtherwiseUnlessItIsSettledOrInDoubt(t *testing.T) {
 	for seed := range *histories {

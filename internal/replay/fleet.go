@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -52,15 +54,14 @@ var ErrAlone = errors.New("replaying on this machine alone")
 func (r *run) spread(ctx context.Context) (*Result, error) {
 	r.reportOnce()
 	tables := holdings.NewTables()
-	p := r.newPipeline(new(Result), cmp.Or(r.Shards, r.Fleet.Shards()), func(plan *stage.Plan) *holdings.Sequence {
-		return tables.NewSequence(plan, holdings.Tally{})
-	})
+	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards()))
+	p := r.newPipeline(new(Result), plan, tables.NewSequence(plan, holdings.Tally{}))
 	p.coordinator = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
 	loan := r.borrowForState()
 	result, err := p.complete(p.playRemotely(ctx))
 	loan.Release()
 	if err == nil {
-		result.State, err = r.buildState(r.Size, tables, func(builder *state.Builder) error {
+		result.State, err = buildState(r.Size, tables, r.Building, func(builder *state.Builder) error {
 			return p.coordinator.Finish(ctx, p.lastChange, builder)
 		})
 	}
@@ -80,6 +81,31 @@ func (r *run) spread(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	return result, nil
+}
+
+// forksNearEnd reports whether a fleet should stop where the draft ruling begins. Its shards give their records only
+// when it stops, and this machine takes less time for a short rest than the fleet would for a second replay up to there.
+func (r *run) forksNearEnd() bool {
+	const shortRest = 16
+	size := forkSize(r.Pending.Reach())
+	return r.Second != nil && r.forksAfter(0) && r.Size-size <= max(2*ChunkSize, r.Size/shortRest) && r.canSpreadUpTo(size)
+}
+
+// canSpreadUpTo reports whether the run has a fleet, and no recovery's ruling that a log of that size would not know.
+func (r *run) canSpreadUpTo(size uint64) bool {
+	return r.Fleet != nil && size > 0 && !slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= size })
+}
+
+// spreadUpTo is spread for the first entries, which the draft ruling does not reach.
+func (r *run) spreadUpTo(ctx context.Context, size uint64) (*Result, error) {
+	first := *r
+	first.Job = r.EndingAt(size)
+	first.Pending, first.Second, first.KeepWaypoint, first.Building = rules.Ruling{}, nil, nil, nil
+	if r.From != nil {
+		first.From = r.From.signaturesUpTo(size)
+	}
+	first.ruled = first.withDraft()
+	return first.spread(ctx)
 }
 
 // reportOnce keeps Documents from hearing of a chunk again if the replay starts over.

@@ -20,26 +20,34 @@ type pipeline struct {
 	// It has either shards of its own, or a coordinator that runs them and the scan.
 	shards      []*records.Shard
 	coordinator Coordinator
+	// tables is set if it has shards of its own, and second once a replay without the ruling has begun.
+	tables *holdings.Tables
+	second *secondReplay
 
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.
 	lastChange uint64
-	// counted is the end of the chunks that result has heard of, and end is where the play in hand stops.
-	counted, end uint64
+	// counted is the end of the chunks that result has heard of, and the play in hand is from start up to end.
+	counted, start, end uint64
 }
 
-// newPipeline adds to base, whose state the sequence goes on from.
-func (r *run) newPipeline(base *Result, shards int, newSequence func(*stage.Plan) *holdings.Sequence) *pipeline {
+func (r *run) newPlan(shards int) *stage.Plan {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil || r.allowance != nil
 	plan.OnlyAuthority = r.onlyAuthority
 	plan.Brake = &stage.Brake{Allowance: r.allowance, From: r.CountFrom}
-	p := &pipeline{run: r, plan: plan.Prepare(), result: *base, counted: base.Size, end: r.Size}
-	p.result.bad, p.result.Gaps = slices.Clip(base.bad), slices.Clone(base.Gaps)
+	return plan.Prepare()
+}
+
+// newPipeline adds to base, whose state the sequence goes on from.
+func (r *run) newPipeline(base *Result, plan *stage.Plan, sequence *holdings.Sequence) *pipeline {
+	p := &pipeline{run: r, plan: plan, result: *base, counted: base.Size, start: base.Size, end: r.Size}
+	p.result.bad, p.result.Gaps, p.result.fork = slices.Clip(base.bad), slices.Clone(base.Gaps), nil
+	p.result.State = nil // the stages have taken what they need of it
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)
 	}
-	p.sequence, p.judge = newSequence(plan), newJudge(r, p.result)
+	p.sequence, p.judge = sequence, newJudge(r, p.result)
 	p.sequence.Progress = r.Progress
 	return p
 }
@@ -92,7 +100,9 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		if err := p.plan.Brake.Err(); err != nil {
 			fail(err)
 		}
-		p.judge.take(append(c.shardSkips, c.Skips), p.plan.Brake)
+		skips := append(c.shardSkips, c.Skips)
+		p.second.weighFallen(skips)
+		p.judge.take(skips, p.plan.Brake)
 		p.judge.keepForReview(c.Review)
 		clear(c.shardSkips)
 		q.finish(c)
@@ -193,5 +203,7 @@ func (c *pendingChunk) noteSkips(n int, skips []stage.Skip, applied chan<- *pend
 func (p *pipeline) complete(played error) (*Result, error) {
 	p.result.Tally, p.result.Size = p.sequence.Finish(), p.Size
 	p.result.digest, p.result.given = p.digest(len(p.Epochs), p.Size, p.given), p.given
-	return &p.result, cmp.Or(played, p.judge.finish(&p.result))
+	err := cmp.Or(played, p.judge.finish(&p.result))
+	result := p.result // a pointer into p would keep its tables in memory
+	return &result, err
 }

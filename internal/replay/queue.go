@@ -26,6 +26,8 @@ type pendingChunk struct {
 	documents []Document
 	// standsIn says that it has only the First, End, Skips and Review of a chunk whose memory was taken back.
 	standsIn bool
+	// second shares the chunk's memory, and has the Work of a second replay.
+	second *pendingChunk
 }
 
 // A chunkQueue is the chunks between the scan and the judge. It puts them in order, and
@@ -38,6 +40,10 @@ type chunkQueue struct {
 	// inspect sees each chunk, or its last piece, and the documents of all of it, on its scanner's goroutine.
 	inspect    func(*stage.Chunk, []Document)
 	pieceBytes int
+	// secondPlan, if set, is that of a second replay of each chunk.
+	secondPlan *stage.Plan
+	// passOn, if set, is given each finished chunk, and sees to its release.
+	passOn func(*pendingChunk)
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -175,7 +181,11 @@ func (q *chunkQueue) hasLarge() bool {
 func (q *chunkQueue) Filled(c *stage.Chunk) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.charge(q.taken[c.First], c.MemoryInFlight())
+	size := c.MemoryInFlight()
+	if q.secondPlan != nil {
+		size += size - c.Memory()
+	}
+	q.charge(q.taken[c.First], size)
 }
 
 func (q *chunkQueue) charge(p *pendingChunk, size int) {
@@ -206,8 +216,21 @@ func (q *chunkQueue) Put(c *stage.Chunk) {
 		documents = append(p.documents, documents...)
 	}
 	q.inspect(c, documents)
-	p.Prepare(q.plan, c)
+	q.prepare(p)
 	q.update(func() { q.scanned[c.First] = p })
+}
+
+// prepare readies a scanned chunk for the holdings, on its scanner's goroutine.
+func (q *chunkQueue) prepare(p *pendingChunk) {
+	p.Prepare(q.plan, &p.Chunk)
+	if q.secondPlan == nil {
+		return
+	}
+	if p.second == nil {
+		p.second = new(pendingChunk)
+	}
+	p.second.Chunk = p.Chunk
+	p.second.Prepare(q.secondPlan, &p.second.Chunk)
 }
 
 // usualPiece is the bytes of entries in one piece of a huge chunk.
@@ -223,7 +246,7 @@ func (q *chunkQueue) PutPiece(_ context.Context, c *stage.Chunk) error {
 	delete(q.taken, c.First)
 	q.mu.Unlock()
 	p.documents = append(p.documents, c.Documents...)
-	p.Prepare(q.plan, c)
+	q.prepare(p)
 	end := c.End
 	q.update(func() { q.scanned[c.First] = p })
 
@@ -252,8 +275,17 @@ func (q *chunkQueue) next() *pendingChunk {
 	return p
 }
 
-// finish takes back the oldest chunk, which has passed every stage.
+// finish is given the oldest chunk, which has passed every stage.
 func (q *chunkQueue) finish(p *pendingChunk) {
+	if q.passOn != nil {
+		q.passOn(p)
+	} else {
+		q.release(p)
+	}
+}
+
+// release takes back the oldest chunk.
+func (q *chunkQueue) release(p *pendingChunk) {
 	q.update(func() {
 		q.done = p.End
 		q.takeBack(p)

@@ -8,6 +8,7 @@
 //
 // A whole log is replayed in hash tables (bulk.go). A short tail is added to the
 // Merkle trie of an earlier result instead, which can also check seals (tail.go).
+// Under a draft ruling, the same scan feeds a second replay without it (second.go).
 package replay
 
 import (
@@ -90,7 +91,7 @@ type Job struct {
 	From *Result
 	// Waypoints, if set, stand in for From's state where a ruling does reach into it.
 	Waypoints Waypoints
-	// KeepWaypoint, if set, is given new ones as the replay passes them.
+	// KeepWaypoint, if set, is given new ones as the replay passes them, and with Second the one where Pending begins.
 	KeepWaypoint func(*Result)
 	// CheckSeals compares each seal after From with the replayed state. It
 	// costs a trie update for each batch, on one core.
@@ -98,6 +99,10 @@ type Job struct {
 
 	// CountFrom is the first entry whose cost RunWithin counts.
 	CountFrom uint64
+	// Second, if set, is an allowance within which Run also replays without Pending, if it passes the place
+	// where that begins. Fork, if set, is such an outcome, which spares RunWithin its own replay.
+	Second *Cost
+	Fork   *Fork
 
 	// Documents, if set, is told the documents that a chunk's changes name,
 	// valid or not. Scanners call it, once for each chunk, in any order. It
@@ -119,6 +124,8 @@ type Job struct {
 	onlySeals *Result
 	// allowance is that of RunWithin, or nil.
 	allowance *Cost
+	// loadsAtCount has the counted entries start from a state that is loaded where their first chunk begins.
+	loadsAtCount bool
 	// sealsFrom, if it is past From, is the first index at which CheckSeals compares.
 	sealsFrom uint64
 	// onlyAuthority is as in stage.Plan.
@@ -164,8 +171,10 @@ type Result struct {
 	digest entry.Hash
 	// given is the root of the earlier quarantine that digest covers. It is not saved.
 	given entry.Hash
-	// cost is what RunWithin counted. It is not saved.
-	cost Cost
+	// cost is what RunWithin counted, and judgingCost the part before it built the state. They are not saved.
+	cost, judgingCost Cost
+	// fork is as in TakeFork. It is not saved.
+	fork *Fork
 }
 
 // Outdated reports whether a release up to 0.4.0 saved r. Those could take an unchecked
@@ -199,7 +208,7 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 	}
 	onTrie := r.CheckSeals || base != nil && r.isShortTail(base)
 	// A fleet starts from the founding, so it does not pay for the last part of a log.
-	if base != nil && !onTrie && r.Fleet != nil && r.Size-base.Size > r.Size/4 {
+	if base != nil && !onTrie && r.Fleet != nil && base.Size+r.Size/4 < r.uncounted() {
 		base = nil
 	}
 	if base == nil {
@@ -225,8 +234,17 @@ func (r *run) inTables(ctx context.Context, base *Result) (*Result, error) {
 	if r.Size >= 1<<20 {
 		growHeap()
 	}
-	if r.Fleet != nil && base.Size == 0 && r.Size > 0 {
+	var err error
+	switch onFleet := r.Fleet != nil && base.Size == 0 && r.Size > 0; {
+	case r.loadsAtCount:
+		base, err = r.replayUncounted(ctx, base)
+	case onFleet && r.forksNearEnd():
+		base, err = r.spreadUpTo(ctx, forkSize(r.Pending.Reach()))
+	case onFleet:
 		return r.spread(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return r.bulk(ctx, base)
 }
@@ -249,8 +267,7 @@ func (r *run) startOver() {
 
 func newRun(job Job) (*run, error) {
 	job.Workers = cmp.Or(job.Workers, runtime.GOMAXPROCS(0))
-	ruled := append(slices.Clip(job.Epochs), rules.Epoch{Index: job.Size, Version: cmp.Or(job.Rules, rules.Version), Ruling: job.Pending})
-	r := &run{Job: job, ruled: ruled, earlier: job.Certified, earlierFor: len(job.Epochs)}
+	r := &run{Job: job, ruled: job.withDraft(), earlier: job.Certified, earlierFor: len(job.Epochs)}
 	if job.Earlier != nil {
 		r.earlier = job.Earlier.Store()
 	}
@@ -260,6 +277,11 @@ func newRun(job Job) (*run, error) {
 		r.given = job.From.given // a tail goes on from the list that From kept
 	}
 	return r, job.check()
+}
+
+// withDraft is as run.ruled.
+func (job *Job) withDraft() []rules.Epoch {
+	return append(slices.Clip(job.Epochs), rules.Epoch{Index: job.Size, Version: cmp.Or(job.Rules, rules.Version), Ruling: job.Pending})
 }
 
 func (job *Job) check() error {
@@ -289,6 +311,8 @@ type run struct {
 	// each recovery among the first earlierFor epochs.
 	earlier    *verdict.Store
 	earlierFor int
+	// recalled says that the run worked earlier out, since the job had none.
+	recalled bool
 	// given is the root of the job's earlier quarantine, or zero if that is empty.
 	given entry.Hash
 }
@@ -336,7 +360,7 @@ func (r *run) recallQuarantine(ctx context.Context) error {
 	}
 	result, err := Run(ctx, job)
 	if err == nil {
-		r.earlier, r.earlierFor = result.Ledger.Store, len(job.Epochs)
+		r.earlier, r.earlierFor, r.recalled = result.Ledger.Store, len(job.Epochs), true
 	}
 	return err
 }

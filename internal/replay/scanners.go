@@ -6,7 +6,6 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/scan"
-	"meridian.example/cadastre/internal/replay/stage"
 )
 
 // scannerMemory is the most that a scanner takes for one hostile chunk, unless it awaits its turn.
@@ -15,8 +14,8 @@ const scannerMemory = 256 << 20
 // mostInFlight bounds the memory of ordinary chunks, however many the cores.
 const mostInFlight = 2560 << 20
 
-// play passes the entries from start up to p.end through every stage.
-func (p *pipeline) play(ctx context.Context, start uint64) error {
+// play passes the entries from p.start up to p.end through every stage.
+func (p *pipeline) play(ctx context.Context) error {
 	defer memory.Frugal()()
 	allowed := int(min(memory.Allowed(), 1<<40))
 	scanners := max(1, min(p.Workers, allowed/2/scannerMemory))
@@ -24,23 +23,18 @@ func (p *pipeline) play(ctx context.Context, start uint64) error {
 	// them busy while one slow span holds up the rest.
 	longest := max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), min(allowed/4, mostInFlight)/usualChunk*2/3/scanners))
 	chunks := scanners*longest*3/2 + 4
-	q := newChunkQueue(p.plan, start, chunks*usualChunk, p.reportDocuments)
+	q := newChunkQueue(p.plan, p.start, chunks*usualChunk, p.reportDocuments)
 	q.pieceBytes = p.pieceBytes
-	var appliers []applier
-	for n, shard := range p.shards {
-		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {
-			return shard.Apply(&c.Chunk, &c.Records[n], c.Effects), nil
-		})
-	}
+	p.second.borrowFrom(q)
 	// The spans that wait here are being read ahead, which takes a distant source three round trips.
 	spans := make(chan span, 2+scanners/2)
-	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, q, start, scanners, longest, spans) }}
+	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, q, scanners, longest, spans) }}
 	for n := range scanners {
 		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
 		givesWay := n < len(p.shards)
 		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, q, givesWay) })
 	}
-	return p.drive(ctx, q, chunks, fillers, appliers)
+	return p.drive(ctx, q, chunks, fillers, p.shardAppliers())
 }
 
 // usualSpan is how many chunks' signatures are settled together. A longer span sums each
@@ -56,10 +50,10 @@ type span struct{ first, end uint64 }
 
 // cut sends the log's spans, in order. They are short at both ends of the log, so that
 // the later stages start early, and the scanners finish together.
-func (p *pipeline) cut(ctx context.Context, q *chunkQueue, start uint64, scanners, longest int, spans chan<- span) error {
+func (p *pipeline) cut(ctx context.Context, q *chunkQueue, scanners, longest int, spans chan<- span) error {
 	defer close(spans)
-	for first := start; first < p.end; {
-		fromEnds := min(first-start, (p.end-first)/2) / ChunkSize / uint64(scanners)
+	for first := p.start; first < p.end; {
+		fromEnds := min(first-p.start, (p.end-first)/2) / ChunkSize / uint64(scanners)
 		chunks := max(1, min(uint64(longest), fromEnds))
 		// Only the oldest few of large chunks have room. Those should not all be one scanner's, and the rest need not be read ahead.
 		large := q.hasLarge()

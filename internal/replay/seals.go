@@ -167,10 +167,16 @@ func (c *byteCount) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+// EndingAt is the job for the first size entries, without the epochs that begin later.
+func (job Job) EndingAt(size uint64) Job {
+	job.Size = size
+	job.Epochs = slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
+	return job
+}
+
 // upTo is the replay of the first size entries, as replicas then saw them.
 func (job Job) upTo(size uint64) Job {
-	epochs := slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
-	return Job{Size: size, Epochs: epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
+	return Job{Size: size, Epochs: job.EndingAt(size).Epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
 }
 
 // stateAt replays the first size entries. It goes on from known, which may be nil, if it can.

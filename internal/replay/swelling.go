@@ -9,7 +9,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/holdings"
-	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -59,8 +58,9 @@ func (r *run) remarkOnSwelling(ctx context.Context, base, result *Result) error 
 	again := *r
 	again.onlySeals, again.CheckSeals, again.IgnoreExpiries = result, false, true
 	again.Documents, again.Scanned, again.Progress = nil, nil, nil
-	p := again.newPipeline(base, 0, func(plan *stage.Plan) *holdings.Sequence { return holdings.NewSequence(plan, f, base.Tally) })
-	if _, err := p.complete(p.play(ctx, base.Size)); err != nil {
+	plan := again.newPlan(0)
+	p := again.newPipeline(base, plan, holdings.NewSequence(plan, f, base.Tally))
+	if _, err := p.complete(p.play(ctx)); err != nil {
 		return err
 	}
 	result.remarks = withSwelling(result.remarks, f.found, r.Scratch)

@@ -8,7 +8,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/holdings"
-	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -17,12 +16,13 @@ import (
 // If the job checks seals, those are the ones from index checked on.
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
 	t := &tail{Txn: base.State.Begin(), checked: checked, bulky: buckets{}}
-	p := r.newPipeline(base, 0, func(plan *stage.Plan) *holdings.Sequence { return holdings.NewSequence(plan, t, base.Tally) })
+	plan := r.newPlan(0)
+	p := r.newPipeline(base, plan, holdings.NewSequence(plan, t, base.Tally))
 	if r.allowance != nil {
 		p.plan.Brake.From = math.MaxUint64 // the stages can count only in tables
 		t.meter = &meter{Store: t, brake: p.plan.Brake}
 	}
-	result, err := p.complete(p.play(ctx, base.Size))
+	result, err := p.complete(p.play(ctx))
 	if errors.Is(err, ErrTooWide) && r.onlySeals != nil {
 		return &Result{Size: t.last, FalseSeals: t.found}, nil
 	}

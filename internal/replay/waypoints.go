@@ -3,8 +3,8 @@ package replay
 import (
 	"context"
 	"slices"
+	"sync"
 
-	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/rules"
 )
 
@@ -29,7 +29,7 @@ func (r *run) base() *Result {
 		return nil
 	}
 	for _, size := range slices.Backward(r.Waypoints.Sizes()) {
-		if size > min(r.From.Size, r.Pending.Reach()) {
+		if size > min(r.From.Size, r.Pending.Reach(), r.uncounted()) {
 			continue
 		}
 		earlier := r.Waypoints.Load(size)
@@ -43,12 +43,12 @@ func (r *run) base() *Result {
 // newWaypoints lists the sizes after start at which a waypoint is worth keeping. A theft
 // is usually noticed within months, so they lie towards the end of the log.
 func (r *run) newWaypoints(start uint64) (sizes []uint64) {
-	if r.KeepWaypoint == nil || r.Size < shortestWithWaypoints || r.earlier != r.Certified {
+	if r.KeepWaypoint == nil || r.Size < shortestWithWaypoints || r.recalled {
 		return nil
 	}
 	for _, left := range []uint64{r.Size / 4, r.Size / 16} {
 		size := (r.Size - left) / ChunkSize * ChunkSize
-		// Before a recovery, a result would have to know of that recovery's ruling.
+		// A ruling seldom reaches back before a recovery.
 		recoversLater := slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= size })
 		if size > start+r.Size/32 && size <= r.Pending.Reach() && !recoversLater {
 			sizes = append(sizes, size)
@@ -58,21 +58,31 @@ func (r *run) newWaypoints(start uint64) (sizes []uint64) {
 	return sizes
 }
 
-// playPastWaypoints is play to the end of the log. It pauses to keep each new waypoint, and
-// goes on with the same tables and shards: loading them again would take longer than all the rest.
-func (p *pipeline) playPastWaypoints(ctx context.Context, start uint64, tables *holdings.Tables) error {
-	for _, size := range p.newWaypoints(start) {
-		p.stopAt(size)
-		if err := p.play(ctx, start); err != nil {
+// playPastWaypoints is play to the end of the log. It pauses at each new waypoint, and where the draft ruling
+// begins, and goes on with the same tables and shards: loading them again would take longer than all the rest.
+func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
+	stops, forks := p.newWaypoints(base.Size), p.Second != nil && p.forksAfter(base.Size)
+	if fork := forkSize(p.Pending.Reach()); forks && fork > base.Size {
+		stops = slices.Compact(append(stops, fork))
+	}
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	for _, size := range stops {
+		var err error
+		if base, err = p.playUpTo(ctx, size); err != nil {
 			return err
 		}
-		if err := p.keepWaypoint(ctx, start, tables); err != nil {
-			return err
+		if p.KeepWaypoint != nil {
+			keeping.Wait()
+			waypoint := *base
+			keeping.Go(func() { p.keepWaypoint(&waypoint) })
 		}
-		start = size
+	}
+	if forks {
+		p.second = p.startSecond(ctx, base)
 	}
 	p.stopAt(p.Size)
-	return p.play(ctx, start)
+	return p.play(ctx)
 }
 
 // stopAt prepares the next play. Its judge adds to copies of the result's lists, and keeps
@@ -80,25 +90,29 @@ func (p *pipeline) playPastWaypoints(ctx context.Context, start uint64, tables *
 func (p *pipeline) stopAt(end uint64) {
 	shorter := *p.run
 	shorter.Size = end
-	p.end, p.judge = end, newJudge(&shorter, p.result)
+	p.start, p.end, p.judge = p.counted, end, newJudge(&shorter, p.result)
 }
 
-// keepWaypoint gives away the result of the entries so far, which the pipeline then leaves unchanged.
-func (p *pipeline) keepWaypoint(ctx context.Context, start uint64, tables *holdings.Tables) error {
-	p.result.Tally, p.result.Size = p.sequence.Tally(), p.end
-	p.result.digest, p.result.given = p.digest(p.result.Opened, p.end, p.given), p.given
+// playUpTo returns the result of so many entries, which the pipeline then leaves unchanged.
+func (p *pipeline) playUpTo(ctx context.Context, size uint64) (*Result, error) {
+	p.stopAt(size)
+	if err := p.play(ctx); err != nil {
+		return nil, err
+	}
+	p.result.Tally, p.result.Size = p.sequence.Tally(), size
+	p.result.digest, p.result.given = p.digest(p.result.Opened, size, p.given), p.given
 	p.result.bad = slices.Clip(p.result.bad)
 	if err := p.judge.finish(&p.result); err != nil {
-		return err
+		return nil, err
 	}
-	waypoint := p.result
-	waypoint.Gaps = slices.Clone(waypoint.Gaps)
-	if err := p.putState(ctx, &waypoint, start, tables); err != nil {
-		return err
-	}
+	result := p.result
+	result.Gaps = slices.Clone(result.Gaps)
+	return &result, p.putState(ctx, &result, nil)
+}
+
+func (p *pipeline) keepWaypoint(waypoint *Result) {
 	// A swollen one would lack the remarks on that, and so would a replay that went on from it.
 	if !waypoint.isSwollen() {
-		p.KeepWaypoint(&waypoint)
+		p.KeepWaypoint(waypoint)
 	}
-	return nil
 }

@@ -18,6 +18,11 @@ type Cost struct {
 	Bytes int64
 }
 
+// Exceeds reports whether c passes an allowance in either count.
+func (c Cost) Exceeds(allowance Cost) bool {
+	return c.Reads > allowance.Reads || c.Bytes > allowance.Bytes
+}
+
 // The weights of a Cost.
 const (
 	BytesPerRead  = 256

@@ -1,0 +1,183 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
+)
+
+// Up to the chunk in which a draft ruling begins, the replays with it and without it are the same.
+// From there the second one is given each chunk once the first has judged it, so the log is read,
+// proven and scanned once. A scan under the ruling serves both: it only keeps more changes whole.
+
+// A Fork is the outcome of RunWithin for a job without its draft ruling, which Run found on its way.
+type Fork struct {
+	countFrom uint64
+	allowance Cost
+	// result is nil if the replay passed the allowance.
+	result *Result
+}
+
+// TakeFork returns what Job.Second asked for, or nil, and no longer keeps its state in memory.
+func (r *Result) TakeFork() *Fork {
+	fork := r.fork
+	r.fork = nil
+	return fork
+}
+
+// answers reports whether f tells what a replay that counts from that index gives within that allowance.
+func (f *Fork) answers(countFrom uint64, allowance Cost) bool {
+	return f != nil && f.countFrom == countFrom && !allowance.Exceeds(f.allowance)
+}
+
+// within is the outcome under a smaller allowance. Costs only add up, so it follows from the totals.
+func (f *Fork) within(allowance Cost) (*Result, error) {
+	if f.result == nil || f.result.judgingCost.Exceeds(allowance) {
+		return nil, ErrTooWide
+	}
+	result := *f.result
+	if result.cost.Exceeds(allowance) {
+		result.State = nil
+	}
+	return &result, nil
+}
+
+// forkSize is where the chunk with this entry begins.
+func forkSize(index uint64) uint64 { return index / ChunkSize * ChunkSize }
+
+// forksAfter reports whether a replay in tables that starts at this size passes the one at which the
+// draft ruling begins, and is until there the same as a replay without that ruling.
+func (r *run) forksAfter(start uint64) bool {
+	reach := r.Pending.Reach()
+	// As stage.Plan.VoidsIrregular has it, a draft changes how the stretch of a recovery at the very end is voided.
+	endsInStretch := slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.Index == r.Size && e.Ruling.VoidIrregular != nil })
+	return reach < r.Size && start <= forkSize(reach) && !r.recalled && !endsInStretch
+}
+
+// errFlooded ends a second replay once the changes that fell under the ruling may fill its memory.
+var errFlooded = errors.New("too many changes have fallen")
+
+// A secondReplay is the replay without the ruling, while the first feeds it. A nil one does nothing.
+type secondReplay struct {
+	plan  *stage.Plan
+	queue *chunkQueue
+	stop  context.CancelCauseFunc
+	// fallen is at most what Ledger.AllowanceLeft will take for the chunks so far.
+	fallen int64
+	body   []byte
+
+	// first is the queue that the chunks belong to. It gets them back in order.
+	first *chunkQueue
+	mu    sync.Mutex
+	// borrowed are the chunks that the second replay has yet to finish, unless it has ended.
+	borrowed []*pendingChunk
+	ended    bool
+
+	// done is closed once fork is set, or is known to stay nil.
+	done chan struct{}
+	fork *Fork
+}
+
+// startSecond starts the replay without the ruling, from the result up to the fork.
+func (p *pipeline) startSecond(ctx context.Context, base *Result) *secondReplay {
+	r := *p.run
+	r.Job = Job{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Scratch: p.Scratch, Workers: p.Workers, CountFrom: p.Pending.Reach()}.within(*p.Second)
+	r.ruled = r.withDraft()
+	// The scan has shared out the records by the first plan.
+	plan := r.newPlan(p.plan.Shards)
+	plan.Seed = p.plan.Seed
+	ctx, stop := context.WithCancelCause(ctx)
+	s := &secondReplay{plan: plan, queue: newChunkQueue(plan, base.Size, mostInFlight, nil), stop: stop, done: make(chan struct{})}
+	s.queue.passOn = s.giveBack
+	go func() {
+		defer close(s.done)
+		second := r.loadTables(base, plan)
+		played := second.drive(ctx, s.queue, mostInFlight/usualChunk, nil, second.shardAppliers())
+		s.end()
+		result, err := second.completeTables(ctx, played)
+		if err == nil || errors.Is(err, ErrTooWide) {
+			s.fork = &Fork{countFrom: r.CountFrom, allowance: *r.allowance, result: result}
+		}
+	}()
+	return s
+}
+
+// borrowFrom has a queue's chunks prepared for the second replay too, and lent to it when they are finished.
+func (s *secondReplay) borrowFrom(first *chunkQueue) {
+	if s != nil {
+		s.first, first.secondPlan, first.passOn = first, s.plan, s.borrow
+	}
+}
+
+func (s *secondReplay) borrow(c *pendingChunk) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended {
+		s.first.release(c)
+		return
+	}
+	s.borrowed = append(s.borrowed, c)
+	s.queue.update(func() { s.queue.scanned[c.First] = c.second })
+}
+
+// giveBack is given the second replay's view of the oldest borrowed chunk.
+func (s *secondReplay) giveBack(view *pendingChunk) {
+	s.queue.update(func() {
+		s.queue.done = view.End
+		s.queue.charge(view, 0)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.first.release(s.borrowed[0])
+	s.borrowed = s.borrowed[1:]
+}
+
+// end lets the first replay go on alone.
+func (s *secondReplay) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.borrowed {
+		s.first.release(c)
+	}
+	s.borrowed, s.ended = nil, true
+}
+
+// weighFallen takes the first replay's skips in a chunk, before that is lent. Only the finished ledger tells
+// exactly what they leave of the allowance, so after a flood there is no Fork, and RunWithin decides.
+func (s *secondReplay) weighFallen(lists [][]stage.Skip) {
+	if s == nil {
+		return
+	}
+	left := s.plan.Brake.Allowance.Bytes - s.plan.Brake.Spent().Bytes
+	for _, skips := range lists {
+		for i := 0; i < len(skips) && s.fallen <= left; i++ {
+			skip := &skips[i]
+			fell := skip.Remark == nil && !skip.Repair && skip.Act.Op != nil && !failsUnderAnyRuling(skip.Outcome.Fault)
+			if fell && s.plan.Brake.Counts(skip.Act.Index) {
+				s.body = (&entry.Change{Op: skip.Act.Op}).AppendBody(s.body[:0])
+				s.fallen += fallenSize(len(s.body), furtherContacts(skip.Act.Op), tableContactBytes)
+			}
+		}
+	}
+	if left >= 0 && s.fallen > left { // otherwise it is about to fail by itself, which settles the matter
+		s.stop(errFlooded)
+	}
+}
+
+// await returns the outcome, if there is one. It stops the second replay if the first has failed.
+func (s *secondReplay) await(failed error) *Fork {
+	if s == nil {
+		return nil
+	}
+	if failed != nil {
+		s.stop(failed)
+	}
+	<-s.done
+	s.stop(nil)
+	return s.fork
+}
