@@ -51,6 +51,8 @@ type Auditor struct {
 	CutAt *checkpoint.Tree
 	// Irregular, if set, overrides the Draft's decision on irregular changes.
 	Irregular Decision
+	// MayTry lets Run be a trial (trial.go), if the ruling has changed since the last audit in Dir.
+	MayTry bool
 	// Dir holds the progress and the findings.
 	Dir    string
 	Client *cosign.Client

@@ -187,9 +187,10 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Building = a.Building
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
+		r.Findings.Trial = a.isTrial(earlier, job.Pending)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
-		if (a.sealsBehind != nil || a.NoSeals) && earlier.Tally.covers(docs.tally.Directories) {
+		if (a.sealsBehind != nil || a.NoSeals || r.Findings.Trial) && earlier.Tally.covers(docs.tally.Directories) {
 			docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
 		} else {
 			docs.checkAgain(earlier.Tree.Size)
@@ -210,7 +211,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	if err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}
-	if err := a.confirmHoles(ctx, read, earlier, r.Replay); err != nil {
+	if err := a.confirmHoles(ctx, read, earlier, r.Replay, r.Findings.Trial); err != nil {
 		return err
 	}
 	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
@@ -219,7 +220,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 
 // confirmHoles checks that the holes which a record would give up are the very ones that
 // the replay went without. For that it reads whatever saved progress spared the replay.
-func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved, result *replay.Result) (err error) {
+func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved, result *replay.Result, isTrial bool) (err error) {
 	if earlier == nil {
 		if !read.Lacks(result.Gaps) {
 			return errSourceChanged
@@ -227,7 +228,7 @@ func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier
 		return nil
 	}
 	size, gaps := earlier.Tree.Size, earlier.replay.Gaps
-	if isMonitor := a.sealsBehind != nil; isMonitor {
+	if isMonitor := a.sealsBehind != nil; isMonitor || isTrial {
 		err = read.Probe(ctx, size, gaps)
 	} else {
 		a.Log.Printf("checking that the sources still hold those %d entries", size)
@@ -290,6 +291,7 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 		Documents:   checked,
 		Tally:       tally,
 		Unwitnessed: found,
+		Ruling:      digestOf(r.job.Pending),
 		replay:      r.Replay,
 	}
 }

@@ -123,6 +123,8 @@ type Summary struct {
 	Replayed bool `json:"replayed"`
 	// Resumed is how many entries an earlier run had already checked.
 	Resumed uint64 `json:"resumed"`
+	// Trial says that those were read again only from where the ruling begins, since only its effect was asked for.
+	Trial   bool   `json:"trial,omitempty"`
 	Changes uint64 `json:"changes"`
 	// HeadStateRoot is the legitimate state at the head, before any new record.
 	HeadStateRoot entry.Hash `json:"head_state_root"`

@@ -31,6 +31,8 @@ type saved struct {
 	Documents   Documents        `json:"documents"`
 	Tally       documentTally    `json:"tally"`
 	Unwitnessed knownUnwitnessed `json:"strays"`
+	// Ruling is the digestOf the draft ruling, before any decision on irregular changes.
+	Ruling entry.Hash `json:"ruling,omitzero"`
 
 	replay *replay.Result
 }

@@ -103,6 +103,9 @@ func (f *Findings) WriteText(w io.Writer) {
 	for _, s := range f.Sources {
 		fmt.Fprintf(w, "Source       %s\n", s.Describe())
 	}
+	if f.Trial {
+		fmt.Fprintln(w, "Trial:       the ruling has changed, so older entries and documents are taken as last audited; the same audit again checks them")
+	}
 	for _, s := range f.Missing {
 		fmt.Fprintf(w, "MISSING:     %s\n", s)
 	}

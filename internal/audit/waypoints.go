@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ import (
 const waypointPrefix = ProgressFile + "-"
 
 // mostWaypoints bounds the disk that they take, which is a state's each.
-const mostWaypoints = 3
+const mostWaypoints = 4
 
 // waypoints are the replay.Waypoints in an audit's directory. They only save time, so a
 // failure to read or write one is logged and no more.
@@ -94,11 +95,27 @@ func (w *waypoints) keep(r *replay.Result) {
 	w.writing.Wait()
 	w.writing.Go(func() {
 		err := s.write(w.Dir, waypointName(r.Size))
-		for sizes := w.Sizes(); err == nil && len(sizes) > mostWaypoints; sizes = sizes[1:] {
-			err = os.Remove(filepath.Join(w.Dir, waypointName(sizes[0])))
+		for sizes := w.Sizes(); err == nil && len(sizes) > mostWaypoints; sizes = w.Sizes() {
+			err = os.Remove(filepath.Join(w.Dir, waypointName(leastMissed(sizes, r.Size, w.log.Tree.Size()))))
 		}
 		if err != nil {
 			w.Log.Printf("trying a ruling will take longer, since %s could not be kept: %v", waypointName(r.Size), err)
 		}
 	})
+}
+
+// leastMissed picks, other than the newest, the waypoint without which a replay to the head grows by the least factor.
+// The oldest would not do: rulings that begin close together would push out those that a longer reach needs.
+func leastMissed(sizes []uint64, newest, head uint64) (least uint64) {
+	lowest, before := math.Inf(1), uint64(0)
+	for _, size := range sizes {
+		if size > head { // it is of another history
+			return size
+		}
+		if factor := float64(head-before) / float64(head-size+1); size != newest && factor < lowest {
+			lowest, least = factor, size
+		}
+		before = size
+	}
+	return least
 }

@@ -31,7 +31,7 @@ in DIR: a later audit, or a recovery with the same --dir and ruling, pays only f
 new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
 it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.
 It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.
-It is 6 if it found nothing, and left some seals unchecked: --scan checks them.`,
+It is 6 if it found nothing, and left some seals unchecked, which --scan checks, or only tried a changed ruling.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			a, _, err := f.auditor(cmd)
@@ -46,11 +46,12 @@ It is 6 if it found nothing, and left some seals unchecked: --scan checks them.`
 				defer func() { _ = lock.Close() }()
 				return printAlarm(cmd, a.Follow(cmd.Context()))
 			}
+			a.MayTry = true
 			findings, err := auditInDir(cmd.Context(), a, a.Run)
 			if err != nil {
 				return err
 			}
-			return cmp.Or(printAudit(cmd, f.dir, findings, time.Since(start)), findings.Found(a.Chain), sealsUnchecked(findings))
+			return cmp.Or(printAudit(cmd, f.dir, findings, time.Since(start)), findings.Found(a.Chain), unfinished(findings))
 		},
 	}
 	f.add(cmd)
@@ -61,9 +62,12 @@ It is 6 if it found nothing, and left some seals unchecked: --scan checks them.`
 	return cmd
 }
 
-// sealsUnchecked keeps an audit from passing for clean, since one false seal proves any lookup.
-func sealsUnchecked(f *audit.Findings) error {
+// unfinished keeps an audit that has checks left from passing for clean. One false seal proves any lookup.
+func unfinished(f *audit.Findings) error {
 	count := f.UncheckedSeals()
+	if count == 0 && f.Trial {
+		return command.Unfinished("it found nothing wrong, but only tried the changed ruling: run it again to check that the sources still hold the older entries")
+	}
 	if count == 0 {
 		return nil
 	}

@@ -44,6 +44,7 @@ func benchRecoverCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.AuditFirst, "audit-first", false, "audit before the clock starts, to time only how long writes stop")
 	cmd.Flags().Uint64Var(&options.AuditedAgo, "audited-ago", 0, "like --audit-first, but this many `changes` are logged after the audit; an hour at the peak has 7200000")
 	cmd.Flags().BoolVar(&options.TryRuling, "try-ruling", false, "audit first, and then time a ruling that reaches back to the intrusion, and its withdrawal")
+	cmd.Flags().Float64Var(&options.RulingReach, "ruling-reach", 0, "recover under a ruling that reaches back this `percent` of the log; with --try-ruling, try one that does")
 	cmd.Flags().BoolVar(&options.Scan, "scan", false, "audit first with --scan, which checks every seal and every copy")
 	cmd.Flags().DurationVar(&options.Distance, "distance", 0, "add this round trip, such as 50ms, between the recovery and each mirror")
 	cmd.Flags().BoolVar(&options.MirrorsOnly, "mirrors-only", false, "recover from the mirrors' URLs, as if every replica and backup were lost")

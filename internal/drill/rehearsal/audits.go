@@ -31,6 +31,9 @@ type Rulings struct {
 
 // checkAudits refuses audits that do not go together, or whose findings were not planted.
 func (o Options) checkAudits(attack string) error {
+	if !(0 <= o.RulingReach && o.RulingReach <= 100) {
+		return fmt.Errorf("a ruling cannot reach back %v percent of the log", o.RulingReach)
+	}
 	if o.AuditedAgo > 0 && (o.Scan || o.TryRuling) {
 		return errors.New("an audit of the past can neither scan nor try a ruling: measure those in a run of their own")
 	}
@@ -119,10 +122,29 @@ func (r *run) forgery() uint64 {
 	return r.expected.Verdicts[i].Index
 }
 
+// reach is the index that RulingReach stands for.
+func (r *run) reach() uint64 { return uint64(float64(r.expected.Head.Size) * (1 - r.RulingReach/100)) }
+
+// firstRuling is the planted one. RulingReach adds the theft of the log's key, which signs no change: the
+// recovery then replays with and without the ruling from there, and must still give the planted verdicts.
+func (r *run) firstRuling() rules.Ruling {
+	ruling := r.expected.Ruling
+	if r.RulingReach > 0 && !r.TryRuling {
+		ruling.Stolen = append(slices.Clip(ruling.Stolen), rules.Theft{Key: r.expected.Key(history.LogKey).Public(), From: r.reach()})
+	}
+	return ruling
+}
+
 // tryRuling times a ruling that reaches back to the intrusion, and then its withdrawal.
 // The recovery goes on from the latter, so its state is checked too.
 func (r *run) tryRuling(ctx context.Context, a *attempt) error {
 	theft := rules.Theft{Key: r.expected.Key(history.VictimKey).Public(), From: r.forgery()}
+	if r.RulingReach > 0 {
+		theft.From = r.reach()
+	}
+	if theft.From < r.forgery() {
+		return fmt.Errorf("what a ruling voids is known only from entry %d on, where the intrusion began: give a shorter --ruling-reach", r.forgery())
+	}
 	voided, err := r.voidedBy(ctx, theft)
 	if err != nil {
 		return err

@@ -24,6 +24,6 @@ func TestEarlierAuditsAndDistantMirrorsChangeNoVerdict(t *testing.T) {
 	expectRight(t, rehearse(t, o))
 
 	o = plain
-	o.MirrorsOnly, o.Distance = true, 20*time.Millisecond
+	o.MirrorsOnly, o.Distance, o.RulingReach = true, 20*time.Millisecond, 4
 	expectRight(t, rehearse(t, o))
 }

@@ -33,6 +33,8 @@ type Options struct {
 	// Scan gives it --scan, and TryRuling goes on to time a ruling and its withdrawal.
 	AuditedAgo      uint64
 	Scan, TryRuling bool
+	// RulingReach, unless 0, is the percent of the log that the tried ruling reaches back, or else that of one to recover under.
+	RulingReach float64
 	// Distance is the round trip that relays add between the recovery and each mirror.
 	Distance time.Duration
 	// MirrorsOnly leaves the recovery no replica and no backup.
@@ -173,7 +175,7 @@ func (r *run) perform(ctx context.Context) error {
 	if r.Machines.NoDisks {
 		sources = slices.DeleteFunc(sources, func(source string) bool { return !archive.IsURL(source) })
 	}
-	first, err := r.newAttempt(r.expected.Ruling, sources)
+	first, err := r.newAttempt(r.firstRuling(), sources)
 	if err != nil {
 		return err
 	}

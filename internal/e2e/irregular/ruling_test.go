@@ -12,8 +12,10 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/audit/report"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -231,5 +233,26 @@ func TestARulingIsTriedOnTheEvidenceOfTheAudit(t *testing.T) {
 		if slices.Contains(f.Locations, skipped.URL) || len(f.Inputs.Receipts) != 1 || f.Skipped(unapproved) == nil {
 			t.Fatalf("it read %v with %d receipts, and the irregular sale's verdict is %+v", f.Locations, len(f.Inputs.Receipts), f.Skipped(unapproved))
 		}
+	}
+}
+
+func TestOnlyAChangedRulingIsTriedWithoutReadingTheOlderEntries(t *testing.T) {
+	testenv.Slow(t)
+	s := found(t)
+	s.StopReplicas()
+	s.says(0, "Replayed:", s.auditArgs()...)
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(s.findings().HeadStateRoot)}, 1<<18)...))
+	})
+	ruling := s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.forge(s.rename("Stolen"), s.acmeKey)))
+	s.says(0, "Replayed:", s.auditArgs("--scan")...)
+	const rehash = "checking that the sources still hold"
+	if text := s.says(command.UnfinishedStatus, "Trial:", s.auditArgs("--ruling", ruling)...); strings.Contains(text, rehash) {
+		t.Errorf("the trial reads the older entries:\n%s", text)
+	}
+	tried := s.findings()
+	s.says(0, rehash, s.auditArgs("--ruling", ruling)...)
+	if f := s.findings(); f.Trial || f.Quarantined != 1 || f.QuarantineRoot != tried.QuarantineRoot || f.HeadStateRoot != tried.HeadStateRoot {
+		t.Errorf("the trial gave %+v, and the audit %+v", tried.Summary, f.Summary)
 	}
 }
