@@ -108,7 +108,7 @@ func TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins(t *testing.T) {
 			_, first := s.certified()
 			s.check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{})}, replay.ChunkSize)...))
 			r := revival{scene: s, in: in, context: first.Chain.Current().Effect().Context}
-			ruling, want := plant(market{r, must(number.Parse("203.0.113.0/24")), s.Key("first registrar")})
+			ruling, want := plant(market{r, must(number.Parse("240.0.0.0/24")), s.Key("first registrar")})
 			s.save(in)
 			s.options = s.attempt("second")
 			s.options.Ruling, s.options.Irregular, s.options.NoSeals = &ruling, audit.Keep, true

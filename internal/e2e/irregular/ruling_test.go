@@ -244,7 +244,7 @@ func TestOnlyAChangedRulingIsTriedWithoutReadingTheOlderEntries(t *testing.T) {
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
 		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(s.findings().HeadStateRoot)}, 1<<18)...))
 	})
-	ruling := s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.forge(s.rename("Stolen"), s.acmeKey)))
+	ruling := s.Ruling(theft(s.buyerKey.Public(), fmt.Sprintf(`"from": %d`, s.forge(s.rename("Later"), s.acmeKey))))
 	s.says(0, "Replayed:", s.auditArgs("--scan")...)
 	const rehash = "checking that the sources still hold"
 	if text := s.says(command.UnfinishedStatus, "Trial:", s.auditArgs("--ruling", ruling)...); strings.Contains(text, rehash) {
@@ -252,7 +252,7 @@ func TestOnlyAChangedRulingIsTriedWithoutReadingTheOlderEntries(t *testing.T) {
 	}
 	tried := s.findings()
 	s.says(0, rehash, s.auditArgs("--ruling", ruling)...)
-	if f := s.findings(); f.Trial || f.Quarantined != 1 || f.QuarantineRoot != tried.QuarantineRoot || f.HeadStateRoot != tried.HeadStateRoot {
+	if f := s.findings(); f.Trial || !tried.Trial || f.QuarantineRoot != tried.QuarantineRoot || f.HeadStateRoot != tried.HeadStateRoot {
 		t.Errorf("the trial gave %+v, and the audit %+v", tried.Summary, f.Summary)
 	}
 }
