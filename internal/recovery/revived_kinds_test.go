@@ -61,8 +61,12 @@ func voiding(index uint64) audit.Draft { return audit.Draft{Void: []audit.DraftV
 // Each revived change has authority as logged, or seems to under the ruling, so only a whole replay without the ruling shows it.
 var hiddenRevivals = map[string]func(market) (ruling audit.Draft, revived []uint64){
 	"false evidence that is logged twice": func(m market) (audit.Draft, []uint64) {
-		evidence := &entry.AddEvidence{Holder: m.owner(), Range: m.block, Document: entry.Hash{9}}
-		return voiding(m.log(evidence, m.Key("owner"))), []uint64{m.log(evidence, m.Key("owner"))}
+		deed := entry.NewDocument([]byte("a false deed"))
+		evidence := &entry.AddEvidence{Holder: m.owner(), Range: m.block, Document: deed.Hash()}
+		first, second := m.log(evidence, m.Key("owner")), m.log(evidence, m.Key("owner"))
+		m.in.Attach(first, deed)
+		m.in.Attach(second, deed)
+		return voiding(first), []uint64{second}
 	},
 	"a record's edit with a twin of a lower stamp": func(m market) (audit.Draft, []uint64) {
 		owner := m.owner()

@@ -93,9 +93,14 @@ func (in *Intruder) Log(op entry.Op, keys []*sig.PrivateKey, documents ...entry.
 	}
 	in.entries = append(in.entries, c.Bytes())
 	for _, d := range documents {
-		in.documents = append(in.documents, document.Document{Key: document.Key{Index: index, Hash: d.Hash()}, Data: d})
+		in.Attach(index, d)
 	}
 	return Planted{index, act.ID}, nil
+}
+
+// Attach stores a document that the change at index names, without which no mirror cosigns it.
+func (in *Intruder) Attach(index uint64, d entry.Document) {
+	in.documents = append(in.documents, document.Document{Key: document.Key{Index: index, Hash: d.Hash()}, Data: d})
 }
 
 func (in *Intruder) sign(op entry.Op, keys []*sig.PrivateKey) *entry.Change {
