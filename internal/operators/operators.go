@@ -7,6 +7,7 @@
 package operators
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -98,7 +99,8 @@ func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, l
 	}
 	for _, g := range grants {
 		if g.Epoch != 0 {
-			known[g.Key] = g.Epoch
+			// A mistyped later epoch must not stay noted, to bring the bare key back after a recovery.
+			known[g.Key] = min(g.Epoch, now)
 		} else if known[g.Key] == 0 {
 			known[g.Key] = newcomers
 		}
@@ -112,8 +114,10 @@ func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, l
 	}
 	s := Set{}
 	for _, g := range grants {
-		s[g.Key] = known[g.Key]
-		if retired(chain, g.Key, s[g.Key]) {
+		s[g.Key] = cmp.Or(g.Epoch, known[g.Key])
+		if s[g.Key] > now {
+			log.Warn(fmt.Sprintf("an operator's key will count only from epoch %d on, and this node knows epoch %d", s[g.Key], now), "key", g.Key)
+		} else if retired(chain, g.Key, s[g.Key]) {
 			log.Warn(fmt.Sprintf("an operator's key counts for nothing, since it may be from before a recovery: if it was made since, give it as KEY@%d", now), "key", g.Key)
 		}
 	}

@@ -70,6 +70,20 @@ func TestRetiredKeyDoesNotPassForANewOne(t *testing.T) {
 	}
 }
 
+func TestMistypedEpochIsReportedAndNotRemembered(t *testing.T) {
+	t.Parallel()
+	chains, dir := history(t), t.TempDir()
+	var log strings.Builder
+	Open(dir, []Grant{{stolen, 3}}, chains[0], 1, slog.New(slog.NewTextHandler(&log, nil)))
+	if !strings.Contains(log.String(), "only from epoch 3") {
+		t.Errorf("the node logs %q", log.String())
+	}
+	s := Open(dir, []Grant{{Key: stolen}}, chains[0], 1, quiet)
+	if !s.Has(chains[0], stolen) || s.Has(chains[2], stolen) {
+		t.Errorf("with the typing error removed, the key has epoch %d", s[stolen])
+	}
+}
+
 func TestRecordTellsANewNodeWhichBareKeyIsNew(t *testing.T) {
 	t.Parallel()
 	chains, both := history(t, fresh), []Grant{{Key: stolen}, {Key: fresh}}
