@@ -99,7 +99,11 @@ func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
 // WeighHead weighs the head of r, a record that passes CheckNext, by its answers,
 // its Branches and its Cosigned note.
 func (e *Epoch) WeighHead(r *Record, prefixes []Prefix) (Weight, error) {
-	return e.testimony(r).Weigh(r.Head, prefixes, r.Branches)
+	w, err := e.testimony(r).Weigh(r.Head, prefixes, r.Branches)
+	if err == nil && r.Escrow != nil { // an honest mirror has counted a quorum's votes for it
+		w.Standing, w.Witnessed, w.Credible = Vouched, r.Head.Size, r.Head.Size
+	}
+	return w, err
 }
 
 func (e *Epoch) testimony(r *Record) *Testimony {
@@ -135,8 +139,7 @@ func (e *Epoch) CheckDraft(r *Record) (Weight, error) {
 	if _, err := e.CheckHead(r, r.Proofs); err != nil {
 		return Weight{}, fmt.Errorf("%w, so it could drop saved updates", err)
 	}
-	t := e.testimony(r)
-	w, err := t.Weigh(r.Head, r.Proofs, r.Branches)
+	w, err := e.WeighHead(r, r.Proofs)
 	if err != nil {
 		return Weight{}, err
 	}
@@ -149,6 +152,7 @@ func (e *Epoch) CheckDraft(r *Record) (Weight, error) {
 	// An upkeep completes an open round, and a ruling keeps what the witnesses retain.
 	// Both may go past all the mirrors, but neither past a quorum of witnesses.
 	if r.Kind == Upkeep || len(r.Abandoned) > 0 {
+		t := e.testimony(r)
 		t.MirrorQuorum = 0
 		byWitnesses, _ := t.Weigh(r.Head, r.Proofs, r.Branches) // the same proofs passed above
 		w.Standing = byWitnesses.Standing

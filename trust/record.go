@@ -30,11 +30,8 @@ const (
 // Release 0.3.0 reports none.
 const Lines = LinesV2
 
-// What a cosigner's number of Lines says that it reads.
-const (
-	LinesIrregular = 1 // void-irregular, kept-irregular and adopted-quarantine
-	LinesV2        = 2 // records of version 2, and so the calls of an epoch that escrows
-)
+// LinesV2 is the number from which a cosigner or replica reads records of version 2, and knows the calls of an epoch that escrows.
+const LinesV2 = 2
 
 // A Record opens an epoch. Epoch.Draft starts one; fill it in, then sign it.
 // Once in a Chain it must not be changed.

@@ -175,7 +175,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		err = a.checkSeals(ctx, r)
 	}
 	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.sealsAreSettled()
-	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir))
+	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.noteTried(r.Findings))
 }
 
 // Save keeps the replay, so that a later audit or recovery in dir starts from it.

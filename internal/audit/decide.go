@@ -35,7 +35,6 @@ func (d Decision) Check() error {
 const (
 	UndecidedIrregular Cause = "irregular-changes"
 	UnmatchedRuling    Cause = "unmatched-ruling"
-	OldCosigners       Cause = "old-cosigners"
 )
 
 const (

@@ -122,7 +122,7 @@ func changeSignCommand() *cobra.Command {
 				return err
 			}
 			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
-				if err := askToSign(cmd); err != nil {
+				if err := askToSign(cmd, "yes"); err != nil {
 					return err
 				}
 			}

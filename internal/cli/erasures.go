@@ -194,7 +194,7 @@ func erasuresSignCommand() *cobra.Command {
 			}
 			fmt.Fprint(cmd.ErrOrStderr(), s.Describe())
 			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
-				if err := askToSign(cmd); err != nil {
+				if err := askToSign(cmd, "yes"); err != nil {
 					return err
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/recovery"
@@ -50,7 +52,8 @@ nothing, and makes this quick.
 
 At each stop it says what is done, who must act and the next command.
 Run it again, with the same --dir, to resume after any interruption. The exit status
-is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaited.`,
+is 0 when complete, 2 for a refusal, 3 while trustees' signatures are awaited, and 6
+if the epoch is open but a replica did not take its seed.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			options, err := f.options(cmd)
@@ -82,8 +85,8 @@ is 0 when complete, 2 for a refusal, and 3 while trustees' signatures are awaite
 	// days, and a script must get its status 3. Turn it on at a terminal, when the trustees are standing by.
 	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as their copies appear in DIR/"+inboxDir)
 	// --fence-anyway stops an intruder's writes at once. It is off because honest writes then stay stopped until
-	// more witnesses return. Turn it on while forgeries go on. See journal/bugs/core-stock-and-offline-block-recovery.md.
-	flags.BoolVar(&f.fenceAnyway, "fence-anyway", false, "stop writes even if, without the stock witnesses, too few are up to finish")
+	// the ruling is right and enough cosigners are up. Turn it on while forgeries go on. See journal/bugs/core-stock-and-offline-block-recovery.md.
+	flags.BoolVar(&f.fenceAnyway, "fence-anyway", false, "stop writes at once, even if the ruling is untried, or the cosigners or the disk would not do to finish")
 	cmd.MarkFlagsOneRequired("log-key", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-key")
@@ -189,6 +192,10 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 		result.Error = failure.Error()
 	} else if failure != nil {
 		return failure
+	}
+	if failure == nil && len(o.Undelivered) > 0 {
+		failure = command.Unfinished("the epoch is open, but these replicas did not take the seed: " + strings.Join(o.Undelivered, ", ") + ". Run the same command again")
+		result.Error = failure.Error()
 	}
 	if f := o.Findings; f != nil {
 		result.Summary = &f.Summary

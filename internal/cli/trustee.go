@@ -104,6 +104,14 @@ type signingFlags struct {
 	yes, memberKeys  bool
 }
 
+// ledgerPath is empty if neither a key nor a ledger is given.
+func (f *signingFlags) ledgerPath() string {
+	if f.key == "" {
+		return f.ledger
+	}
+	return cmp.Or(f.ledger, ledgerOf(f.key))
+}
+
 func (f *signingFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.key, "key", "", "the trustee's key `file`")
 	cmd.Flags().StringVar(&f.out, "out", "", "write the signed copy to this `file` (default: in place)")
@@ -131,17 +139,17 @@ func (f *signingFlags) prepare(cmd *cobra.Command, r *ceremony.Review, path stri
 	return sig.ReadKeyFile(f.key)
 }
 
-// sign shows a description, signs and saves. It returns the line that says so.
-func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, description string) (string, error) {
+// sign shows a description, has a person type a word, signs and saves. It returns the line that says so.
+func (f *signingFlags) sign(cmd *cobra.Command, r *ceremony.Review, path, description, word string) (string, error) {
 	key, err := f.prepare(cmd, r, path)
 	if err != nil {
 		return "", err
 	}
-	ledger := cmp.Or(f.ledger, ledgerOf(f.key))
+	ledger := f.ledgerPath()
 	err = r.Sign(key, ledger, func() error {
 		fmt.Fprint(cmd.ErrOrStderr(), description)
 		if !f.yes {
-			if err := askToSign(cmd); err != nil {
+			if err := askToSign(cmd, word); err != nil {
 				return err
 			}
 		}
@@ -172,29 +180,8 @@ func keepEnding(cmd *cobra.Command, r *ceremony.Review, ledger string) error {
 	return tail.New(r.Ending.First, r.Ending.Entries).Write(dir)
 }
 
-func trusteeSignCommand() *cobra.Command {
-	var f signingFlags
-	cmd := &cobra.Command{
-		Use: "sign FILE --key FILE", Short: "Check an epoch record or fence order offline, and sign it", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			r, err := reviewStatement(cmd, args[0])
-			if err != nil {
-				return err
-			}
-			wrote, err := f.sign(cmd, r, args[0], r.String())
-			if err != nil {
-				return err
-			}
-			return printReview(cmd, r, cmp.Or(f.out, args[0]), wrote)
-		},
-	}
-	f.add(cmd)
-	command.Require(cmd, "key")
-	return cmd
-}
-
-func askToSign(cmd *cobra.Command) error {
-	fmt.Fprint(cmd.ErrOrStderr(), "\nType yes to sign: ")
+func askToSign(cmd *cobra.Command, word string) error {
+	fmt.Fprintf(cmd.ErrOrStderr(), "\nType %s to sign: ", word)
 	// The read runs apart, so that an interrupt ends the wait.
 	typed := make(chan string, 1)
 	go func() {
@@ -203,12 +190,12 @@ func askToSign(cmd *cobra.Command) error {
 	}()
 	select {
 	case line := <-typed:
-		if strings.EqualFold(line, "yes") {
+		if strings.EqualFold(line, word) {
 			return nil
 		}
 	case <-cmd.Context().Done():
 	}
-	return errors.New("nothing was signed, since the answer was not yes; a script can give --yes")
+	return fmt.Errorf("nothing was signed, since the answer was not %s; a script can give --yes", word)
 }
 
 func trusteeMergeCommand() *cobra.Command {

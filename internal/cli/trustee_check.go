@@ -71,12 +71,12 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 				}
 			}
 			check, err := checkRecord(cmd.Context(), &a, review)
-			if err != nil {
+			if err = errors.Join(err, noteCheck(signing.ledgerPath(), review, check, err)); err != nil {
 				return err
 			}
 			text := check.Description
 			if check.Valid && signing.key != "" {
-				if text, err = signing.sign(cmd, review, args[0], text); err != nil {
+				if text, err = signing.sign(cmd, review, args[0], text, "yes"); err != nil {
 					return err
 				}
 			}
@@ -92,11 +92,23 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
 	cmd.Flags().StringSliceVar(&revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
 	cmd.Flags().BoolVar(&a.Draft.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
-	cmd.Flags().Var(cutFlag{&a.CutAt}, "cut-at", "agree to the cut that the trustees chose, which may lose saved updates")
+	cmd.Flags().Var(cutFlag{&a.CutAt}, "cut-at", cutAtHelp)
 	skipMirrorFlag(cmd, &a.Sources.SkipMirrors)
 	earlier.add(cmd)
 	signing.add(cmd)
 	return cmd
+}
+
+// noteCheck leaves beside a ledger, if there is one, the outcome of a check that ran to its end.
+func noteCheck(ledger string, review *ceremony.Review, check *recordCheck, failure error) error {
+	_, isWrong := errors.AsType[wrongRecord](failure)
+	switch {
+	case ledger == "" || failure != nil && !isWrong:
+		return nil
+	case isWrong || !check.Valid:
+		return ceremony.NoteCheck(ledger, review.Statement, ceremony.CheckedWrong)
+	}
+	return ceremony.NoteCheck(ledger, review.Statement, ceremony.CheckedRight)
 }
 
 // readIndexes takes each value as an index, or as @FILE for more of them than a command line holds.

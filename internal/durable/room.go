@@ -3,6 +3,7 @@ package durable
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 // CheckRoom fails unless dir takes a new file of so many bytes. It syncs nothing, and leaves nothing behind.
@@ -17,4 +18,11 @@ func CheckRoom(dir string, bytes int64) error {
 		_, err = f.Write(block)
 	}
 	return errors.Join(err, f.Close())
+}
+
+// Free returns the bytes that can still be written in dir.
+func Free(dir string) (uint64, error) {
+	var stat syscall.Statfs_t
+	err := syscall.Statfs(dir, &stat)
+	return stat.Bavail * uint64(stat.Bsize), err
 }

@@ -72,6 +72,8 @@ func getPastTwoOpenings(t *testing.T, silentSide bool) {
 	s.options.Chain = chains[0]
 	if silentSide {
 		setDown(true, otherSide...)
+		_ = s.refusedForQuorum() // by the roll call
+		s.options.FenceAnyway = true
 		_, _ = s.refused(audit.NoQuorum)
 		setDown(false, otherSide...)
 	}

@@ -48,23 +48,7 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 	if e.Number > 1 && cosigners.RivalMayHaveOpened(ctx, r.Client, r.Chain) {
 		return nil, fmt.Errorf("nothing was fenced, since another record than %s has opened epoch %d, unless witnesses that are silent can show otherwise: bring those online, or run again with a trust file that ends before that epoch, and without sources that hold this record", e.Digest, e.Number)
 	}
-	// A fence cannot be undone, so first catch what would stop the record.
-	next, _, err := r.checkNewKeys(nil)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.checkRoom(leastBytes(r.Ruling)); err != nil {
-		return nil, err
-	}
-	if err := checkAddresses(r.Chain.Addresses(), &next); err != nil {
-		return nil, err
-	}
-	if r.Ruling != nil {
-		if err := r.FixDates(ctx, r.Ruling); err != nil {
-			return nil, fmt.Errorf("nothing was fenced, since %w", err)
-		}
-	}
-	if err := r.decideBeforeFence(ctx); err != nil {
+	if err := r.tryAll(ctx); err != nil {
 		return nil, err
 	}
 	// A run that only goes on with a draft keeps the first one's note, or its lack of one.

@@ -114,9 +114,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	}
 	record := r.Chain.Current().Draft(trust.Recovery, result.Tree(), order, result.answers)
 	record.Config, record.Pool, record.Ruling = config, pool, result.Findings.Ruling
-	if err := r.noteIrregular(ctx, record, result.Findings.Irregulars.Kept); err != nil {
-		return nil, err
-	}
+	record.V2, record.KeptIrregular = r.v2, uint64(result.Findings.Irregulars.Kept)
 	record.Adopted = r.Draft.AdoptQuarantine
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})

@@ -69,7 +69,7 @@ type Options struct {
 	Ruling *audit.Draft
 	// Reason goes in the fence order.
 	Reason string
-	// FenceAnyway stops writes even if too few witnesses are up for the recovery to finish.
+	// FenceAnyway stops writes at once, though the recovery may be unable to finish: see tryAll.
 	FenceAnyway bool
 
 	// LogKey is the new epoch's, and Pool the registrar's new contacts. Without
@@ -118,6 +118,8 @@ type recovery struct {
 	accepted *trust.Record
 	// returned are those of Signatures.Returned that were drafted here and signed by a trustee.
 	returned []trust.Statement
+	// hasTried says that this run has called tryAll, and v2 that it then chose a record of version 2.
+	hasTried, v2 bool
 	// examined is this run's audit, if it has led to a seed.
 	examined *audit.Result
 }
@@ -301,6 +303,8 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 			r.keepUnsavedOfOldDraft(ctx)
 			return nil, err
 		}
+	} else if err := r.tryAll(ctx); err != nil {
+		return nil, err
 	}
 	r.Prepare()
 	return order, nil

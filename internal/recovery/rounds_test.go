@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -55,7 +56,10 @@ func (s *scene) grow(from round, junk string, n int, witnesses ...*node) round {
 }
 
 // feed has mirrors cosign a round, and shows them its witnesses but not each other.
-func (s *scene) feed(r round, mirrors ...*node) {
+func (s *scene) feed(r round, mirrors ...*node) { s.push(r, nil, mirrors) }
+
+// push is feed, with the votes that an epoch of the new kind needs. It returns the mirrors' lines.
+func (s *scene) push(r round, votes func(context.Context) ([]byte, error), mirrors []*node) (lines []byte) {
 	a := must(archive.Open(r.dir, archive.Options{}))
 	defer func() { s.check(a.Close()) }()
 	var witnessed []byte
@@ -67,12 +71,14 @@ func (s *scene) feed(r round, mirrors ...*node) {
 			_, err := archive.NewRemote(m.url, nil, nil).Get(s.Context(), "/healthz", 10)
 			ready = err == nil
 		}
-		must(intruder.InTerm(r.Origin, s.Key(m.name).Public(), s.Key("log"), func(term gate.Term) ([]byte, error) {
+		line := must(intruder.InTerm(r.Origin, s.Key(m.name).Public(), s.Key("log"), func(term gate.Term) ([]byte, error) {
 			return mirror.NewPusher(m.url, s.Key("log"), nil).Push(s.Context(), mirror.Round{
-				Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed, Term: term,
+				Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Checkpoint: r.Bytes(), Previous: witnessed, Term: term, Votes: votes,
 			})
 		}))
+		lines = append(lines, line...)
 	}
+	return lines
 }
 
 // intercept has nodes answer with serve, unless that declines.

@@ -157,7 +157,15 @@ func (s *scene) startWitnesses() {
 	s.check(relearning.Wait())
 }
 
+// startMirrors leaves one mirror behind in a scene of the old kind, so that its later epochs are of that kind too.
 func (s *scene) startMirrors() {
+	s.startUpgradedMirrors()
+	if !s.chain.Current().Escrows() {
+		asRelease7(s.mirrors[0])
+	}
+}
+
+func (s *scene) startUpgradedMirrors() {
 	for _, n := range s.mirrors {
 		dir := s.history.Copy(n.name)
 		if archive.Exists(dir) {

@@ -61,6 +61,7 @@ func TestAnOpeningOutlivesTheOneMirrorThatHadItsLastWholeChunk(t *testing.T) {
 	s, open := atOneMirror(t, true)
 	setDown(true, s.mirrors[1:]...)
 	patience := s.options.Patience
+	s.options.FenceAnyway = true
 	s.options.Patience = 3 * time.Second
 	_, _ = s.refused(audit.NoQuorum) // once the witnesses have been shown the record
 	setDown(true, s.mirrors[0])
@@ -101,8 +102,14 @@ func (s *scene) hideSavedEntries(base round, withNote bool) (saved, open round) 
 	}
 	open = s.grow(saved, "open", 700, s.witnesses...)
 	s.feed(bare(open), s.mirrors[0])
+	hideTile(s.mirrors[0], saved.Size)
+	return saved, open
+}
+
+// hideTile has a mirror falsify the entries of the tile with an index in it, and their hashes.
+func hideTile(mirror *node, index uint64) {
 	leaf := merkle.Leaf([]byte("x"))
-	tile := fmt.Sprintf("/%03d", saved.Size/segment.TileSize)
+	tile := fmt.Sprintf("/%03d", index/segment.TileSize)
 	lies := map[string][]byte{"/log/tile/entries" + tile: []byte("\x00\x01x"), "/log/tile/0" + tile: leaf[:]}
 	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
 		lie := lies[r.URL.Path]
@@ -110,8 +117,7 @@ func (s *scene) hideSavedEntries(base round, withNote bool) (saved, open round) 
 			_, _ = w.Write(bytes.Repeat(lie, segment.TileSize))
 		}
 		return lie != nil
-	}, s.mirrors[0])
-	return saved, open
+	}, mirror)
 }
 
 func TestAMirrorThatHidesWhereTheSavedLogEndsCostsNoSavedEntry(t *testing.T) {
@@ -133,8 +139,7 @@ func TestAMirrorThatHidesWhereTheSavedLogEndsIsMadeGoodByAReplica(t *testing.T) 
 
 func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) {
 	s, _, _ := hidingSavedEntries(t, false)
-	setDown(true, s.mirrors[1:]...)
-	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
+	s.withoutHonestMirrors()
 	refusal, _ := s.refused(audit.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 	s.draft()
@@ -164,6 +169,7 @@ func (s *scene) keepsWhole(saved round) {
 func (s *scene) withoutHonestMirrors() {
 	setDown(true, s.mirrors[1:]...)
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
+	s.options.FenceAnyway = true
 }
 
 func TestASavedRoundThatOnlyOneHonestMirrorHasIsKept(t *testing.T) {

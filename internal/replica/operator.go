@@ -42,7 +42,8 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.HandleFunc("POST "+delivery.SeededPath, r.serveSeeded)
 
 	mux.Handle(operator.PathReport, g.ForOperators(r.serveReport))
-	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.serveRules))
+	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.allKnow(func(report *operator.Report) int { return int(report.Rules) })))
+	mux.Handle("POST "+operator.PathLines, g.ForOperators(r.allKnow(func(report *operator.Report) int { return report.Lines })))
 	mux.Handle(operator.PathMetrics, g.ForOperators(r.metrics.handler().ServeHTTP))
 	mux.Handle(operator.PathHeap, g.ForOperators(pprof.Handler("heap").ServeHTTP))
 	mux.Handle(operator.PathProfile, g.ForOperators(pprof.Profile))
@@ -71,7 +72,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 }
 
 func (r *Replica) serveReport(w http.ResponseWriter, _ *http.Request) {
-	report := operator.Report{Status: r.Status(), Rules: rules.Version}
+	report := operator.Report{Status: r.Status(), Rules: rules.Version, Lines: trust.Lines}
 	if l := r.line.Load(); l != nil {
 		report.Records = l.tip().chain.Records(1)
 		for _, p := range *l {
@@ -88,43 +89,42 @@ func (r *Replica) serveReport(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, report)
 }
 
-// serveRules asks the other replicas on the operator's behalf, who may be unable to reach them.
-func (r *Replica) serveRules(w http.ResponseWriter, req *http.Request) {
-	ctx, cancel := context.WithTimeout(req.Context(), operatorTimeout)
-	defer cancel()
-	var version uint32
-	if err := json.NewDecoder(io.LimitReader(req.Body, 32)).Decode(&version); err != nil {
-		http.Error(w, "give a version of the rules, in decimal", http.StatusBadRequest)
-		return
-	}
-	all, ctx := errgroup.WithContext(ctx)
-	for id := uint64(1); id <= uint64(r.group.Size()); id++ {
-		all.Go(func() error {
-			if err := r.knowsRules(ctx, id, version); err != nil {
-				return fmt.Errorf("the replica at %s: %w", r.group.Client(id).Addr, err)
-			}
-			return nil
-		})
-	}
-	if err := all.Wait(); err != nil {
-		http.Error(w, err.Error(), http.StatusConflict)
+// allKnow asks the other replicas which version of something they know, on behalf of the operator, who may be unable to reach them.
+func (r *Replica) allKnow(known func(*operator.Report) int) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		ctx, cancel := context.WithTimeout(req.Context(), operatorTimeout)
+		defer cancel()
+		var version int
+		if err := json.NewDecoder(io.LimitReader(req.Body, 32)).Decode(&version); err != nil {
+			http.Error(w, "give a version, in decimal", http.StatusBadRequest)
+			return
+		}
+		all, ctx := errgroup.WithContext(ctx)
+		for id := uint64(1); id <= uint64(r.group.Size()); id++ {
+			all.Go(func() error {
+				report, err := r.versionsOf(ctx, id)
+				if err == nil && known(report) < version {
+					err = fmt.Errorf("its release does not know version %d", version)
+				}
+				if err != nil {
+					return fmt.Errorf("the replica at %s: %w", r.group.Client(id).Addr, err)
+				}
+				return nil
+			})
+		}
+		if err := all.Wait(); err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		}
 	}
 }
 
-func (r *Replica) knowsRules(ctx context.Context, id uint64, version uint32) error {
-	known := uint32(rules.Version)
-	if id != r.group.Self() {
-		other := operator.Client{Client: r.group.Client(id)}
-		report, err := other.Report(ctx)
-		if err != nil {
-			return err
-		}
-		known = report.Rules
+// versionsOf returns a report with at least a replica's Rules and Lines.
+func (r *Replica) versionsOf(ctx context.Context, id uint64) (*operator.Report, error) {
+	if id == r.group.Self() {
+		return &operator.Report{Rules: rules.Version, Lines: trust.Lines}, nil
 	}
-	if known < version {
-		return fmt.Errorf("its release does not know version %d", version)
-	}
-	return nil
+	other := operator.Client{Client: r.group.Client(id)}
+	return other.Report(ctx)
 }
 
 // atLeader runs an operator's request, which must be safe to repeat, at whichever replica leads.

@@ -405,6 +405,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [record-before-a-purchase-is-never-revised](record-before-a-purchase-is-never-revised.md) | A resumed `watch` never revises the seller's record from before a purchase |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
 | [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
+| [record-is-signed-for-mirrors-that-are-gone](record-is-signed-for-mirrors-that-are-gone.md) | The trustees signed a record that could never open |
 | [record-known-k1-unwitnessed-round-applied](record-known-k1-unwitnessed-round-applied.md) | A recovery applied a round that no quorum had witnessed |
 | [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch (open where there are no votes) |
 | [record-known-k15-frozen-replica-not-refused](record-known-k15-frozen-replica-not-refused.md) | In an outage, changes went to a frozen replica and ended unknown |
@@ -419,6 +420,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recover-again-without-log-key-fences-new-epoch](recover-again-without-log-key-fences-new-epoch.md) | The same `recover`, run without its `log.key`, fenced the recovered registry |
 | [recover-calls-an-open-epoch-no-quorum](recover-calls-an-open-epoch-no-quorum.md) | `recover` asked for more cosigners when its epoch was open already |
 | [recover-cannot-resume-with-skip-mirror](recover-cannot-resume-with-skip-mirror.md) | A recovery could not be run again with `--skip-mirror` |
+| [recover-exits-0-with-a-replica-undelivered](recover-exits-0-with-a-replica-undelivered.md) | `recover` exited 0 though a replica had no seed |
+| [recover-fences-before-it-tries-the-ruling](recover-fences-before-it-tries-the-ruling.md) | `recover` stopped writes, and only then refused its ruling |
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
 | [recover-remakes-registrar-key-before-copies-are-read](recover-remakes-registrar-key-before-copies-are-read.md) | A registrar's key that left while the trustees signed was made anew |
 | [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
@@ -544,6 +547,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
+| [sign-forgets-a-failed-check](sign-forgets-a-failed-check.md) | `trustee sign` signed a record that the check had called wrong |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
 | [signed-record-loses-its-head](signed-record-loses-its-head.md) | No recovery could finish once the one mirror with the open round was lost |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/durable"
 )
 
 // A Dir is the directory of one generated history.
@@ -56,7 +56,7 @@ func (d Dir) prepare(bytes uint64) error {
 	if err := os.MkdirAll(string(d), 0o755); err != nil {
 		return err
 	}
-	if free, err := machine.FreeDisk(string(d)); err == nil && free < bytes {
+	if free, err := durable.Free(string(d)); err == nil && free < bytes {
 		return fmt.Errorf("this history needs about %.1f GB, and %s has %.1f GB free: make room or ask for fewer changes",
 			float64(bytes)/1e9, d, float64(free)/1e9)
 	}

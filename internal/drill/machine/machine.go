@@ -14,15 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
-
-// FreeDisk returns the bytes that can still be written in dir.
-func FreeDisk(dir string) (uint64, error) {
-	var stat unix.Statfs_t
-	err := unix.Statfs(dir, &stat)
-	return stat.Bavail * uint64(stat.Bsize), err
-}
 
 // eachFile visits the regular files under dir, once however many links they have.
 func eachFile(dir string, visit func(path string, info fs.FileInfo) error) error {

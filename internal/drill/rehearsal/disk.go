@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/durable"
 )
 
 // New replicas copy the log from the suspect disks as soon as they start, and five
@@ -35,7 +36,7 @@ func (r *run) checkRoom() error {
 	if r.Machines.replicasAreRemote() {
 		needed = states/(history.Replicas+1) + lastReserve
 	}
-	if free, err := machine.FreeDisk(string(r.Dir)); err == nil && free < needed {
+	if free, err := durable.Free(string(r.Dir)); err == nil && free < needed {
 		return fmt.Errorf("recovering this history needs about %.1f GB, and %s has %.1f GB free: make room", float64(needed)/1e9, r.Dir, float64(free)/1e9)
 	}
 	return nil
@@ -53,7 +54,7 @@ func (r *run) watchDisk(ctx context.Context, cancel context.CancelCauseFunc) {
 			return
 		case <-tick.C:
 		}
-		if free, err := machine.FreeDisk(string(r.Dir)); err == nil && free < lastReserve {
+		if free, err := durable.Free(string(r.Dir)); err == nil && free < lastReserve {
 			cancel(fmt.Errorf("the disk of %s is nearly full, so the rehearsal was stopped: make room, starting with %s", r.Dir, r.Dir.Scratch()))
 		}
 	}

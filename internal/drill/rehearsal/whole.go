@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -42,7 +43,7 @@ func (r *run) checkRoomForWhole() error {
 		return err
 	}
 	needed := one*(history.Replicas+1)*21/20 + lastReserve // the index adds a few percent
-	if free, err := machine.FreeDisk(string(r.Dir)); err == nil && free < needed {
+	if free, err := durable.Free(string(r.Dir)); err == nil && free < needed {
 		return fmt.Errorf("filling every replica needs about %.1f GB, and %s has %.1f GB free: make room, or use a shorter history", float64(needed)/1e9, r.Dir, float64(free)/1e9)
 	}
 	return nil

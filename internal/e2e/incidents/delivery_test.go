@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 )
@@ -17,10 +18,10 @@ func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 	s.Check(s.Kill(s.Replicas...))
 	replica := s.Replicas[0]
 	flags := []string{"--source", s.Disk, "--deliver", must(sig.ReadKeyFile(replica.Key)).Public().String() + "@" + replica.Peer}
-	missed := func() bool {
-		return bytes.Contains(s.Recover(0, flags...).All, []byte(`"undelivered":["`+replica.Peer))
+	missed := func(status int) bool {
+		return bytes.Contains(s.Recover(status, flags...).All, []byte(`"undelivered":["`+replica.Peer))
 	}
-	if !missed() {
+	if !missed(command.UnfinishedStatus) {
 		t.Fatal("a replica that is down is not reported")
 	}
 
@@ -34,12 +35,12 @@ func TestAReplicaThatMissedItsSeedGetsItFromASecondRunAndKeepsIt(t *testing.T) {
 			t.Fatal("the replica does not wait:", replica.LogTail())
 		}
 	}
-	if missed() {
+	if missed(0) {
 		t.Fatal("the second run did not deliver the seed")
 	}
 	s.Check(s.WaitServing(s.Context()))
 	s.JSON(0, "pool", "add", "203.0.113.0/24", "--trust", s.Trust, "--key", s.NewPoolKey)
-	if missed() {
+	if missed(0) {
 		t.Error("a replica that serves the new epoch is listed as undelivered")
 	}
 

@@ -62,7 +62,7 @@ func TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom(t *testing.T) {
 	failures := map[string]bool{}
 	for size := must(ballast.Stat()).Size(); ; size -= *smallStep {
 		s.Check(ballast.Truncate(size))
-		cmd := s.Command(s.RecoverArgs("--source", s.Disk)...)
+		cmd := s.Command(s.RecoverArgs("--source", s.Disk, "--fence-anyway")...) // or no step would meet the full disk
 		out, err := cmd.CombinedOutput()
 		if err == nil {
 			break

@@ -1,13 +1,9 @@
 package irregular
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +17,6 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/trust"
 )
 
 func TestMain(m *testing.M) { site.Main(m) }
@@ -241,35 +236,5 @@ func TestAFloodOfWideRecordsIsVoidedByOneLineAndStopsNobodysLookups(t *testing.T
 	ruling := s.Ruling(fmt.Sprintf(`{"stolen": [{"key": %q, "from": 0}]}`, s.buyerKey.Public()))
 	if r := s.Recover(0, "--ruling", ruling); r.Quarantined != 3999+1 {
 		t.Errorf("%d are quarantined, not the flood and BUYER's enrolment", r.Quarantined)
-	}
-}
-
-func TestNothingIsFencedForALineThatTheCosignersCannotRead(t *testing.T) {
-	s := found(t)
-	s.flood()
-	s.says(audit.FoundStatus, "IRREGULAR:   3999", s.auditArgs()...)
-	// Three witnesses of the seven answer as release 0.3.0 did.
-	addresses := map[string]string{}
-	for _, w := range s.Founding.Current().Config.Witnesses.Members[:3] {
-		proxy := httputil.NewSingleHostReverseProxy(site.Must(url.Parse(w.URL)))
-		proxy.ModifyResponse = func(r *http.Response) error {
-			if !strings.HasSuffix(r.Request.URL.Path, "/status") {
-				return nil
-			}
-			var status map[string]json.RawMessage
-			err := json.NewDecoder(r.Body).Decode(&status)
-			delete(status, "lines")
-			r.Body = io.NopCloser(strings.NewReader(string(site.Must(json.Marshal(status)))))
-			r.Header.Del("Content-Length")
-			return err
-		}
-		addresses[w.Name] = s.Mock("127.0.0.1:0", proxy.ServeHTTP)
-	}
-	chain := s.Founding.WithAddresses(trust.Addresses{Cosigners: addresses})
-	s.Trust = filepath.Join(t.TempDir(), "trust")
-	s.Check(os.WriteFile(s.Trust, chain.Marshal(), 0o644))
-	s.Refused(audit.OldCosigners, []string{"upgraded"}, "--irregular", "void")
-	if s.has(recovery.FenceFile) {
-		t.Fatal("a fence was drafted")
 	}
 }

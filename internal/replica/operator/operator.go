@@ -22,6 +22,7 @@ const (
 	PathUpkeep  = "/operator/upkeep"  // takes a signed upkeep record
 	PathPause   = "/operator/pause"   // takes a Pausing
 	PathRules   = "/operator/rules"   // takes a version of the rules, and fails unless every replica knows it
+	PathLines   = "/operator/lines"   // the same, for a number of trust.Lines
 	PathMetrics = "/operator/metrics" // returns Prometheus text
 	PathProfile = "/operator/profile" // returns a CPU profile, of ?seconds=
 	PathHeap    = "/operator/heap"    // returns a heap profile
@@ -39,6 +40,8 @@ type Report struct {
 	Records []*trust.Record `json:"records"`
 	// Rules is the newest version of the rules that it knows.
 	Rules uint32 `json:"rules"`
+	// Lines is its trust.Lines, or 0 at release 0.7.0.
+	Lines int `json:"lines"`
 }
 
 // A Replacement gives the place of the replica with key Old to New.
@@ -82,6 +85,12 @@ func (c *Client) Report(ctx context.Context) (*Report, error) {
 // AllKnowRules fails unless every replica says that it knows a version of the rules.
 func (c *Client) AllKnowRules(ctx context.Context, version uint32) error {
 	_, err := c.Call(ctx, PathRules, fmt.Append(nil, version))
+	return err
+}
+
+// AllKnowLines fails unless every replica says that it reads records with these trust.Lines.
+func (c *Client) AllKnowLines(ctx context.Context, lines int) error {
+	_, err := c.Call(ctx, PathLines, fmt.Append(nil, lines))
 	return err
 }
 

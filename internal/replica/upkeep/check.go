@@ -3,21 +3,18 @@ package upkeep
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -25,9 +22,6 @@ import (
 func (j *Job) check(next *trust.Config, report *operator.Report) error {
 	if err := found.CheckUndoesNothing(next, j.RosterEpoch, j.Chain); err != nil {
 		return err
-	}
-	if len(j.Chain.Current().Record.Config.Changes(next)) == 0 {
-		return errors.New("nothing would change, so nothing was done")
 	}
 	if err := j.Chain.CheckNextConfig(next, entry.Setup{}, rules.Ruling{}); err != nil {
 		return err
@@ -61,7 +55,7 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 //
 // It returns the chain with the new URL of each cosigner that answered at one,
 // since that cosigner may have left its old URL already.
-func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.Config) (*trust.Chain, error) {
+func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.Config) (*trust.Chain, *cosigners.Roll, error) {
 	addresses := j.Chain.Addresses()
 	moved := addresses.Outlasting(&j.Chain.Current().Record.Config, next).Cosigners
 	var mirrors []string
@@ -69,54 +63,44 @@ func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.C
 		mirrors = append(mirrors, cmp.Or(moved[m.Name], m.URL))
 	}
 	if exposed, err := direct.CheckURLs(ctx, mirrors); len(mirrors)-exposed < next.Mirrors.Quorum {
-		return nil, fmt.Errorf("the next epoch would have too few mirrors that can be sent documents:\n%w", err)
+		return nil, nil, fmt.Errorf("the next epoch would have too few mirrors that can be sent documents:\n%w", err)
 	}
 	reached := map[string]string{}
 	maps.Copy(reached, addresses.Cosigners)
-	for _, group := range []*trust.Group{&next.Witnesses, &next.Mirrors} {
-		members := slices.Clone(group.Members)
-		for i, c := range members {
-			members[i].URL = cmp.Or(moved[c.Name], c.URL)
+	roll := cosigners.CallRoll(ctx, client, j.Chain, next)
+	for _, group := range []*cosigners.RollGroup{roll.Witnesses, roll.Mirrors} {
+		if err := group.AwaitQuorum(cosigners.Grace); err != nil {
+			return nil, nil, fmt.Errorf("start more cosigners, or correct their keys and URLs, since %w", err)
 		}
-		poll := cosigners.Ask(ctx, members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
-			status, err := cosigners.StatusBeforeFence(ctx, client, j.Chain, c)
-			if err == nil && group == &next.Mirrors {
-				err = checkIsMirror(ctx, c)
-			}
-			return status, err
-		})
-		enough := func() bool { return len(poll.Replies) >= group.Quorum }
-		poll.Wait(enough, cosigners.Grace)
-		if !enough() {
-			return nil, fmt.Errorf("the next epoch would have %d of the %d cosigners that it needs: start the others, or correct their keys and URLs:\n%.2000s",
-				len(poll.Replies), group.Quorum, listFaults(poll.Errors))
-		}
-		for _, c := range members {
-			_, answered := poll.Replies[c.Name]
+		for _, c := range group.Members {
+			_, answered := group.Replies[c.Name]
 			if present, role := j.Chain.Current().CosignerByKey(c.Key); answered && role != trust.NoRole {
 				reached[present.Name] = c.URL
 			}
 		}
 	}
 	addresses.Cosigners = reached
-	return j.Chain.WithAddresses(addresses), nil
+	return j.Chain.WithAddresses(addresses), roll, nil
 }
 
-// checkIsMirror tells a mirror from a witness, whose status looks the same.
-// A mirror refuses documents to a stranger, and a witness has no such path.
-func checkIsMirror(ctx context.Context, c trust.Cosigner) error {
-	_, err := archive.NewRemote(c.URL, nil, nil).Get(ctx, archive.DocumentsPath, 1<<12)
-	if reply, ok := errors.AsType[*archive.StatusError](err); ok && reply.Code == http.StatusNotFound {
-		return fmt.Errorf("%s is a witness, and keeps no copy of the log", c.URL)
-	}
-	return nil
-}
+// rollPatience is how long slow cosigners get to say that they are upgraded. Writes go on meanwhile.
+const rollPatience = 10 * time.Second
 
-func listFaults(byName map[string]error) string {
-	var faults []string
-	for name, err := range byName {
-		faults = append(faults, fmt.Sprintf("%s: %v", name, err))
+// takesV2 reports whether the next record is of version 2, which opens an epoch of the new kind.
+// Nodes that cannot read it would stop, so an older registry changes over only once they can.
+func (j *Job) takesV2(ctx context.Context, roll *cosigners.Roll) bool {
+	if j.Chain.Current().Record.V2 {
+		return true
 	}
-	slices.Sort(faults)
-	return strings.Join(faults, "\n")
+	const stays = "the next epoch stays of the old kind, since "
+	if err := j.Replica.AllKnowLines(ctx, trust.LinesV2); err != nil {
+		j.Log.Printf(stays+"the new kind needs every replica upgraded and running: %v", err)
+		return false
+	}
+	if behind := roll.NotKnowingV2(rollPatience); behind != nil {
+		j.Log.Printf(stays+"these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
+		return false
+	}
+	j.Log.Printf("epoch %d: its record is of version 2, which programs of release 0.7.0 cannot read", j.Chain.Current().Number+1)
+	return true
 }

@@ -72,7 +72,7 @@ func (j *Job) renewEvidence(ctx context.Context, record *trust.Record) error {
 	}
 	client := cosign.NewClient(nil)
 	defer client.Close()
-	reached, err := j.rollCall(ctx, client, &record.Config)
+	reached, _, err := j.rollCall(ctx, client, &record.Config)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func TestUpkeepDoesNotMoveMirrorsToPlainHTTP(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // so that nothing is dialled
-	if _, err := job.rollCall(ctx, cosign.NewClient(nil), &next); !errors.Is(err, direct.ErrPlain) {
+	if _, _, err := job.rollCall(ctx, cosign.NewClient(nil), &next); !errors.Is(err, direct.ErrPlain) {
 		t.Fatal(err)
 	}
 }

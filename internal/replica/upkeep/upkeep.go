@@ -16,6 +16,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -183,9 +184,13 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	}
 	client := cosign.NewClient(nil)
 	defer client.Close()
-	reached, err := j.rollCall(ctx, client, &config)
+	reached, roll, err := j.rollCall(ctx, client, &config)
 	if err != nil {
 		return nil, err
+	}
+	v2 := j.takesV2(ctx, roll)
+	if v2 == epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
+		return nil, errors.New("nothing would change, so nothing was done")
 	}
 	auditor := j.auditor(client, reached, &config)
 	if err := auditor.Sources.Check(); err != nil {
@@ -219,6 +224,6 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("epoch %d is fenced, so writes have stopped: %w", epoch.Number, err)
 	}
-	record.Config = config
+	record.V2, record.Config = v2, config
 	return record, nil
 }

@@ -45,6 +45,11 @@ func dialReplica(t *testing.T, report operator.Report) *operator.Client {
 			http.Error(w, "a replica is not upgraded", http.StatusConflict)
 		}
 	})
+	mux.HandleFunc(operator.PathLines, func(w http.ResponseWriter, _ *http.Request) {
+		if report.Lines < trust.LinesV2 {
+			http.Error(w, "a replica is not upgraded", http.StatusConflict)
+		}
+	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -145,6 +150,28 @@ func TestNewestRulesAreNamedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	}
 }
 
+func TestAnUpkeepChangesOverOnlyOnceEveryReplicaAndEnoughWitnessesKnowTheNewKind(t *testing.T) {
+	for name, c := range map[string]struct {
+		lines, down int
+		want        bool
+	}{
+		"all are upgraded":           {trust.Lines, 0, true},
+		"a replica is not":           {0, 0, false},
+		"no witness would be spared": {trust.Lines, 1, false},
+	} {
+		job, witnesses := keyRotation(t, rules.Version, operator.Report{Lines: c.lines})
+		for _, w := range witnesses[:c.down] {
+			w.Stop()
+		}
+		client := cosign.NewClient(nil)
+		t.Cleanup(client.Close)
+		_, roll, err := job.rollCall(t.Context(), client, &job.Chain.Current().Config)
+		if err != nil || job.takesV2(t.Context(), roll) != c.want {
+			t.Errorf("%s: want %v; %v", name, c.want, err)
+		}
+	}
+}
+
 func TestWitnessThatMovedIsFencedAtItsNewURL(t *testing.T) {
 	job, witnesses := keyRotation(t, rules.Version, operator.Report{})
 	next := job.Chain.Current().Config.Clone()
@@ -156,7 +183,7 @@ func TestWitnessThatMovedIsFencedAtItsNewURL(t *testing.T) {
 	witnesses[4].Stop()
 	client := cosign.NewClient(nil)
 	defer client.Close()
-	reached, err := job.rollCall(t.Context(), client, &next)
+	reached, _, err := job.rollCall(t.Context(), client, &next)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -179,7 +206,7 @@ func TestCosignersWhoseDisksTakeNoWriteDoNotPassTheRollCall(t *testing.T) {
 	next := job.Chain.Current().Config.Clone()
 	client := cosign.NewClient(nil)
 	defer client.Close()
-	if _, err := job.rollCall(t.Context(), client, &next); err == nil || !strings.Contains(err.Error(), "takes no write") {
+	if _, _, err := job.rollCall(t.Context(), client, &next); err == nil || !strings.Contains(err.Error(), "takes no write") {
 		t.Errorf("with 3 of the 4 that it needs, got %v", err)
 	}
 }
