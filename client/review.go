@@ -155,8 +155,12 @@ func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
 		r.warn("an order needs %d trustees, and %d have signed", epoch.Config.TrusteeQuorum, trustees)
 	}
 	transfer, isTransfer := change.Op.(*entry.Transfer)
-	if r.labelContacts(pool) == 0 && !order && (isTransfer || change.Op.Code() == entry.CodeEnrol) {
-		r.warn("the registrar has not signed")
+	if r.labelContacts(pool) == 0 && !order {
+		if needed, err := c.needsRegistrar(ctx, change.Op); err != nil {
+			return nil, err
+		} else if needed {
+			r.warn("the registrar has not signed")
+		}
 	}
 	if change.Op.Code() == entry.CodeEnrol {
 		return r, nil

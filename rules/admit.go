@@ -94,7 +94,7 @@ func admit(d *meter, a *Act, now time.Time) error {
 	}
 	err := admitValid(d, trial, out, now)
 	if err == nil {
-		err = admitFields(d, a, out.Order, trial.record)
+		err = admitFields(d, a, out.Order)
 	}
 	if d.exhausted() {
 		return ErrTooWide

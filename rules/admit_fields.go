@@ -2,11 +2,9 @@ package rules
 
 import (
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 )
 
@@ -16,40 +14,35 @@ import (
 // RefusedValue is the code of a refusal to write a value that breaks its field's standard.
 const RefusedValue = "bad-value"
 
-// admitFields judges what a valid change would write to public fields. is is the record that a record change leaves.
-func admitFields(d *meter, a *Act, order bool, is Record) error {
-	m := admission{d, a, order}
+// admitFields judges what a valid change would write to public fields, or do with them.
+func admitFields(d *meter, a *Act, order bool) error {
+	var needsApproval string
 	switch op := a.Op.(type) {
 	case *entry.Enrol:
 		return checkValues(op.Fields, func(string, string) bool { return false })
+	case *entry.Transfer:
+		if !order && mayHaveNewCountry(d, op.To, a.Stamp) {
+			return refuse(RefusedConflict, "the buyer may have changed its country, which these numbers would get, after this transfer was drafted: draft it again")
+		}
 	case *entry.SetFields:
 		holder, _ := d.Holder(op.Holder)
-		stored := func(name, value string) bool { return holder.Fields.Get(name) == value }
-		if err := checkValues(op.Fields, stored); err != nil || op.Holder == entry.Pool {
+		if err := checkValues(op.Fields, func(name, value string) bool { return holder.Fields.Get(name) == value }); err != nil {
 			return err
 		}
-		for name, value := range op.Fields.All() {
-			// The statistics give numbers that were transferred their holder's country.
-			if !stored(name, value) && (slices.Contains(fields.HolderFacts, name) || name == "country" && hasReceived(d, op.Holder)) {
-				return m.approved("a change to a holder's " + name)
-			}
-		}
+		needsApproval = fields.HolderApproval(op, holder.Fields.Get, func() bool { return hasReceived(d, op.Holder) })
 	case *entry.RecordOp:
 		stored := func(name, value string) bool {
-			runs := runsOf(op, d.Record(op.Name), name)
-			return len(runs) == 1 && runs[0] == run{op.Addresses, value}
+			return !slices.ContainsFunc(fields.Over(op.Addresses, facts{d}.Pieces(op.Name)), func(p fields.Piece) bool { return p.Get(name) != value })
 		}
-		if err := checkValues(op.Fields, stored); err != nil || op.Holder == entry.Pool {
+		if err := checkValues(op.Fields, stored); err != nil {
 			return err
 		}
-		if op.Name.Kind == entry.KindHolding {
-			return m.holdingFacts(op, is)
-		}
-		if status, _ := fieldIn(op.Fields, "status"); fields.GivenByRegistry(status) && !stored("status", status) && !hasStatus(d, op.Addresses, status) {
-			return m.approved("an assignment with the status " + rpsl.Word(status))
-		}
+		needsApproval = fields.RecordApproval(facts{d}, op)
 	}
-	return nil
+	if needsApproval == "" {
+		return nil
+	}
+	return admission{d, a, order}.approved(needsApproval)
 }
 
 // checkValues refuses a value that breaks its standard. One that is stored already
@@ -66,51 +59,47 @@ func checkValues(written entry.Fields, stored func(name, value string) bool) err
 	return nil
 }
 
-// holdingFacts requires approval if a holding's own record would come to say something else, or nothing, in one of the registry's facts.
-func (m admission) holdingFacts(op *entry.RecordOp, is Record) error {
-	was := m.d.Record(op.Name)
-	for _, name := range fields.HoldingFacts {
-		if !slices.Equal(runsOf(op, was, name), runsOf(op, is, name)) {
-			return m.approved("a change to a holding's " + name)
+// facts is the state as a fields.Registry.
+type facts struct{ Reader }
+
+func (f facts) Pieces(name entry.Name) []fields.Piece { return livePieces(name, f.Record(name)) }
+
+func (f facts) Own(r number.Range) []fields.Piece {
+	for name, rec := range f.Records(number.Single(r.Family, r.First)) {
+		if name.Kind != entry.KindHolding {
+			continue
+		}
+		if pieces := livePieces(name, rec); fields.HasFirst(pieces, r) {
+			return pieces
 		}
 	}
 	return nil
 }
 
-// A run is adjacent numbers at which a field has one value.
-type run struct {
-	number.Range
-	value string
+func (f facts) Country(id entry.HolderID) string {
+	holder, _ := f.Holder(id)
+	return holder.Fields.Get("country")
 }
 
-// runsOf returns where, among op's addresses, a record has a field.
-func runsOf(op *entry.RecordOp, rec Record, name string) (runs []run) {
-	for p := range rec.Pieces(op.Name) {
-		part, overlaps := p.Range.Intersect(op.Addresses)
-		if !overlaps {
-			continue
-		}
-		value, last := p.Cell.Open().Fields.Get(name), len(runs)-1
-		switch {
-		case value == "":
-		case last >= 0 && runs[last].value == value && runs[last].Abuts(part):
-			runs[last].Last = part.Last
-		default:
-			runs = append(runs, run{part, value})
+func livePieces(name entry.Name, rec Record) (pieces []fields.Piece) {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Live() {
+			pieces = append(pieces, fields.Piece{Range: p.Range, Get: p.Cell.Open().Fields.Get})
 		}
 	}
-	return runs
+	return pieces
 }
 
-// hasStatus reports whether a holding's own record gives all of r that status, as it does for the parts of legacy numbers.
-func hasStatus(d Reader, r number.Range, status string) bool {
-	for name, rec := range d.Records(number.Single(r.Family, r.First)) {
-		if name.Kind != entry.KindHolding {
-			continue
-		}
-		runs := runsOf(&entry.RecordOp{Name: name, Addresses: r}, rec, "status")
-		if len(runs) == 1 && runs[0].Range == r && strings.EqualFold(rpsl.Word(runs[0].value), rpsl.Word(status)) {
-			return true
+// mayHaveNewCountry reports whether a holder may have set its country alone, after the registrar saw a
+// transfer to it. Its signer chooses a field's stamp, so only the holder's last write tells when.
+func mayHaveNewCountry(d *meter, id entry.HolderID, drafted entry.Stamp) bool {
+	holder, _ := d.Holder(id)
+	if id == entry.Pool || holder.Last.Index < drafted.Seen {
+		return false
+	}
+	for f := range holder.Fields.Rows() {
+		if string(f.Name) == "country" {
+			return f.Stamp != entry.Stamp{} && !hasReceived(d, id)
 		}
 	}
 	return false

@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -82,6 +83,65 @@ func TestAnAssignmentCannotClaimThatTheRegistryGaveItOut(t *testing.T) {
 	l.want("", l.draft(l.write(entry.CodeCreateRecord, entry.KindHolding, "10.0/16", map[string]string{"status": "LEGACY"}), alice, registrar))
 	l.want("", assign("10.0.10/24", "legacy"))
 	l.want(rules.RefusedApproval, assign("10.0.11/24", "ASSIGNED PI"))
+}
+
+func TestAnAssignmentCannotStandInForItsHoldingWithOtherFacts(t *testing.T) {
+	l := newLeader(t)
+	l.want("", l.draft(l.write(entry.CodeCreateRecord, entry.KindHolding, "10.0/16", map[string]string{"status": "ALLOCATED PA", "country": "KE"}), alice, registrar))
+	write := func(action entry.Code, numbers string, pairs ...string) *entry.RecordOp {
+		values := map[string]string{}
+		for pair := range slices.Chunk(pairs, 2) {
+			values[pair[0]] = pair[1]
+		}
+		return l.write(action, entry.KindAssignment, numbers, values)
+	}
+	const create, edit = entry.CodeCreateRecord, entry.CodeEditRecord
+	for _, pairs := range [][]string{
+		{"delegated-status", "allocated"}, {"delegated-date", "19850101"}, {"delegated-country", "US"},
+		{"status", "ALLOCATED PA", "country", "US"}, {"status", "ALLOCATED PA", "country", "KE\nUS"}, {"status", "ALLOCATED PA", "created", "1985-01-01"},
+	} {
+		l.want(rules.RefusedApproval, l.draft(write(create, "10.0/16", pairs...), alice))
+	}
+	// Nor in two steps, in either order.
+	l.want("", l.draft(write(create, "10.0/16", "status", "ALLOCATED PA", "country", "KE"), alice))
+	l.want(rules.RefusedApproval, l.draft(write(edit, "10.0/16", "country", "US"), alice))
+	l.want("", l.draft(write(create, "10.0/17", "country", "US"), alice))
+	l.want(rules.RefusedApproval, l.draft(write(edit, "10.0/17", "status", "ALLOCATED PA"), alice))
+
+	// What the registrar approved may be written again, and edited elsewhere.
+	approved := []string{"status", "ASSIGNED PI", "country", "UG"}
+	l.want("", l.draft(write(create, "10.0.9/24", approved...), alice, registrar))
+	l.want("", l.draft(write(edit, "10.0.9/24", append(approved, "netname", "NEW")...), alice))
+	l.want(rules.RefusedApproval, l.draft(write(edit, "10.0.9/24", "country", "US"), alice))
+
+	// An AS number has one aut-num, whatever its status.
+	l.want("", l.draft(&entry.SetFields{Holder: l.a, Fields: entry.Fields{}.With("country", "KE")}, alice, registrar))
+	l.want("", l.draft(&entry.AddNumbers{Range: block("AS1-AS9")}, registrar))
+	l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block("AS1-AS9")}, registrar, alice))
+	l.want("", l.draft(write(create, "AS2", "status", "ASSIGNED", "country", "KE"), alice))
+	l.want(rules.RefusedApproval, l.draft(write(edit, "AS2", "country", "US"), alice))
+	l.want(rules.RefusedApproval, l.draft(write(edit, "AS2", "created", "1985-01-01"), alice))
+}
+
+func TestABuyerCannotChangeItsCountryOnceTheRegistrarHasSigned(t *testing.T) {
+	l := newLeader(t)
+	allocate := func() *rules.Act {
+		return l.draft(&entry.Transfer{From: entry.Pool, To: l.b, Range: block("10.1/16")}, registrar, bob)
+	}
+	backdated := l.draft(&entry.SetFields{Holder: l.b, Fields: entry.Fields{}.With("country", "US")}, bob)
+	l.want("", l.draft(l.record(entry.CodeEditRecord, "10.0.0/23", "second"), alice))
+	signed := allocate()
+	l.want("", backdated)
+	l.want(rules.RefusedConflict, signed)
+	l.want("", allocate())
+
+	// A buyer that has its country from its enrolment may edit meanwhile.
+	newcomer := enrol("GAMMA", bob)
+	newcomer.Fields = entry.NewFields(map[string]string{entry.FieldHandle: "GAMMA", "country": "KE"})
+	id := l.want("", l.draft(newcomer, bob, registrar))
+	signed = l.draft(&entry.Transfer{From: entry.Pool, To: id, Range: block("10.2/16")}, registrar, bob)
+	l.want("", l.draft(&entry.SetFields{Holder: id, Fields: entry.Fields{}.With("descr", "new")}, bob))
+	l.want("", signed)
 }
 
 func TestAHoldersNameAndTheCountryOfItsAllocationsNeedTheRegistrar(t *testing.T) {

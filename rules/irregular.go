@@ -169,12 +169,8 @@ func HasLapsed(op *entry.Transfer, at time.Time) bool {
 }
 
 func handleIn(fields entry.Fields) (handle string, named bool) {
-	return fieldIn(fields, entry.FieldHandle)
-}
-
-func fieldIn(fields entry.Fields, want string) (value string, named bool) {
 	for name, value, rest := fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
-		if string(name) == want {
+		if string(name) == entry.FieldHandle {
 			return string(value), true
 		}
 	}

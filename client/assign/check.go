@@ -1,14 +1,20 @@
 package assign
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 // mostProblems is how many are listed at once.
@@ -65,6 +71,29 @@ func checkPruned(found matching, rows []Row) error {
 		if was, ok := pruned[row.Range]; ok && row.Bare && len(found.pieces[row.Range]) == 0 {
 			return fmt.Errorf("line %d: its range is the one number %s, so pruning would delete %s, which starts there; %s", row.Line, row.Range, was, spellOut(row.Range))
 		}
+	}
+	return nil
+}
+
+// checkApproved stops a plan with a step that the leader would refuse for want of the registrar's
+// signature, since by then a pruning would have deleted what that step was to replace.
+func checkApproved(ctx context.Context, c *client.Client, steps []Step, registry fields.Registry, keys []sig.PublicKey) error {
+	for _, step := range steps {
+		what := fields.RecordApproval(registry, step.Op)
+		if what == "" || step.Precaution {
+			continue
+		}
+		pool, err := c.Holder(ctx, entry.Pool.String())
+		if err != nil {
+			return err
+		}
+		isRegistrar := func(contact state.Contact) bool {
+			return contact.Roles&entry.RoleTransfer != 0 && slices.Contains(keys, contact.Key)
+		}
+		if slices.ContainsFunc(pool.Contacts, isRegistrar) || signers.Quorum(c.Chain().Current(), keys) {
+			return nil
+		}
+		return fmt.Errorf(`line %d: %s also needs the signature of a current registrar key; correct the row, or first draft it for the registrar with "record create" or "record edit", and --out`, step.Line, what)
 	}
 	return nil
 }

@@ -9,7 +9,9 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/approval"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -86,6 +88,8 @@ type Options struct {
 	// Omit names columns to leave out, and Publish those to publish although they
 	// are not known as public fields, or hold personal data.
 	Omit, Publish []string
+	// Signers are the keys that will sign. A row that states one of the registry's facts needs the registrar's among them.
+	Signers []sig.PublicKey
 }
 
 // NewPlan is Compare with no option but Prune.
@@ -118,10 +122,11 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	existing, err := c.Assignments(ctx, held...)
+	records, err := c.Records(ctx, held...)
 	if err != nil {
 		return nil, err
 	}
+	existing := slices.DeleteFunc(slices.Clone(records), func(r state.Record) bool { return r.Name.Kind != entry.KindAssignment })
 	found := match(existing, rows, options.Prune)
 	if err := cmp.Or(checkPruned(found, rows), checkRows(held, found.after(rows))); err != nil {
 		return nil, err
@@ -144,6 +149,9 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	plan.Steps = append(plan.Steps, edits...)
 	plan.guard(sent, found.kept(rows), edits)
+	if err := checkApproved(ctx, c, plan.Steps, approval.NewRecords(holder, records), options.Signers); err != nil {
+		return nil, err
+	}
 	return plan, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/sig"
 )
 
 type recordSync struct {
@@ -80,6 +81,13 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[1], err)
 	}
+	keys, err := readSigningKeys(s.keyFiles)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		s.allowed.Signers = append(s.allowed.Signers, key.Public())
+	}
 	c, err := s.open(cmd)
 	if err != nil {
 		return err
@@ -95,7 +103,7 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if s.dryRun {
 		err = foreseeRefusals(plan, &result)
 	} else {
-		err = s.apply(cmd, c, plan, &result)
+		err = s.apply(cmd, c, plan, keys, &result)
 	}
 	printErr := output(cmd, result, func(w io.Writer) { s.print(w, result) })
 	if err != nil || result.Saved == 0 {
@@ -119,13 +127,11 @@ func foreseeRefusals(plan *assign.Plan, result *syncResult) error {
 	return writeError{fmt.Errorf("%d change(s) cannot be made; for one, %w", len(refusals), refusals[0])}
 }
 
-func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, result *syncResult) error {
-	keys, err := readSigningKeys(s.keyFiles)
-	if err == nil && s.receipts != "" {
-		err = cmp.Or(os.MkdirAll(s.receipts, 0o755), outfile.Check(filepath.Join(s.receipts, "0.tlog-proof")))
-	}
-	if err != nil {
-		return err
+func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, keys []*sig.PrivateKey, result *syncResult) error {
+	if s.receipts != "" {
+		if err := cmp.Or(os.MkdirAll(s.receipts, 0o755), outfile.Check(filepath.Join(s.receipts, "0.tlog-proof"))); err != nil {
+			return err
+		}
 	}
 	surviveClosedOutput()
 	var keep func([]*receipt.Receipt) error

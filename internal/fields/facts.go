@@ -9,15 +9,15 @@ import (
 
 // The registry's facts are the fields that its statistics and answers give as its own word.
 var (
-	// HoldingFacts are those of a holding's own record.
-	HoldingFacts = []string{"status", "country", "created", rpsl.FieldRegistry, rpsl.FieldCountry, rpsl.FieldDate, rpsl.FieldStatus, rpsl.FieldTail}
-	// HolderFacts are a holder's legal name.
-	HolderFacts = []string{"name", "org-name"}
+	// holdingFacts are those of a holding's own record.
+	holdingFacts = []string{"status", "country", "created", rpsl.FieldRegistry, rpsl.FieldCountry, rpsl.FieldDate, rpsl.FieldStatus, rpsl.FieldTail}
+	// holderFacts are a holder's legal name.
+	holderFacts = []string{"name", "org-name"}
 )
 
-// GivenByRegistry reports whether a status says that the registry itself gave the numbers out.
+// givenByRegistry reports whether a status says that the registry itself gave the numbers out.
 // Plain ASSIGNED does not, since it is also the status of every IPv6 assignment.
-func GivenByRegistry(value string) bool {
+func givenByRegistry(value string) bool {
 	word := status(rpsl.Word(value))
 	return rpsl.Direct(word) && word != "ASSIGNED" || word == "DIRECT ALLOCATION" || word == "DIRECT ASSIGNMENT"
 }
