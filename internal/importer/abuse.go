@@ -39,11 +39,22 @@ func (l *loader) addContact(class, key string, p *paragraph) {
 // resolveAbuseContacts gives each organisation and object the mailbox of the contact that it names.
 func (l *loader) resolveAbuseContacts() {
 	for i := range l.orgs {
-		l.orgs[i].fields = l.withNamedMailbox(l.orgs[i].fields, l.orgs[i].at)
+		l.orgs[i].fields = l.withoutOmittedLinks(l.withNamedMailbox(l.orgs[i].fields, l.orgs[i].at))
 	}
 	for i := range l.objects {
-		l.objects[i].fields = l.withNamedMailbox(l.objects[i].fields, l.objects[i].at)
+		l.objects[i].fields = l.withoutOmittedLinks(l.withNamedMailbox(l.objects[i].fields, l.objects[i].at))
 	}
+}
+
+func (l *loader) withoutOmittedLinks(fields entry.Fields) entry.Fields {
+	for _, link := range contactLinks {
+		if l.omitted[link] {
+			values := fields.Map()
+			delete(values, link)
+			fields = entry.NewFields(values)
+		}
+	}
+	return fields
 }
 
 func (l *loader) withNamedMailbox(fields entry.Fields, at Place) entry.Fields {

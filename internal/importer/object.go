@@ -100,6 +100,7 @@ func (l *loader) addParagraph(p *paragraph) {
 const maxFields = 48 << 10
 
 // fields encodes all but the first attribute. Repeats become lines of one field.
+// A link to an abuse contact that is to be omitted stays until it has been followed.
 func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 	attrs := slices.Clone(p.attrs[1:])
 	slices.SortStableFunc(attrs, func(a, b attribute) int { return bytes.Compare(p.name(a), p.name(b)) })
@@ -115,7 +116,7 @@ func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 		if rpsl.Reserved(string(name)) {
 			return nil, fmt.Errorf("the attribute %q has a name that the import itself fills in; rename it", name)
 		}
-		if len(bytes.Trim(value, "\n")) > 0 && !l.omits(string(name)) {
+		if len(bytes.Trim(value, "\n")) > 0 && (!l.omits(string(name)) || slices.Contains(contactLinks, string(name))) {
 			fields = codec.AppendBytes(codec.AppendBytes(fields, name), value)
 		}
 		value = value[:0]

@@ -36,6 +36,21 @@ func TestAbuseMailboxesReachTheObjectsThatNameThem(t *testing.T) {
 	}
 }
 
+func TestOmittingTheLinkToAnAbuseContactLosesNoMailbox(t *testing.T) {
+	const contacts = "role: Desk\nnic-hdl: DESK1\nabuse-mailbox: abuse@alpha.example\n\nirt: IRT-A\nabuse-mailbox: irt@alpha.example\n"
+	const dump = "organisation: ALPHA\nabuse-c: DESK1\n\n" + alpha + "mnt-irt: IRT-A\n\ninetnum: 10.0.3.0/24\nabuse-c: DESK1\nabuse-mailbox: own@alpha.example\n"
+	options := Options{AcceptLoss: []string{LossOtherClasses}, Omit: contactLinks}
+	items, _ := contentsWith(t, options, dump, contacts)
+	expect(t, items, map[string]string{
+		"holder ALPHA":           `abuse-mailbox="abuse@alpha.example", handle="ALPHA", organisation="ALPHA"`,
+		"holding 10.0.0.0/16":    `abuse-mailbox="irt@alpha.example", org="ALPHA"`,
+		"assignment 10.0.3.0/24": `abuse-mailbox="own@alpha.example"`,
+	})
+	if _, err := loadWith(t, options, dump); err == nil || !strings.Contains(err.Error(), "--accept-loss abuse-contacts") {
+		t.Errorf("without the contacts: got %v", err)
+	}
+}
+
 func TestAFieldThatIsNotKnownToBePublicNeedsADecision(t *testing.T) {
 	for _, line := range []string{"OrgTechPhone: +1 555 0100", "owner: Jo Bloggs", "address: 1 High St", "name: Jo Bloggs", "admin-c: Jo Bloggs"} {
 		name, _, _ := strings.Cut(strings.ToLower(line), ":")
