@@ -24,7 +24,7 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 	counts := map[number.Family]int{}
 	start := ""
 	end := v.Time.UTC().Format("20060102")
-	for _, r := range t.rows {
+	for _, r := range t.datedRows() {
 		registry := cmp.Or(r.registry, t.registry)
 		day := t.date(r)
 		if day > "1" && (start == "" || day < start) {

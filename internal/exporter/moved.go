@@ -57,6 +57,25 @@ func (l *Log) stampsOfOrders(s *state.State) (map[uint64]entry.Stamp, error) {
 	return stamps, nil
 }
 
+func (t *table) hasMoved(r row) bool { return len(spans.Overlapping(t.moved, r.Range)) > 0 }
+
+// datedRows returns the rows, cut where their day changes. A holder needs
+// no approval for one record over holdings that it received on different days.
+func (t *table) datedRows() (rows []row) {
+	for _, r := range t.rows {
+		moves := spans.Overlapping(t.moved, r.Range)
+		for i := 1; i < len(moves) && r.fields.Get(rpsl.FieldDate) == ""; i++ {
+			if moves[i].day != moves[i-1].day {
+				below := r
+				below.Range, _ = r.Below(moves[i].Range)
+				rows, r.First = append(rows, below), moves[i].First
+			}
+		}
+		rows = append(rows, r)
+	}
+	return rows
+}
+
 func (t *table) dayMoved(r row) string {
 	if moves := spans.Overlapping(t.moved, r.Range); len(moves) > 0 {
 		return moves[0].day
@@ -66,7 +85,7 @@ func (t *table) dayMoved(r row) string {
 
 // receiversCountry returns the country of r's holder, if r was transferred to it.
 func (t *table) receiversCountry(r row) string {
-	if code := t.countries[r.holder]; code != unknownCountry && r.holder != entry.Pool && len(spans.Overlapping(t.moved, r.Range)) > 0 {
+	if code := t.countries[r.holder]; code != unknownCountry && r.holder != entry.Pool && t.hasMoved(r) {
 		return code
 	}
 	return ""
@@ -76,8 +95,8 @@ func (t *table) receiversCountry(r row) string {
 func (t *table) findCountries(s *state.State) {
 	t.countries = map[entry.HolderID]string{}
 	for _, r := range t.rows {
-		code := rpsl.Country(r.importedValue(rpsl.FieldCountry))
-		if code == "" || !fields.Valid("country", code) {
+		code := rpsl.Country(r.fields.Get(rpsl.FieldCountry))
+		if code == "" || !fields.Valid("country", code) || t.hasMoved(r) {
 			continue
 		}
 		if known, ok := t.countries[r.holder]; ok && known != code {

@@ -32,6 +32,27 @@ func TestTransferredNumbersHaveTheirHoldersCountryAndTheTransfersDate(t *testing
 	}
 }
 
+func TestAHolderAloneChangesNoRowOfTheNumbersThatItReceived(t *testing.T) {
+	r := newRegistry(t, samples...)
+	for year, numbers := range []string{"192.0.2.0/26", "192.0.2.64/26"} {
+		r.drafted = time.Date(2021+year, 3, 4, 5, 0, 0, 0, time.UTC)
+		r.do(&entry.Transfer{From: r.bob, To: r.alice, Range: parse(numbers)}, "alice", "bob")
+	}
+	rows := func() []string { return dataRows(r.export("delegated", everything)) }
+	before := rows()
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindHolding, "192.0.2.0/25", map[string]string{"netname": "BOTH"}), "alice")
+	_, view, err := r.open().Export(t.Context(), everything)
+	r.check(err)
+	for _, row := range newTable(view).rows {
+		if code := row.fields.Get("delegated-country"); row.holder == r.alice && code != "" { // which is then no longer as imported
+			r.do(write(entry.CodeEditRecord, r.alice, entry.KindHolding, row.named.String(), map[string]string{"delegated-country": code}), "alice")
+		}
+	}
+	if after := rows(); !slices.Equal(after, before) {
+		t.Errorf("the rows were\n%s\nand are\n%s", strings.Join(before, "\n"), strings.Join(after, "\n"))
+	}
+}
+
 func TestRowsThatShareARecordGoOutAsTheyCame(t *testing.T) {
 	const rows = "2|example|1|3|20100101|20260101|+0000\nexample|KE|ipv4|10.0.0.0|128|20200101|allocated|F36B9F4B\n" +
 		"example|KE|ipv4|10.0.0.128|64|20200101|allocated|F36B9F4B\nexample|KE|ipv4|10.1.0.0|256|20200101|allocated|310248\n"
