@@ -37,8 +37,8 @@ type Head struct {
 
 	// provenTime is the checkpoint's time. An answer of version 1 shows cosignedInVersion1 in its place.
 	provenTime, cosignedInVersion1 string
-	// rules is the version of the epoch's rules, in a verifier.
-	rules uint32
+	// oldest is the first wording that a release which can serve the epoch writes, in a verifier.
+	oldest byte
 }
 
 func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
@@ -105,10 +105,21 @@ func openHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, err er
 	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
 	head := newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence)
-	head.rules = epoch.Config.Rules
+	head.oldest = oldestWording(epoch)
 	// Version 1 dated a checkpoint by the fewest witnesses among whom one must be honest.
 	head.cosignedInVersion1 = epoch.ClaimedTimeOf(seal.Checkpoint, epoch.Config.Witnesses.Credible()).UTC().Format(time.RFC3339)
 	return head, root, err
+}
+
+// oldestWording keeps a replica from choosing a wording for its known wrong answers.
+func oldestWording(epoch *trust.Epoch) byte {
+	switch {
+	case epoch.Record.V2:
+		return CheckedVersion
+	case epoch.Config.Rules >= 4:
+		return 3
+	}
+	return 1
 }
 
 // epochOf returns the epoch of a verified seal.

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
 )
 
 // proven asks a question whose answer must verify.
@@ -152,16 +153,20 @@ func TestTheOutermostIncludeOneThatReachesOutOfAnother(t *testing.T) {
 }
 
 func TestAnOldWordingIsRefusedWhereNoOldReleaseCanServe(t *testing.T) {
-	r := servertest.Sample(t)
-	_, text := protocols(t, r)
-	var head string
-	for _, match := range regexp.MustCompile(`(?m)^% proof-head: *(.*)`).FindAllStringSubmatch(text.ask("10.1.1.5"), -1) {
-		head += match[1]
-	}
-	for version := byte(1); version <= reading.RDAPVersion; version++ {
-		_, err := reading.Open(r.Trust, head, base64.StdEncoding.EncodeToString([]byte{version, 0}))
-		if (err == nil) != (version >= 3) {
-			t.Errorf("wording %d: %v", version, err)
+	for isV2, oldest := range map[bool]byte{false: 3, true: 5} {
+		founding := trusttest.Founding(5, 4, 3)
+		founding.V2 = isV2
+		r := servertest.Found(t, founding)
+		_, text := protocols(t, r)
+		var head string
+		for _, match := range regexp.MustCompile(`(?m)^% proof-head: *(.*)`).FindAllStringSubmatch(text.ask("10.1.1.5"), -1) {
+			head += match[1]
+		}
+		for version := byte(1); version <= reading.RDAPVersion; version++ {
+			_, err := reading.Open(r.Trust, head, base64.StdEncoding.EncodeToString([]byte{version, 0}))
+			if (err == nil) != (version >= oldest) {
+				t.Errorf("wording %d, where the oldest is %d: %v", version, oldest, err)
+			}
 		}
 	}
 }

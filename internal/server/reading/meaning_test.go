@@ -44,6 +44,7 @@ func TestANewAllocationHasItsHoldersCountryAndItsDate(t *testing.T) {
 	allocation.Sign(trusttest.Key("BETA"))
 	allocation.Sign(trusttest.Key("registrar"))
 	r.Forge(allocation, allocation)
-	web, _ := protocols(t, r)
+	web, text := protocols(t, r)
+	text.says(t, r, "-r 10.3.0.1", "country:        KE\n")
 	web.says(t, r, "/ip/10.3.0.1", `"country":"KE"`, `"registration","eventDate":"2025-03-04T`)
 }

@@ -98,9 +98,8 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The older wordings have known wrong answers, and no release that wrote them can serve these rules.
-	if r.Version < 3 && r.rules >= 4 {
-		return nil, fmt.Errorf("its wording has version %d, which no honest replica writes under version %d of the rules; ask another replica", r.Version, r.rules)
+	if r.Version < r.oldest {
+		return nil, fmt.Errorf("its wording has version %d, which no honest replica of this epoch writes; ask another replica", r.Version)
 	}
 	if r.Version == 1 {
 		r.Cosigned = r.cosignedInVersion1

@@ -60,8 +60,11 @@ func (h hashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 }
 
 // New founds a registry whose pool holds 10.0.0.0/8.
-func New(t testing.TB) *Registry {
-	chain := trusttest.Found(t, trusttest.Founding(5, 4, 3))
+func New(t testing.TB) *Registry { return Found(t, trusttest.Founding(5, 4, 3)) }
+
+// Found is New, with a founding record of the test's choosing.
+func Found(t testing.TB, founding *trust.Record) *Registry {
+	chain := trusttest.Found(t, founding)
 	r := &Registry{
 		Trust:     chain,
 		Clock:     time.Now,

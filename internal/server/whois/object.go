@@ -65,6 +65,9 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 			if status, _ := p.usable(rpsl.FieldStatus, o.Fields[rpsl.FieldStatus]); status != "" && !hasStatus {
 				attrs = append(attrs, attribute{Name: "status", Value: fit(status)})
 			}
+			if country := p.rowCountry(o); country != "" {
+				attrs = append(attrs, attribute{Name: "country", Value: country})
+			}
 		} else if mailbox := p.mailbox(o, holder); mailbox != "" {
 			attrs = append(attrs, attribute{Name: abuseField, Value: fit(mailbox)})
 		}
@@ -80,6 +83,15 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 	if p.objects > 0 && holder != nil && !p.alone && !p.brief {
 		p.organisation(holder)
 	}
+}
+
+// rowCountry returns the country of a holding whose record has none to show, as after a transfer.
+func (p *printer) rowCountry(o reading.Object) string {
+	if own, _ := p.usable("country", o.Fields["country"]); own != "" || o.Name.Kind != entry.KindHolding || p.version < reading.CheckedVersion {
+		return ""
+	}
+	country, _ := fields.Usable(rpsl.FieldCountry, o.Fields[rpsl.FieldCountry])
+	return country
 }
 
 // mailbox returns an object's abuse mailbox, or else its holder's.
