@@ -74,9 +74,6 @@ func (e *Epoch) Tally(s *checkpoint.Signed) (*Tally, error) {
 // Verify checks that s is signed by e's log key and fully cosigned: by a quorum
 // of witnesses and a quorum of mirrors.
 func (e *Epoch) Verify(s *checkpoint.Signed) (*Verified, error) {
-	if err := s.CheckDistinct(); err != nil {
-		return nil, fmt.Errorf("the checkpoint is %w: %w", ErrNotCosigned, err)
-	}
 	t, err := e.Tally(s)
 	if err != nil {
 		return nil, err
@@ -88,6 +85,9 @@ func (e *Epoch) Verify(s *checkpoint.Signed) (*Verified, error) {
 	if !t.Full {
 		return nil, fmt.Errorf("checkpoint %s is %w: it has %d witnesses and %d mirrors, and needs %d and %d",
 			number, ErrNotCosigned, len(t.Witnesses), len(t.Mirrors), e.Config.Witnesses.Quorum, e.Config.Mirrors.Quorum)
+	}
+	if err := s.CheckDistinct(); err != nil {
+		return nil, fmt.Errorf("checkpoint %s is %w: %w", number, ErrNotCosigned, err)
 	}
 	return &Verified{Signed: s, Number: number, Tree: s.Tree, Witnesses: t.Witnesses, Mirrors: t.Mirrors, Time: e.ClaimedTime(s)}, nil
 }
