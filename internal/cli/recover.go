@@ -28,7 +28,7 @@ type recoverFlags struct {
 	logKey, roster, reason string
 	trustees               trusteeFlags
 	poolKeys, replicas     []string
-	deliver                []string
+	deliver, operators     []string
 	poolThreshold          uint8
 	timeout                time.Duration
 
@@ -68,6 +68,7 @@ if the epoch is open but a replica did not take its seed.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.logKey, "log-key", "", "the new log key's `file`")
 	flags.StringArrayVar(&f.poolKeys, "pool-key", nil, "a new registrar's public `key`, or its key file (repeatable)")
+	flags.StringArrayVar(&f.operators, "operator", nil, "a new operator's public `key`, or its key file, for the record to name (repeatable)")
 	flags.Uint8Var(&f.poolThreshold, "pool-threshold", 0, "how many registrar's keys must sign for the pool (default: as the trustees last set it)")
 	flags.StringArrayVar(&f.replicas, "replica", nil, "a new replica's `URL` (repeatable; default: the old ones)")
 	// --deliver saves copying the seed by hand, and sends the state while the epoch opens. It is off
@@ -110,6 +111,9 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 		}
 	}
 	if o.LogKey, err = sig.ReadKeyFile(f.logKey); err != nil {
+		return o, err
+	}
+	if o.Operators, err = f.newOperators(); err != nil {
 		return o, err
 	}
 	if o.Deliver, err = each(f.deliver, peer.ParseMember); err != nil {

@@ -117,13 +117,32 @@ func (f *recoverFlags) makeKeys(ctx context.Context, a audit.Auditor) (err error
 	return nil
 }
 
+// makesReplicaKeys reports whether recover makes the replicas' keys and an operator's. Replicas that await a seed have their own.
+func (f *recoverFlags) makesReplicaKeys() bool { return f.keyDir != "" && len(f.deliver) == 0 }
+
+// newOperators returns the keys of --operator, and the one that --new-keys makes.
+func (f *recoverFlags) newOperators() ([]sig.PublicKey, error) {
+	keys, err := each(f.operators, readPublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("--operator: %w", err)
+	}
+	if !f.makesReplicaKeys() {
+		return keys, nil
+	}
+	_, made, err := keyDir(f.keyDir).notedKey("operator")
+	if !slices.Contains(keys, made) {
+		keys = append(keys, made)
+	}
+	return keys, err
+}
+
 // firstPeerPort is where a replica is told to listen for the others, as in the manual.
 const firstPeerPort = 7000
 
 // replicaCommands makes a key for the replica at each of a record's URLs, and returns the commands that
 // start them. It returns none if the replicas have keys of their own.
 func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Addresses) (commands []string, err error) {
-	if f.keyDir == "" || len(f.deliver) > 0 {
+	if !f.makesReplicaKeys() {
 		return nil, nil
 	}
 	_, operator, err := keyDir(f.keyDir).notedKey("operator")

@@ -77,6 +77,11 @@ func (r *recovery) checkNewKeys(audited *replay.Result) (trust.Config, entry.Set
 			return config, pool, fmt.Errorf("the key %s was the log's or the registrar's before, or is ruled stolen: make a new one with `cadastre key new`", key)
 		}
 	}
+	for _, key := range r.Operators {
+		if suspect[key] || r.Sources.Key != nil && r.Sources.Key.Public() == key {
+			return config, pool, fmt.Errorf("the operator's key %s was in use before this recovery: make a new one with `cadastre key new`", key)
+		}
+	}
 	if audited != nil {
 		if err := audit.CheckNewKeys(audited, config.LogKey, pool); err != nil {
 			return config, pool, err
@@ -88,14 +93,17 @@ func (r *recovery) checkNewKeys(audited *replay.Result) (trust.Config, entry.Set
 	return config, pool, nil
 }
 
-// exposedKeys returns the keys that the intruder must be assumed to have: every log key
-// and registrar's key of any epoch, and those that earlier rulings called stolen.
+// exposedKeys returns the keys that the intruder must be assumed to have: every log key,
+// registrar's key and named operator's key of any epoch, and those that earlier rulings called stolen.
 func exposedKeys(chain *trust.Chain) map[sig.PublicKey]bool {
 	exposed := map[sig.PublicKey]bool{}
 	for _, e := range chain.Epochs() {
 		exposed[e.Config.LogKey] = true
 		for _, c := range e.Record.Pool.Contacts {
 			exposed[c.Key] = true
+		}
+		for _, key := range e.Record.Operators {
+			exposed[key] = true
 		}
 		for _, theft := range e.Record.Ruling.Stolen {
 			exposed[theft.Key] = true

@@ -27,6 +27,10 @@ func (r *recovery) readDraft() error {
 			return err
 		}
 		what := r.changedOption(record)
+		// A signed record need not name an operator, whom a node can be given as KEY@EPOCH. So only a draft is held to them.
+		if what == "" && record.V2 && len(r.Operators) > 0 && !slices.Equal(r.Operators, record.Operators) {
+			what = "operators' keys"
+		}
 		if what == "" || r.isSigned(record) {
 			r.Record = record
 			return r.checkUnchanged(record)
@@ -41,6 +45,9 @@ func (r *recovery) redraft(record *trust.Record, why string) {
 	r.Log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
 	config, pool := r.chosenKeys(record)
 	r.Config, r.Pool = &config, pool
+	if len(r.Operators) == 0 {
+		r.Operators = record.Operators
+	}
 	drafted := r.rulingOf(record)
 	r.Ruling = cmp.Or(r.Ruling, &drafted)
 	r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
@@ -115,6 +122,9 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	record := r.Chain.Current().Draft(trust.Recovery, result.Tree(), order, result.answers)
 	record.Config, record.Pool, record.Ruling = config, pool, result.Findings.Ruling
 	record.V2, record.KeptIrregular = r.v2, uint64(result.Findings.Irregulars.Kept)
+	if record.V2 {
+		record.Operators = r.Operators
+	}
 	record.Adopted = r.Draft.AdoptQuarantine
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})

@@ -76,6 +76,8 @@ type Options struct {
 	// thresholds, it takes those that the trustees last set.
 	LogKey *sig.PrivateKey
 	Pool   entry.Setup
+	// Operators are the new operators' keys, for a record of version 2 to name.
+	Operators []sig.PublicKey
 	// Config, if set, replaces the old epoch's. Replicas, if set, replaces its URLs.
 	Config   *trust.Config
 	Replicas []string

@@ -13,6 +13,15 @@ A bare key on an empty disk has no date. The trust file's epoch was tried on pap
 founding's, which also ends the leak in registries that 0.7.0 recovered. A replica cannot do that, since 0.7.0 printed bare keys for the replicas of a recovery. It gets nothing of the new epoch
 unless somebody gives it the seed or the new log key, so it takes the key for one of that time. Somebody who gives it the old key then keeps that key alive there.
 
-Naming the operators in the record would need no flag at all. It was not built: each change of an operator would take the trustees and an epoch.
+A second model found that the drill's `replace` did just that. The missing fact is which keys were made for the recovery, and `recover` knows it, so a record of version 2 now names them.
+A node with no memory takes any other bare key for the founding's. The names give no powers: a node still needs the flag, and `KEY@EPOCH` adds an operator without the trustees.
 
-**Tests.** `TestOperatorsKeyReadsNothingAfterARecovery`, `TestReplicaThatARecoveryLeftBehindDropsItsOperators`, `TestRetiredKeyDoesNotPassForANewOne`.
+| Considered | Why not |
+|---|---|
+| The record names the keys that it retires | Only the old nodes' flags list those, and the intruder has those nodes. A key that is missed would pass. |
+| Every bare key is the founding's, with no file | The manual of 0.7.0 has a mirror restarted with a new bare key, which is safe where the mirror remembers the old ones. |
+| A recovery with no named operator refuses every bare key | Scripts that bring their own keys would lose their operator in the middle of an incident. There a new replica still believes its flags. |
+
+The same check found that a mistyped later epoch was not reported, and stayed noted once the flag was mended, so that the next recovery brought the key to life.
+
+**Tests.** `TestNewNodesRefuseTheOldBareOperatorKey`, `TestRecordTellsANewNodeWhichBareKeyIsNew`, `TestMistypedEpochIsReportedAndNotRemembered`, `TestOperatorsKeyReadsNothingAfterARecovery`, `TestReplicaThatARecoveryLeftBehindDropsItsOperators`, `TestRetiredKeyDoesNotPassForANewOne`.
