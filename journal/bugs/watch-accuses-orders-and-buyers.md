@@ -4,7 +4,7 @@
 
 **Promise.** members.md: `watch` flags what none of the holder's contacts signed. Low. Up to 0.7.0.
 
-**How it showed.** A valid order of the trustees was printed as `foreign`, "NOT signed by any contact", with nothing to say that it was an order. A watch of the pool printed members' own changes to their allocated numbers, among its alarms.
+**How it showed.** A valid order of the trustees was printed as `foreign`, "NOT signed by any contact", with nothing to say that it was an order. A watch of the pool printed members' own changes to their allocated numbers, each with "the numbers were not the holder's at the time". That meant the pool, and read as if the buyer had no title.
 
 **Cause.** An event knew that it was an order, and had no key or line for that. The pool's watch followed every number that the pool had ever held, as any holder's does, and that is nearly the whole log.
 

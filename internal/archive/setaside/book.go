@@ -24,8 +24,11 @@ import (
 	"meridian.example/cadastre/verdict/verdictindex"
 )
 
-// readAtOnce is the most entries in one read of the log.
-const readAtOnce = 16 * segment.TileSize
+const (
+	// readAtOnce is the most entries in one read of the log.
+	readAtOnce   = 16 * segment.TileSize
+	entriesBytes = 1 << 20
+)
 
 // A Book is one recovery's verdicts, which are known to have its quarantine root.
 type Book struct {
@@ -33,21 +36,34 @@ type Book struct {
 	Verdicts *verdict.Store
 }
 
-// Entry returns an entry of the recovery's head, with the proofs of it and of its standing. They are only as good as log.
-func (b Book) Entry(log logstore.Source, index uint64) (history.Logged, error) {
-	if index >= b.Record.Head.Size {
-		return history.Logged{}, fmt.Errorf("entry %d is not before the recovery of epoch %d", index, b.Record.Epoch)
+// Entries returns the first of some entries of the recovery's head, and the next ones until they pass
+// entriesBytes. Each has the proofs of it and of its standing, which are only as good as log.
+func (b Book) Entries(log logstore.Source, indexes []uint64) (shown []history.Logged, err error) {
+	var (
+		tile       [][]byte
+		first      uint64
+		buffer     segment.Buffer
+		quarantine = history.Quarantine{Store: b.Verdicts}
+	)
+	for size := 0; len(shown) < len(indexes) && size < entriesBytes; {
+		index, end := indexes[len(shown)], b.Record.Head.Size
+		if index >= end {
+			return nil, fmt.Errorf("entry %d is not before the recovery of epoch %d", index, b.Record.Epoch)
+		}
+		if index < first || index >= first+uint64(len(tile)) { // A read costs a whole tile, and verdicts come in runs.
+			first = index
+			if tile, err = log.Read(first, int(min(end-first, segment.TileSize-first%segment.TileSize)), &buffer); err != nil {
+				return nil, err
+			}
+		}
+		proof, err := merkle.ProveInclusion(log, index, end)
+		if err != nil {
+			return nil, err
+		}
+		logged := history.Logged{Index: index, Entry: slices.Clone(tile[index-first]), Proof: proof, Quarantine: quarantine.Around(index)}
+		shown, size = append(shown, logged), size+len(logged.Entry)+logged.Quarantine.ListBytes()
 	}
-	proof, err := merkle.ProveInclusion(log, index, b.Record.Head.Size)
-	if err != nil {
-		return history.Logged{}, err
-	}
-	entries, err := log.Read(index, 1, new(segment.Buffer))
-	if err != nil {
-		return history.Logged{}, err
-	}
-	quarantine := history.Quarantine{Store: b.Verdicts}
-	return history.Logged{Index: index, Entry: slices.Clone(entries[0]), Proof: proof, Quarantine: quarantine.Around(index)}, nil
+	return shown, nil
 }
 
 // Index reads the entries that have verdicts, and indexes them if they hash into the recovery's

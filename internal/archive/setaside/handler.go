@@ -21,8 +21,6 @@ const (
 	waitFor = 10 * time.Second
 	// retryAfter, times the duration of work that failed, passes before anyone can have it done again.
 	retryAfter = 10
-	// replyBytes ends a list of entries.
-	replyBytes = 1 << 20
 )
 
 // errBusy is answered with 503, which tells a member not to download all the verdicts instead.
@@ -114,13 +112,11 @@ func (h *handler) serveEntries(w http.ResponseWriter, r *http.Request) {
 	}
 	book, err := h.book(r)
 	var reply []history.Logged
-	for size := 0; err == nil && len(reply) < len(indexes) && size < replyBytes; {
-		var logged history.Logged
-		logged, err = book.Entry(h.Log, indexes[len(reply)])
-		if logged.Quarantine.ListBytes() > history.MaxListBytes {
-			err = fmt.Errorf("the verdicts around entry %d are too long to show", logged.Index)
-		}
-		reply, size = append(reply, logged), size+len(logged.Entry)+logged.Quarantine.ListBytes()
+	if err == nil {
+		reply, err = book.Entries(h.Log, indexes)
+	}
+	if last := len(reply) - 1; err == nil && reply[last].Quarantine.ListBytes() > history.MaxListBytes {
+		err = fmt.Errorf("the verdicts around entry %d are too long to show", reply[last].Index)
 	}
 	if err != nil {
 		refuse(w, err)

@@ -151,10 +151,10 @@ func (b *book) items(ctx context.Context, indexes []uint64) (items []history.Ite
 	whole := setaside.Book{Record: b.record, Verdicts: b.verdicts}
 	return race(ctx, b.feed, b.feed.Mirrors(), b.what(), func(ctx context.Context, mirror string) ([]history.Item, error) {
 		log, err := dial(ctx, client, mirror)
-		shown := make([]history.Logged, len(indexes))
-		for i := 0; i < len(indexes) && err == nil; i++ {
-			shown[i], err = whole.Entry(log, indexes[i])
+		if err != nil {
+			return nil, err
 		}
+		shown, err := whole.Entries(log, indexes)
 		if err != nil {
 			return nil, err
 		}
