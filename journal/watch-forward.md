@@ -24,7 +24,7 @@ and compares their keys, thresholds and numbers with those of the rules at the e
 | A file of keys and ranges that the member edits, and the watch never does | Not built. A removed key would go on counting, and bought numbers go unwatched, until someone edits it. The position can be that file. |
 | Thresholds only rise, and a dropped key never counts again | The first plan. A floor for each key and threshold is as safe, and lets a member lower a threshold or take a key back without a restart. |
 | One floor for the whole holder | Simpler, but of two contact changes that are drafted side by side, the second would not count. Strangers' keys do share one floor, so forgeries cannot grow the position. |
-| Read from the start for a position without keys, as 0.7.0 did | Exact, but it is the whole log for whoever types an index. The watch believes the list instead, less what was written since, and shows it. |
+| Read from the start for a position without keys, as 0.7.0 did | Exact, but it is the whole log for whoever types an index. The watch believes the list instead, and shows it. A key that the list dates from later counts once its addition is read. At first that had to be signed after the index too, so a watch from the very entry that gave a holder its key flagged everything. |
 | Treat the pool like any holder | It would flag nearly every entry of the log. Its allocated numbers are left out. A replayed allocation is still marked `confirm`. |
 | Stop showing a buyer's changes as `foreign` | Not taken. A replayed sale looks like a true one, so that would excuse the thief. They have their own `reason`, and `--drop` ends them. |
 

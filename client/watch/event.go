@@ -80,6 +80,8 @@ func (e Event) String() string {
 		line("signed by %s", key)
 	}
 	switch doubt := filter.Doubt(e.Reason); {
+	case e.Order && e.Foreign:
+		line("NOT signed by the holder, but an ORDER of the trustees, who are its last resort")
 	case e.Order:
 		line("an ORDER of the trustees, who are the holder's last resort")
 	case doubt == filter.UnknownKey:

@@ -175,6 +175,22 @@ func TestAKeyThatWasDraftedBeforeTheFirstRunCountsOnceItIsRelisted(t *testing.T)
 	}
 }
 
+func TestAWatchFromTheEntryThatGaveAKeyCountsIt(t *testing.T) {
+	s := newScene(t)
+	setup := entry.Setup{Contacts: []entry.Contact{s.add("BOB", entry.AllRoles).Contact}, TransferThreshold: 1, ManageThreshold: 1}
+	enrolment := s.Change(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "BOB"), Setup: setup}, "BOB", "registrar")
+	binding := s.Change(&entry.BindKeys{Bindings: []entry.Binding{{Holder: s.alice, Key: key("new")}}}, trustees...)
+	s.editBy("ALICE") // so that both were signed before the watch's first entry
+	from := Position{Next: s.size()}
+	s.save(binding)
+	s.editBy("new")
+	s.Do(&entry.SetFields{Holder: s.save(enrolment), Fields: entry.Fields{}.With("descr", "Bob")}, "BOB")
+	s.position = from
+	s.wantForeign(binding.ID())
+	s.name, s.position = "BOB", from
+	s.wantForeign()
+}
+
 func TestOnlyAFirstRunShowsTheContactsThatItBelieves(t *testing.T) {
 	s := newScene(t)
 	added := s.size()

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -57,6 +58,7 @@ func (s *scene) tangle(random *rand.Rand, n int) {
 }
 
 func TestAnyStoppingAndResumingPrintsTheSameAsOneUnbrokenRun(t *testing.T) {
+	testenv.Slow(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

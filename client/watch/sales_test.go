@@ -129,7 +129,7 @@ func TestASaleByAContactThatCannotSellIsForeign(t *testing.T) {
 func TestAnOrderIsMarkedAsOne(t *testing.T) {
 	s := newScene(t)
 	order := s.Do(s.sale("10.1.5.0/24"), append(trustees, "THIEF", "registrar")...)
-	if e := s.wantForeign(order)[0]; !e.Order || !e.Confirm || !strings.Contains(e.String(), "ORDER") || strings.Contains(e.String(), "NOT") || s.position.Next != s.size() {
+	if e := s.wantForeign(order)[0]; !e.Order || !e.Confirm || !strings.Contains(e.String(), "ORDER") || strings.Contains(e.String(), "any contact") || s.position.Next != s.size() {
 		t.Errorf("it printed %v, and stopped at %s", e, s.position)
 	}
 	setup := entry.Setup{Contacts: []entry.Contact{s.add("BOB", entry.AllRoles).Contact}, TransferThreshold: 1, ManageThreshold: 1}

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -90,6 +91,7 @@ func TestMovingAHandleDoesNotTurnAResumedWatchAway(t *testing.T) {
 }
 
 func TestARunningWatchMovesToTheMirrorsOfANewEpoch(t *testing.T) {
+	testenv.Slow(t)
 	r := servertest.New(t)
 	alice, thief := r.Member("ALICE", "10.1.0.0/16"), r.Member("THIEF", "10.2.0.0/16")
 	mirrorsAt := func(url string) func(*trust.Record) {
@@ -229,6 +231,7 @@ func TestResumingAfterABranchWasGivenUpMissesNothing(t *testing.T) {
 }
 
 func TestAWatchWarnsOfAFenceThatFallsWhileItRuns(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r := servertest.New(t)
 	r.Member("ALICE", "10.1.0.0/16")

@@ -171,6 +171,8 @@ func (s *starter) listContacts(ctx context.Context, m *member, p Position, known
 		if believed {
 			contacts.Believe(contact.Key, contact.Roles, min(contact.Index, m.next-1))
 			holder.Contacts = append(holder.Contacts, contact)
+		} else if contact.Index >= m.next {
+			contacts.Expect(contact.Key)
 		}
 	}
 	m.filter.Contacts = contacts

@@ -75,6 +75,10 @@ func (c *Contacts) Believe(key sig.PublicKey, roles entry.Roles, written uint64)
 	c.Keys[key] = Contact{Counts: true, Roles: roles, Added: written, Floor: c.Floor}
 }
 
+// Expect notes a key that a believed list dates from after Since. It counts once an authorized change adds it,
+// even one that was signed before Since, for the list bears out that this is no copy of an addition since undone.
+func (c *Contacts) Expect(key sig.PublicKey) { c.Keys[key] = Contact{} }
+
 // highestAt is the highest stamp that a change at an entry can leave. An order leaves it.
 func highestAt(index uint64) entry.Stamp { return entry.Stamp{Seen: index, Seq: math.MaxUint64} }
 
@@ -117,8 +121,17 @@ func (c *Contacts) authorize(op entry.Op, signers []sig.PublicKey) bool {
 // enrol takes the holder's enrolment, if it is the first that holds. Its id is the holder's own, so nobody else can
 // have chosen its keys. But one that was signed before the list began may be a copy, whose keys have been removed.
 func (c *Contacts) enrol(op *entry.Enrol, signers []sig.PublicKey, s *step) {
-	if c.Enrolled || !s.current || s.stamp.Seen < c.Since || c.Since > 0 && len(c.Keys) > 0 {
+	unexpected := func(contact entry.Contact) bool {
+		_, known := c.Keys[contact.Key]
+		return !known
+	}
+	if c.Enrolled || !s.current || s.stamp.Seen < c.Since && slices.ContainsFunc(op.Setup.Contacts, unexpected) {
 		return
+	}
+	for _, contact := range c.Keys {
+		if c.Since > 0 && contact != (Contact{}) { // the holder was there before
+			return
+		}
 	}
 	enrolled := Contacts{Since: c.Since, Enrolled: true, LastResort: op.LastResort}
 	if enrolled.setUp(&op.Setup, s.index, s.stamp, s.stolen); enrolled.authorize(op, signers) {
