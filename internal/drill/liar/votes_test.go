@@ -11,7 +11,7 @@ import (
 )
 
 func TestALiarVotesForRivalsAndItsForgedEscrowPassesNowhere(t *testing.T) {
-	founding := tt.Founding(3, 2, 3)
+	founding := tt.Founding(7, 5, 3)
 	founding.V2 = true
 	chain, nodes := wt.New(t, tt.Found(t, founding))
 	lie(t, nodes[0], liar.Phantom, tt.Key("log-1"))
