@@ -215,6 +215,13 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s",
 			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
 	}
+	wrongIndex, err := audit.CheckVerdictIndex(result.Replay.Ledger, a.Chain, record, a.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if wrongIndex != "" {
+		check.Wrong = append(check.Wrong, wrongIndex)
+	}
 
 	if err := audit.CheckNewKeys(result.Replay, record.Config.LogKey, record.Pool); err != nil {
 		faults.Wrong = append(faults.Wrong, err.Error())

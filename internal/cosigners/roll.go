@@ -39,10 +39,11 @@ func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, ne
 		}
 		return &RollGroup{group, Ask(ctx, group.Members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
 			status, err := StatusBeforeFence(ctx, client, chain, c)
+			_, role := chain.Current().CosignerByKey(c.Key)
 			switch {
 			case err == nil && now.V2 && status.Lines < trust.LinesV2:
 				err = errors.New("its release cannot read this registry's records: upgrade it")
-			case err == nil && areMirrors:
+			case err == nil && areMirrors && role != trust.Mirror:
 				err = checkIsMirror(ctx, c)
 			}
 			return status, err

@@ -144,7 +144,7 @@ func TestDocumentsThatAWaitingRecoveryLeftAreCheckedByTheNextRun(t *testing.T) {
 		})
 	}
 	// A ruling that keeps the wrong entry is refused only after the replay.
-	s.options.Ruling = &audit.Draft{Keep: []uint64{s.Head.Size - 1}}
+	s.options.Ruling, s.options.FenceAnyway = &audit.Draft{Keep: []uint64{s.Head.Size - 1}}, true
 	if _, f := s.refused(audit.UnmatchedRuling); !f.DocumentsPending || f.DocumentsMissing > 0 {
 		t.Fatalf("%d documents are called missing, and the findings are pending: %t", f.DocumentsMissing, f.DocumentsPending)
 	}

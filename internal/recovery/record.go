@@ -140,6 +140,9 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	result.Prove(r.Chain.Current(), record)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
+	if record.VerdictIndex, err = audit.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
+		return nil, err
+	}
 	if err := r.checkRoom(len(record.Marshal())); err != nil {
 		return nil, err
 	}

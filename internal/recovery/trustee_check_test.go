@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -19,9 +20,12 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// draft runs the recovery with too few trustees for its record. The fence must be signed already.
+// draft runs the recovery with too few trustees for its record. They sign the fence, if it is not drafted yet.
 func (s *scene) draft() {
 	s.Helper()
+	if _, err := os.Stat(s.file(recovery.FenceFile)); err != nil {
+		s.signFenceInPlace()
+	}
 	s.options.Signatures.AtHand = nil
 	_, err := recovery.Run(s.Context(), s.options)
 	if _, waiting := errors.AsType[*ceremony.Waiting](err); !waiting {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 )
@@ -12,7 +11,6 @@ import (
 func TestMain(m *testing.M) { site.Main(m) }
 
 // An incident is a small registry whose replica has just been stopped by an intruder.
-// Its epoch is of the old kind, in which the log key alone gets any tree cosigned.
 type incident struct {
 	*site.Site
 	// saved is the last checkpoint on the replica's disk.
@@ -23,7 +21,7 @@ func must[T any](value T, err error) T { return site.Must(value, err) }
 
 func breakIn(t *testing.T) *incident {
 	t.Parallel()
-	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, OldKind: true})
+	s := site.FoundOldKind(t)
 	s.StopReplicas()
 	return &incident{s, s.Forge(s.Disk, true, func(*intruder.Intruder) {}).Tree}
 }

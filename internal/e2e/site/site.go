@@ -60,6 +60,11 @@ func FoundSmall(t *testing.T) *Site {
 	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
 }
 
+// FoundOldKind is FoundSmall with an epoch of the old kind, in which the log key alone gets any tree cosigned.
+func FoundOldKind(t *testing.T) *Site {
+	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, OldKind: true})
+}
+
 // FoundWith starts a registry of any shape, in a directory of the test's.
 func FoundWith(t *testing.T, o cluster.Options) *Site {
 	t.Helper()

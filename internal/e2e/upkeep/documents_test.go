@@ -15,7 +15,7 @@ import (
 )
 
 func TestAnUpkeepKeepsTheDocumentsOfItsLastEntries(t *testing.T) {
-	s := site.FoundSmall(t)
+	s := site.FoundOldKind(t)
 	s.StopReplicas()
 	only, key, details := s.Clone(s.Disk), sig.GenerateKey(), entry.NewDocument([]byte("person: A. Member"))
 	signed := s.Forge(only, false, func(in *intruder.Intruder) {

@@ -20,7 +20,7 @@ import (
 
 // Releases up to 0.3.0 drafted and signed such a record.
 func TestAuditFindsAnEarlierUpkeepThatDroppedSavedUpdates(t *testing.T) {
-	s := site.FoundSmall(t)
+	s := site.FoundOldKind(t)
 	rewritten, claimed := rewrite(s)
 	// Their mirrors forgot at each record what was saved. Ours would refuse to leave it.
 	s.Check(s.Stop(s.Mirrors...))

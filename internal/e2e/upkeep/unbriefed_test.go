@@ -13,7 +13,7 @@ import (
 
 // Release 0.4.0 put no entries in a draft.
 func TestUpkeepAddsTheLastEntriesToADraftThatLacksThem(t *testing.T) {
-	s := site.FoundSmall(t)
+	s := site.FoundOldKind(t)
 	s.StopReplicas()
 	only, witnessed := s.Branch(300, site.Span(0, len(s.Witnesses))...)
 	r := rotateAgainst(s, witnessed.Tree, "--source", only)

@@ -86,7 +86,7 @@ func TestUpkeepTakesNoHeadFromAReplica(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := site.FoundSmall(t)
+			s := site.FoundOldKind(t)
 			_, rewritten := rewrite(s)
 			r := rotateAgainst(s, claim(s, rewritten))
 			if r.record != nil || !strings.Contains(r.output, "the witnesses' history ends at") {
@@ -103,7 +103,7 @@ func TestUpkeepTakesNoHeadFromAReplica(t *testing.T) {
 
 // Every witness has cosigned a round that no mirror has.
 func TestUpkeepKeepsTheEntriesThatOnlyAReplicaShowed(t *testing.T) {
-	s := site.FoundSmall(t)
+	s := site.FoundOldKind(t)
 	s.StopReplicas()
 	only, witnessed := s.Branch(300, site.Span(0, len(s.Witnesses))...)
 	if r := rotateAgainst(s, witnessed.Tree); r.record != nil || !strings.Contains(r.output, "nothing was fenced") {
@@ -127,7 +127,7 @@ func TestUpkeepKeepsTheEntriesThatOnlyAReplicaShowed(t *testing.T) {
 
 // The answers end at two trees, so each trustee needs the proof in the draft.
 func TestTrusteesSignAnUpkeepApartOnlyWithItsProofs(t *testing.T) {
-	s := site.FoundSmall(t)
+	s := site.FoundOldKind(t)
 	s.StopReplicas()
 	only, witnessed := s.Branch(300, site.Span(0, 4)...)
 	epoch, fence := s.Founding.Current(), filepath.Join(t.TempDir(), "fence")
