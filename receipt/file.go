@@ -99,6 +99,9 @@ func parseExtra(line string) (x extra, err error) {
 	if err != nil {
 		return x, err
 	}
+	if strings.Contains(text, "\r") { // which even a strict decoder skips
+		return x, errors.New("its base64 has a carriage return")
+	}
 	if err := json.Unmarshal(data, &x); err != nil {
 		return x, err
 	}

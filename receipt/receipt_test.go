@@ -117,6 +117,7 @@ func TestAReceiptThatTheSpecsForbidIsRejected(t *testing.T) {
 		"the log's line twice":    slices.Concat(change, signatures[0].Line()),
 		"a witness's line twice":  slices.Concat(change, signatures[1].Line()),
 		"a false second line":     slices.Concat(change, forged.Line()),
+		"base64 with a CR":        bytes.Replace(change, []byte("extra "), []byte("extra \r"), 1),
 		"base64 with a spare bit": bytes.Replace(change, []byte(line), padded, 1),
 	} {
 		if _, err := verify(r.Trust, file); err == nil {
