@@ -73,6 +73,7 @@ func TestDoubtfulFileIsRefusedWithItsLine(t *testing.T) {
 		"range;Netzmaske\n10.1.0.0;255.255.255.192\n": "may be its mask",
 		"range,a\n2001:db8::,/48\n":                   "may be its mask",
 		"end,range\n2001:db8::ff,2001:db8::\n":        "or 2001:db8::-2001:db8:: if one number is meant",
+		"range,assignment-size\n10.1.0.0,26\n":        "may be its mask",
 		"range,to\nAS1,AS9\n":                         "may be its mask",
 	} {
 		if _, err := Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), want) {

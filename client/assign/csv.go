@@ -185,7 +185,7 @@ func (t *table) checkExtent(row Row) error {
 	}
 	for _, name := range t.columns {
 		cell := row.Fields[name]
-		if cell == "" || fields.Numbers.Known(name) {
+		if cell == "" || fields.Numbers.Known(name) && name != "assignment-size" {
 			continue
 		}
 		if end, err := number.Parse(cell); err == nil && end.Family == row.Range.Family || sizeOrLength.MatchString(cell) {
