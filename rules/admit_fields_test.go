@@ -72,6 +72,16 @@ func TestAHoldingsFactsNeedTheRegistrarAndTheHolder(t *testing.T) {
 	}
 }
 
+func TestColumnsThatCountOnlyAsImportedCannotBeWrittenAgain(t *testing.T) {
+	for _, name := range []string{"delegated-registry", "delegated-tail"} {
+		l := newLeader(t)
+		columns := map[string]string{name: "example"}
+		l.want("", l.draft(l.write(entry.CodeCreateRecord, entry.KindHolding, "10.0/16", columns), alice, registrar))
+		l.want(rules.RefusedApproval, l.draft(l.write(entry.CodeEditRecord, entry.KindHolding, "10.0/16", columns), alice))
+		l.want("", l.draft(l.write(entry.CodeEditRecord, entry.KindHolding, "10.0/16", map[string]string{"descr": "ours"}), alice))
+	}
+}
+
 func TestAnAssignmentCannotClaimThatTheRegistryGaveItOut(t *testing.T) {
 	l := newLeader(t)
 	assign := func(numbers, status string) *rules.Act {

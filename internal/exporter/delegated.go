@@ -24,7 +24,7 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 	counts := map[number.Family]int{}
 	start := ""
 	end := v.Time.UTC().Format("20060102")
-	for _, r := range t.datedRows() {
+	for _, r := range t.joinParts(t.datedRows()) {
 		registry := cmp.Or(r.registry, t.registry)
 		day := t.date(r)
 		if day > "1" && (start == "" || day < start) {
@@ -46,6 +46,21 @@ func writeDelegated(w io.Writer, v View) (int, error) {
 		fmt.Fprintln(out, line)
 	}
 	return len(lines), out.Flush()
+}
+
+// joinParts makes one row of the parts of an allocation that have the same columns. A
+// holder needs no approval to describe a part apart, which must not count as another allocation.
+func (t *table) joinParts(rows []row) (joined []row) {
+	columns := func(r row) [5]string { return [...]string{r.registry, t.country(r), t.date(r), status(r), t.tail(r)} }
+	for _, r := range rows {
+		if n := len(joined) - 1; n >= 0 && r.holder != entry.Pool && joined[n].holder == r.holder && joined[n].Abuts(r.Range) &&
+			t.wereGivenTogether(joined[n], r) && columns(joined[n]) == columns(r) {
+			joined[n].Last = r.Last
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
 }
 
 // serial rises from each checkpoint to the next, even where a recovery gave up entries.

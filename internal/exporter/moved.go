@@ -26,14 +26,16 @@ type move struct {
 	number.Range
 	// day is that on which its transfer was drafted, as a row has it, or "".
 	day string
+	// stamp tells its transfer from others.
+	stamp entry.Stamp
 }
 
 func (v View) moveOf(h rules.Holding) move {
 	drafted, ok := fields.Drafted(cmp.Or(v.orders[h.Since.Index], h.Stamp))
 	if !ok || drafted.After(v.Time.Add(24*time.Hour)) { // the drafter's clock was wrong
-		return move{Range: h.Range}
+		return move{Range: h.Range, stamp: h.Stamp}
 	}
-	return move{h.Range, drafted.Format("20060102")}
+	return move{h.Range, drafted.Format("20060102"), h.Stamp}
 }
 
 // stampsOfOrders reads the orders that gave holders their numbers, since such a holding does not keep the order's own stamp.
@@ -74,6 +76,19 @@ func (t *table) datedRows() (rows []row) {
 		rows = append(rows, r)
 	}
 	return rows
+}
+
+// wereGivenTogether reports whether two abutting rows meet within one imported row, or within one transfer.
+func (t *table) wereGivenTogether(a, b row) bool {
+	seam := number.Range{Family: a.Family, First: a.Last, Last: b.First}
+	switch moves := spans.Overlapping(t.moved, seam); len(moves) {
+	case 0:
+		return len(spans.Overlapping(t.founding.rows, seam)) == 1
+	case 1:
+		return moves[0].Contains(seam)
+	default:
+		return moves[0].stamp == moves[1].stamp
+	}
 }
 
 func (t *table) dayMoved(r row) string {

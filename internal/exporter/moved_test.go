@@ -32,15 +32,20 @@ func TestTransferredNumbersHaveTheirHoldersCountryAndTheTransfersDate(t *testing
 	}
 }
 
-func TestAHolderAloneChangesNoRowOfTheNumbersThatItReceived(t *testing.T) {
+func TestAHolderAloneChangesNoRow(t *testing.T) {
 	r := newRegistry(t, samples...)
-	for year, numbers := range []string{"192.0.2.0/26", "192.0.2.64/26"} {
+	for year, numbers := range []string{"192.0.2.0/26", "192.0.2.64/26", "192.0.2.128/26"} {
 		r.drafted = time.Date(2021+year, 3, 4, 5, 0, 0, 0, time.UTC)
 		r.do(&entry.Transfer{From: r.bob, To: r.alice, Range: parse(numbers)}, "alice", "bob")
 	}
 	rows := func() []string { return dataRows(r.export("delegated", everything)) }
 	before := rows()
 	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindHolding, "192.0.2.0/25", map[string]string{"netname": "BOTH"}), "alice")
+	part := write(entry.CodeEditRecord, r.alice, entry.KindHolding, "10.0.0.0/16", map[string]string{"descr": "half"})
+	part.Addresses = parse("10.0.128.0/17")
+	r.do(part, "alice")
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindHolding, "192.0.2.128/27", map[string]string{"netname": "PART"}), "alice")
+	r.do(&entry.AddEvidence{Holder: r.alice, Range: parse("192.0.2.176/28"), Document: entry.Hash{1}}, "alice")
 	_, view, err := r.open().Export(t.Context(), everything)
 	r.check(err)
 	for _, row := range newTable(view).rows {

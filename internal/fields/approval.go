@@ -42,7 +42,11 @@ func RecordApproval(registry Registry, op *entry.RecordOp) string {
 			return was.Get(name)
 		}
 		if op.Name.Kind == entry.KindHolding {
-			if i := slices.IndexFunc(holdingFacts, func(name string) bool { return is(name) != was.Get(name) }); i >= 0 {
+			// Exports use these two columns only as they were imported, so writing one again changes it.
+			changes := func(name string) bool {
+				return is(name) != was.Get(name) || written[name] != "" && (name == rpsl.FieldRegistry || name == rpsl.FieldTail)
+			}
+			if i := slices.IndexFunc(holdingFacts, changes); i >= 0 {
 				return "a change to a holding's " + holdingFacts[i]
 			}
 			continue

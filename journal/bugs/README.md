@@ -198,6 +198,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
 | [export-new-allocation](export-new-allocation.md) | An edit key rewrote the registry's statistics, and a new allocation had no country or date |
+| [export-row-follows-records](export-row-follows-records.md) | An edit of part of a holding cut its row in the statistics |
 | [export-of-several-registries-does-not-import](export-of-several-registries-does-not-import.md) | After a sale, an export of several registries' rows did not import as it was |
 | [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |

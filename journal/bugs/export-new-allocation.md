@@ -8,4 +8,4 @@
 
 **Fix.** See [the registry's facts](../registry-facts.md).
 
-**Test.** `TestAHoldingsFactsNeedTheRegistrarAndTheHolder`, `TestTransferredNumbersHaveTheirHoldersCountryAndTheTransfersDate`, `TestANewAllocationHasItsHoldersCountryAndItsDate`.
+**Test.** `TestAHoldingsFactsNeedTheRegistrarAndTheHolder`, `TestTransferredNumbersHaveTheirHoldersCountryAndTheTransfersDate`, `TestANewAllocationHasItsHoldersCountryAndItsDate`, `TestAnAssignmentCannotStandInForItsHoldingWithOtherFacts`, `TestAHolderAloneChangesNoRow`.
