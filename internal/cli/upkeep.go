@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/progress"
@@ -64,8 +65,13 @@ signatures are awaited.`,
 			return err
 		}
 		file := filepath.Join(job.Dir, upkeep.TrustFile)
+		var paused *api.Pause
+		if report, err := c.Report(ctx); err == nil { // The epoch is open, whether or not the replica still answers.
+			paused = report.Paused
+		}
 		return output(cmd, map[string]any{
 			"status": "complete",
+			"paused": paused,
 			"epoch":  record.Epoch,
 			"head":   record.Head,
 			"rules":  record.Config.Rules,
@@ -73,6 +79,9 @@ signatures are awaited.`,
 		}, func(w io.Writer) {
 			fmt.Fprintf(w, "Epoch %d is open, under version %d of the rules, and writes have resumed. Old trust files still work; the newest is %s.\n",
 				record.Epoch, record.Config.Rules, file)
+			if paused != nil {
+				fmt.Fprintf(w, "Transfers stay refused until \"cadastre operator resume\": %s.\n", paused)
+			}
 		})
 	})
 }

@@ -171,7 +171,8 @@ func TestAPauseOutlastsAnUpkeepAndARestartKeepsItsFence(t *testing.T) {
 	for _, key := range r.Keys.Trustees[:3] {
 		upkeep = append(upkeep, "--trustee-key", key)
 	}
-	r.operator(replica, upkeep...)
+	address := fmt.Sprintf("%s@%s", site.Must(sig.ReadKeyFile(replica.Key)).Public(), replica.Peer)
+	r.says(0, slices.Concat([]string{"operator"}, upkeep, []string{"--key", r.Keys.Operator, "--replica", address}), "Transfers stay refused")
 	for range 2 {
 		_, err := r.Client().Do(t.Context(), &entry.Transfer{From: entry.Pool, To: r.buyer.id, Range: site.Block("100.73.0.0/16")}, site.Keys{r.Registrar(), r.buyer.key})
 		if err == nil || !strings.Contains(err.Error(), "paused transfers") {

@@ -76,7 +76,7 @@ func Dial(key *sig.PrivateKey, replica peer.Member) (*Client, error) {
 func (c *Client) Report(ctx context.Context) (*Report, error) {
 	reply, err := c.Call(ctx, PathReport, nil)
 	if err != nil {
-		return nil, fmt.Errorf("%w (is the replica up, and is this key among its --operator keys, given since the last recovery?)", err)
+		return nil, fmt.Errorf("%w (is the replica up, and is this key among its --operator keys, as KEY@EPOCH since the last recovery?)", err)
 	}
 	var report Report
 	return &report, bounded.JSON(reply, &report, nil)
