@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 // an overload no replica is better than another, so nothing is sent twice.
 
 const (
-	// A write is late after lateAfter, and is looked into again as often. One that went to a frozen
-	// replica then needs firstWait to show it, and two rounds at the stand-in: all within 2 s.
+	// A write is late after lateAfter. If its replica freezes, a comparison shows that within
+	// comparisonLasts and firstWait, which is in time for a new leader's first round.
 	lateAfter = 250 * time.Millisecond
 	// comparisonLasts is how long one comparison serves all the writes at a replica.
 	comparisonLasts = 200 * time.Millisecond
@@ -73,54 +74,107 @@ func (c *Client) awaitStandIn(ctx context.Context, t *failover, e *endpoint) *en
 		case <-ctx.Done():
 			return nil
 		case found := <-c.comparisons.DoChan(e.url, func() (any, error) { return c.standInFor(e), nil }):
-			standIn := found.Val.(*endpoint)
-			if standIn != nil && !t.hasFailed(standIn) && ctx.Err() == nil {
-				return standIn
+			last := found.Val.(*comparison)
+			if last.standIn != nil && !t.hasFailed(last.standIn) && ctx.Err() == nil {
+				return last.standIn
 			}
+			sleep.For(ctx, comparisonLasts-time.Since(last.at))
 		}
-		sleep.For(ctx, lateAfter)
 	}
 	return nil
 }
 
-// standInFor compares e with one other replica, unless that has just been done.
-func (c *Client) standInFor(e *endpoint) *endpoint {
+// standInFor compares e with another replica, unless that has just been done.
+func (c *Client) standInFor(e *endpoint) *comparison {
 	if last := e.compared.Load(); last != nil && time.Since(last.at) < comparisonLasts {
-		return last.standIn
+		return last
 	}
-	others := failover{client: c, began: time.Now(), failed: []failure{{replica: e}}}
-	standIn := others.next()
-	if standIn != nil && !others.isBetter(standIn, e) {
-		standIn = nil
-	}
-	e.compared.Store(&comparison{at: time.Now(), standIn: standIn})
-	return standIn
+	standIn := c.findBetter(e)
+	found := &comparison{at: time.Now(), standIn: standIn}
+	e.compared.Store(found)
+	return found
 }
 
-// isBetter reports whether other could save a write, while e is silent, knows no leader or has fallen behind.
-// A status is only a replica's word. A false one can cost a second request, or the wait that this would have spared.
-func (t *failover) isBetter(other, e *endpoint) bool {
+// A report is a replica's status, and how long that took.
+type report struct {
+	from *endpoint
+	api.Status
+	took time.Duration
+	err  error
+}
+
+func (e *endpoint) report(patience time.Duration, to chan<- report) {
 	began := time.Now()
-	theirs, err := other.status(standInWait)
-	if err != nil {
-		t.fail(other, err)
-		return false
-	}
-	if !theirs.Serving || theirs.Leader == "" || theirs.Problem != "" {
-		return false
+	status, err := e.status(patience)
+	to <- report{e, status, time.Since(began), err}
+}
+
+// findBetter returns a replica that could save a write, if e is silent, knows no leader or has fallen behind.
+// A status is only a replica's word. A false one can cost a second request, or the wait that this would have spared.
+func (c *Client) findBetter(e *endpoint) *endpoint {
+	began, answer := time.Now(), make(chan report, 1)
+	go e.report(slowFactor*standInWait, answer)
+	other := c.firstReport(e)
+	if other.from == nil {
+		return nil
 	}
 	// Where all are slow, e gets longer in proportion.
-	patience := max(firstWait, slowFactor*time.Since(began))
-	own, err := e.status(patience)
-	if err == nil && own.Leader != "" && own.Checkpoint.Less(theirs.Checkpoint) {
+	patience := max(firstWait, slowFactor*other.took)
+	own := report{err: os.ErrDeadlineExceeded}
+	select {
+	case own = <-answer:
+	case <-time.After(max(patience-time.Since(began), time.Millisecond)):
+		if other.Leader == "" { // if e led, the others have had the time to replace it
+			other.Status, _ = other.from.status(standInWait)
+		}
+	}
+	if !other.Serving || other.Leader == "" || other.Problem != "" {
+		return nil
+	}
+	if own.err == nil && own.Leader != "" && own.Checkpoint.Less(other.Checkpoint) {
 		time.Sleep(usualLag)
-		own, err = e.status(patience)
+		own.Status, own.err = e.status(patience)
 	}
-	if err != nil {
-		_, answered := errors.AsType[*api.Error](err)
-		return !answered
+	if _, refused := errors.AsType[*api.Error](own.err); refused || own.err == nil && own.Leader != "" && !own.Checkpoint.Less(other.Checkpoint) {
+		return nil
 	}
-	return own.Leader == "" || own.Checkpoint.Less(theirs.Checkpoint)
+	return other.from
+}
+
+// firstReport returns the status of a replica other than e, or the zero report. It asks
+// one more whenever those so far are slow, since a whole site may have frozen with e.
+func (c *Client) firstReport(e *endpoint) report {
+	others := failover{client: c, began: time.Now(), failed: []failure{{replica: e}}}
+	reports, waiting := make(chan report), 0
+	defer func() {
+		go func() {
+			for ; waiting > 0; waiting-- {
+				others.noteReport(<-reports)
+			}
+		}()
+	}()
+	for next := others.next(); next != nil || waiting > 0; next = others.next() {
+		if next != nil {
+			others.failed = append(others.failed, failure{replica: next})
+			waiting++
+			go next.report(standInWait, reports)
+		}
+		select {
+		case r := <-reports:
+			waiting--
+			if others.noteReport(r); r.err == nil {
+				return r
+			}
+		case <-time.After(firstWait / 2):
+		}
+	}
+	return report{}
+}
+
+func (t *failover) noteReport(r report) {
+	if r.err != nil {
+		t.fail(r.from, r.err)
+	}
 }
 
 func (e *endpoint) status(patience time.Duration) (status api.Status, err error) {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"sync"
@@ -199,4 +200,49 @@ func TestDraftDoesNotWaitOutAFrozenReplica(t *testing.T) {
 	if _, err := c.Draft(t.Context(), change.Op); err != nil || waitedOut.Load() {
 		t.Errorf("got %v; waited for the frozen replica: %v", err, waitedOut.Load())
 	}
+}
+
+func TestStandInIsFoundThoughAnotherReplicaHasFrozenToo(t *testing.T) {
+	for range 10 { // a starved machine may let the wait for the frozen one run out first
+		if !waitsOutSecondFrozenReplica(t) {
+			return
+		}
+	}
+	t.Error("the client always waited for a frozen replica until it gave up")
+}
+
+func waitsOutSecondFrozenReplica(t *testing.T) bool {
+	const replicas = 3
+	r, change := aliceWrites(t)
+	// The first replica to get the write freezes, and so does the next one that is asked for its status.
+	var ailing, second atomic.Int32
+	var gaveUp, waited atomic.Bool
+	thawed, thaw := context.WithCancel(t.Context())
+	defer thaw()
+	var urls []string
+	for number := int32(1); number <= replicas; number++ {
+		urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+			if req.URL.Path == api.PathSubmit {
+				ailing.CompareAndSwap(0, number)
+			} else if req.URL.Path == api.PathStatus && ailing.Load() != number {
+				second.CompareAndSwap(0, number)
+			}
+			switch {
+			case number == ailing.Load() || number == second.Load():
+				select {
+				case <-req.Context().Done():
+					gaveUp.Store(true)
+				case <-thawed.Done():
+				}
+				panic(http.ErrAbortHandler)
+			case req.URL.Path == api.PathStatus:
+				return http.StatusOK, must(json.Marshal(well))
+			case req.URL.Path == api.PathSubmit:
+				waited.Store(gaveUp.Load())
+			}
+			return forward()
+		}))
+	}
+	must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change))
+	return waited.Load()
 }
