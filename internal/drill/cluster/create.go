@@ -69,7 +69,7 @@ func (c *Cluster) found(options importer.Options) error {
 	if err != nil {
 		return err
 	}
-	f.Record.V2 = f.Record.V2 && !c.options.OldKind
+	f.Record.V2 = !c.options.OldKind
 	if err := f.SignWith(c.Keys.Trustees[:trusteeQuorum]); err != nil {
 		return err
 	}
