@@ -30,9 +30,10 @@ func TestRecomputingCatchesRootsThatTrusteesSignedInError(t *testing.T) {
 	check(err)
 	e := founded.Current()
 	for want, slip := range map[string]func(*trust.Record){
-		"":           func(*trust.Record) {},
-		"verdicts":   func(r *trust.Record) { r.QuarantineRoot = planted.Verdicts[1:].Root() },
-		"state root": func(r *trust.Record) { r.StateRoot = truth.Root() },
+		"":              func(*trust.Record) {},
+		"verdicts":      func(r *trust.Record) { r.QuarantineRoot = planted.Verdicts[1:].Root() },
+		"verdict index": func(r *trust.Record) { r.V2, r.VerdictIndex = true, r.QuarantineRoot },
+		"state root":    func(r *trust.Record) { r.StateRoot = truth.Root() },
 	} {
 		record := e.Draft(trust.Recovery, planted.Head, e.Fence("test"), nil)
 		record.Config.LogKey, record.Pool = planted.Key("new log").Public(), e.Record.Pool

@@ -13,12 +13,15 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/setaside"
 	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
+	"meridian.example/cadastre/verdict/verdictindex"
 )
 
 func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
@@ -43,6 +46,9 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 	got, files := map[string]string{}, map[string]string{}
 	for _, path := range site.Must(filepath.Glob(filepath.Join(out, "*.notice"))) {
 		n := decode[notice.Notice](r.JSON(0, "verify", "--trust", r.Trust, path).All)
+		if !n.Complete {
+			t.Errorf("the notice of %s is not proven complete: %q", n.Handle, n.NotProven)
+		}
 		files[n.Handle], got[n.Handle] = path, fmt.Sprintf("lost %d keyless %t", len(n.LostKeys), n.Keyless)
 		for _, u := range n.Undone {
 			got[n.Handle] += fmt.Sprint(", ", u.Index)
@@ -88,6 +94,9 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 		"no verdict":               func(f *notice.File) { f.Entries[0].Quarantine = nil },
 		"another entry":            func(f *notice.File) { f.Entries[0].Entry[40]++ },
 		"a repeated entry":         func(f *notice.File) { f.Entries = slices.Repeat(f.Entries, 2) },
+		"the theft left out":       func(f *notice.File) { f.Entries = f.Entries[:1] },
+		"an altered index":         func(f *notice.File) { f.Index[len(f.Index)-1]++ },
+		"no index":                 func(f *notice.File) { f.Index = nil },
 		"no entry":                 func(f *notice.File) { f.Entries = nil },
 		"no certificate":           func(f *notice.File) { f.Certificate = nil },
 		"an uncosigned checkpoint": func(f *notice.File) { f.Certificate.Checkpoint = site.Bare(f.Certificate.Checkpoint) },
@@ -97,6 +106,20 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 		if _, err := notice.Verify(r.Founding, site.Must(f.Marshal())); err == nil {
 			t.Errorf("a notice with %s is accepted", name)
 		}
+	}
+	unindexed := decode[notice.File](victim)
+	unindexed.Format, unindexed.Index, unindexed.Entries = notice.Format, nil, unindexed.Entries[:1]
+	r.says(0, []string{"verify", r.file("unindexed", site.Must(unindexed.Marshal()))}, "- That the list of changes is complete.")
+
+	// Every node gives a member the same list, from its own copy of the log.
+	q := setaside.Question{Holder: r.victim.id, Limit: 9}
+	root := site.Must(trust.ParseRecord(site.Must(os.ReadFile(filepath.Join(r.AuditDir, "record"))))).VerdictIndex
+	for _, node := range slices.Concat(r.Mirrors, r.Replicas) {
+		r.eventually(node.Name+" proves the victim's verdicts", func() bool {
+			proof, _ := r.get(node.URL + q.Target(2))
+			indexes, _, err := verdictindex.Verify(root, q.Query(), proof)
+			return err == nil && slices.Equal(indexes, []uint64{planted, sold})
+		})
 	}
 }
 

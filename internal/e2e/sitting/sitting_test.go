@@ -200,6 +200,13 @@ func TestThePrintedCommandsLeadFromARulingToAMembersNewKey(t *testing.T) {
 		t.Fatalf("a record with a false state root was signed, or recomputed as %s", checked.StateRoot)
 	}
 
+	record.StateRoot = trueRoot
+	record.VerdictIndex[0]++
+	s.Check(os.WriteFile(forged, trust.MarshalDraft(record), 0o644))
+	if out := s.JSON(4, "trustee", "check", forged, "--trust", s.Trust, "--key", s.Keys.Trustees[0], "--yes").All; !bytes.Contains(out, []byte("verdict index")) {
+		t.Fatalf("a record with a false index of verdicts is refused with %s", out)
+	}
+
 	// From here on the command waits, and needs no further run.
 	waiting := s.Command(append(commands[1], "--wait")...)
 	var out bytes.Buffer
