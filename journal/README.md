@@ -85,6 +85,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Telling members and the public of an incident](telling.md)
 - [Where a watch learns the holder's past](watch-past.md)
 - [A watch that only reads forward](watch-forward.md)
+- [A member's verdicts, with proof that none is missing](verdict-index.md)
 - [Notices of what has no verdict, and of a flood](notices.md)
 - [Proving RDAP, WHOIS and history](reading.md)
 - [An RDAP object that shares its range](rdap-same-range.md)

@@ -47,6 +47,9 @@ The test excepts these two, and keeps 40 histories.
 `dead` and `not_held` are gone. A withdrawn sale looks like any sale, and the pool is asked to confirm every allocation. A run that catches up across a recovery prints a change as it was logged, and again as `REVISED`.
 A seller's changes from before a purchase are not printed.
 
+A buyer's changes are `foreign` until the seller drops the numbers, and that is loud. A watch of 200 holders over a generated history of 2 million changes printed 52,414 changes of their own, and 176,443 on numbers that they had sold.
+No other change was `foreign`. So `--exec` is given only the transfers among those.
+
 ## Telling members
 
 `--exec` runs a program for each flagged event. A queue of undelivered events was not needed: the position is stored only past events that the program has taken, so the log is the queue.

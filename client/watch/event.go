@@ -20,7 +20,8 @@ type Event struct {
 	Recovery bool           `json:"recovery,omitempty"`
 	ID       entry.ID       `json:"id,omitzero"`
 	Says     string         `json:"says"`
-	// Numbers are those of the change, if it has any.
+	// Op is the change's operation, and Numbers are those that it is about, if any.
+	Op      string       `json:"op,omitempty"`
 	Numbers number.Range `json:"numbers,omitzero"`
 	// Signers are the keys whose signatures are good.
 	Signers []sig.PublicKey `json:"signers,omitempty"`
@@ -59,12 +60,16 @@ type Event struct {
 	NotHeld bool `json:"not_held,omitempty"`
 }
 
-// Flagged reports whether a person should look at the event.
-func (e Event) Flagged() bool { return e.Foreign || e.Confirm || e.Recovery || e.Revised }
+// Flagged reports whether a person should look at the event. A buyer's daily work on numbers
+// that were sold is not flagged, for it would bury every alarm. The sale was, and so is any resale.
+func (e Event) Flagged() bool {
+	daily := filter.Doubt(e.Reason) == filter.SoldNumbers && e.Op != entry.CodeTransfer.String()
+	return e.Foreign && !daily || e.Confirm || e.Recovery || e.Revised
+}
 
 func changeEvent(holder entry.HolderID, index uint64, c *entry.Change, signers []sig.PublicKey) Event {
 	numbers, _ := entry.Addresses(c.Op)
-	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Numbers: numbers, Signers: signers}
+	return Event{Holder: holder, Index: index, ID: c.ID(), Says: c.Op.String(), Op: c.Op.Code().String(), Numbers: numbers, Signers: signers}
 }
 
 func (e Event) String() string {

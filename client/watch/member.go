@@ -72,11 +72,14 @@ func (m *member) adopt(chain *trust.Chain) {
 }
 
 // take reports an entry if it concerns the member.
-func (m *member) take(epochs []rules.Epoch, e feed.Entry, report func(Event) error) error {
+func (m *member) take(epochs []rules.Epoch, e *filter.Entry, report func(Event) error) error {
 	if e.Index < m.next {
 		return nil
 	}
-	mark := m.filter.Look(epochs, e.Index, e.Bytes)
+	mark := m.filter.Look(epochs, e)
+	if mark == nil {
+		return nil
+	}
 	if mark.Shown() {
 		event := changeEvent(m.filter.Holder, e.Index, mark.Change, mark.Signers)
 		event.Foreign, event.Reason = mark.Doubt != "", string(mark.Doubt)

@@ -156,8 +156,12 @@ func TestSoldNumbersAreWatchedUntilTheyAreDropped(t *testing.T) {
 	s := newScene(t)
 	s.Do(s.sale("10.1.5.0/24"), deal...)
 	s.wantForeign()
-	if e := s.wantForeign(s.resell("10.1.5.0/24"))[0]; e.Reason != "sold-numbers" || !strings.Contains(e.String(), "--drop 10.1.5.0/24") {
-		t.Errorf("the buyer's change is %v", e)
+	if e := s.wantForeign(s.resell("10.1.5.0/24"))[0]; e.Reason != "sold-numbers" || !e.Flagged() || !strings.Contains(e.String(), "--drop 10.1.5.0/24") {
+		t.Errorf("the resale is %v", e)
+	}
+	daily := s.log(s.Change(&entry.AddEvidence{Holder: s.thief, Range: block("10.1.5.0/24"), Document: entry.Hash{1}}, "THIEF"))
+	if e := s.wantForeign(daily)[0]; e.Flagged() {
+		t.Errorf("the buyer's daily work is flagged: %v", e)
 	}
 	s.options.Drop = []number.Range{block("10.0.0.0/8")} // which takes none that ALICE still holds
 	s.resell("10.1.5.0/24")

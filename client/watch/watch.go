@@ -234,8 +234,9 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 			return err
 		}
 		for _, e := range entries {
+			epochs, read := line.epochsAt(e.Index), filter.Read(e.Index, e.Bytes)
 			for _, m := range w.members {
-				if err := m.take(line.epochsAt(e.Index), e, tell); err != nil {
+				if err := m.take(epochs, read, tell); err != nil {
 					return err
 				}
 			}

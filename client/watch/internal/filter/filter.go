@@ -9,6 +9,7 @@ package filter
 
 import (
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/keyring"
@@ -68,23 +69,42 @@ type Mark struct {
 // Shown reports whether the entry is a change that the holder is shown.
 func (m *Mark) Shown() bool { return m.Change != nil }
 
-// Look marks the next entry, and leaves the filter before it. epochs are those that have
-// opened by then, of which Open has been given every recovery since the filter began.
-func (f *Filter) Look(epochs []rules.Epoch, index uint64, logged []byte) *Mark {
-	if entry.TypeOf(logged) == entry.TypeImport && f.Contacts.Since == 0 {
-		return &Mark{gains: imported(logged, func(id entry.HolderID) bool { return id == f.Holder })}
+// An Entry is one of the log's, read once for any number of filters.
+type Entry struct {
+	Index uint64
+	bytes []byte
+	// change is nil unless it is a well-formed one.
+	change  *entry.Change
+	parties []entry.HolderID
+	signers func() []sig.PublicKey
+}
+
+// Read parses an entry. Its signatures are checked only if some filter shows it.
+func Read(index uint64, logged []byte) *Entry {
+	e := &Entry{Index: index, bytes: logged}
+	if change, err := entry.ParseChange(logged); err == nil {
+		e.change, e.parties = change, change.Parties()
+		e.signers = sync.OnceValue(func() []sig.PublicKey { return signers.Of(change) })
 	}
-	change, err := entry.ParseChange(logged)
-	if err != nil {
-		return new(Mark)
+	return e
+}
+
+// Look marks the next entry, and leaves the filter before it. It returns nil if the entry is nothing to the
+// filter. epochs are those that have opened by then, of which Open has been given every recovery since the filter began.
+func (f *Filter) Look(epochs []rules.Epoch, e *Entry) *Mark {
+	if entry.TypeOf(e.bytes) == entry.TypeImport && f.Contacts.Since == 0 {
+		return &Mark{gains: imported(e.bytes, func(id entry.HolderID) bool { return id == f.Holder })}
 	}
-	if slices.Contains(change.Parties(), f.Holder) {
-		return f.markNamed(epochs, index, change)
+	if e.change == nil {
+		return nil
 	}
-	if doubt := f.Touched(change); doubt != "" {
-		return &Mark{Change: change, Signers: signers.Of(change), Doubt: doubt}
+	if slices.Contains(e.parties, f.Holder) {
+		return f.markNamed(epochs, e)
 	}
-	return new(Mark)
+	if doubt := f.touched(e.change); doubt != "" {
+		return &Mark{Change: e.change, Signers: e.signers(), Doubt: doubt}
+	}
+	return nil
 }
 
 // Pass moves the filter past the entry that it last looked at.
@@ -117,8 +137,8 @@ func (f *Filter) Watched() (watched []number.Range) {
 	return watched
 }
 
-// Touched returns the doubt of a change that does not name the holder, or "" if it is not to be shown.
-func (f *Filter) Touched(change *entry.Change) Doubt {
+// touched returns the doubt of a change that does not name the holder, or "" if it is not to be shown.
+func (f *Filter) touched(change *entry.Change) Doubt {
 	r, _ := entry.Addresses(change.Op)
 	if !f.Numbers.Meets(r) {
 		return ""
@@ -134,9 +154,10 @@ func (f *Filter) Touched(change *entry.Change) Doubt {
 	return SoldNumbers
 }
 
-func (f *Filter) markNamed(epochs []rules.Epoch, index uint64, change *entry.Change) *Mark {
-	m := &Mark{Change: change, Signers: signers.Of(change), Confirm: keyring.BearsOn(change.Op)}
-	s, c := newStep(epochs, index, change, m.Signers), &f.Contacts
+func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
+	change := e.change
+	m := &Mark{Change: change, Signers: e.signers(), Confirm: keyring.BearsOn(change.Op)}
+	s, c := newStep(epochs, e.Index, change, m.Signers), &f.Contacts
 	enrolment, isEnrolment := change.Op.(*entry.Enrol)
 	if m.Confirm || change.Op.Code() == entry.CodeSetDetails {
 		c = new(c.clone())

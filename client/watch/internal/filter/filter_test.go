@@ -1,6 +1,7 @@
 package filter
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -148,7 +149,7 @@ func (r *run) relistRevived(h *modeltest.History, before, after verdict.List) {
 
 // step fails unless the entry is marked as it must be, and returns its kind.
 func (r *run) step(t *testing.T, epochs []rules.Epoch, index uint64, logged []byte, truth *replay.Result) (kind string) {
-	m, about := r.Look(epochs, index, logged), r.sieve.Describer().Describe(logged)
+	m, about := cmp.Or(r.Look(epochs, Read(index, logged)), new(Mark)), r.sieve.Describer().Describe(logged)
 	if kept := r.sieve.Keeps(&about); !kept && (m.Shown() || len(m.gains) > 0) {
 		t.Errorf("the sieve drops entry %d", index)
 	}
