@@ -78,6 +78,7 @@ func (r *Route) RoundTrip(req *http.Request) (*http.Response, error) {
 		r.link.mu.Lock()
 		defer r.link.mu.Unlock()
 		r.link.requests += n
+		r.requests += n
 		for w := workOf(req.Context()); w != nil; w = w.outer {
 			w.requests += n
 		}

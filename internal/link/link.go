@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// leastRate is the bytes a second below which a source trickles, whatever the link.
+	// leastRate is the bytes a second below which it is the sources that trickle, whatever the link.
 	leastRate = 32 << 10
+	// Connections share a link about evenly. A source delivers its part while
+	// each of its requests gets leastShare of what the average request gets.
+	leastShare = 1.0 / 8
 	// A link is full while it carries a third of its recent best. Below that it has shown that it
 	// has room, so a slow reply is its source's fault.
 	fullShare = 1.0 / 3
@@ -41,9 +44,10 @@ func Share(ctx context.Context) context.Context { return context.WithValue(ctx, 
 
 // A Route is the way to one source. A nil Route is one that nobody measures.
 type Route struct {
-	link *Link
-	next http.RoundTripper
-	rate fading
+	link     *Link
+	next     http.RoundTripper
+	rate     fading
+	requests int // those that are open
 }
 
 // NewRoute returns client with its replies measured, as those of one source on the link of ctx.
@@ -85,11 +89,14 @@ func (r *Route) Crowded() bool {
 	return false
 }
 
-func (r *Route) delivers(now time.Time) bool { return r.rate.at(now, rateMemory) >= leastRate }
+func (r *Route) delivers(now time.Time) bool {
+	perRequest := func(rate fading, requests int) float64 { return rate.at(now, rateMemory) / float64(max(1, requests)) }
+	return perRequest(r.rate, r.requests) >= leastShare*perRequest(r.link.rate, r.link.requests)
+}
 
 func (r *Route) waitsForLink(now time.Time) bool {
 	l := r.link
-	return r.delivers(now) && l.rate.at(now, rateMemory) >= fullShare*l.best.at(now, bestMemory)
+	return r.delivers(now) && l.rate.at(now, rateMemory) >= max(leastRate, fullShare*l.best.at(now, bestMemory))
 }
 
 func (r *Route) arrived(bytes int) {

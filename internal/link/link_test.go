@@ -90,6 +90,21 @@ func TestASlowSourceCannotHideBehindTheLink(t *testing.T) {
 	}
 }
 
+func TestASourceWithFewRequestsIsNotBlamedForItsSmallShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(link.Share(t.Context()))
+		defer cancel()
+		narrow := linktest.New(megabyte / 4)
+		busy, modest := link.NewRoute(ctx, narrow.Client(aMegabyte)), link.NewRoute(ctx, narrow.Client(aMegabyte))
+		for range 20 {
+			go fetch(ctx, busy, tenSeconds)
+		}
+		if !fetch(ctx, modest, tenSeconds) {
+			t.Error("it was timed out")
+		}
+	})
+}
+
 func TestOnlyTwoSourcesThatFillTheLinkCrowdIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(link.Share(t.Context()))

@@ -20,6 +20,9 @@ import (
 const (
 	// stallTime is how long a node gets for one hasty read.
 	stallTime = 10 * time.Second
+	// narrowFactor times as long is allowed while the read fills the link. That lets an ordinary chunk
+	// cross 3 Mbit/s. It is small, since a liar that is asked alone can pass for such a link.
+	narrowFactor = 3
 	// longestTile is the last of the doubling limits on one patient request.
 	longestTile = 16 * tiles.RequestTimeout
 	// hastyBytes is how much of a chunk a hasty read takes.
@@ -150,7 +153,7 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 		defer func() { took = time.Since(start) }()
 		if v.hasty || rationed != nil {
 			var cancel context.CancelFunc
-			ctx, cancel = node.Route().Within(ctx, link.Limit{Usual: limit})
+			ctx, cancel = node.Route().Within(ctx, link.Limit{Usual: limit, Alone: narrowFactor * limit})
 			defer cancel()
 		}
 		return read(node.Until(ctx).Within(v.tileTime))
