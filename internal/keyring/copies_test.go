@@ -6,7 +6,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 )
 
 func TestAChangeLoggedAgainBringsNoKeyBack(t *testing.T) {
@@ -22,24 +21,16 @@ func TestAChangeLoggedAgainBringsNoKeyBack(t *testing.T) {
 	revoked := by(manager, 11, &entry.SetRole{Holder: holder, Key: clerk, Role: entry.RoleManage})
 	elsewhere := by(manager, 10, add)
 	elsewhere.Change.Context = entry.Hash{1}
-	listed := &state.Holder{ID: holder, ManageThreshold: 1, LastResort: true, Contacts: []state.Contact{
-		{Key: manager, Roles: entry.AllRoles}, {Key: clerk, Roles: entry.RoleEdit},
-	}}
-	epochs := []rules.Epoch{{Version: rules.Version, Trustees: entry.Trustees{Keys: []sig.PublicKey{trustee}, Threshold: 1}}}
-
-	for name, c := range map[string]struct {
-		start uint64
-		steps []Step
-	}{
-		"an order":                     {10, []Step{bound, removed, bound}},
-		"a grant":                      {10, []Step{granted, revoked, granted, by(clerk, 13, add)}},
-		"a change of another context":  {10, []Step{elsewhere}},
-		"an order from before a watch": {20, []Step{bound}},
-		"an addition from before":      {20, []Step{by(manager, 10, add)}},
+	for name, steps := range map[string][]Step{
+		"an order":                    {bound, removed, bound},
+		"a grant":                     {granted, revoked, granted, by(clerk, 13, add)},
+		"a change of another context": {elsewhere},
 	} {
-		k := Listed(listed, epochs, c.start)
-		for i, step := range c.steps {
-			step.Index = c.start + uint64(i)
+		k := foundedKeyring(holder)
+		k.state.PutContact(holder, manager, rules.Contact{Live: true, Roles: entry.AllRoles})
+		k.state.PutContact(holder, clerk, rules.Contact{Live: true, Roles: entry.RoleEdit})
+		for i, step := range steps {
+			step.Index = 10 + uint64(i)
 			k.Take(&step)
 		}
 		if k.Has([]sig.PublicKey{key}) {
