@@ -44,6 +44,8 @@ The test excepts these two, and keeps 40 histories.
 
 ## What was lost
 
+The package went from 3,550 lines to about 2,950. The judging, about 2,250 lines, went. The plan had 300 in its place, but the filter, the fetching of proven verdicts, many holders and old positions took far more.
+
 `dead` and `not_held` are gone. A withdrawn sale looks like any sale, and the pool is asked to confirm every allocation. A run that catches up across a recovery prints a change as it was logged, and again as `REVISED`.
 A seller's changes from before a purchase are not printed.
 

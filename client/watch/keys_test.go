@@ -204,6 +204,15 @@ func TestOnlyAFirstRunShowsTheContactsThatItBelieves(t *testing.T) {
 	}
 }
 
+func TestAWatchThatIsToldToStartNowDoesSoWhateverKeysItIsGiven(t *testing.T) {
+	s := newScene(t)
+	s.Do(s.add("new", entry.AllRoles), "ALICE")
+	s.position.Next = 0
+	if events := s.events(); len(events) > 0 || len(s.believed) != 2 {
+		t.Errorf("it printed %v, and believed %v", events, s.believed)
+	}
+}
+
 func TestAKeyThatIsAddedWhileAWatchStartsCounts(t *testing.T) {
 	s := newScene(t)
 	addition := s.Change(s.add("clerk", entry.AllRoles), "ALICE")

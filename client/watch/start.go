@@ -31,6 +31,9 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 	if last, ok := o.last(id, p.Next); ok && p == (Position{Epoch: p.Epoch, Next: p.Next}) && (p.Epoch == 0 || p.Epoch == last.Epoch) {
 		p = last
 	}
+	if p.Next == 0 { // It starts now, and the keys are those of another entry.
+		p.Keys, p.Told = "", ""
+	}
 	_, _ = fmt.Sscanf(p.Told, toldForm, &m.told.epoch, &m.told.end) // one of another form means that none was told
 	numbers, missing, numbersErr := p.numbers(o)
 	sold, soldErr := p.sold(o)
