@@ -13,11 +13,11 @@ import (
 func (a *Auditor) evidence(s *Standing) head.Evidence {
 	e := a.Chain.Current()
 	ev := head.EvidenceOf(e)
-	switch {
-	case a.Upkeep:
-		ev.Purpose = head.ForUpkeep
-	case !s.heard.Fenced && s.pinned == nil:
+	// Before its fence, an upkeep of the old kind wants to know whether the witnesses would exclude its head.
+	if isLive := !s.heard.Fenced && s.pinned == nil; isLive && (!a.Upkeep || e.Escrows()) {
 		ev.Purpose = head.ForAudit
+	} else if a.Upkeep {
+		ev.Purpose = head.ForUpkeep
 	}
 	for _, c := range e.Config.Cosigners() {
 		tree, answered := s.heard.Last[c.Name]

@@ -137,6 +137,9 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 	}
 	if len(silent) > 0 {
 		r.WayOn += fmt.Sprintf("Bring online those that did not answer, who may settle it: %s. ", firstFew(silent))
+		if e.Escrows() { // Honest answers lie on one chain, so too few of them have come.
+			r.Cause = NoQuorum
+		}
 	}
 	copies := findCopies + a.adviceOnReplicas()
 	if stuck.Missing != nil {

@@ -142,6 +142,9 @@ func (r *Review) String() string {
 		effect += fmt.Sprintf("WARNING: no quorum of mirrors answered with entries %d to %d. If nobody holds them, no epoch can follow this record. "+
 			"Sign only after `cadastre trustee check` has read them.\n", r.Weight.Mirrored, record.Head.Size-1)
 	}
+	if len(record.Abandoned) > 0 {
+		effect += "WARNING: it CUTS the log. Saved updates outside its head may be lost: `cadastre trustee check` says which entries.\n"
+	}
 	return r.DescribeWith(r.doubts() + effect + "The state root is the drafter's word, until `cadastre trustee check` has recomputed it.\n")
 }
 

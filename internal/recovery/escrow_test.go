@@ -94,6 +94,20 @@ func TestAFenceAtAnyPointOfAnEscrowedRoundLeavesNothingInDoubt(t *testing.T) {
 	}
 }
 
+func TestLiarsAmongABareQuorumOnlyMakeARecoveryWaitForMoreAnswers(t *testing.T) {
+	s := startNewKind(t)
+	base := s.planted()
+	junk := s.grow(base, "junk", 3)
+	s.claim(junk, s.witnesses[31:]...)
+	s.options.Sources.Locations = []string{junk.dir}
+	setDown(true, s.witnesses[:7]...)
+	if refusal, _ := s.refused(audit.NoQuorum); !strings.HasPrefix(refusal.WayOn, "Bring online") {
+		t.Fatal(refusal)
+	}
+	setDown(false, s.witnesses[0])
+	s.recoverAt(base)
+}
+
 // See journal/bugs/bare-copy-is-weighed-only-at-its-end.md, and the two bugs of replicas beside it.
 func TestARecoveryWaitsForTheMirrorsThatSignedAndTakesAnyCopyOfTheirRound(t *testing.T) {
 	s := startNewKind(t)

@@ -69,12 +69,14 @@ func (ev *Evidence) candidates() []checkpoint.Tree {
 	for _, c := range ev.Cosigned {
 		least = max(least, c.Note.Size)
 	}
-	if ev.Escrow {
-		for _, e := range ev.Escrowed {
-			trees = append(trees, e.Note.Tree)
-		}
-	} else {
+	for _, e := range ev.Escrowed {
+		trees = append(trees, e.Note.Tree)
+	}
+	if !ev.Escrow {
 		trees = append(trees, treesOf(ev.Witnesses)...)
+	}
+	// Honest witnesses cosign only what is escrowed, and only a record needs the mirrors' lines to show it.
+	if !ev.Escrow || ev.Purpose == ForAudit {
 		for _, c := range ev.Cosigned {
 			trees = append(trees, c.Note.Tree)
 		}
