@@ -24,11 +24,16 @@ func breakIn(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
 	return breakInAfter(t, history.MinChanges)
 }
 
+func breakInOld(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
+	return breakInto(t, startOld(t, history.Standard))
+}
+
 // breakInAfter is breakIn for a log of so many changes.
 func breakInAfter(t *testing.T, changes uint64) (s *scene, in *intruder.Intruder, replica string) {
-	s = generate(t, history.Standard, changes)
-	s.startWitnesses()
-	s.startMirrors()
+	return breakInto(t, generate(t, history.Standard, changes).started())
+}
+
+func breakInto(t *testing.T, s *scene) (_ *scene, in *intruder.Intruder, replica string) {
 	chain := s.recover().Verified.Chain.WithAddresses(s.chain.Addresses())
 	// A recovery waits only for a quorum. The next leader tells the rest, and here there is none.
 	for _, c := range chain.Current().Config.Cosigners() {
@@ -169,7 +174,7 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 		},
 	} {
 		t.Run(kind, func(t *testing.T) {
-			s, in, _ := breakIn(t)
+			s, in, _ := breakInOld(t)
 			s.options = s.attempt("monitor") // with the mirrors alone
 			following, stopped := make(chan struct{}), make(chan error, 1)
 			s.onLog(func(line string) {

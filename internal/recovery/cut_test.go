@@ -76,7 +76,7 @@ func (s *scene) cutAt(want round) *trust.Record {
 func TestALyingMirrorCannotChooseWhatACutKeeps(t *testing.T) {
 	for name, rounds := range map[string]int{"it claims an extension": 0, "it claims a fork from before saved rounds": 3} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, history.Standard)
+			s := startOld(t, history.Standard)
 			saved := s.planted()
 			claimed := s.grow(saved, "claimed", 900)
 			for range rounds {
@@ -87,7 +87,7 @@ func TestALyingMirrorCannotChooseWhatACutKeeps(t *testing.T) {
 			s.grow(saved, "y", 2, s.witnesses[20:]...)
 			s.claim(claimed, s.mirrors[2])
 			s.options.Sources.Locations = []string{claimed.dir}
-			s.offered(audit.Scattered, plain(saved)) // unmarked, since that mirror shows no note
+			_ = s.offered(audit.Scattered, plain(saved)) // unmarked, since that mirror shows no note
 			s.options.CutAt = &claimed.Tree
 			_, _ = s.refused(audit.BadCut)
 			s.cutAt(saved)
@@ -96,7 +96,7 @@ func TestALyingMirrorCannotChooseWhatACutKeeps(t *testing.T) {
 }
 
 func TestACutCanGiveUpOnlyTheLastBatch(t *testing.T) {
-	s := generate(t, history.Standard, history.MinChanges)
+	s := generateOld(t, history.Standard, history.MinChanges)
 	s.startWitnesses()
 	base := s.planted()
 	kept := s.grow(base, "kept", 500, s.witnesses[:28]...)
@@ -129,7 +129,7 @@ func TestARoundThatAMirrorAnswersWithIsMarkedAndNotForced(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, history.Standard)
+			s := startOld(t, history.Standard)
 			base := s.planted()
 			claimed := s.grow(base, "claimed", 5)
 			test.hide(s, base, claimed)
@@ -163,7 +163,7 @@ func TestARoundThatOnlyACopyHasIsNeverLostUnannounced(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, history.Standard)
+			s := startOld(t, history.Standard)
 			base := s.planted()
 			saved := s.grow(base, "saved", 5)
 			source := bring(s, base, saved)
@@ -184,7 +184,7 @@ func TestARoundThatOnlyACopyHasIsNeverLostUnannounced(t *testing.T) {
 }
 
 func TestACutAdoptsNoOtherHistory(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved, swapped := s.grow(base, "saved", 5), s.grow(base, "swapped", 5)
 	s.hideByFlood(base, saved)
@@ -203,12 +203,12 @@ func TestTwoMirrorsForceNoRoundOnTheTrustees(t *testing.T) {
 		"a flood":          {audit.Scattered, func(s *scene, base round) { s.hideByFlood(base, s.grow(base, "other", 5)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, history.Standard)
+			s := startOld(t, history.Standard)
 			base := s.planted()
 			unwitnessed := s.grow(base, "unwitnessed", 5)
 			s.feed(unwitnessed, s.mirrors[:2]...)
 			test.hide(s, base)
-			s.offered(test.cause, plain(base), marked(unwitnessed))
+			_ = s.offered(test.cause, plain(base), marked(unwitnessed))
 			s.draftCut(base.Tree)
 			if record := s.cutAt(base); !slices.Contains(record.Abandoned, unwitnessed.Tree) {
 				t.Errorf("the record names only %v", record.Abandoned)
@@ -218,7 +218,7 @@ func TestTwoMirrorsForceNoRoundOnTheTrustees(t *testing.T) {
 }
 
 func TestTheRoundThatASilentMirrorServesIsNeverLostUnannounced(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 5)
 	s.feed(saved, s.mirrors[2])
@@ -240,7 +240,7 @@ func TestTheRoundThatASilentMirrorServesIsNeverLostUnannounced(t *testing.T) {
 }
 
 func TestAMirrorWhoseExtentIsAbsentIsUnreadPastItsCheckpoint(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	s.feed(s.grow(s.planted(), "saved", 7, s.witnesses...), s.mirrors[0])
 	intercept(func(_ *node, w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == "/log/extent" {
@@ -293,7 +293,7 @@ func TestALiveMirrorsHoleCostsNeitherHistoryUnaskedWhileAnotherMirrorIsSilent(t 
 
 // See journal/bugs/holes-are-agreed-to-by-size.md.
 func TestACheckNamesEachCopyThatEndsInAHole(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved, long := s.hideSavedEntries(base, false)
 	s.withoutHonestMirrors()
@@ -313,7 +313,7 @@ func TestACheckNamesEachCopyThatEndsInAHole(t *testing.T) {
 }
 
 func TestATileThatTheReplicasLackDoesNotDiscardThoseThatTheyServe(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	saved := s.planted()
 	open := s.grow(saved, "open", 900, s.witnesses...)
 	s.feed(open, s.mirrors[0])

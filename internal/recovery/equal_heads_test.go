@@ -58,7 +58,7 @@ func TestNoRecordIsDraftedWhileTheMirrorsOnAnotherOpeningAreSilent(t *testing.T)
 // getPastTwoOpenings recovers from the first of two openings. With silentSide, only mirrors have
 // taken the second, and they are down at first.
 func getPastTwoOpenings(t *testing.T, silentSide bool) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	rounds, cuts := s.twoHeads()
 	attempts, chains := s.twoRecords(cuts...)
 	s.cosignOpeningAt(attempts[0], chains[0], slices.Concat(s.witnesses[:20], s.mirrors[:1])...)
@@ -105,7 +105,7 @@ func (s *scene) twoHeads() (rounds []round, cuts []*checkpoint.Tree) {
 
 // The winner's quorum has one witness that the loser does not name, so it leaves room for the loser's.
 func TestCosignersLeaveALosingRecordThatNamesOtherWitnesses(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	rounds, cuts := s.twoHeads()
 	fewer := s.chain.Current().Config.Clone()
 	fewer.Witnesses.Members = slices.DeleteFunc(fewer.Witnesses.Members, func(w trust.Cosigner) bool { return w.Name == s.witnesses[0].name })

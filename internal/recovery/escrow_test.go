@@ -20,11 +20,9 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// startNewKind starts a scene whose epoch is of the new kind. Its only sources are the mirrors.
-func startNewKind(t *testing.T) *scene {
-	s := generateWith(t, history.Options{Changes: history.MinChanges, Attack: history.Standard, Seed: 1})
-	s.startWitnesses()
-	s.startMirrors()
+// startOnMirrors starts a scene whose only sources are the mirrors.
+func startOnMirrors(t *testing.T) *scene {
+	s := start(t, history.Standard)
 	s.options.Sources.Locations = nil
 	return s
 }
@@ -71,7 +69,7 @@ func TestAFenceAtAnyPointOfAnEscrowedRoundLeavesNothingInDoubt(t *testing.T) {
 		"it is saved, and nine would deny it": {25, 9, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startNewKind(t)
+			s := startOnMirrors(t)
 			base := s.planted()
 			open := s.escrow(s.grow(base, "open", 7), s.mirrors[:2]...)
 			s.cosign(base, open, s.witnesses[:test.cosigners]...)
@@ -95,7 +93,7 @@ func TestAFenceAtAnyPointOfAnEscrowedRoundLeavesNothingInDoubt(t *testing.T) {
 }
 
 func TestLiarsAmongABareQuorumOnlyMakeARecoveryWaitForMoreAnswers(t *testing.T) {
-	s := startNewKind(t)
+	s := startOnMirrors(t)
 	base := s.planted()
 	junk := s.grow(base, "junk", 3)
 	s.claim(junk, s.witnesses[31:]...)
@@ -110,7 +108,7 @@ func TestLiarsAmongABareQuorumOnlyMakeARecoveryWaitForMoreAnswers(t *testing.T) 
 
 // See journal/bugs/bare-copy-is-weighed-only-at-its-end.md, and the two bugs of replicas beside it.
 func TestARecoveryWaitsForTheMirrorsThatSignedAndTakesAnyCopyOfTheirRound(t *testing.T) {
-	s := startNewKind(t)
+	s := startOnMirrors(t)
 	base := s.planted()
 	saved := s.escrow(s.grow(base, "saved", 5), s.mirrors[1:]...)
 	s.cosign(base, saved, s.witnesses...)
@@ -133,7 +131,7 @@ func TestARecoveryWaitsForTheMirrorsThatSignedAndTakesAnyCopyOfTheirRound(t *tes
 
 // See journal/bugs/holes-are-agreed-to-by-size.md.
 func TestAMirrorThatHidesWhereTheSavedLogEndsOnlyMakesARecoveryWaitForTheOther(t *testing.T) {
-	s := startNewKind(t)
+	s := startOnMirrors(t)
 	base := s.planted()
 	saved := s.escrow(s.grow(base, "saved", int(segment.TileSize-base.Size%segment.TileSize)+16), s.mirrors[1:]...)
 	s.cosign(base, saved, s.witnesses...)
@@ -149,7 +147,7 @@ func TestAMirrorThatHidesWhereTheSavedLogEndsOnlyMakesARecoveryWaitForTheOther(t
 }
 
 func TestOnlyACutGetsPastTheLossOfBothMirrorsThatSigned(t *testing.T) {
-	s := startNewKind(t)
+	s := startOnMirrors(t)
 	base := s.planted()
 	saved := s.escrow(s.grow(base, "saved", 5), s.mirrors[1:]...)
 	s.cosign(base, saved, s.witnesses...)
@@ -195,7 +193,7 @@ func TestARecoveryChangesOverOnceAllMirrorsAndAllButThreeWitnessesKnowTheNewKind
 		"a mirror is":                {1, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := generate(t, history.Standard, history.MinChanges)
+			s := generateOld(t, history.Standard, history.MinChanges)
 			s.startWitnesses()
 			s.startUpgradedMirrors()
 			asRelease7(slices.Concat(s.mirrors[:test.oldMirrors], s.witnesses[:test.oldWitnesses])...)

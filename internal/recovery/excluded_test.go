@@ -14,7 +14,7 @@ import (
 
 // excludedDraft leaves a draft whose head ends in a round that was never saved, as release 0.4.0 could.
 func excludedDraft(t *testing.T) (s *scene, saved round, draft []byte) {
-	s = start(t, history.Standard)
+	s = startOld(t, history.Standard)
 	saved = s.planted()
 	open := s.grow(saved, "open", 7, s.witnesses[:20]...)
 	s.options.Sources.Locations = []string{open.dir}

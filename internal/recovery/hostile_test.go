@@ -37,7 +37,7 @@ func claimSize(w http.ResponseWriter, size uint64) {
 }
 
 func TestAMirrorThatClaimsAnEndlessLogIsNotReadToItsEnd(t *testing.T) {
-	s := start(t, "standard")
+	s := startOld(t, "standard")
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	const enough = 40 * segment.ChunkSize / segment.TileSize
@@ -58,7 +58,7 @@ func TestAMirrorThatClaimsAnEndlessLogIsNotReadToItsEnd(t *testing.T) {
 }
 
 func TestAMirrorThatAnswersJustInsideEveryTimeoutIsLeftBehind(t *testing.T) {
-	s := start(t, "standard")
+	s := startOld(t, "standard")
 	s.lie(func(w http.ResponseWriter, r *http.Request, path string) bool {
 		if path == "extent" {
 			claimSize(w, 4*segment.ChunkSize)
@@ -103,7 +103,7 @@ func junk(count, large int) [][]byte {
 }
 
 func TestWitnessedJunkIsQuarantinedAndReachesTheMirrors(t *testing.T) {
-	s := generate(t, "takeover", history.MinChanges)
+	s := generateOld(t, "takeover", history.MinChanges)
 	s.startWitnesses()
 	head := s.witnessJunk("replica0", junk(segment.ChunkSize, 20))
 	s.startMirrors()
@@ -114,7 +114,7 @@ func TestWitnessedJunkIsQuarantinedAndReachesTheMirrors(t *testing.T) {
 }
 
 func TestATrueChunkTooLargeForAHastyReadIsNotCalledMissing(t *testing.T) {
-	s := generate(t, "takeover", history.MinChanges)
+	s := generateOld(t, "takeover", history.MinChanges)
 	s.startWitnesses()
 	head := s.witnessJunk("replica0", junk(segment.ChunkSize, 2100))
 	f := must(s.audit(t.Context())).Findings
@@ -124,7 +124,7 @@ func TestATrueChunkTooLargeForAHastyReadIsNotCalledMissing(t *testing.T) {
 }
 
 func TestACutGetsPastJunkThatOnlyASkippedMirrorServes(t *testing.T) {
-	s := generate(t, "takeover", history.MinChanges)
+	s := generateOld(t, "takeover", history.MinChanges)
 	s.startWitnesses()
 	branch := s.witnessJunk("mirror0", junk(2, 0))
 	s.startMirrors()

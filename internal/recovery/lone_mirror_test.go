@@ -22,7 +22,7 @@ func TestAMirrorThatDragsATailIsNamedWhileAnotherIsSilent(t *testing.T) {
 }
 
 func dragTail(t *testing.T, anotherIsDown bool) {
-	s := generate(t, "takeover", history.MinChanges)
+	s := generateOld(t, "takeover", history.MinChanges)
 	s.startWitnesses()
 	head := s.witnessJunk("mirror0", junk(segment.ChunkSize-1-int(s.Head.Size), 0))
 	s.startMirrors()

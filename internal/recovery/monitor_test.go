@@ -76,7 +76,7 @@ func (s *scene) showWitnesses(dir string, witnesses []*node, checkpoints ...*che
 }
 
 func TestOneMirrorDownDoesNotExcuseWithheldEntries(t *testing.T) {
-	s, in, dir := breakIn(t)
+	s, in, dir := breakInOld(t)
 	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 	hidden := must(in.Seal())
 	s.check(in.Close())
@@ -87,7 +87,7 @@ func TestOneMirrorDownDoesNotExcuseWithheldEntries(t *testing.T) {
 }
 
 func TestDeadSourcesDoNotExcuseWithheldEntries(t *testing.T) {
-	s, in, dir := breakIn(t)
+	s, in, dir := breakInOld(t)
 	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 	hidden := must(in.Seal())
 	s.check(in.Close())
@@ -144,7 +144,7 @@ func TestMirrorsThatAreAlwaysARoundBehindRaiseNoAlarm(t *testing.T) {
 }
 
 func TestWitnessesWithNoTreeInCommonDoNotBlindTheMonitor(t *testing.T) {
-	s, in, dir := breakIn(t)
+	s, in, dir := breakInOld(t)
 	following, stopped := s.monitor()
 	<-following
 	// The monitor hears no witness until each has been led past the forgery.

@@ -68,7 +68,7 @@ func TestAFloodAboutAHolderCrowdsNothingOutOfItsNotices(t *testing.T) {
 }
 
 func TestNoticesDoNotRepeatAnEarlierRecoverysFlood(t *testing.T) {
-	s := generate(t, history.Standard, history.MinChanges)
+	s := generateOld(t, history.Standard, history.MinChanges)
 	s.startWitnesses()
 	s.witnessJunk("replica0", slices.Repeat([][]byte{s.forged(s.chain.Current().Context, s.rename("junk"))}, verdict.MaxListed+100))
 	s.startMirrors()

@@ -33,7 +33,7 @@ func (s *scene) recoverAt(want round) {
 
 // Only the open round contains a quorum's answers, and a quorum excludes it too.
 func TestLiarsAndARoundThatTheFenceCutShortCostNoSavedUpdate(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 30, s.witnesses...)
 	s.feed(saved, s.mirrors...)
@@ -44,14 +44,14 @@ func TestLiarsAndARoundThatTheFenceCutShortCostNoSavedUpdate(t *testing.T) {
 }
 
 func TestARoundThatNoQuorumAndNoMirrorSawIsLeftOut(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	saved := s.planted()
 	s.options.Sources.Locations = []string{s.grow(saved, "open", 7, s.witnesses[:20]...).dir}
 	s.cutWithNoLoss(marked(saved), saved)
 }
 
 func TestHeldBranchesThatTheAnswersProveUnsavedCostNoSavedUpdate(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	saved := s.planted()
 	claimed := s.grow(saved, "claimed", 900)
 	x, y := s.grow(saved, "x", 2, s.witnesses[:20]...), s.grow(saved, "y", 2, s.witnesses[20:]...)
@@ -61,7 +61,7 @@ func TestHeldBranchesThatTheAnswersProveUnsavedCostNoSavedUpdate(t *testing.T) {
 }
 
 func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	open := s.grow(s.planted(), "open", 7, s.witnesses[:20]...)
 	s.feed(open, s.mirrors[0])
 	f := s.recover().Findings
@@ -71,7 +71,7 @@ func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
 }
 
 func TestTheLogOfADraftOpensThoughItsEndIsAnOpenRound(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
 	setDown(true, s.witnesses[:16]...)
 	_, _ = s.refused(audit.NoQuorum) // which has the fence signed
@@ -85,7 +85,7 @@ func TestTheLogOfADraftOpensThoughItsEndIsAnOpenRound(t *testing.T) {
 }
 
 func TestALiveAuditWaitsForARoundInFlight(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	inFlight := s.grow(s.planted(), "in flight", 7, s.witnesses...)
 	s.feed(inFlight, s.mirrors[0])
 	setDown(true, s.mirrors[1:]...)
@@ -129,7 +129,7 @@ func (s *scene) checker(edit func(*trust.Record), sources ...string) func(typed 
 // cutWithNoLoss wants just one cut on offer, and a certificate which proves that it kept all that was saved.
 func (s *scene) cutWithNoLoss(cut head.Cut, saved round) {
 	s.Helper()
-	s.offered(audit.Scattered, cut)
+	_ = s.offered(audit.Scattered, cut)
 	s.cutAt(saved)
 	if _, v := s.certified(); !v.HeadHoldsEverySavedUpdate() || !v.Vouched {
 		s.Fatalf("not proven: %q", v.NotProven())
@@ -137,7 +137,7 @@ func (s *scene) cutWithNoLoss(cut head.Cut, saved round) {
 }
 
 func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	details, key := entry.NewDocument([]byte("person: A. Member")), s.Key("member")
 	change := &entry.Change{Context: s.chain.Current().Effect().Context, Op: &entry.AddContact{
 		Holder: s.Probe.Holder, Contact: entry.Contact{Key: key.Public(), Roles: entry.AllRoles, Details: details.Hash()},
@@ -160,7 +160,7 @@ func TestTheDocumentsOfARoundThatOnlyTheReplicasHoldAreKept(t *testing.T) {
 }
 
 func TestAMirrorThatServesOnlyTheEndOfARoundIsMadeGoodByAReplica(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	witnessed := s.grow(base, "witnessed", 900, s.witnesses...)
 	s.feed(witnessed, s.mirrors[0])

@@ -38,7 +38,7 @@ func TestAStoppedRunSignsNoFence(t *testing.T) {
 }
 
 func TestAFenceThatReachedNobodyIsDraftedAgainAfterAnUpkeep(t *testing.T) {
-	s, in, replica := breakIn(t)
+	s, in, replica := breakInOld(t)
 	s.save(in)
 	s.check(in.Close())
 	old := must(trust.Parse(must(os.ReadFile(s.file(recovery.PublicTrustFile))))).WithAddresses(s.chain.Addresses())

@@ -17,7 +17,7 @@ import (
 
 // lacking returns a scene whose sources lack a tail or a tile, and a copy that has it.
 func lacking(t *testing.T, what string) (s *scene, whole string) {
-	s, whole = generate(t, history.Standard, 60_000), t.TempDir()
+	s, whole = generateOld(t, history.Standard, 60_000), t.TempDir()
 	s.check(archive.Clone(s.history.Copy("mirror0"), whole))
 	s.options.Sources.Locations = []string{s.history.Copy("backup0")}
 	if what == "a tile" {

@@ -63,7 +63,7 @@ func TestTheResultIsTheSameOnOneCoreAndInAnyOrderOfSources(t *testing.T) {
 }
 
 func TestNineLiarsChangeNothing(t *testing.T) {
-	s := start(t, history.LyingWitnesses)
+	s := startOld(t, history.LyingWitnesses)
 	modes := []liar.Mode{liar.Stale, liar.Phantom, liar.Forked, liar.Forked, liar.Replay, liar.BadSignature, liar.Garbage, liar.Hanging}
 	for n, i := range s.Liars {
 		w := s.witnesses[i]

@@ -33,7 +33,7 @@ func (s *scene) checkBisected(f *audit.Findings) {
 }
 
 func TestTwentyFourWitnessesAreRefusedUntilOneMoreAnswers(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	setDown(true, s.witnesses[24:]...)
 	s.options.CutAt = &s.Head // no cut helps
 	refusal, f := s.refused(audit.NoQuorum)
@@ -64,7 +64,7 @@ func (s *scene) loseMirrors() {
 }
 
 func TestOnlyACutGetsPastAWitnessedTailInNoSource(t *testing.T) {
-	s := generate(t, history.Standard, history.MinChanges)
+	s := generateOld(t, history.Standard, history.MinChanges)
 	s.startWitnesses()
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{s.history.Copy("backup0"), s.history.Copy("backup1")}
@@ -84,7 +84,7 @@ func TestOnlyACutGetsPastAWitnessedTailInNoSource(t *testing.T) {
 }
 
 func TestOnlyARulingGetsPastAHoleAndTheHoleStays(t *testing.T) {
-	s := generate(t, history.Standard, 60_000)
+	s := generateOld(t, history.Standard, 60_000)
 	whole := t.TempDir()
 	s.check(archive.Clone(s.history.Copy("mirror0"), whole))
 	log := must(logstore.OpenCopy(archive.LogDir(whole)))
@@ -142,13 +142,13 @@ func (s *scene) branch(junk string, witnesses []*node) (*checkpoint.Signed, *rec
 }
 
 func TestOnlyACutGetsPastWitnessesScatteredOverJunk(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	var branches []checkpoint.Tree
 	for group := range slices.Chunk(s.witnesses, 10) {
 		signed, _ := s.branch(group[0].name, group)
 		branches = append(branches, signed.Tree)
 	}
-	s.offered(audit.Scattered, head.Cut{Tree: s.Head, Marked: true})
+	_ = s.offered(audit.Scattered, head.Cut{Tree: s.Head, Marked: true})
 	s.checkBisected(must(audit.ReadFindings(s.options.Dir)))
 	s.options.CutAt = &branches[0]
 	_, _ = s.refused(audit.BadCut)
@@ -161,7 +161,7 @@ func TestOnlyACutGetsPastWitnessesScatteredOverJunk(t *testing.T) {
 }
 
 func TestAReceiptSuppliesASavedEntryThatEveryCopyLost(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	_, r := s.branch("saved", s.witnesses[:25])
 	_, _ = s.refused(audit.MissingEntries)
 	s.options.Sources.Receipts = []*receipt.Receipt{r}
@@ -171,7 +171,7 @@ func TestAReceiptSuppliesASavedEntryThatEveryCopyLost(t *testing.T) {
 }
 
 func TestTenLiarsAreNamedWithEvidenceAndNoCutChooses(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	first, _ := s.branch("one history", s.witnesses[:25])
 	second, _ := s.branch("another", s.witnesses[25:])
 	var liars []string

@@ -51,14 +51,14 @@ func (s *scene) bringReplica(dir string) {
 }
 
 func TestAWitnessedRoundThatOnlyTheReplicasHoldIsKept(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
 	s.bringReplica(witnessed.dir)
 	s.recoverAt(witnessed)
 }
 
 func TestTheOpenRoundThatAnEarlierReleaseKeptIsStillRead(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	witnessed := s.grow(s.planted(), "witnessed", 1, s.witnesses...)
 	s.check(os.Mkdir(s.file("open-round"), 0o755))
 	s.check(tail.New(s.Head.Size, [][]byte{[]byte("witnessed")}).Write(s.file("open-round")))
@@ -66,12 +66,12 @@ func TestTheOpenRoundThatAnEarlierReleaseKeptIsStillRead(t *testing.T) {
 }
 
 func TestARoundThatNobodyHoldsDoesNotDiscardTheSavedOneThatTheReplicasServe(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 7, s.witnesses...)
 	s.grow(saved, "withheld", 9, s.witnesses...)
 	s.bringReplica(s.withNote(saved))
-	s.offered(audit.MissingEntries, marked(saved))
+	_ = s.offered(audit.MissingEntries, marked(saved))
 	s.options.CutAt = &base.Tree
 	_, _ = s.refused(audit.BadCut)
 	s.cutAt(saved)
@@ -88,7 +88,7 @@ func behind(replica string, first func(w http.ResponseWriter, r *http.Request) b
 }
 
 func TestAReplicaThatIsSlowOnceCostsNoSavedEntry(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
 	var stalled atomic.Bool
 	s.options.Sources.Locations = []string{s.listReplica(behind(s.withReplica(witnessed.dir), func(_ http.ResponseWriter, r *http.Request) bool {
@@ -103,7 +103,7 @@ func TestAReplicaThatIsSlowOnceCostsNoSavedEntry(t *testing.T) {
 
 // See journal/bugs/hung-replica-hides-anothers-round.md and junk-replicas-exhaust-a-check.md.
 func TestNoReplicaIsReadUnbiddenAndNoneHidesAnothersRound(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 7, s.witnesses...)
 	honest := s.withReplica(s.withNote(saved))

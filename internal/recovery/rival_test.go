@@ -55,7 +55,7 @@ func (s *scene) teach(chain *trust.Chain, nodes ...*node) {
 }
 
 func TestARecoveryGetsPastTwoRecordsThatSplitTheCosigners(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	_, chains := s.twoRecords()
 	s.teach(chains[0], s.witnesses[:20]...)
 	s.teach(chains[1], slices.Concat(s.witnesses[20:], s.mirrors)...)
@@ -68,7 +68,7 @@ func TestARecoveryGetsPastTwoRecordsThatSplitTheCosigners(t *testing.T) {
 }
 
 func TestARecordThatOpenedIsNotLeftForItsRival(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	attempts, chains := s.twoRecords()
 	s.options = attempts[1]
 	s.recover()
@@ -80,7 +80,7 @@ func TestARecordThatOpenedIsNotLeftForItsRival(t *testing.T) {
 }
 
 func TestARecordThatMayHaveOpenedIsNotLeftWhileWitnessesAreSilent(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	attempts, chains := s.twoRecords()
 	s.teach(chains[0], s.witnesses[25:]...)
 	s.options = attempts[1]
@@ -94,7 +94,7 @@ func TestARecordThatMayHaveOpenedIsNotLeftWhileWitnessesAreSilent(t *testing.T) 
 }
 
 func TestACosignerThatLeftItsRecordServesTheOneThatItTook(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	_, chains := s.twoRecords()
 	s.teach(chains[0], s.witnesses[:20]...)
 	s.teach(chains[1], slices.Concat(s.witnesses[20:], s.mirrors)...)
@@ -110,7 +110,7 @@ func TestACosignerThatLeftItsRecordServesTheOneThatItTook(t *testing.T) {
 }
 
 func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	saved := s.planted()
 	open := s.grow(saved, "open", 7, s.witnesses[:20]...)
 	s.options.Sources.Locations = []string{open.dir}
@@ -125,7 +125,7 @@ func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
 }
 
 func TestARecordThatAQuorumHoldsOpensThoughASourceHoldsItsRival(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	attempts, chains := s.twoRecords()
 	s.teach(chains[0], slices.Concat(s.witnesses[:25], s.mirrors)...)
 	s.teach(chains[1], s.witnesses[25:]...)

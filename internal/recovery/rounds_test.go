@@ -108,7 +108,7 @@ func (s *scene) claim(claimed round, liars ...*node) {
 }
 
 func TestADeadBranchDatesNoTheft(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	s.grow(base, "dead", 900, s.witnesses[30:]...)
 	since := time.Now().Truncate(time.Second).Add(time.Second)
@@ -124,7 +124,7 @@ func TestADeadBranchDatesNoTheft(t *testing.T) {
 func TestATailThatOnlyLiarsClaimWaitsForTheSlowWitnesses(t *testing.T) {
 	for name, down := range map[string]bool{"they answer": false, "they are down": true} {
 		t.Run(name, func(t *testing.T) {
-			s := start(t, history.Standard)
+			s := startOld(t, history.Standard)
 			tail := s.grow(s.planted(), "tail", 900)
 			s.claim(tail, s.witnesses[31:]...)
 			s.options.Sources.Locations = []string{tail.dir}

@@ -87,8 +87,12 @@ func (s *scene) check(err error) {
 var stages = make(chan struct{}, 6)
 
 // generate makes a scene and starts nothing, so that a test can alter the disks.
-// Its epoch is of the old kind, in which the log key alone gets any tree cosigned.
 func generate(t *testing.T, attack string, changes uint64) *scene {
+	return generateWith(t, history.Options{Changes: changes, Attack: attack, Seed: 1})
+}
+
+// generateOld is generate for an epoch of the old kind, in which the log key alone gets any tree cosigned.
+func generateOld(t *testing.T, attack string, changes uint64) *scene {
 	return generateWith(t, history.Options{Changes: changes, Attack: attack, Seed: 1, OldKind: true})
 }
 
@@ -121,7 +125,14 @@ func generateWith(t *testing.T, options history.Options) *scene {
 }
 
 func start(t *testing.T, attack string) *scene {
-	s := generate(t, attack, history.MinChanges)
+	return generate(t, attack, history.MinChanges).started()
+}
+
+func startOld(t *testing.T, attack string) *scene {
+	return generateOld(t, attack, history.MinChanges).started()
+}
+
+func (s *scene) started() *scene {
 	s.startWitnesses()
 	s.startMirrors()
 	return s

@@ -36,7 +36,7 @@ func (s *scene) draft() {
 func unedited(*trust.Record) {}
 
 func TestCheckRefusesToGiveUpASavedBranchThatItCanRead(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	saved := s.grow(s.planted(), "saved", 7, s.witnesses...)
 	s.feed(saved, s.mirrors[1:]...)
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
@@ -53,7 +53,7 @@ func TestCheckRefusesToGiveUpASavedBranchThatItCanRead(t *testing.T) {
 }
 
 func TestCheckLetsARoundGoOfWhichOneMirrorShowsOnlyTheEnd(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	base := s.planted()
 	s.feed(s.grow(base, "witnessed", 900, s.witnesses...), s.mirrors[0])
 	withheld := fmt.Sprintf("/log/tile/entries/%03d", base.Size/segment.TileSize+1)
@@ -74,7 +74,7 @@ func TestCheckLetsARoundGoOfWhichOneMirrorShowsOnlyTheEnd(t *testing.T) {
 }
 
 func TestCheckHearsTheAnswersThatADraftLeavesOut(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	tail := s.grow(s.planted(), "tail", 7)
 	s.claim(tail, slices.Concat(s.witnesses[31:], s.mirrors[2:])...)
 	s.options.Sources.Locations = []string{tail.dir}
@@ -92,7 +92,7 @@ func TestCheckHearsTheAnswersThatADraftLeavesOut(t *testing.T) {
 }
 
 func TestCheckReadsAllOfAHole(t *testing.T) {
-	s := generate(t, history.Standard, 60_000)
+	s := generateOld(t, history.Standard, 60_000)
 	log := must(logstore.OpenCopy(archive.LogDir(s.history.Copy("mirror0"))))
 	tile := func(n uint64) merkle.Subtree {
 		return merkle.Subtree{Level: segment.TileLevel, N: n, Hash: must(log.Hash(segment.TileLevel, n))}
@@ -127,7 +127,7 @@ func TestCheckReadsAllOfAHole(t *testing.T) {
 }
 
 func TestARulingCannotAdoptAListInPlaceOfOneThatIsHeld(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	s.recover()
 	seed := s.seed()
 	made := t.TempDir()

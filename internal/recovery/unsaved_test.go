@@ -23,7 +23,7 @@ import (
 
 // atOneMirror has a round witnessed that only the first mirror gets, and that may fill the log's chunk.
 func atOneMirror(t *testing.T, acrossAChunk bool) (*scene, round) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	n := 7
 	if acrossAChunk {
 		n += int(segment.ChunkSize - s.Head.Size%segment.ChunkSize)
@@ -71,7 +71,7 @@ func TestAnOpeningOutlivesTheOneMirrorThatHadItsLastWholeChunk(t *testing.T) {
 }
 
 func TestTheReplicasSupplyTheHeadOfARecordThatNeverOpened(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	open := s.grow(s.planted(), "open", 7, s.witnesses...)
 	s.options.Sources.Locations = []string{open.dir}
 	_, chains := s.twoRecords()
@@ -85,7 +85,7 @@ func TestTheReplicasSupplyTheHeadOfARecordThatNeverOpened(t *testing.T) {
 // hidingSavedEntries has a round saved, whose note the mirrors may not get, and a longer one witnessed that
 // only the first mirror has. That mirror falsifies the tile in which the saved one ends, and its hashes.
 func hidingSavedEntries(t *testing.T, withNote bool) (s *scene, saved, open round) {
-	s = start(t, history.Standard)
+	s = startOld(t, history.Standard)
 	saved, open = s.hideSavedEntries(s.planted(), withNote)
 	return s, saved, open
 }
@@ -152,7 +152,7 @@ func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) 
 func TestHonestMirrorsThatAreLedDownLongerBranchesCostNoSavedEntry(t *testing.T) {
 	s, saved, _ := hidingSavedEntries(t, true)
 	s.feed(s.grow(saved, "elsewhere", 800), s.mirrors[1:]...)
-	s.offered(audit.MissingEntries, plain(saved))
+	_ = s.offered(audit.MissingEntries, plain(saved))
 	s.keepsWhole(saved)
 }
 
@@ -235,7 +235,7 @@ func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *tes
 }
 
 func TestARefusalAsksForTheReplicasForSavedEntriesToo(t *testing.T) {
-	s := start(t, history.Standard)
+	s := startOld(t, history.Standard)
 	saved := s.planted()
 	s.options.Sources.Locations = nil
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
