@@ -52,9 +52,13 @@ func (r *run) replayUncounted(ctx context.Context, base *Result) (*Result, error
 	if base.Size == 0 && plain.canSpreadUpTo(size) {
 		return plain.spreadUpTo(ctx, size)
 	}
-	p := plain.loadTables(base, plain.newPlan(plain.shardsNeeded()))
+	p := plain.loadResult(base)
 	defer p.sequence.Finish()
-	return p.playUpTo(ctx, size)
+	result, err := p.playUpTo(ctx, size)
+	if err != nil {
+		return nil, err
+	}
+	return result, p.putState(ctx, result, nil)
 }
 
 // GoesOnWithin reports whether RunWithin would keep the state and verdicts of job.From.

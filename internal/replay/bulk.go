@@ -6,10 +6,12 @@ import (
 	"errors"
 	"sync"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -18,7 +20,8 @@ var growHeap = sync.OnceFunc(func() { memory.Expect(16 << 30) })
 
 // bulk replays the log after base in hash tables, and builds the Merkle trie once at the end.
 func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
-	p := r.loadTables(base, r.newPlan(r.shardsNeeded()))
+	p := r.loadResult(base)
+	defer p.keeping.Wait()
 	result, err := p.completeTables(ctx, p.playPastWaypoints(ctx, base))
 	if fork := p.second.await(err); err == nil {
 		result.fork = fork
@@ -26,12 +29,18 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	return result, err
 }
 
-// loadTables returns a pipeline whose tables and shards have base's state.
-func (r *run) loadTables(base *Result, plan *stage.Plan) *pipeline {
+// loadResult returns a pipeline whose tables and shards have base's state.
+func (r *run) loadResult(base *Result) *pipeline {
+	plan := r.newPlan(r.shardsNeeded())
+	return r.loadTables(base, records.SnapshotOf(plan, base.State), plan)
+}
+
+// loadTables is loadResult for a base whose records are given apart.
+func (r *run) loadTables(base *Result, snapshot records.Snapshot, plan *stage.Plan) *pipeline {
 	tables := holdings.NewTables()
 	effects := tables.Load(base.State, base.Opened)
 	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
-	p.tables, p.shards = tables, records.Load(plan, base.State, effects)
+	p.tables, p.shards = tables, snapshot.Load(plan, base.State, effects)
 	return p
 }
 
@@ -56,16 +65,23 @@ func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, e
 // putState gives a result the state as it is now. show is as Job.Building.
 func (p *pipeline) putState(ctx context.Context, result *Result, show func(*state.Preview)) (err error) {
 	p.plan.Brake.Done = ctx.Done() // that of the play is closed
-	for _, shard := range p.shards {
-		shard.EachOrder(p.tables.PutOrdered)
-	}
-	result.FalseSeals, result.bulky, result.weighed = FalseSeals{}, nil, false
+	p.gatherOrders()
 	result.State, err = buildState(p.end-p.start, p.tables, show, func(builder *state.Builder) error {
-		p.putRecords(builder)
+		p.putRecords(result.noteBulky(builder))
 		return cmp.Or(context.Cause(ctx), p.plan.Brake.Err())
 	})
 	return err
 }
+
+// gatherOrders gives the tables the stamps of the orders on records.
+func (p *pipeline) gatherOrders() {
+	for _, shard := range p.shards {
+		shard.EachOrder(p.tables.PutOrdered)
+	}
+}
+
+// partsOfShard is how many ways to split each shard's records, so that all cores have work.
+func (p *pipeline) partsOfShard() int { return 2*p.Workers/len(p.shards) + 1 }
 
 // shardAppliers has an applier for each of the pipeline's own shards.
 func (p *pipeline) shardAppliers() (appliers []applier) {
@@ -77,13 +93,13 @@ func (p *pipeline) shardAppliers() (appliers []applier) {
 	return appliers
 }
 
-// putRecords gives the builder the shards' records, and at the end of the log lets go of the shards.
-func (p *pipeline) putRecords(builder *state.Builder) {
+// putRecords gives put the shards' records, and at the end of the log lets go of the shards.
+func (p *pipeline) putRecords(put func(entry.Name, rules.Record)) {
 	var wait sync.WaitGroup
 	for _, shard := range p.shards {
-		parts := 2*p.Workers/len(p.shards) + 1
+		parts := p.partsOfShard()
 		for part := range parts {
-			wait.Go(func() { shard.Each(part, parts, p.lastChange, builder.PutRecord) })
+			wait.Go(func() { shard.Each(part, parts, p.lastChange, put) })
 		}
 	}
 	wait.Wait()

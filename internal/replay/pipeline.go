@@ -23,6 +23,8 @@ type pipeline struct {
 	// tables is set if it has shards of its own, and second once a replay without the ruling has begun.
 	tables *holdings.Tables
 	second *secondReplay
+	// keeping hands over a waypoint, while the replay goes on.
+	keeping sync.WaitGroup
 
 	result Result
 	// lastChange is the index as of which tombstones are pruned in the end.

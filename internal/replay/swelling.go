@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/holdings"
@@ -26,6 +27,21 @@ type buckets map[number.Range]bool
 func (b buckets) note(name entry.Name, rec rules.Record) {
 	if rules.IsBulky(name, rec) {
 		b[rules.CoveringPrefix(name.Range)] = true
+	}
+}
+
+// noteBulky returns the PutRecord of the builder of r's state, which also notes the bulky
+// records. That spares a walk of the whole state on one core.
+func (r *Result) noteBulky(builder *state.Builder) func(entry.Name, rules.Record) {
+	var noting sync.Mutex
+	r.FalseSeals, r.bulky, r.weighed = FalseSeals{}, buckets{}, false
+	return func(name entry.Name, rec rules.Record) {
+		builder.PutRecord(name, rec)
+		if rules.IsBulky(name, rec) {
+			noting.Lock()
+			defer noting.Unlock()
+			r.bulky.note(name, rec)
+		}
 	}
 }
 

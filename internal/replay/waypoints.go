@@ -3,8 +3,8 @@ package replay
 import (
 	"context"
 	"slices"
-	"sync"
 
+	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/rules"
 )
 
@@ -61,25 +61,26 @@ func (r *run) newWaypoints(start uint64) (sizes []uint64) {
 // playPastWaypoints is play to the end of the log. It pauses at each new waypoint, and where the draft ruling
 // begins, and goes on with the same tables and shards: loading them again would take longer than all the rest.
 func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
-	stops, forks := p.newWaypoints(base.Size), p.Second != nil && p.forksAfter(base.Size)
-	if fork := forkSize(p.Pending.Reach()); forks && fork > base.Size {
-		stops = slices.Compact(append(stops, fork))
-	}
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
-	for _, size := range stops {
-		var err error
-		if base, err = p.playUpTo(ctx, size); err != nil {
+	fork, forks := forkSize(p.Pending.Reach()), p.Second != nil && p.forksAfter(base.Size)
+	for _, size := range p.newWaypoints(base.Size) {
+		if forks && size == fork {
+			break
+		}
+		waypoint, err := p.playUpTo(ctx, size)
+		if err == nil {
+			err = p.putState(ctx, waypoint, nil)
+		}
+		if err != nil {
 			return err
 		}
-		if p.KeepWaypoint != nil {
-			keeping.Wait()
-			waypoint := *base
-			keeping.Go(func() { p.keepWaypoint(&waypoint) })
-		}
+		p.keepWaypoint(func() (*Result, error) { return waypoint, nil })
 	}
-	if forks {
-		p.second = p.startSecond(ctx, base)
+	if forks && fork == base.Size {
+		p.second = p.startSecond(ctx, base, records.SnapshotOf(p.plan, base.State))
+	} else if forks {
+		if err := p.fork(ctx, fork); err != nil {
+			return err
+		}
 	}
 	p.stopAt(p.Size)
 	return p.play(ctx)
@@ -93,7 +94,7 @@ func (p *pipeline) stopAt(end uint64) {
 	p.start, p.end, p.judge = p.counted, end, newJudge(&shorter, p.result)
 }
 
-// playUpTo returns the result of so many entries, which the pipeline then leaves unchanged.
+// playUpTo returns the result of so many entries but for its state. The pipeline then leaves that result unchanged.
 func (p *pipeline) playUpTo(ctx context.Context, size uint64) (*Result, error) {
 	p.stopAt(size)
 	if err := p.play(ctx); err != nil {
@@ -107,12 +108,19 @@ func (p *pipeline) playUpTo(ctx context.Context, size uint64) (*Result, error) {
 	}
 	result := p.result
 	result.Gaps = slices.Clone(result.Gaps)
-	return &result, p.putState(ctx, &result, nil)
+	return &result, nil
 }
 
-func (p *pipeline) keepWaypoint(waypoint *Result) {
-	// A swollen one would lack the remarks on that, and so would a replay that went on from it.
-	if !waypoint.isSwollen() {
-		p.KeepWaypoint(waypoint)
+// keepWaypoint hands over what build gives, after any earlier waypoint. They only save time, so a failure costs no more.
+func (p *pipeline) keepWaypoint(build func() (*Result, error)) {
+	if p.KeepWaypoint == nil {
+		return
 	}
+	p.keeping.Wait()
+	p.keeping.Go(func() {
+		// A swollen one would lack the remarks on that, and so would a replay that went on from it.
+		if waypoint, err := build(); err == nil && !waypoint.isSwollen() {
+			p.KeepWaypoint(waypoint)
+		}
+	})
 }
