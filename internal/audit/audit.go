@@ -74,6 +74,8 @@ type Auditor struct {
 	closed bool
 	// progress yields what Dir holds. It starts loading early, since it is large.
 	progress func() (*saved, error)
+	// expected, unless nil, is the same for a waypoint.
+	expected *earlyWaypoint
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
@@ -130,7 +132,8 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 // Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
-		load := sync.OnceValues(func() (*saved, error) { return readSaved(a.Dir, ProgressFile) })
+		loader := a.prepareTrial()
+		load := sync.OnceValues(func() (*saved, error) { return readSavedBy(loader, a.Dir, ProgressFile) })
 		a.progress = load
 		go load() //nolint:errcheck // resume gets the error
 	}

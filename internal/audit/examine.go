@@ -102,9 +102,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	}
 	r.certified = certified
 	kept := &waypoints{Auditor: a, log: read}
-	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() {
-		kept.expect(f.Ruling.Reach())
+	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() && a.expected == nil {
+		a.expected = expectWaypoint(a.Dir, f.Ruling.Reach())
 	}
+	kept.early, a.expected = a.expected, nil
 	earlier := a.resume(tree)
 	var found knownUnwitnessed
 	beside.Go(func() {
@@ -135,6 +136,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	beside.Wait()
 	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
+	r.saved.Draft = a.Draft.digest()
 	if err := a.findRevived(ctx, r); err != nil {
 		return nil, err
 	}
@@ -187,7 +189,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Building = a.Building
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
-		r.Findings.Trial = a.isTrial(earlier, job.Pending)
+		r.Findings.Trial = a.isTrial(earlier)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
 		if (a.sealsBehind != nil || a.NoSeals || r.Findings.Trial) && earlier.Tally.covers(docs.tally.Directories) {
@@ -291,7 +293,6 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 		Documents:   checked,
 		Tally:       tally,
 		Unwitnessed: found,
-		Ruling:      digestOf(r.job.Pending),
 		replay:      r.Replay,
 	}
 }

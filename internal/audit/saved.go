@@ -31,8 +31,8 @@ type saved struct {
 	Documents   Documents        `json:"documents"`
 	Tally       documentTally    `json:"tally"`
 	Unwitnessed knownUnwitnessed `json:"strays"`
-	// Ruling is the digestOf the draft ruling, before any decision on irregular changes.
-	Ruling entry.Hash `json:"ruling,omitzero"`
+	// Draft is the digest of the draft ruling.
+	Draft entry.Hash `json:"draft,omitzero"`
 
 	replay *replay.Result
 }
@@ -96,7 +96,12 @@ func peekSaved(dir string) (*saved, error) {
 	return readHeader(bufio.NewReader(f))
 }
 
-func readSaved(dir, name string) (*saved, error) {
+func readSaved(dir, name string) (*saved, error) { return readSavedBy(replay.LoadInto, dir, name) }
+
+// A replayLoader is replay.LoadInto or replay.LoadWithoutState.
+type replayLoader func(in io.Reader, scratch string) (*replay.Result, error)
+
+func readSavedBy(load replayLoader, dir, name string) (*saved, error) {
 	f, err := os.Open(filepath.Join(dir, name))
 	if err != nil {
 		return nil, err
@@ -107,7 +112,7 @@ func readSaved(dir, name string) (*saved, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.replay, err = replay.LoadInto(r, dir); err != nil {
+	if s.replay, err = load(r, dir); err != nil {
 		return nil, err
 	}
 	if s.replay.Size != s.Tree.Size || s.Documents.Checked < uint64(len(s.Documents.Missing)) {

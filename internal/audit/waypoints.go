@@ -27,15 +27,22 @@ type waypoints struct {
 	log *provenlog.Log
 	// writing runs beside the rest of the replay.
 	writing sync.WaitGroup
-	// early yields the one of size earlySize, if that was begun before it was asked for.
-	early     func() (*saved, error)
-	earlySize uint64
+	// early may be nil.
+	early *earlyWaypoint
+}
+
+// An earlyWaypoint is being read before it is asked for.
+type earlyWaypoint struct {
+	size uint64
+	read func() (*saved, error)
 }
 
 func waypointName(size uint64) string { return waypointPrefix + strconv.FormatUint(size, 10) }
 
-func (w *waypoints) Sizes() (sizes []uint64) {
-	files, _ := os.ReadDir(w.Dir) // then there are none
+func (w *waypoints) Sizes() []uint64 { return waypointSizes(w.Dir) }
+
+func waypointSizes(dir string) (sizes []uint64) {
+	files, _ := os.ReadDir(dir) // then there are none
 	for _, file := range files {
 		if rest, ok := strings.CutPrefix(file.Name(), waypointPrefix); ok {
 			if size, err := strconv.ParseUint(rest, 10, 64); err == nil {
@@ -47,23 +54,24 @@ func (w *waypoints) Sizes() (sizes []uint64) {
 	return sizes
 }
 
-// expect starts to read the one that a ruling which reaches back this far will need, since
-// the progress takes as long to read, and must be known before any is asked for.
-func (w *waypoints) expect(reach uint64) {
-	sizes := w.Sizes()
+// expectWaypoint starts to read the one that a ruling which reaches back this far will need, if there is
+// any, since the progress must be known before one is asked for.
+func expectWaypoint(dir string, reach uint64) *earlyWaypoint {
+	sizes := waypointSizes(dir)
 	after, _ := slices.BinarySearch(sizes, reach+1)
 	if after == 0 {
-		return
+		return nil
 	}
 	size := sizes[after-1]
-	w.earlySize, w.early = size, sync.OnceValues(func() (*saved, error) { return readSaved(w.Dir, waypointName(size)) })
-	go w.early() //nolint:errcheck // Load gets the error
+	early := &earlyWaypoint{size, sync.OnceValues(func() (*saved, error) { return readSaved(dir, waypointName(size)) })}
+	go early.read() //nolint:errcheck // Load gets the error
+	return early
 }
 
 func (w *waypoints) read(size uint64) (*saved, error) {
-	if early := w.early; early != nil && w.earlySize == size {
+	if early := w.early; early != nil && early.size == size {
 		w.early = nil
-		return early()
+		return early.read()
 	}
 	return readSaved(w.Dir, waypointName(size))
 }

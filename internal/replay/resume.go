@@ -32,7 +32,7 @@ func (r *run) fits(from *Result) bool {
 	if from.review.count() < from.Reviewable {
 		return false
 	}
-	if from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
+	if from.State == nil || from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
 		return false
 	}
 	if from.ignoresSwelling && from.isSwollen() {

@@ -72,15 +72,22 @@ func (r *Result) Save(w io.Writer) error {
 func Load(in io.Reader) (*Result, error) { return LoadInto(in, "") }
 
 // LoadInto is Load, with a directory like Job.Scratch.
-func LoadInto(in io.Reader, scratch string) (*Result, error) {
-	result, err := load(bufio.NewReaderSize(in, 1<<20), scratch)
+func LoadInto(in io.Reader, scratch string) (*Result, error) { return loadSaved(in, scratch, true) }
+
+// LoadWithoutState is LoadInto for a Job.From that is to spare only the checks of signatures.
+func LoadWithoutState(in io.Reader, scratch string) (*Result, error) {
+	return loadSaved(in, scratch, false)
+}
+
+func loadSaved(in io.Reader, scratch string, withState bool) (*Result, error) {
+	result, err := load(bufio.NewReaderSize(in, 1<<20), scratch, withState)
 	if err != nil {
 		return nil, fmt.Errorf("reading a saved replay: %w", err)
 	}
 	return result, nil
 }
 
-func load(in *bufio.Reader, scratch string) (*Result, error) {
+func load(in *bufio.Reader, scratch string, withState bool) (*Result, error) {
 	head := make([]byte, len(savedHeader)+8+sha256.Size)
 	if _, err := io.ReadFull(in, head); err != nil {
 		return nil, err
@@ -127,6 +134,9 @@ func load(in *bufio.Reader, scratch string) (*Result, error) {
 	}
 	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err
+	}
+	if !withState {
+		return result, nil
 	}
 	for line := range result.Ledger.Lines(0) {
 		if code := line.Code(); code != 0 && code < entry.CodeAddNumbers {
