@@ -31,7 +31,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The signed records decide an archive's epoch and holes](records-decide-holes.md)
 - [The saved log decides erasures](erasures.md)
 - [Unread is not absent](unread.md)
-| [narrow-links](narrow-links.md) | How a full link is told from a slow source |
+- [A full link is not a slow source](narrow-links.md)
 - [A replay says what it went without](gaps.md)
 - [An earlier quarantine counts only by its root](quarantine.md)
 - [Which seals were checked](seals.md)
