@@ -78,7 +78,7 @@ func TestVictimsOfARecoveryThatWasOvertakenGetTheirNotices(t *testing.T) {
 	_, sold := r.rob()
 	r.StopReplicas()
 	r.Check(r.Stop(r.Mirrors[1:]...))
-	r.Recover(2, "--source", r.Disk, "--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.buyer.key.Public(), sold)))
+	r.Recover(2, "--source", r.Disk, "--fence-anyway", "--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.buyer.key.Public(), sold)))
 	seed := filepath.Join(r.AuditDir, "seed.partial")
 	r.Check(r.Start(t.Context(), r.Mirrors[1:]...))
 	r.NewAttempt("second")
