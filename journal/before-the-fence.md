@@ -16,7 +16,8 @@ Every run that could send the fence or draft the record calls one function, `try
 | The next roster | The roll call that an upkeep already had, now shared | To ask only before the fence would miss a mirror that dies while the trustees sign it. |
 | The disk | Free space against the size of the directory's own progress | The sources' states would size a first run too, but the intruder writes those, and a sparse file would then block the fence. |
 
-A recovery that is given a ruling and has no earlier audit now replays before the fence, and afterwards hashes the log again. That takes longer in all, and stops writes for less. `--fence-anyway` is for when the intruder is still writing.
+A recovery that is given a ruling and has no earlier audit now replays before the fence, and afterwards hashes the log again. `--fence-anyway` is for when the intruder is still writing.
+On `stolen-keys` with a million changes, `bench recover` took 4.1, 4.5 and 4.7 s with the trial, and 2.4, 3.6 and 3.9 s with that flag, in turn. The machine was overloaded, so those show only the direction.
 
 A head that the running witnesses do not settle, and entries in no source, do not stop the fence. Both are reasons to stop writes, and only the fence's answers can decide on them.
 

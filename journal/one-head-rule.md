@@ -36,7 +36,8 @@ The figures count cases in that model, with one lying witness and one lying mirr
 
 ## What it costs
 
-In an epoch of the old kind, a fence that meets an open round can need a second run, with the replicas as sources or with a cut. Nothing asks the replicas unbidden, since every way of doing so
+In an epoch of the old kind, a fence that meets an open round can need a second run, with the replicas as sources or with a cut. A recorded load met that with no fault at all: 20 witnesses and no mirror had the round. The marked cut loses nothing there, but tells every holder that something was given up, where release 0.7.0 left the round out unasked.
+Nothing asks the replicas unbidden, since every way of doing so
 had a bug. A round that only the witnesses' retained checkpoints vouch for is no longer offered, though a cut can still name it.
 
 What stays: the copy of a head's last entries, since an escrowed head may be at one honest mirror; an upkeep's kept tail; and the time limit on a mirror that alone claims a tail.
