@@ -67,6 +67,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The time before and after the scan](finish.md)
 - [Spreading a recovery over small machines](workers.md)
 - [What workers send one another](shuffle.md)
+- [One pass for a ruling](ruling-fork.md)
+- [What can bound wide changes](wide-changes.md)
 
 ## Replication and serving
 

@@ -20,7 +20,7 @@ then came to different findings on one log, and a trustee's check called a right
 - **Two counts**, of reads and of bytes (`stage.Cost`). With one, honest edits of a large record would use up what is meant to bound memory.
 - **A usual change counts nothing.** Whether it takes a quick path depends on its shard, so those paths need no counting.
 - **The changes that fell are counted beforehand**, by their size in the ruled replay's ledger. That bounds a flood of narrow ones.
-- **It starts from the first entry.** With a monitor's progress an operator would finish where a trustee gives up. A waypoint would do the same more subtly, since a shard that loads a state has other spans of holdings than one that followed the log.
+- **It started from the first entry,** until it [forked where the ruling begins](ruling-fork.md). With a monitor's progress an operator would finish where a trustee gives up. A waypoint would do the same more subtly, since a shard that loads a state has other spans of holdings than one that followed the log.
   For the same reason a ruling that only voids irregular changes no longer reuses the replay before the decision: a trustee has none.
 - **A full table tidies no record that has a live piece.** When a table is full depends on the secret seed.
 - **The verdicts do not wait on the state.** If only the state passes the allowance, only the last seal goes uncompared.
@@ -36,5 +36,5 @@ If a flood of changes to holders passes the allowance of that replay too, every 
 
 ## Cost
 
-An audit under a ruling replays the whole log once more, without signatures or workers, even if it has progress or waypoints.
+Up to 0.7.0 an audit under a ruling replayed the whole log once more, without signatures or workers, even if it had progress or waypoints.
 It holds two states at once, and a machine that is too small for that no longer gives up, but fails.

@@ -85,6 +85,9 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		if r.Findings.RevivedUntried {
 			agree += ", or to all with --revive-untried"
 		}
+		if r.Findings.RevivedUntried && len(record.Lost) > 0 {
+			agree += ". First try a --dir in which you audited before the entries were lost: it tells which changes those kept out"
+		}
 		wrong("%s. Have it drafted again with those voided, or agree %s", revived, agree)
 	}
 	if err == nil {

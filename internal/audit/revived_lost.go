@@ -53,6 +53,8 @@ func (a *Auditor) withLostEntries(ctx context.Context, r *Result) (verdicts *rep
 			verdicts, complete, err = a.goOnUnruled(ctx, r, earlier.replay)
 		}
 		if err == nil {
+			a.Log.Printf("the progress in %s shows which changes the lost entries kept out. A trustee who has none from before the loss "+
+				"cannot check that, and must agree to every later change with --revive-untried", dir)
 			return verdicts, complete
 		}
 		a.Log.Printf("the progress in %s cannot stand in for the lost entries: %v", dir, err)

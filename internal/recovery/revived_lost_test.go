@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -163,5 +164,29 @@ func TestACostlyTailDoesNotDiscardWhatProgressProves(t *testing.T) {
 			l.options.Allowance, l.options.Ruling.ReviveUntried = allowance, true
 			l.wantRevived(l.forged)
 		})
+	}
+}
+
+func TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver(t *testing.T) {
+	l := plantLostRemoval(t)
+	must(l.audit(t.Context()))
+	prepared := l.attempt("prepared", l.whole).Auditor
+	must(prepared.Run(t.Context()))
+	l.lose()
+	var warned atomic.Bool
+	l.onLog(func(line string) { warned.CompareAndSwap(false, strings.Contains(line, "--revive-untried")) })
+	l.options.Ruling.Void = []audit.DraftVoid{{Index: &l.forged}}
+	l.draft()
+	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(l.options.Dir, recovery.RecordFile)))))
+	wrong := func(a audit.Auditor) string {
+		a.Sources = l.options.Sources
+		a.Learn(t.Context())
+		return strings.Join(a.FaultsOf(must(a.ExamineRecord(t.Context(), record)), record).Wrong, "; ")
+	}
+	if faults := wrong(l.attempt("cold").Auditor); !warned.Load() || !strings.Contains(faults, "audited before the entries were lost") {
+		t.Errorf("the operator is warned: %t; a trustee without progress finds: %q", warned.Load(), faults)
+	}
+	if faults := wrong(prepared); faults != "" {
+		t.Errorf("a trustee with progress finds: %q", faults)
 	}
 }

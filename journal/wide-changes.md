@@ -1,0 +1,50 @@
+# What can bound wide changes
+
+## Problem
+
+Five open bugs came from changes that cost far more than their size. Each was to get a bound that depends only on the log, with no stored verdict or root changed.
+Two did: [small cuts](bugs/flood-of-uncounted-cuts-kills-a-scan.md) and [a draft's seals](bugs/draft-leaves-seals-for-good.md). Three stay open, and so does a caveat on lost entries.
+
+## Measurement
+
+A holder has n scattered addresses, and n sales each name all of them. Either all go the same way, or they go back and forth. This is `RunWithin` with an ample allowance, once each, on a busy machine.
+
+| n | Holdings read, in both | One way: ranges in verdicts; seconds | Back and forth: ranges; bytes of verdicts; seconds |
+|---|---|---|---|
+| 250 | 125,000 | 250; 0.04 | 62,500; 0.6 MB; 0.28 |
+| 500 | 500,000 | 500; 0.07 | 250,000; 2.3 MB; 1.4 |
+| 1,000 | 2,000,000 | 1,000; 0.29 | 1,000,000; 9.0 MB; 5.6 |
+
+## Verdicts that grow as the square
+
+No bound exists while roots stay as they are. The quarantine root hashes each verdict's bytes, and each verdict has its own index and ID, so no two share a hash: whoever checks a root hashes those 9 MB, and
+four times as much for twice the entries. A cap and a hash in place of the list were [built or examined before](bugs/known-k4-wide-changes-over-many-claims.md), and each changes what a later recovery keeps. The way out stays a ruling that voids the changes.
+
+## Voided wide changes that are tried
+
+They have a bound from the log alone, the [allowance](counted-allowance.md). The open test asks for far less: that a voided sale not read the holdings that it names.
+
+| Option | Outcome |
+|---|---|
+| Index holdings by holder, or remember that a sale moved nothing | Not built. It would pass the test, whose sales go one way, and fix nothing: back and forth, each sale really moves n holdings, and takes 19 times as long. |
+| A smaller allowance | [Built before](bugs/replay-ruling-does-not-spare-wide-transfers.md), and reverted. |
+| Try them [beside the first replay](ruling-fork.md) | Built. The second replay no longer adds a reading of the log, but the first waits for it, up to the same allowance. |
+| Keep the second replay's state and count from an audit before the fence | Not built. It would take the time out of the stop of writes, and is the next thing to try. |
+
+That no cheaper exact method exists is not proven.
+
+## Honest changes that are listed with the forgeries
+
+This is the other side of the same allowance: whatever is not tried must be listed. With any finite allowance, an intruder who logs enough sales back and forth passes it, so the only cure is a cheaper exact method, as above.
+A list from marks on what fell, with no second replay, was worked out on paper. It misses five kinds of forgery, which are now `TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins`.
+
+## A trustee who needs `--revive-untried` where the recovery did not
+
+With every entry at hand this cannot happen, since all machines count alike. After a loss it can: only progress from before the loss shows what the lost entries kept out.
+
+| Option | Outcome |
+|---|---|
+| Put the operator's list in the record or its briefing | The trustee could not check it. A log whose lost entry removed a key, and one whose lost entry did not, differ only in hashes that nobody can open. It would be the waiver under another name. |
+| Send the operator's state, if a seal has its root | The intruder could seal any state. |
+| Have the operator waive too, whatever its progress | All would agree, and the one exact list would be lost among honest changes. |
+| **Say so early, and say what spares it** | Chosen. The audit or recovery that goes by such progress warns of it, and a trustee's refusal asks first for a directory from before the loss. `TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver`. |
