@@ -35,6 +35,8 @@ type ReadableAnswer struct {
 	Proof      []byte            `json:"proof"`
 	// Warning is set if the epoch is fenced.
 	Warning string `json:"warning,omitempty"`
+	// Holds are those on what the answer shows. They are the replica's word, and not in the proof.
+	Holds []Hold `json:"unproven_holds,omitempty"`
 }
 
 // AppendAnswerHeader starts an answer.

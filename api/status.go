@@ -23,6 +23,8 @@ type Status struct {
 	Problem string `json:"problem,omitempty"`
 	// Paused is set while the operators hold transfers back.
 	Paused *Pause `json:"paused,omitempty"`
+	// Holds are those in force.
+	Holds []Hold `json:"holds,omitempty"`
 
 	// Serving tells whether the replica answers reads. If so, it answers at
 	// Checkpoint, which a quorum had cosigned by Cosigned.

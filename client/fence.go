@@ -12,13 +12,19 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// A fenceClaim is the epoch that a replica last said was fenced, or 0.
-type fenceClaim struct{ epoch atomic.Uint64 }
+// claims are what a replica has said in the headers of its replies.
+type claims struct {
+	fenced atomic.Uint64 // the epoch, or 0
+	holds  atomic.Bool   // some are in force
+}
 
-func (f *fenceClaim) note(resp *fasthttp.Response) {
+func (c *claims) note(resp *fasthttp.Response) {
+	if len(resp.Header.Peek(api.HeaderHolds)) > 0 {
+		c.holds.Store(true)
+	}
 	if value := resp.Header.Peek(api.HeaderFenced); len(value) > 0 {
 		epoch, _ := strconv.ParseUint(string(value), 10, 64) // nonsense claims nothing
-		f.epoch.Store(epoch)
+		c.fenced.Store(epoch)
 	}
 }
 
@@ -53,7 +59,7 @@ func (c *Client) learnFence(epoch *trust.Epoch, statements trust.Bundle) {
 // can cast doubt on the registry, so a claim without their order is a bad reply.
 func (c *Client) checkFenceClaim(ctx context.Context, e *endpoint, head *Head) error {
 	epoch := head.Number.Epoch
-	if e.fenced.epoch.Load() != epoch || c.fenceOf(head) != nil {
+	if e.claims.fenced.Load() != epoch || c.fenceOf(head) != nil {
 		return nil
 	}
 	err := e.get(ctx, fmt.Sprintf("%s?epoch=%d", api.PathFence, epoch), func(body []byte) error {
@@ -68,7 +74,7 @@ func (c *Client) checkFenceClaim(ctx context.Context, e *endpoint, head *Head) e
 		return nil
 	})
 	if err != nil {
-		e.fenced.epoch.Store(0) // until it says so again
+		e.claims.fenced.Store(0) // until it says so again
 		return fmt.Errorf("it says that epoch %d is fenced, and does not prove it: %w", epoch, err)
 	}
 	return nil

@@ -24,7 +24,7 @@ const (
 // fasthttp.PipelineClient, it limits the size of a reply.
 type pipeline struct {
 	pool   *fasthttp.HostClient // for its address and settings
-	fenced *fenceClaim
+	claims *claims
 	// head and tail go around a request's target.
 	head, tail string
 
@@ -155,7 +155,7 @@ func (p *pipeline) send(l *pipelinedConn, burst []*call) ([]*call, error) {
 		if err := resp.ReadLimitBody(l.replies, p.pool.MaxResponseBodySize); err != nil {
 			return burst[i:], err
 		}
-		p.fenced.note(resp)
+		p.claims.note(resp)
 		c.done <- readReply(resp, func(body []byte) error {
 			c.body = append([]byte(nil), body...)
 			return nil

@@ -23,6 +23,8 @@ type Status struct {
 	Nodes      []Node            `json:"nodes"`
 	// Paused is set while the operators hold transfers back.
 	Paused *api.Pause `json:"paused,omitempty"`
+	// Holds are those that the leader says are in force.
+	Holds []api.Hold `json:"holds,omitempty"`
 	// Problem says why the registry cannot be read or written, if it cannot.
 	Problem string `json:"problem,omitempty"`
 }
@@ -106,7 +108,7 @@ func (c *Client) Status(ctx context.Context) *Status {
 	}
 	if leader != nil {
 		config := c.Chain().Current().Config
-		s.Leader, s.Paused = leader.Name, leader.Paused
+		s.Leader, s.Paused, s.Holds = leader.Name, leader.Paused, leader.Holds
 		s.Mirrors = s.addGroup("mirror", config.Mirrors, leader.Mirrors)
 		s.Witnesses = s.addGroup("witness", config.Witnesses, leader.Witnesses)
 	}

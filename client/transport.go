@@ -49,7 +49,7 @@ type endpoint struct {
 	stalled atomic.Bool
 	// compared is the latest search for a stand-in.
 	compared atomic.Pointer[comparison]
-	fenced   fenceClaim
+	claims   claims
 }
 
 func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
@@ -102,7 +102,7 @@ func newEndpoint(address string, config *tls.Config) (*endpoint, error) {
 	}
 	e.pipeline = &pipeline{
 		pool:   e.reads,
-		fenced: &e.fenced,
+		claims: &e.claims,
 		head:   "GET " + strings.TrimSuffix(u.EscapedPath(), "/"),
 		tail:   " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n",
 	}
@@ -246,7 +246,7 @@ func (e *endpoint) exchange(pool *fasthttp.HostClient, target string, body []byt
 		}
 		return err
 	}
-	e.fenced.note(resp)
+	e.claims.note(resp)
 	return readReply(resp, use)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/number"
@@ -56,6 +57,8 @@ type lookupResult struct {
 	// Fenced says that the trustees have closed the answer's epoch, and Warning what that means.
 	Fenced  bool   `json:"fenced,omitempty"`
 	Warning string `json:"warning,omitempty"`
+	// Holds are the replica's word, and not proven.
+	Holds []api.Hold `json:"unproven_holds,omitempty"`
 }
 
 func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
@@ -106,7 +109,14 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 		}
-		err = output(cmd, newLookupResult(answer, extent), func(w io.Writer) {
+		result := newLookupResult(answer, extent)
+		if result.Holds, err = c.HoldsOn(cmd.Context(), answer); err != nil { // the proven answer stands without them
+			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the replica tells of holds, and did not list them: %v\n", err)
+		}
+		err = output(cmd, result, func(w io.Writer) {
+			for _, h := range result.Holds {
+				fmt.Fprintf(w, "HELD, by the replica's word, which no proof covers: %s\n\n", h)
+			}
 			if answer.Fence != nil {
 				fmt.Fprintf(w, "WARNING: %s\n\n", answer.Fence.Warning())
 			}

@@ -18,8 +18,8 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		return command.Group("operator", "Inspect, pause, replace and reconfigure running replicas",
-			reportCommand(), metricsCommand(), profileCommand(), pauseCommand(), resumeCommand(), replaceCommand(), upkeepCommand())
+		return command.Group("operator", "Inspect, pause, hold, replace and reconfigure running replicas",
+			reportCommand(), metricsCommand(), profileCommand(), pauseCommand(), resumeCommand(), holdCommand(), releaseCommand(), replaceCommand(), upkeepCommand())
 	})
 }
 

@@ -59,6 +59,9 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 	if s.Paused != nil {
 		fmt.Fprintf(table, "paused\t%s\n", s.Paused)
 	}
+	for _, h := range s.Holds {
+		fmt.Fprintf(table, "held\t%s\n", h)
+	}
 	fmt.Fprintln(table, "\nNODE\tADDRESS\tSTATE\tLAG\tNOTE")
 	for _, node := range s.Nodes {
 		if node.Kind == "witness" && node.Up && !all {

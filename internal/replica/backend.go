@@ -149,7 +149,7 @@ func (r *Replica) Status() api.Status {
 		s.Serving = true
 		s.Checkpoint = known.number()
 		s.Cosigned = known.chain.Current().ClaimedTime(known.note)
-		s.Paused = r.paused(s.Checkpoint.Epoch)
+		s.Paused, s.Holds = r.holdsCopy.Load().In(s.Checkpoint.Epoch).Pause, r.holdsShown()
 	}
 	if trouble := r.trouble.Load(); trouble != nil {
 		s.Problem = *trouble

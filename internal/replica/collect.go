@@ -44,6 +44,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.keepHoldsIn(chain, key)
 	records := chain.Files()
 	feed := mirror.Feed(key, l.cfg.Dial, func() mirror.Round {
 		round := mirror.Round{Log: l.archive.Log, Documents: l.archive.DocumentUntil, Records: records, Slack: l.cosigners.Slack()}

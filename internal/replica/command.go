@@ -13,7 +13,7 @@ import (
 const (
 	commandRound    = 1 // a round follows
 	commandCosigned = 2 // a fully cosigned note follows
-	commandPause    = 3 // an api.Pause follows in JSON, or null
+	commandHolds    = 3 // a holds.Copy follows
 )
 
 // A round takes the log from one seal to the next.

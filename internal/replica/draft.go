@@ -123,7 +123,7 @@ func (l *leader) admit(c logged, s submission, allowed *allowance) (place, error
 	if err != nil {
 		return place{}, l.blame(act, err)
 	}
-	if err := l.heldBack(act); err != nil {
+	if err := l.heldBack(c.Change, act); err != nil {
 		return place{}, &fault{err, l.run, 1}
 	}
 	if err := l.checkErasure(act, s.target); err != nil {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -36,6 +37,7 @@ type leader struct {
 	wake     chan struct{} // a change was admitted
 	upkeeps  chan upkeepRequest
 	asking   atomic.Pointer[asker]
+	keeper   atomic.Pointer[holds.Keeper]
 	clocks   atomic.Pointer[clockReading]
 	held     atomic.Int64 // requests that came before the clocks were read, and are not yet admitted
 	stopping atomic.Bool
@@ -78,6 +80,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 		l.refuse(errNotLeading)
 		cancel()
 		l.asking.Load().close()
+		l.keeper.Load().Close()
 	}()
 	// The first pass finishes an inherited round. With none, it still proves
 	// that the witnesses know of nothing newer, before this leader adds to it.
@@ -208,12 +211,19 @@ func (l *leader) saveTip() error {
 		if err != nil {
 			return err
 		}
-		l.readClocks(note)
+		unheard := l.awaitHolds()
+		if unheard == nil { // nothing is admitted before the clocks are read
+			l.readClocks(note)
+		}
 		done := l.metrics.time("commit_cosignatures")
 		if err := l.commit(tip.size(), cosignedCommand(note)); err != nil {
 			return err
 		}
 		done()
+		if unheard != nil {
+			l.refuse(stalled(unheard))
+			continue
+		}
 		l.accept(tip)
 		l.watch.Saved(l.age(), took)
 		return nil

@@ -62,8 +62,8 @@ func (r *Replica) apply(ctx context.Context, command []byte) error {
 			return errors.Join(err, ErrInvalid)
 		}
 		return r.applyCosigned(ctx, note)
-	case commandPause:
-		return r.applyPause(in.Rest())
+	case commandHolds:
+		return r.applyHolds(in.Rest())
 	}
 	return errUnknownCommand
 }
@@ -209,7 +209,7 @@ func (r *Replica) applyCosigned(ctx context.Context, note *checkpoint.Signed) er
 	return nil
 }
 
-// Snapshot is the commands that rebuild the line: its checkpoint, its open rounds and any pause.
+// Snapshot is the commands that rebuild the line: its checkpoint, its open rounds and the holds.
 // The saved entries themselves are the archive's to keep from here on.
 func (m machine) Snapshot() ([]byte, error) {
 	l := *m.line.Load()
@@ -221,8 +221,8 @@ func (m machine) Snapshot() ([]byte, error) {
 			commands = append(commands, p.round.command())
 		}
 	}
-	if p := m.paused(l.tip().epoch().Number); p != nil {
-		commands = append(commands, pauseCommand(p))
+	if c := m.holdsCopy.Load(); c != nil {
+		commands = append(commands, holdsCommand(c))
 	}
 	return appendList(nil, commands), m.persist(l.base())
 }
@@ -233,7 +233,7 @@ func (m machine) Restore(ctx context.Context, snapshot []byte) error {
 	if in.Finish() != nil {
 		return errUnknownCommand
 	}
-	m.pause.Store(nil)
+	m.holdsCopy.Store(nil)
 	for _, command := range commands {
 		if err := m.Apply(ctx, command); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/delivery"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/rules"
@@ -43,30 +44,22 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 
 	mux.Handle(operator.PathReport, g.ForOperators(r.serveReport))
 	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.allKnow(func(report *operator.Report) int { return int(report.Rules) })))
-	mux.Handle("POST "+operator.PathLines, g.ForOperators(r.allKnow(func(report *operator.Report) int { return report.Lines })))
+	mux.Handle("POST "+operator.PathLines, g.ForOperators(r.allKnow(linesOf)))
 	mux.Handle(operator.PathMetrics, g.ForOperators(r.metrics.handler().ServeHTTP))
 	mux.Handle(operator.PathHeap, g.ForOperators(pprof.Handler("heap").ServeHTTP))
 	mux.Handle(operator.PathProfile, g.ForOperators(pprof.Profile))
-	mux.Handle("POST "+operator.PathReplace, g.ForOperators(r.atLeader(func(_ context.Context, l *leader, body []byte) error {
-		var change operator.Replacement
-		if err := json.Unmarshal(body, &change); err != nil {
-			return err
-		}
-		return l.raft.Replace(change.Old, change.New)
-	})))
-	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.atLeader(func(ctx context.Context, l *leader, body []byte) error {
-		var request operator.Pausing
-		if err := json.Unmarshal(body, &request); err != nil {
-			return err
-		}
-		return l.setPause(ctx, request)
-	})))
-	mux.Handle("POST "+operator.PathUpkeep, g.ForOperators(r.atLeader(func(ctx context.Context, l *leader, body []byte) error {
+	mux.Handle("POST "+operator.PathReplace, g.ForOperators(r.atLeader(inJSON(func(l *leader, _ context.Context, change operator.Replacement) (any, error) {
+		return nil, l.raft.Replace(change.Old, change.New)
+	}))))
+	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.atLeader(inJSON((*leader).pause))))
+	mux.Handle("POST "+operator.PathHold, g.ForOperators(r.atLeader(inJSON((*leader).hold))))
+	mux.Handle("POST "+operator.PathRelease, g.ForOperators(r.atLeader(inJSON((*leader).release))))
+	mux.Handle("POST "+operator.PathUpkeep, g.ForOperators(r.atLeader(func(ctx context.Context, l *leader, body []byte) ([]byte, error) {
 		record, err := trust.ParseRecord(body)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return l.submitUpkeep(ctx, record)
+		return nil, l.submitUpkeep(ctx, record)
 	})))
 	return mux
 }
@@ -99,23 +92,29 @@ func (r *Replica) allKnow(known func(*operator.Report) int) http.HandlerFunc {
 			http.Error(w, "give a version, in decimal", http.StatusBadRequest)
 			return
 		}
-		all, ctx := errgroup.WithContext(ctx)
-		for id := uint64(1); id <= uint64(r.group.Size()); id++ {
-			all.Go(func() error {
-				report, err := r.versionsOf(ctx, id)
-				if err == nil && known(report) < version {
-					err = fmt.Errorf("its release does not know version %d", version)
-				}
-				if err != nil {
-					return fmt.Errorf("the replica at %s: %w", r.group.Client(id).Addr, err)
-				}
-				return nil
-			})
-		}
-		if err := all.Wait(); err != nil {
+		if err := r.checkAllKnow(ctx, version, known); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	}
+}
+
+func linesOf(report *operator.Report) int { return report.Lines }
+
+func (r *Replica) checkAllKnow(ctx context.Context, version int, known func(*operator.Report) int) error {
+	all, ctx := errgroup.WithContext(ctx)
+	for id := uint64(1); id <= uint64(r.group.Size()); id++ {
+		all.Go(func() error {
+			report, err := r.versionsOf(ctx, id)
+			if err == nil && known(report) < version {
+				err = fmt.Errorf("its release does not know version %d", version)
+			}
+			if err != nil {
+				return fmt.Errorf("the replica at %s: %w", r.group.Client(id).Addr, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
 }
 
 // versionsOf returns a report with at least a replica's Rules and Lines.
@@ -127,22 +126,40 @@ func (r *Replica) versionsOf(ctx context.Context, id uint64) (*operator.Report, 
 	return other.Report(ctx)
 }
 
+// A leaderCall answers the body of an operator's request.
+type leaderCall func(context.Context, *leader, []byte) ([]byte, error)
+
+func inJSON[Request, Reply any](do func(*leader, context.Context, Request) (Reply, error)) leaderCall {
+	return func(ctx context.Context, l *leader, body []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, err
+		}
+		reply, err := do(l, ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	}
+}
+
 // atLeader runs an operator's request, which must be safe to repeat, at whichever replica leads.
-func (r *Replica) atLeader(do func(context.Context, *leader, []byte) error) http.HandlerFunc {
+func (r *Replica) atLeader(do leaderCall) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		ctx, cancel := context.WithTimeout(req.Context(), operatorTimeout)
 		defer cancel()
 		body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, trust.MaxFileBytes))
+		var reply []byte
 		for again := err == nil; again; {
 			status := r.raftStatus()
 			if l := r.leader.Load(); l != nil {
-				err = do(ctx, l, body)
+				reply, err = do(ctx, l, body)
 			} else if status.Leader != 0 && status.Leader != r.group.Self() {
-				_, err = r.group.Client(status.Leader).Call(ctx, req.URL.Path, body)
+				reply, err = r.group.Client(status.Leader).Call(ctx, req.URL.Path, body)
 			} else {
 				err = errNotLeading
 			}
-			moved := errors.Is(err, errNotLeading) || errors.Is(err, consensus.ErrNotProposed) || err != nil && status.Reign.Err() != nil
+			moved := errors.Is(err, errNotLeading) || errors.Is(err, holds.ErrEnded) || errors.Is(err, consensus.ErrNotProposed) || err != nil && status.Reign.Err() != nil
 			again = moved && sleep.For(ctx, retryPause)
 		}
 		if errors.Is(err, errNotLeading) {
@@ -150,6 +167,8 @@ func (r *Replica) atLeader(do func(context.Context, *leader, []byte) error) http
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
+			return
 		}
+		_, _ = w.Write(reply) // The operator has gone.
 	}
 }

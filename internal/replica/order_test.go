@@ -7,7 +7,6 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/erasure"
-	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -92,7 +91,7 @@ func TestTrusteesSignaturesPassAPauseOnlyAsAnOrder(t *testing.T) {
 	r, err := number.Parse("AS7")
 	check(t, err)
 	acme, other := g.holding("ACME", entry.NewDocument(nil), r).Change.ID(), g.save(0, g.enrol("OTHER", entry.NewDocument(nil))).Change.ID()
-	check(t, g.at(0).leader.Load().setPause(t.Context(), operator.Pausing{Paused: true, Reason: "an alarm"}))
+	g.pause(0, true)
 	sale := g.sign(&entry.Transfer{From: acme, To: other, Range: r}, testKey("ACME"), testKey("OTHER"), trusteeKey)
 	if why := g.refusal(sale); !strings.Contains(why, "an alarm") {
 		t.Errorf("a sale between holders that refused last resort: %q", why)

@@ -109,7 +109,7 @@ func (g lessee) stall(s server.Submission) (release func() server.Result) {
 	r := g.at(0)
 	size := r.line.Load().base().size()
 	g.intercept.Store(new(func(_ string, req *http.Request) bool {
-		if r.line.Load().tip().size() > size {
+		if r.line.Load().tip().size() > size && req.URL.Path != "/holds" { // or a pause would fail for want of witnesses
 			asked.Store(true)
 			select {
 			case <-released:
@@ -151,7 +151,8 @@ func TestPauseDoesNotSucceedBeforeEarlierTransfersAreSaved(t *testing.T) {
 		if l == nil {
 			return errNotLeading
 		}
-		return l.setPause(ctx, operator.Pausing{Paused: true})
+		_, err := l.pause(ctx, operator.Pausing{Paused: true})
+		return err
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()

@@ -37,6 +37,7 @@ import (
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/logindex"
@@ -115,7 +116,7 @@ type Replica struct {
 	ended     atomic.Bool                 // it has left Raft, and only answers the requests that are under way
 	trouble   atomic.Pointer[string]      // why the line cannot advance, if it cannot
 	fence     atomic.Pointer[trust.Fence] // see fenceOf
-	pause     atomic.Pointer[storedPause] // see paused
+	holdsCopy atomic.Pointer[holds.Copy]  // the pause and the holds, as Raft has them
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
@@ -186,6 +187,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 		Logger:  r.log,
 		Metrics: r.metrics.registry,
 		Index:   r.index,
+		Holds:   r.holdsShown,
 	})
 	tasks.Go(func() error { return r.servePublic(listening, srv) })
 	if r.cfg.Metrics != nil {

@@ -17,7 +17,7 @@ type upkeepRequest struct {
 
 // submitUpkeep returns once the epoch that record opens has a saved checkpoint.
 func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record) error {
-	if err := l.prolongPause(); err != nil {
+	if err := l.handHoldsOn(ctx, record); err != nil {
 		return err
 	}
 	u := upkeepRequest{record, make(chan error, 1)}

@@ -40,6 +40,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	v.markFenced(ctx)
+	s.markHolds(ctx)
 	if format := ctx.QueryArgs().Peek("format"); len(format) > 0 {
 		return OnCore(ctx.Conn(), func() error { return s.lookupAs(ctx, string(format), v, q) })
 	}
@@ -47,6 +48,13 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 		return OnCore(ctx.Conn(), func() error { return s.prove(ctx, v, q) })
 	}
 	return s.prove(ctx, v, q)
+}
+
+// markHolds tells a client that cares to ask for the status, since no proof has room for a hold.
+func (s *Server) markHolds(ctx *fasthttp.RequestCtx) {
+	if len(s.holds()) > 0 {
+		ctx.Response.Header.Set(api.HeaderHolds, "1")
+	}
 }
 
 func (s *Server) prove(ctx *fasthttp.RequestCtx, v *Served, q state.Query) error {
@@ -76,6 +84,7 @@ func (s *Server) lookupAs(ctx *fasthttp.RequestCtx, format string, v *Served, q 
 			return err
 		}
 		reply := api.ReadableAnswer{Checkpoint: v.Number, Cosigned: v.Cosigned.UTC(), Answer: answer, Proof: v.State.AppendProof(nil, q)}
+		reply.Holds = api.HoldsOn(answer, s.holds())
 		if v.Fence != nil {
 			reply.Warning = v.Fence.Warning()
 		}
@@ -92,6 +101,7 @@ func (s *Server) lookups(ctx *fasthttp.RequestCtx) error {
 			return err
 		}
 		v.markFenced(ctx)
+		s.markHolds(ctx)
 		return OnCore(ctx.Conn(), func() error {
 			queries, err := parseQueries(body)
 			if err != nil {

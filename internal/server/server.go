@@ -39,12 +39,15 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Index answers for history, which is not served without one.
 	Index *logindex.Index
+	// Holds, if set, returns the operators' holds that are in force. It runs once per lookup.
+	Holds func() []api.Hold
 }
 
 // A Server answers the public API from a Backend.
 type Server struct {
 	backend  Backend
 	index    *logindex.Index
+	holds    func() []api.Hold
 	limits   Limits
 	tls      *tls.Config
 	proxies  direct.Proxies
@@ -74,12 +77,16 @@ func New(backend Backend, config Config) *Server {
 	s := &Server{
 		backend:  backend,
 		index:    config.Index,
+		holds:    config.Holds,
 		limits:   limits,
 		tls:      config.TLS,
 		proxies:  config.Proxies,
 		log:      cmp.Or(config.Logger, slog.Default()),
 		table:    newAccountTable(limits),
 		receipts: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+	}
+	if s.holds == nil {
+		s.holds = func() []api.Hold { return nil }
 	}
 	s.metrics = newMetrics(config.Metrics, s.table)
 	s.routes = map[string]route{

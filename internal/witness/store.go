@@ -36,6 +36,7 @@ type Store struct {
 	lock      io.Closer
 	history   *history
 	standings *standings
+	holds     keptHolds
 	log       *slog.Logger
 	refused   atomic.Bool // a checkpoint, since ReviewFloor last looked
 
@@ -87,6 +88,7 @@ func open(dir string, key *sig.PrivateKey, chain *trust.Chain, log *slog.Logger,
 
 // Close releases the directory.
 func (s *Store) Close() error {
+	s.holds.close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true

@@ -152,6 +152,7 @@ func (w *Witness) Handler() http.Handler {
 	mux.Handle("GET /metrics", w.metrics.handler())
 	if w.store != nil {
 		mux.Handle("POST /advance", Handler(w.advance))
+		mux.Handle("POST /holds", Handler(w.holds))
 		Routes(mux, w.store)
 	} else {
 		mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })

@@ -668,4 +668,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |
 | [one-absent-witness-undoes-until](one-absent-witness-undoes-until.md) | With a bare quorum, one witness that had been away made `explain --until` select too much |
 | [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
-| [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause or a replacement can be lost when three replicas fail (open) |
+| [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed (open for a replacement) |

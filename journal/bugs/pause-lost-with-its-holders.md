@@ -1,4 +1,4 @@
-# A pause or a replacement can be lost when three replicas fail (open)
+# A pause was lost when three replicas failed (open for a replacement)
 
 **Found by** a model that read the manual of 0.7.0, which admitted it in a page on consensus and listed it nowhere else.
 
@@ -9,13 +9,15 @@ A second way needs a leap of the term that 10 witnesses never heard of. The next
 
 **Cause.** Three replicas may go on if the witnesses have seen nothing that they lack. That protects every round, and the witnesses never see a pause or a replacement.
 
-**Fix.** None. No saved update is lost, and no verdict changes.
+**Fix.** A quorum of witnesses stores the pause before the operator is answered, and a new leader hears them before it admits a change. That closes both ways.
+[holds](../holds.md) has the design, and says why it does not help a replacement, which stays open.
 
 | Considered | Why not |
 |---|---|
 | Wait for the absent two | Two dead replicas and one restart would stop all writes, which the promises forbid. No replica can tell a restart from an old disk. |
 | Announce a leap to the witnesses before it is used | It closes only the second way, and a replica could not join without the log key. |
 | Leap by the clock | The same, and it orders two leaps only as well as the clocks agree. |
-| Have a quorum of witnesses store a count of such commands before the operator is answered | This is the missing fact, but with the holders gone the three know only that they lack something. They must then refuse transfers until an operator speaks, or the witnesses must store the command itself. It takes a new call at every witness, and was not built. |
+| Have a quorum of witnesses store a count of such commands before the operator is answered | This is the missing fact, but with the holders gone the three know only that they lack something. They must then refuse transfers until an operator speaks, or the witnesses must store the command itself. The second is the fix. |
 
-**Test.** `TestKnownIssueCommandThatNoWitnessSawIsLostWithThreeReplicas` is expected to fail. It has the first way.
+**Test.** `TestPauseOutlastsTheThreeReplicasThatHeldIt` and `TestResumedPauseDoesNotComeBackWithOldReplicas` in `internal/replica`.
+For a replacement, `TestKnownIssueCommandThatNoWitnessSawIsLostWithThreeReplicas` is still expected to fail.

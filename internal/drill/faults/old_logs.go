@@ -79,7 +79,7 @@ func (r *run) ageRaftLogs() error {
 	calls.SetLimit(50) // each waits for the open round
 	for range oldLogCommands {
 		calls.Go(func() error {
-			if replica.Pause(r.ctx, operator.Pausing{}) == nil {
+			if _, err := replica.Pause(r.ctx, operator.Pausing{}); err == nil {
 				committed.Add(1)
 			}
 			return r.ctx.Err()

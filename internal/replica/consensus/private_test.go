@@ -16,8 +16,8 @@ func TestKnownIssueCommandThatNoWitnessSawIsLostWithThreeReplicas(t *testing.T) 
 	g.stop(3, 4)
 	g.save(1)
 	g.agree()
-	g.public.Store(1) // The second item stands for a pause, which no witness hears of.
-	pause := g.saved[1]
+	g.public.Store(1) // The second item stands for a replacement, which no witness hears of.
+	private := g.saved[1]
 	g.saved = g.saved[:1]
 
 	g.stop(0, 1, 2)
@@ -32,7 +32,7 @@ func TestKnownIssueCommandThatNoWitnessSawIsLostWithThreeReplicas(t *testing.T) 
 		i, lead := g.leader()
 		return lead != nil && !slices.ContainsFunc(g.nodes, func(n *testNode) bool { return n.Status().Role == roleJoining }) && len(g.nodes[i].list.contents()) > 0
 	})
-	if !slices.Contains(g.nodes[2].list.contents(), pause) {
+	if !slices.Contains(g.nodes[2].list.contents(), private) {
 		t.Skip("known issue: a committed command was lost, though two of its holders came back")
 	}
 }

@@ -1,11 +1,12 @@
 // Package operator is the calls that an operator makes on a replica's private
-// listener. Any replica passes a replacement, a pause or an upkeep record on to the leader.
+// listener. Any replica passes a replacement, a pause, a hold or an upkeep record on to the leader.
 package operator
 
 import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -20,7 +21,9 @@ const (
 	PathReport  = "/operator/report"  // returns a Report
 	PathReplace = "/operator/replace" // takes a Replacement
 	PathUpkeep  = "/operator/upkeep"  // takes a signed upkeep record
-	PathPause   = "/operator/pause"   // takes a Pausing
+	PathPause   = "/operator/pause"   // takes a Pausing, and returns a Held
+	PathHold    = "/operator/hold"    // takes a Holding, and returns a Held
+	PathRelease = "/operator/release" // the same
 	PathRules   = "/operator/rules"   // takes a version of the rules, and fails unless every replica knows it
 	PathLines   = "/operator/lines"   // the same, for a number of trust.Lines
 	PathMetrics = "/operator/metrics" // returns Prometheus text
@@ -50,13 +53,27 @@ type Replacement struct {
 	New peer.Member   `json:"new"`
 }
 
-// MaxReason is the most bytes in the reason for a pause.
-const MaxReason = 200
-
 // A Pausing pauses or resumes transfers.
 type Pausing struct {
 	Paused bool   `json:"paused"`
 	Reason string `json:"reason,omitempty"`
+}
+
+// A Holding places or releases a hold. A release needs only What.
+type Holding struct {
+	What   string        `json:"what"` // a range, holder:HANDLE, holder:ID or key:HEX
+	Reason string        `json:"reason,omitempty"`
+	For    time.Duration `json:"for,omitempty"`
+}
+
+// Held is the reply to a Pausing or a Holding.
+type Held struct {
+	// Hold is the one that was placed or released. It is nil if there was none to release.
+	Hold *api.Hold `json:"hold,omitempty"`
+	// Overlapping are the holds that stay on some numbers of a released range.
+	Overlapping []api.Hold `json:"overlapping,omitempty"`
+	// Warning says why the witnesses do not keep it yet, during an upgrade.
+	Warning string `json:"warning,omitempty"`
 }
 
 // A Client makes the calls on one replica.
@@ -96,20 +113,33 @@ func (c *Client) AllKnowLines(ctx context.Context, lines int) error {
 
 // Replace returns once the replacement is committed. Repeating it is harmless.
 func (c *Client) Replace(ctx context.Context, r Replacement) error {
-	return c.send(ctx, PathReplace, r)
+	_, err := c.send(ctx, PathReplace, r)
+	return err
 }
 
-// Pause returns once the request is committed. Repeating it is harmless.
-func (c *Client) Pause(ctx context.Context, p Pausing) error {
+// Pause returns once a quorum of witnesses keeps the result. Repeating it is harmless.
+func (c *Client) Pause(ctx context.Context, p Pausing) (Held, error) {
 	return c.send(ctx, PathPause, p)
 }
 
-func (c *Client) send(ctx context.Context, path string, request any) error {
+// Hold is Pause with a scope.
+func (c *Client) Hold(ctx context.Context, h Holding) (Held, error) { return c.send(ctx, PathHold, h) }
+
+// Release ends the hold on exactly that thing.
+func (c *Client) Release(ctx context.Context, what string) (Held, error) {
+	return c.send(ctx, PathRelease, Holding{What: what})
+}
+
+func (c *Client) send(ctx context.Context, path string, request any) (held Held, err error) {
 	body, err := json.Marshal(request)
 	if err == nil {
-		_, err = c.Call(ctx, path, body)
+		body, err = c.Call(ctx, path, body)
 	}
-	return err
+	if err != nil || len(body) == 0 { // release 0.7.0 sends no reply
+		return held, err
+	}
+	err = bounded.JSON(body, &held, nil)
+	return held, err
 }
 
 // Upkeep returns once the record's epoch has a saved checkpoint. Repeating it is harmless.

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replica/holds"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// holdsPatience is how long rounds and upkeeps wait for witnesses to answer about the holds.
+const holdsPatience = 2 * time.Second
+
+// heldBack is where the pause and the holds are enforced: it returns the refusal
+// of a change that they cover. The caller holds l.mu.
+func (l *leader) heldBack(c *entry.Change, act *rules.Act) error {
+	list := l.holdsCopy.Load().In(l.sealed.epoch().Number)
+	if list.IsEmpty() {
+		return nil
+	}
+	if refusal := list.Refusal(c, l.witnessedNow()); refusal != nil && !rules.IsOrder(l.txn, act) {
+		return refusal
+	}
+	return nil
+}
+
+// holdsShown returns the holds for answers to show. A follower has only its own clock to end them by.
+func (r *Replica) holdsShown() []api.Hold {
+	c := r.holdsCopy.Load()
+	if c == nil || len(c.Holds) == 0 {
+		return nil
+	}
+	now := time.Now()
+	if l := r.leader.Load(); l != nil {
+		now = l.witnessedNow()
+	}
+	return holds.List{Holds: c.Holds}.At(now).Holds
+}
+
+func holdsCommand(c *holds.Copy) []byte { return append([]byte{commandHolds}, c.Marshal()...) }
+
+func (r *Replica) applyHolds(body []byte) error {
+	c, err := holds.ParseCopy(body)
+	if err != nil {
+		return errors.Join(err, ErrInvalid)
+	}
+	r.holdsCopy.Store(c)
+	return nil
+}
+
+// keepHoldsIn starts the keeper of chain's newest epoch, in place of any other.
+func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey) {
+	l.keeper.Load().Close()
+	l.keeper.Store(holds.Start(holds.Config{
+		Chain: chain, LogKey: logKey, Ask: l.cosigners.Holds, Leads: l.raft.Confirm, Copy: l.holdsCopy.Load,
+		Commit: func(c *holds.Copy) error { return l.raft.Propose(0, holdsCommand(c)) },
+		// Holds came with the release that reads records of version 2.
+		Upgraded: func(ctx context.Context) error { return l.checkAllKnow(ctx, 2, linesOf) },
+	}))
+}
+
+// awaitHolds returns nil once this leader knows the holds. It asked the witnesses beside its first round, so that takes no further trip.
+func (l *leader) awaitHolds() error {
+	ctx, cancel := context.WithTimeout(l.ctx, holdsPatience)
+	defer cancel()
+	return l.keeper.Load().AwaitHeard(ctx)
+}
+
+// handHoldsOn comes before an upkeep, which may change the witnesses.
+func (l *leader) handHoldsOn(ctx context.Context, next *trust.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
+	defer cancel()
+	if k := l.keeper.Load(); k != nil {
+		return k.HandOn(ctx, next.Config.Witnesses)
+	}
+	return errNotLeading
+}
+
+func (l *leader) pause(ctx context.Context, request operator.Pausing) (*operator.Held, error) {
+	edit := holds.Resume
+	if request.Paused {
+		edit = holds.Pause(request.Reason, l.witnessedNow())
+	}
+	reply, err := l.editHolds(ctx, edit)
+	if err != nil {
+		return nil, err
+	}
+	l.log.Warn("an operator has paused or resumed transfers", "paused", request.Paused, "reason", request.Reason)
+	if request.Paused {
+		err = l.awaitCovered(ctx, holds.List{Pause: new(api.Pause)})
+	}
+	return reply, err
+}
+
+func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.Held, error) {
+	scope, err := holds.Scope(request.What, l.line.Load().tip().state)
+	if err != nil {
+		return nil, err
+	}
+	if k := l.keeper.Load(); k == nil {
+		return nil, errNotLeading
+	} else if err := k.CheckUpgraded(ctx); err != nil {
+		return nil, errors.Join(errors.New("nothing was held: a hold needs every replica upgraded and seen once, and a pause does not"), err)
+	}
+	var placed *api.Hold
+	reply, err := l.editHolds(ctx, func(list holds.List) (holds.List, error) {
+		list, err := holds.Hold(scope, request.Reason, l.witnessedNow(), request.For)(list)
+		placed = list.Find(scope)
+		return list, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.log.Warn("an operator has placed a hold", "what", scope.What(), "until", placed.Until, "reason", request.Reason)
+	reply.Hold = placed
+	return reply, l.awaitCovered(ctx, holds.List{Holds: []api.Hold{*placed}})
+}
+
+func (l *leader) release(ctx context.Context, request operator.Holding) (*operator.Held, error) {
+	scope, err := holds.Scope(request.What, l.line.Load().tip().state)
+	if err != nil {
+		return nil, err
+	}
+	var ended *api.Hold
+	var others []api.Hold
+	reply, err := l.editHolds(ctx, func(list holds.List) (holds.List, error) {
+		now := l.witnessedNow()
+		if h := list.At(now).Find(scope); h != nil {
+			ended = h
+		}
+		list, err := holds.Release(scope, now)(list)
+		others = list.Overlapping(scope)
+		return list, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.log.Warn("an operator has released a hold", "what", scope.What(), "found", ended != nil)
+	reply.Hold, reply.Overlapping = ended, others
+	return reply, nil
+}
+
+func (l *leader) editHolds(ctx context.Context, edit holds.Edit) (*operator.Held, error) {
+	k := l.keeper.Load()
+	if k == nil { // it is about to start, or the log key is missing and this leader about to resign
+		return nil, errNotLeading
+	}
+	ctx, cancel := context.WithTimeout(ctx, drainFor)
+	defer cancel()
+	warning, err := k.Apply(ctx, edit)
+	return &operator.Held{Warning: warning}, err
+}
+
+// awaitCovered returns once the changes that list covers, and that were admitted before it, are saved or dropped.
+func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
+	ctx, cancel := context.WithTimeout(ctx, drainFor)
+	defer cancel()
+	covered := func(b []byte) bool {
+		c, err := entry.ParseChange(b)
+		return err == nil && list.Refusal(c, time.Time{}) != nil
+	}
+	for slices.ContainsFunc(l.unsaved(), covered) {
+		if !sleep.For(ctx, 50*time.Millisecond) {
+			return errors.New("that is in force, but a change that was admitted earlier has no quorum yet, and may still be saved: repeat the command to wait for it")
+		}
+	}
+	return nil
+}
+
+// unsaved returns the entries of the draft and of the open rounds.
+func (l *leader) unsaved() [][]byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	entries, line := slices.Clone(l.next.entries), *l.line.Load()
+	for _, p := range append(slices.Clone(line), l.sealed) {
+		if p.size() > line.base().size() && p.round != nil {
+			entries = append(entries, p.round.entries...)
+		}
+	}
+	return entries
+}

@@ -1,0 +1,96 @@
+package holds
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	firstRetry, lastRetry = 25 * time.Millisecond, 400 * time.Millisecond
+	// offerEvery is how often a witness is offered the list again, in case it was away or has lost its disk.
+	offerEvery = time.Minute
+)
+
+// A tally is what enough witnesses said to one request.
+type tally struct {
+	latest   *gate.HoldList // if any is later than the request's
+	outdated int            // witnesses of release 0.7.0, which keep nothing
+}
+
+// read returns the latest list that is later than have. It ends once no more witnesses are silent than a quorum
+// can spare, so an honest one of any quorum that stored a list has answered. The witnesses of any round are enough.
+func (k *Keeper) read(have gate.Edition) (*gate.HoldList, error) {
+	ctx, stop := context.WithCancel(k.ctx)
+	defer stop()
+	group := k.epoch.Config.Witnesses
+	need := group.Quorum
+	for _, w := range group.Members {
+		if w.Stock {
+			need--
+		}
+	}
+	t, err := k.poll(ctx, group, need, gate.HoldsRequest{Have: have})
+	return t.latest, err
+}
+
+// offer returns once a quorum of group keeps list. The rest are asked until ctx ends.
+func (k *Keeper) offer(ctx context.Context, group trust.Group, list *gate.HoldList) (tally, error) {
+	return k.poll(ctx, group, group.Quorum, gate.HoldsRequest{Offer: list, Have: list.Edition})
+}
+
+// poll puts req to the witnesses that are not stock until ctx ends, and returns once need have answered.
+func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, req gate.HoldsRequest) (t tally, _ error) {
+	answers, enough := make(chan tally, len(group.Members)), make(chan struct{})
+	defer close(enough)
+	for _, w := range group.Members {
+		if !w.Stock {
+			go k.keepAsking(ctx, w, req, answers, enough)
+		}
+	}
+	for range need {
+		select {
+		case a := <-answers:
+			t.outdated += a.outdated
+			if a.latest != nil && (t.latest == nil || t.latest.Less(a.latest.Edition)) {
+				t.latest = a.latest
+			}
+		case <-ctx.Done():
+			return t, context.Cause(ctx)
+		}
+	}
+	return t, nil
+}
+
+// keepAsking sends one witness's first answer. It is in no hurry once enough have answered.
+func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, req gate.HoldsRequest, answers chan<- tally, enough <-chan struct{}) {
+	for pause, answered := firstRetry, false; ; {
+		// A call outlasts ctx, since ending it would close a connection that the rounds use.
+		list, err := k.Ask(k.ctx, w, k.Chain, req)
+		a := tally{latest: list}
+		// Under a record of version 2 a quorum has this call, so a 404, which nobody signed, need not be believed.
+		if gate.StatusOf(err) == http.StatusNotFound && !k.epoch.Record.V2 {
+			a.outdated, err = 1, nil
+		}
+		if err == nil && !answered {
+			answers <- a
+			answered = true
+		}
+		longest := lastRetry
+		select {
+		case <-enough:
+			longest = offerEvery
+		default:
+		}
+		if pause = min(2*pause, longest); answered {
+			pause = offerEvery
+		}
+		if !sleep.For(ctx, pause) {
+			return
+		}
+	}
+}

@@ -1,0 +1,53 @@
+# Where the pause and the holds live
+
+## The problem
+
+A confirmed pause was lost if the three replicas that held it were down or wiped ([the bug](bugs/pause-lost-with-its-holders.md)). Two earlier fixes made
+Raft's terms leap more carefully, and each closed one way. The missing fact was elsewhere. Three replicas may go on because all that was confirmed is with
+the cosigners, and a leader hears a quorum of those before it writes. A pause was confirmed, and was not with them. Holds, which last for days, would have had the same hole.
+
+## The options
+
+Only the last was built. The others were weighed on paper.
+
+| Home | For | Against |
+|---|---|---|
+| An entry in the log | Ordered and saved by what exists. Proofs could cover it. | A new kind of entry needs new rules, so an upkeep with the trustees before the first pause, and new programs for every member. Reasons would stay for ever. A recovery would have to judge what a stolen operator's key ordered. |
+| The mirrors | Three calls, not 40, and large disks | Two quorums of two in three share one mirror, and it may be the liar. A leader that waited for all three would stop writes for one that is down. |
+| A count at the witnesses, and the list in Raft | A few bytes | The survivors would know only that they lack something, and must refuse everything until an operator remembers it all. |
+| At the witnesses, a set of holds with random names and a tombstone for each release | No order is needed: a leader takes the union | Tombstones never go. And a pause that nobody confirmed, and that one witness has, comes to life after a confirmed resume, which could not name it. |
+| At the witnesses, the whole list, ordered by Raft's term or by the clock | One trip | Terms start again when disks are lost, which is the very case. The witnesses' times are whole seconds, and bound each other loosely. |
+| **At the witnesses, the whole list, in numbered editions that the log key signs** | One file of at most 342 KiB. A liar can hide a list, and cannot make one up. | Three trips before a new leader's first confirmation |
+
+Of 40 witnesses, 25 store an edition and 25 are heard. They share 10, so one is honest. Stock witnesses keep nothing: with 6 of them, 25 of the other 34 store it and 19 are heard, and those share 10 too.
+So the witnesses that make any round are enough to hear, and the question goes out beside the first round, on the second of the two connections that followers keep warm.
+
+## Why m+2
+
+The first idea was that a new leader numbers its edition one above the highest that it hears. But its predecessor may have left that number with a witness that was not heard, and
+the next leader could then take either. Two above is not enough by itself either: a row of leaders that each die after reaching one witness climbs without bound, out of a quorum's sight.
+Paxos has acceptors promise a number first, but a liar can claim any promise. So the promise is itself a signed edition: n+1 is signed only once a quorum keeps n. Nothing then exists
+beyond one above what any quorum shows, and m+2 beats all of it. The three offers run in the background, 3 s after the election, unless an operator is waiting.
+
+`TestNoLeaderGoesBackBehindAConfirmedEdit` runs 480 leaders, each from any Raft log that ever was, with two liars and two witnesses down of seven.
+
+## Raft keeps a copy
+
+An edit is in force as soon as Raft has it, so an operator can pause during an outage of the witnesses, and no transfer slips through when they return. Followers answer from the copy.
+It is the command of 0.7.0 with more keys, which that release passes over.
+
+A leader of 0.7.0 would resume in Raft alone, and the witnesses' list would then bring the pause back. It would also admit what is held. So the first edition waits until
+every replica is known to be upgraded: by a record of version 2, by their own word, or because an edition exists.
+
+## What a hold covers
+
+- A held key spoils a change even if the other signers would do. The alternative was to discount it, as a ruling does, but then the log has its signature on changes made while it was known to be stolen.
+- A held holder cannot change its contacts, since the thief could remove the owner's as well as the reverse. It can withdraw a sale, which would otherwise go through when the hold ends.
+- A handle is resolved when the hold is placed. Otherwise a rename would shed the hold, and the handle's next owner would get it.
+- Answers carry one header, and a client that cares asks for the status. No proof changes, and a lookup costs one more atomic load while nothing is held.
+
+## Not for a replacement
+
+A replacement says who may vote in Raft, so it is needed before there is a leader, and this list is read by a leader. The replica that was locked out may be among the three that
+go on, and may lead. Each replica would have to hear the witnesses before it joins, also when they have no quorum, and the list would publish the replicas' private addresses.
+Its lasting home stays the `--peer` lists, which the command tells the operator to change.
