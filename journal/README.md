@@ -103,7 +103,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Figures of earlier builds](figures.md)
 - [Vote, escrow, cosign](vote-escrow-cosign.md)
 - [How the votes reach a mirror, and when it lets go of a round](mirror-votes.md)
-| [holds](holds.md) | Where the pause and the holds live, and what a hold covers |
+- [Where the pause and the holds live](holds.md)
 - [One rule for the head, and one way out](one-head-rule.md)
 - [What is tried before the fence](before-the-fence.md)
 - [Dates from snapshots](dating.md)
