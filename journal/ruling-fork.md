@@ -26,6 +26,7 @@ An operator and a trustee who forked in different places could then disagree, as
 - **Without a fork, it replays up to the boundary uncounted, and loads that.** This serves later progress, a decision that moves the reach, and the replay of authority. It may use a waypoint or workers.
 - **Workers stop at the boundary if it is in the last sixteenth.** Their shards give their records only at the end. The sixteenth is by arithmetic, for twelve workers, and was not timed.
 - **An audit keeps the fork as a waypoint.** Dropping the lowest of them would let a few steps near the end push out all the others, so the one that is missed least goes.
+- **A recovery that has tried its ruling before the fence keeps that outcome,** and uses it if the head is still the same. If the log has grown, it replays from the fork again: a count cannot go on from a state that was loaded elsewhere.
 - **A trial does not hash the older entries again.** Only an audit whose draft differs from the last one's is a trial. It says so, exits 6 if it finds nothing, and the same audit again is a full one. A recovery is never a trial.
   The price: a trial misses damage inside an old segment, and replaces progress without a ruling, which a later loss [could have used](bugs/ops-given-up-entry-revives-a-forgery.md). The changes after such a loss are then listed as untried.
 

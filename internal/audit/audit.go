@@ -53,6 +53,8 @@ type Auditor struct {
 	Irregular Decision
 	// MayTry lets Run be a trial (trial.go), if the ruling has changed since the last audit in Dir.
 	MayTry bool
+	// Unruled, if set, is an earlier Result's.
+	Unruled *Unruled
 	// Dir holds the progress and the findings.
 	Dir    string
 	Client *cosign.Client
@@ -100,6 +102,8 @@ type Result struct {
 	Holes merkle.Holes
 	// Repaired lists the chunks that were pieced together from several sources.
 	Repaired []uint64
+	// Unruled is nil if there was no replay without the ruling.
+	Unruled *Unruled
 	// Log is what the replay read.
 	Log *provenlog.Log
 

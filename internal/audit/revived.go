@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -139,22 +138,19 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 // withoutRuling returns the verdicts that the head has without the draft ruling. If those cost too much,
 // it returns the verdicts on authority, or none, and the doubts that stand in for the rest.
 func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger, *replay.Doubts, error) {
-	a.Log.Printf("looking for forgeries that the ruling makes valid")
-	job := a.unruledJob(r)
-	job.Fork = r.undecided.TakeFork()
-	unruled, err := a.replayUnruled(ctx, r, job)
-	if errors.Is(err, replay.ErrTooWide) {
-		a.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
-		authority, err := a.authorityUnruled(ctx, r, a.unruledJob(r))
-		return authority, replay.NewDoubts(r.job.Epochs, r.Findings.Ruling, r.Replay, authority), err
+	r.Unruled = a.Unruled
+	if !r.Unruled.isOf(r) {
+		var err error
+		if r.Unruled, err = a.findUnruled(ctx, r); err != nil {
+			return nil, nil, err
+		}
 	}
-	if err != nil {
-		return nil, nil, err
+	u := r.Unruled
+	r.unruledRoot = u.root
+	if u.givenUp {
+		return u.verdicts, replay.NewDoubts(r.job.Epochs, r.Findings.Ruling, r.Replay, u.verdicts), nil
 	}
-	if unruled.State != nil {
-		r.unruledRoot = unruled.State.Root()
-	}
-	return unruled.Ledger, nil, nil
+	return u.verdicts, nil, nil
 }
 
 // undecidedRevivals names the revived forgeries that nobody has agreed to, or is empty.

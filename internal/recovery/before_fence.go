@@ -77,6 +77,7 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 		}
 		return f.Refusal
 	}
+	r.Unruled = result.Unruled
 	_, _, err = r.checkNewKeys(result.Replay)
 	return err
 }

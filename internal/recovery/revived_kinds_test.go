@@ -1,7 +1,10 @@
 package recovery_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -125,6 +128,33 @@ func TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins(t *testing.T) {
 				if !slices.Equal(got, want) || f.RevivedUntried || f.Refusal == nil || f.Refusal.Cause != audit.RevivedForgeries {
 					t.Errorf("%s it lists %v and not %v, untried is %t, and the refusal is %v", how, got, want, f.RevivedUntried, f.Refusal)
 				}
+			}
+		})
+	}
+}
+
+func TestARecoveryReplaysWithoutItsRulingAgainOnlyIfTheLogHasGrown(t *testing.T) {
+	testenv.Slow(t)
+	for _, grows := range []bool{false, true} {
+		t.Run(fmt.Sprint("grows ", grows), func(t *testing.T) {
+			var r revival
+			s := givenUp(t, func(planting revival) uint64 {
+				r = planting
+				return r.removeFormer()
+			})
+			s.options.Allowance = nil
+			var searches atomic.Int32
+			forged := r.in.Size()
+			s.onLog(func(line string) {
+				if strings.Contains(line, "looking for forgeries") && searches.Add(1) == 1 && grows {
+					r.forge(r.signed(r.rename("forged"), r.former))
+					s.save(r.in)
+				}
+			})
+			if grows {
+				s.wantRevived(forged)
+			} else if s.recover(); searches.Load() != 1 {
+				t.Errorf("it searches the same log %d times", searches.Load())
 			}
 		})
 	}

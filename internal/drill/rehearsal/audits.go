@@ -34,7 +34,7 @@ func (o Options) checkAudits(attack string) error {
 	if !(0 <= o.RulingReach && o.RulingReach <= 100) {
 		return fmt.Errorf("a ruling cannot reach back %v percent of the log", o.RulingReach)
 	}
-	if o.AuditedAgo > 0 && (o.Scan || o.TryRuling) {
+	if o.AuditedAgo > 0 && (o.Scan || o.TryRuling || o.RulingReach > 0) {
 		return errors.New("an audit of the past can neither scan nor try a ruling: measure those in a run of their own")
 	}
 	if (o.AuditedAgo > 0 || o.Scan || o.TryRuling) && attack != history.Standard {
