@@ -146,20 +146,23 @@ const floodRounds = 20
 func (r *run) splitVotes() (detail string, err error) {
 	c := r.cluster
 	chain, _, err := r.lookAround()
-	leader := r.leader()
-	if err != nil || leader == nil {
-		return "", errors.Join(err, noVictim)
+	if err != nil {
+		return "", err
 	}
-	// Frozen replicas add no round, so the leader's disk extends every vote.
+	// Frozen replicas add no round, so the longest of their logs extends every vote.
 	defer func() { err = errors.Join(err, c.Resume(c.Replicas...)) }()
 	if err := c.Pause(c.Replicas...); err != nil {
 		return "", err
 	}
 	r.sleep(roundsEnd)
+	disk, err := intruder.Longest(r.ctx, r.replicaDisks())
+	if err != nil {
+		return "", err
+	}
 	witnesses := chain.Current().Config.Witnesses.Members
 	var led []int
 	for half := range slices.Chunk(witnesses, (len(witnesses)+1)/2) {
-		n, err := r.leadAstray(leader[0], chain, half)
+		n, err := r.leadAstray(disk, chain, half)
 		if err != nil {
 			return "", fmt.Errorf("the intruder failed: %w", err)
 		}
@@ -169,11 +172,11 @@ func (r *run) splitVotes() (detail string, err error) {
 }
 
 // leadAstray returns how many of the witnesses voted for the end of a new branch.
-func (r *run) leadAstray(replica *cluster.Node, chain *trust.Chain, witnesses []trust.Cosigner) (voted int, err error) {
+func (r *run) leadAstray(disk string, chain *trust.Chain, witnesses []trust.Cosigner) (voted int, err error) {
 	keys, err := cluster.ReadKeys(r.cluster.Keys.Log)
 	dir := filepath.Join(r.scratch, "phantom")
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	if err := errors.Join(err, os.CopyFS(dir, os.DirFS(replica.Dir))); err != nil {
+	if err := errors.Join(err, os.CopyFS(dir, os.DirFS(disk))); err != nil {
 		return 0, err
 	}
 	in, err := intruder.Break(dir, chain, keys[0])

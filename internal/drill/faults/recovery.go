@@ -115,10 +115,7 @@ func (r *run) intrude(tampered string) (epoch uint64, _ error) {
 	if err := c.Stop(c.Replicas...); err != nil {
 		return 0, err
 	}
-	var dirs []string
-	for _, n := range c.Replicas {
-		dirs = append(dirs, n.Dir)
-	}
+	dirs := r.replicaDisks()
 	disk, err := intruder.Longest(r.ctx, dirs)
 	if err != nil {
 		return 0, err
@@ -149,6 +146,13 @@ func (r *run) intrude(tampered string) (epoch uint64, _ error) {
 		return 0, fmt.Errorf("the intruder failed: %w", err)
 	}
 	return chain.Current().Number, r.starter(c.Replicas...)()
+}
+
+func (r *run) replicaDisks() (dirs []string) {
+	for _, n := range r.cluster.Replicas {
+		dirs = append(dirs, n.Dir)
+	}
+	return dirs
 }
 
 // lookAround finds the present epoch, and who holds what on the market.
