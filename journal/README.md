@@ -100,6 +100,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 
 - [The history generator](generator.md)
 - [What the fault drills found](fault-drills.md)
+- [Drilling open rounds, and the change of kind](open-round-drills.md)
 - [Figures of earlier builds](figures.md)
 - [Vote, escrow, cosign](vote-escrow-cosign.md)
 - [How the votes reach a mirror, and when it lets go of a round](mirror-votes.md)
