@@ -69,6 +69,12 @@ func TestHoldsRefuseWhatTheyCoverUntilAReleaseOrARecovery(t *testing.T) {
 	r.do(sale("100.71.2.0/24"), append(r.Trustees(), r.Registrar())...)
 	r.do(&entry.SetFields{Holder: r.thief.id, Fields: entry.Fields{}.With(entry.FieldHandle, "RENAMED")}, r.Trustees()...)
 
+	for _, n := range r.Replicas {
+		r.eventually(n.Name+" has the holds and the rename", func() bool {
+			answer, _ := r.get(n.URL + "/v1/lookup?format=json&q=holder:RENAMED")
+			return bytes.Contains(answer, []byte("a suspect"))
+		})
+	}
 	r.says(0, []string{"status"}, "100.71.0.0/20", "a suspect", `stolen\x1b`)
 	r.says(0, []string{"lookup", "100.71.0.1"}, "HELD, by the replica's word", "a dispute", "Proven at")
 	r.says(0, []string{"lookup", "RENAMED", "--json"}, `"unproven_holds"`, "a suspect")

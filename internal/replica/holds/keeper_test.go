@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -156,6 +157,26 @@ func TestNoLeaderGoesBackBehindAConfirmedEdit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestListThatIsFullOfLongReasonsStillTakesAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, true)
+		r, reason := w.lead(nil), strings.Repeat("<", MaxReason) // JSON takes six bytes for each
+		var err error
+		for i := 1; err == nil; i++ {
+			_, err = r.commit(Hold(scopeOf(fmt.Sprint("AS", i)), reason, noon, time.Hour), gate.Edition{})
+		}
+		if !strings.Contains(err.Error(), "shorter reasons") {
+			t.Fatalf("the holds ended with: %v", err)
+		}
+		if _, err := r.apply(Pause(reason, noon)); err != nil {
+			t.Fatal(err)
+		}
+		if err := r.sign(r.copy.Load()).Check(w.chain); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestDeposedLeaderConfirmsNothing(t *testing.T) {
