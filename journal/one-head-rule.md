@@ -22,7 +22,9 @@ The figures count cases in that model, with one lying witness and one lying mirr
 | Cut at what two of three mirrors answered | Can lose in 62,040 |
 | Cut at what contains all three answers | Loses none, but exists in only 108,670 |
 | **Mark the cut that contains each mirror's answer which the witnesses do not exclude** | Exists in 340,991, and loses none |
-| Keep the search for a shorter head that the answers prove complete | It is sound, and spares a cut when a fence meets an open round. But it is a second rule, with the survey of supports beneath it, and only for epochs that end at the next upkeep. The marked cut gives the same head there, and the certificate still proves that nothing saved was lost. |
+| Refuse where that history is excluded, and leave the rest to the marked cut | Built first. A recorded load then needed a cut with no fault at all: 20 witnesses and no mirror had the round. The cut lost nothing, but told every holder that something was given up. |
+| Keep 0.7.0's search for a shorter head | It needs a survey of every cosigner's support, about 350 lines, and can end a head on one mirror's word. |
+| **In the old kind, also take a history that a quorum vouches for, if the answers prove that nothing outside it was witnessed or saved** | 25 lines on `Weigh`, which trustees need anyway for 0.7.0's records. The simulation finds no loss with it. It gives up two scenes with liars that the search settled, which now take a cut. |
 
 ## What the model left out
 
@@ -36,8 +38,7 @@ The figures count cases in that model, with one lying witness and one lying mirr
 
 ## What it costs
 
-In an epoch of the old kind, a fence that meets an open round can need a second run, with the replicas as sources or with a cut. A recorded load met that with no fault at all: 20 witnesses and no mirror had the round. The marked cut loses nothing there, but tells every holder that something was given up, where release 0.7.0 left the round out unasked.
-Nothing asks the replicas unbidden, since every way of doing so
-had a bug. A round that only the witnesses' retained checkpoints vouch for is no longer offered, though a cut can still name it.
+In an epoch of the old kind, a fence that meets a round which a quorum witnessed and no mirror has needs a second run, with the replicas as sources.
+Nothing asks the replicas unbidden, since every way of doing so had a bug. A round that only the witnesses' retained checkpoints vouch for is no longer offered, though a cut can still name it.
 
 What stays: the copy of a head's last entries, since an escrowed head may be at one honest mirror; an upkeep's kept tail; and the time limit on a mirror that alone claims a tail.

@@ -18,12 +18,11 @@ func excludedDraft(t *testing.T) (s *scene, saved round, draft []byte) {
 	saved = s.planted()
 	open := s.grow(saved, "open", 7, s.witnesses[:20]...)
 	s.options.Sources.Locations = []string{open.dir}
-	s.options.CutAt = &saved.Tree
 	trustees := s.options.Signatures.AtHand
 	s.options.Signatures.AtHand = nil
 	s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
 	record := must(trust.ParseRecord(s.waiting(recovery.RecordFile, 0)))
-	record.Head, record.Abandoned, record.Branches = open.Tree, nil, nil
+	record.Head, record.Unsaved, record.Branches = open.Tree, nil, nil
 	record.Proofs = s.chain.Current().ProveHead(record, must(logstore.OpenCopy(archive.LogDir(open.dir))))
 	draft = trust.MarshalDraft(record)
 	s.check(os.WriteFile(s.file(recovery.RecordFile), draft, 0o644))
@@ -34,7 +33,7 @@ func excludedDraft(t *testing.T) (s *scene, saved round, draft []byte) {
 
 func TestAnUnsignedDraftThatNoTrusteeCouldSignIsDraftedAgain(t *testing.T) {
 	s, saved, _ := excludedDraft(t)
-	s.cutAt(saved)
+	s.recoverAt(saved)
 }
 
 func TestAPartlySignedDraftThatNoTrusteeCanSignNamesAWayOn(t *testing.T) {
@@ -45,7 +44,7 @@ func TestAPartlySignedDraftThatNoTrusteeCanSignNamesAWayOn(t *testing.T) {
 	}
 	s.options.Signatures.Copies = nil
 	s.check(os.Remove(s.file(recovery.RecordFile)))
-	s.cutAt(saved)
+	s.recoverAt(saved)
 }
 
 func TestReturnedCopiesOfADraftThatNoTrusteeCanSignAreCounted(t *testing.T) {

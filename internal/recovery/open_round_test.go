@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/trust"
@@ -32,7 +31,7 @@ func (s *scene) recoverAt(want round) {
 }
 
 // Only the open round contains a quorum's answers, and a quorum excludes it too.
-func TestLiarsAndARoundThatTheFenceCutShortCostNoSavedUpdate(t *testing.T) {
+func TestLiarsAndARoundThatTheFenceCutShortCostNoCut(t *testing.T) {
 	s := startOld(t, history.Standard)
 	base := s.planted()
 	saved := s.grow(base, "saved", 30, s.witnesses...)
@@ -40,24 +39,24 @@ func TestLiarsAndARoundThatTheFenceCutShortCostNoSavedUpdate(t *testing.T) {
 	open := s.grow(saved, "open", 7, s.witnesses[:10]...)
 	s.feed(open, s.mirrors[0])
 	s.claim(s.grow(base, "invented", 5), s.witnesses[31:]...)
-	s.cutWithNoLoss(marked(saved), saved)
+	s.recoverAt(saved)
 }
 
 func TestARoundThatNoQuorumAndNoMirrorSawIsLeftOut(t *testing.T) {
 	s := startOld(t, history.Standard)
 	saved := s.planted()
 	s.options.Sources.Locations = []string{s.grow(saved, "open", 7, s.witnesses[:20]...).dir}
-	s.cutWithNoLoss(marked(saved), saved)
+	s.recoverAt(saved)
 }
 
-func TestHeldBranchesThatTheAnswersProveUnsavedCostNoSavedUpdate(t *testing.T) {
+func TestHeldBranchesThatTheAnswersProveUnsavedCostNoCut(t *testing.T) {
 	s := startOld(t, history.Standard)
 	saved := s.planted()
 	claimed := s.grow(saved, "claimed", 900)
 	x, y := s.grow(saved, "x", 2, s.witnesses[:20]...), s.grow(saved, "y", 2, s.witnesses[20:]...)
 	s.claim(claimed, s.mirrors[2])
 	s.options.Sources.Locations = []string{claimed.dir, x.dir, y.dir}
-	s.cutWithNoLoss(plain(saved), saved)
+	s.recoverAt(saved)
 }
 
 func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
@@ -123,16 +122,6 @@ func (s *scene) checker(edit func(*trust.Record), sources ...string) func(typed 
 	return func(typed *checkpoint.Tree) audit.RecordFaults {
 		a.CutAt = typed
 		return a.FaultsOf(result, record)
-	}
-}
-
-// cutWithNoLoss wants just one cut on offer, and a certificate which proves that it kept all that was saved.
-func (s *scene) cutWithNoLoss(cut head.Cut, saved round) {
-	s.Helper()
-	_ = s.offered(audit.Scattered, cut)
-	s.cutAt(saved)
-	if _, v := s.certified(); !v.HeadHoldsEverySavedUpdate() || !v.Vouched {
-		s.Fatalf("not proven: %q", v.NotProven())
 	}
 }
 

@@ -135,6 +135,8 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 				record.Abandoned = append(record.Abandoned, branch)
 			}
 		}
+	} else {
+		record.Unsaved = result.Head.Unsaved
 	}
 	record.Escrow = result.Head.Escrow
 	result.Prove(r.Chain.Current(), record)

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -118,7 +119,7 @@ func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
 	s.options.CutAt = &open.Tree
 	for _, madeUp := range []checkpoint.Tree{checkpoint.EmptyTree(), {Size: 5, Root: checkpoint.Hash{1}}} {
 		faults := s.faultsOf(func(r *trust.Record) { r.Head, r.Unsaved, r.Abandoned = open.Tree, nil, []checkpoint.Tree{madeUp} }, open.dir)
-		if !strings.Contains(strings.Join(faults.Wrong, "\n"), "never saved") {
+		if !strings.Contains(strings.Join(faults.Wrong, "\n"), "the answers settle a head of "+fmt.Sprint(s.Head.Size)) {
 			t.Errorf("with a branch of size %d, the faults are %q", madeUp.Size, faults.Wrong)
 		}
 	}

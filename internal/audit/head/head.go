@@ -9,6 +9,9 @@
 // an honest witness's last checkpoint extends all that it cosigned. So the head holds every
 // saved update. The notes keep that true when one witness too many has lost its disk.
 //
+// In an epoch of the old kind, a fence can cut a round short among the witnesses. A recovery counts
+// their answers as within the head if it can prove that round unsaved (unsaved.go).
+//
 // Where the sources hold no such history, Find says what is lacking (stuck.go). The only
 // other way to a head is a cut, which the trustees name by size and root (cut.go).
 //
@@ -39,6 +42,9 @@ func Find(evidence Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, err
 		}
 		if h = ev.shortest(pool, effort); h != nil && !h.Excluded {
 			return h, nil
+		}
+		if witnessed := ev.withoutUnsaved(pool, effort); witnessed != nil {
+			return witnessed, nil
 		}
 	}
 	stuck := ev.stuck(pool, limit)
@@ -106,6 +112,8 @@ type Head struct {
 	Excluded bool
 	// Branches prove how the longer answers bear on the head, where that matters.
 	Branches []trust.Branch
+	// Unsaved lists the trees outside the head, if a quorum's answers need them and they provably were never saved.
+	Unsaved []checkpoint.Tree
 	// Within names the witnesses whose answers the head contains.
 	Within []string
 	// Outside is every other answer, and any cosigned note that the head lacks.

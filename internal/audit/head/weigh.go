@@ -9,11 +9,12 @@ import (
 )
 
 // weigh judges the end of h as a trustee will, from the same proofs, and notes the outcome in h.
-func (ev *Evidence) weigh(h *Head, pool *stitch.Pool, effort stitch.Effort) {
+// An escrowed head needs no weighing, and gets the zero Weight.
+func (ev *Evidence) weigh(h *Head, pool *stitch.Pool, effort stitch.Effort) trust.Weight {
 	head := treeOf(h.Tree)
 	if escrowed := ev.escrowOf(head); ev.Escrow && escrowed != nil {
 		h.Escrow = escrowed.Note
-		return
+		return trust.Weight{}
 	}
 	t := trust.Testimony{
 		Quorum: ev.Quorum, Credible: ev.Credible, MirrorQuorum: ev.MirrorQuorum, AllMirrors: ev.AllMirrors,
@@ -35,6 +36,7 @@ func (ev *Evidence) weigh(h *Head, pool *stitch.Pool, effort stitch.Effort) {
 	h.InDoubt, h.Unproven = head.Size-w.Witnessed, head.Size-w.Credible
 	// In an epoch of the new kind, liars' junk answers could exclude the only escrowed head.
 	h.Excluded = w.Standing == trust.Excluded && !ev.Escrow && ev.Purpose != ForAudit
+	return w
 }
 
 // proveBranches proves those of the longer answers that the sources hold.

@@ -118,7 +118,7 @@ func (f *fence) blank(kind trust.Kind, at checkpoint.Tree) *trust.Record {
 func (f *fence) draft(kind trust.Kind, found *head.Head) *trust.Record {
 	record := f.blank(kind, treeOf(found))
 	record.V2 = record.V2 || f.chance(50)
-	record.Escrow = found.Escrow
+	record.Escrow, record.Unsaved = found.Escrow, found.Unsaved
 	(&audit.Standing{Head: found}).Prove(f.Epoch, record)
 	return record
 }

@@ -7,17 +7,14 @@ import (
 	"meridian.example/cadastre/internal/audit"
 )
 
-func TestBranchesThatEveryMirrorExcludesAreCutWithNoLoss(t *testing.T) {
+func TestBranchesThatEveryMirrorExcludesNeedNoCut(t *testing.T) {
 	s := breakIn(t)
 	left, _ := s.Branch(2, 0, 1, 2, 3)
 	right, _ := s.Branch(80, 4, 5, 6)
-	if cuts := s.Refused(audit.Scattered, nil, "--source", left, "--source", right).Cuts; len(cuts) != 1 || !cuts[0].Marked {
-		t.Fatalf("the cuts are %v", cuts)
-	}
-	if r := s.Recover(0, "--source", left, "--source", right, s.Cut()); r.Head != s.saved {
+	if r := s.Recover(0, "--source", left, "--source", right); r.Head != s.saved {
 		t.Fatalf("the head is %v, want %v", r.Head, s.saved)
 	}
-	if v := s.Verify(0, "--log", s.Seed()); strings.Contains(strings.Join(v.NotProven, "\n"), "That no saved update was on a branch") {
+	if v := s.Verify(0, "--log", s.Seed()); v.GivesUp || strings.Contains(strings.Join(v.NotProven, "\n"), "branch") {
 		t.Fatalf("the certificate says that something saved may be lost: %+v", v)
 	}
 	s.Serve()
