@@ -83,7 +83,12 @@ const mostBehind = 3
 // NotKnowingV2 returns nil if every mirror, and all but a few witnesses, say within the patience that they
 // know records of version 2. Otherwise it names those that keep the registry from changing over.
 func (r *Roll) NotKnowingV2(patience time.Duration) []string {
-	spare := len(r.Witnesses.Members) - r.Witnesses.Quorum
+	spare := -r.Witnesses.Quorum
+	for _, w := range r.Witnesses.Members {
+		if !w.Stock { // which could not answer the next fence
+			spare++
+		}
+	}
 	return slices.Concat(r.Mirrors.behind(0, patience), r.Witnesses.behind(max(0, min(mostBehind, spare-1)), patience))
 }
 

@@ -44,7 +44,7 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 	case err == nil:
 		return rules.Version, nil
 	case j.NewestRules:
-		return 0, fmt.Errorf("nothing was done, since version %d of the rules needs every replica upgraded and running: %w", rules.Version, err)
+		return 0, fmt.Errorf("no record was drafted, since version %d of the rules needs every replica upgraded and running: %w", rules.Version, err)
 	}
 	j.Log.Printf("staying with version %d of the rules, since version %d needs every replica upgraded and running: %v", present, rules.Version, err)
 	return present, nil

@@ -161,7 +161,15 @@ func (j *Job) learn(earlier, own []*trust.Record) error {
 }
 
 // draft fences the present epoch, and returns the unsigned record of the next.
-func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
+func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
+	// An order that has its signatures may still be unsent, if the trustees signed the file itself.
+	sent, _ := durable.Load(j.path(sentFile), trust.ParseFence) // without it, the cosigners are only asked once more
+	isFenced := func() bool { return sent != nil && sent.Epoch >= j.Chain.Current().Number }
+	defer func() {
+		if err != nil && isFenced() {
+			err = fmt.Errorf("epoch %d is fenced, so writes have stopped: %w", sent.Epoch, err)
+		}
+	}()
 	report, err := j.Replica.Report(ctx)
 	if err != nil {
 		return nil, err
@@ -189,7 +197,8 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 		return nil, err
 	}
 	v2 := j.takesV2(ctx, roll)
-	if v2 == epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
+	// A node may fall silent after the fence of an upkeep that was only to change over. Writes must resume all the same.
+	if !isFenced() && v2 == epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
 		return nil, errors.New("nothing would change, so nothing was done")
 	}
 	auditor := j.auditor(client, reached, &config)
@@ -204,8 +213,6 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 		order = epoch.Fence(cmp.Or(j.Reason, "upkeep"))
 	}
 	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
-	// An order that has its signatures may still be unsent, if the trustees signed the file itself.
-	sent, _ := durable.Load(j.path(sentFile), trust.ParseFence) // without it, the cosigners are only asked once more
 	if sent == nil || sent.Digest() != order.Digest() {
 		if _, _, err := findHead(ctx, auditor, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
@@ -220,9 +227,10 @@ func (j *Job) draft(ctx context.Context) (*trust.Record, error) {
 	if err := durable.WriteFile(j.path(sentFile), order.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
+	sent = order
 	record, err := j.continueFrom(ctx, auditor, order)
 	if err != nil {
-		return nil, fmt.Errorf("epoch %d is fenced, so writes have stopped: %w", epoch.Number, err)
+		return nil, err
 	}
 	record.V2, record.Config = v2, config
 	return record, nil

@@ -291,3 +291,19 @@ func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T)
 	}
 	fails("is fenced")
 }
+
+func TestAChangeoverThatLosesANodeAfterItsFenceStillResumesWrites(t *testing.T) {
+	job, witnesses := keyRotation(t, rules.Version, operator.Report{Lines: trust.Lines, LogKeys: []sig.PublicKey{oldLogKey}})
+	job.Edit, job.NewestRules = func(*trust.Config) {}, true
+	fails := func(want string) {
+		t.Helper()
+		if _, err := job.draft(t.Context()); err == nil || !strings.Contains(err.Error(), "is fenced") || !strings.Contains(err.Error(), want) {
+			t.Fatalf("got %v, want an error about the fence and %q", err, want)
+		}
+	}
+	fails("another --replica")
+	witnesses[4].Stop()
+	fails("another --replica") // and not that nothing would change
+	witnesses[3].Stop()
+	fails("3 of the 4 cosigners")
+}
