@@ -39,7 +39,8 @@ type Event struct {
 	Confirm bool `json:"confirm,omitempty"`
 	// Order means that a quorum of the trustees signed it, as the holder's last resort.
 	Order bool `json:"order,omitempty"`
-	// Relist means that from here on the watch may lack a true key, power or number. See Options.Relist.
+	// Relist means that from here on the watch may lack a true key, power or number, or count a
+	// key on the word of a registry that has since been recovered. See Options.Relist.
 	Relist bool `json:"relist,omitempty"`
 
 	// LostKeys are the holder's keys that a recovery removed as stolen.
@@ -107,7 +108,7 @@ func (e Event) String() string {
 		line("MORE changes by other holders to these numbers were set aside than are listed below: see cadastre history")
 	}
 	if e.Relist {
-		line("the watch may now lack a true key, power or number: to take the registry's lists again, run it once with --relist")
+		line("the watch's keys and numbers may now differ from the true ones: to take the registry's lists again, run it once with --relist")
 	}
 	if v := e.Verdict; v != nil && v.Partly() {
 		line("QUARANTINED IN PART: set aside by a recovery at %v (%s)", v.Skipped, v.Grounds())

@@ -105,7 +105,7 @@ func (p Position) roster(o overflow) *filter.Contacts {
 		if err != nil || keyErr != nil {
 			return nil
 		}
-		c.Believe(key, entry.Roles(roles), 0)
+		c.Believe(key, entry.Roles(roles), p.Next-1) // any entry before the position may have added it
 	}
 	return &c
 }

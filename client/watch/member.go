@@ -135,11 +135,13 @@ func (r recovery) events(ctx context.Context, revisions *feed.Revisions, f *filt
 	if err != nil {
 		return nil, err
 	}
-	event := Event{Holder: f.Holder, Index: r.record.Head.Size, Recovery: true, Says: client.Notice{Record: r.record}.String(), Relist: r.record.GivesUp()}
+	event := Event{Holder: f.Holder, Index: r.record.Head.Size, Recovery: true, Says: client.Notice{Record: r.record}.String()}
+	// A list that was believed after that entry may have been the intruder's, who needs no logged change to alter one.
+	event.Relist = r.record.GivesUp() || f.Contacts.Since > revisions.From()
 	for _, item := range own {
 		f.Undo(item.Change, item.Verdict)
-		// The filter followed a later change itself, and has now taken back just what that did.
-		event.Relist = event.Relist || keyring.BearsOn(item.Change.Op) && item.Index < f.Contacts.Since
+		// The filter takes back what a change added, but does not know the roles or threshold that it replaced.
+		event.Relist = event.Relist || keyring.BearsOn(item.Change.Op)
 	}
 	event.LostKeys = f.Open(r.epochs)
 	others, more, err := revisions.Touching(ctx, f.Holder, f.Watched(), own)

@@ -276,7 +276,8 @@ func TestARecoveryLeavesTheKeysThatItKept(t *testing.T) {
 				if byClerk := s.editBy("clerk"); when == "before the first run" {
 					foreign = append(foreign, byClerk)
 				}
-				if recovery := s.wantForeign(foreign...)[0]; recovery.Relist != (when == "before the first run") {
+				// The threshold is not put back either, so the holder's own sales are flagged until it relists.
+				if recovery := s.wantForeign(foreign...)[0]; !recovery.Relist {
 					t.Errorf("the recovery is %v", recovery)
 				}
 			})

@@ -45,6 +45,9 @@ func (f *Feed) RevisionsOf(record *trust.Record) *Revisions {
 	return r
 }
 
+// From returns an entry below which the recovery decides nothing anew.
+func (r *Revisions) From() uint64 { return r.from }
+
 func (b *book) isEmpty() bool { return b.record.QuarantineRoot == verdict.List{}.Root() }
 
 // Naming returns all that name a holder, in order of index. Ask it before Touching.
