@@ -39,7 +39,7 @@ func (m *member) position() Position {
 	f := m.filter
 	p := Position{Epoch: m.epoch, Next: m.next, Holder: f.Holder.String(), Held: formatNumbers(f.Numbers), Keys: formatKeys(&f.Contacts)}
 	if len(f.Sold) > 0 {
-		p.Sold = soldForm + formatNumbers(f.Sold)
+		p.Sold = formatSales(f.Sold)
 	}
 	if m.told != (place{}) {
 		p.Told = fmt.Sprintf(toldForm, m.told.epoch, m.told.end)

@@ -45,7 +45,7 @@ func (p Position) String() string {
 const (
 	soldMark = ",~"
 	// These start a Sold and a Told of this form. Those of 0.7.0 and earlier are passed over.
-	soldForm = "r"
+	soldForm = "s"
 	toldForm = ".%d.%d"
 
 	// A position must fit in an argument, for which Linux takes 128 KiB. So it shows at most
@@ -137,13 +137,32 @@ func (p Position) numbers(o overflow) (numbers filter.Numbers, missing string, e
 	return numbers, missing, cmp.Or(wantedErr, unwantedErr)
 }
 
-// sold returns the numbers of Sold. Without them, changes are only flagged in sharper words.
-func (p Position) sold(o overflow) (filter.Numbers, error) {
-	whole, _ := o.restore(p.Sold)
-	if text, ok := strings.CutPrefix(whole, soldForm); ok {
-		return parseNumbers(text)
+// formatSales writes soldForm, and then INDEX.NUMBERS for each, with commas between.
+func formatSales(sales filter.Sales) string {
+	texts := make([]string, len(sales))
+	for i, sale := range sales {
+		texts[i] = fmt.Sprintf("%d.%s", sale.Index, sale.Range)
 	}
-	return nil, nil
+	return soldForm + strings.Join(texts, ",")
+}
+
+// sold returns the sales of Sold. Without them, changes are only flagged in sharper words.
+func (p Position) sold(o overflow) (sales filter.Sales, err error) {
+	whole, _ := o.restore(p.Sold)
+	list, ok := strings.CutPrefix(whole, soldForm)
+	if !ok || list == "" {
+		return nil, nil
+	}
+	for part := range strings.SplitSeq(list, ",") {
+		indexText, numbersText, _ := strings.Cut(part, ".")
+		index, indexErr := strconv.ParseUint(indexText, 10, 64)
+		numbers, numbersErr := number.Parse(numbersText)
+		if err := cmp.Or(indexErr, numbersErr); err != nil {
+			return nil, fmt.Errorf("the position's sales cannot be read, so give it as the last watch printed it: %w", err)
+		}
+		sales.Add(filter.Sale{Range: numbers, Index: index})
+	}
+	return sales, nil
 }
 
 func parseNumbers(text string) (filter.Numbers, error) {

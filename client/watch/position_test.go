@@ -144,7 +144,9 @@ func TestAPositionFitsInAnArgumentAndLosesNothing(t *testing.T) {
 		f.Numbers.Add(block(start + "1111-" + start + "1113"))
 		f.Contacts.Believe(sig.PublicKey{byte(i), byte(i >> 8)}, entry.RoleEdit, 5)
 	}
-	f.Sold = f.Numbers
+	for i, r := range f.Numbers {
+		f.Sold.Add(filter.Sale{Range: r, Index: uint64(i)})
+	}
 	o := overflow{t.TempDir()}
 	p, err := (&member{filter: f, epoch: 1, next: 9}).position().shortened(o)
 	logtest.Must(t, err)
@@ -216,6 +218,18 @@ func FuzzAPositionsKeysSurviveTheirText(f *testing.F) {
 		if read, _ := (Position{Next: 7, Keys: keys}).contacts(o); read != nil {
 			if again, err := (Position{Keys: formatKeys(read)}).contacts(o); err != nil || !reflect.DeepEqual(read, again) {
 				t.Errorf("%+v came back as %+v: %v", read, again, err)
+			}
+		}
+	})
+}
+
+func FuzzAPositionsSalesSurviveTheirText(f *testing.F) {
+	f.Add("s7.10.1.0.0/16,9.10.1.5.0/24,3.AS1-AS9,4.2001:db8::/32")
+	o := overflow{f.TempDir()}
+	f.Fuzz(func(t *testing.T, sold string) {
+		if read, err := (Position{Sold: sold}).sold(o); err == nil {
+			if again, err := (Position{Sold: formatSales(read)}).sold(o); err != nil || !slices.Equal(read, again) {
+				t.Errorf("%v came back as %v: %v", read, again, err)
 			}
 		}
 	})

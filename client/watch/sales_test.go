@@ -5,8 +5,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/trust"
 )
 
 // deadSales return a sale of 10.1.5.0/24 that ALICE signed, and that the rules no longer take.
@@ -193,5 +196,50 @@ func TestAWatchOfThePoolAccusesNoBuyerAndFollowsNumbersThatAreAdded(t *testing.T
 			s.Do(&entry.Transfer{From: s.thief, To: entry.Pool, Range: block("192.0.2.128/25")}, "THIEF", "registrar")
 			s.wantForeign(s.resell("192.0.2.128/25"))
 		})
+	}
+}
+
+func TestARecoveryThatGivesUpEntriesTakesBackOnlyTheSalesAmongThem(t *testing.T) {
+	for _, name := range []string{"ALICE", "POOL"} {
+		for _, loss := range []string{"cut", "hole"} {
+			t.Run(name+"/"+loss, func(t *testing.T) {
+				t.Parallel()
+				s := newScene(t)
+				s.name = name
+				s.startAfresh()
+				sell := func(r *servertest.Registry, numbers string) {
+					op := s.sale(numbers)
+					if name == "POOL" {
+						op.From = entry.Pool
+					}
+					r.Do(op, deal...)
+				}
+				kept, lost := "10.1.4.0/24", "10.1.5.0/24"
+				if name == "POOL" {
+					kept, lost = "10.9.4.0/24", "10.9.5.0/24"
+				}
+				sell(s.Registry, kept)
+				if loss == "cut" {
+					branch := s.Clone()
+					sell(branch, lost)
+					s.runOn(branch)
+					s.recover(givingUp(branch))
+				} else {
+					s.Pad(int(8 - s.size()%4))
+					first := s.size()
+					sell(s.Registry, lost)
+					s.events()
+					hash, err := s.mirror.Hash(1, first/2)
+					logtest.Must(t, err)
+					s.recover(func(record *trust.Record) { record.Lost = []trust.Hole{{First: first, End: first + 2, Hash: hash}} })
+				}
+				s.events()
+				workOn := func(numbers string) entry.ID {
+					return s.log(s.Change(&entry.AddEvidence{Holder: s.thief, Range: block(numbers), Document: entry.Hash{1}}, "THIEF"))
+				}
+				workOn(kept)
+				s.want("flagged", Event.Flagged, []entry.ID{workOn(lost)})
+			})
+		}
 	}
 }

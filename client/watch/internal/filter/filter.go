@@ -26,7 +26,7 @@ type Filter struct {
 	// Numbers only grow, so that stolen ones are followed as they are resold.
 	Numbers Numbers
 	// Sold are those of them that the holder's keys, or the trustees, last signed away.
-	Sold     Numbers
+	Sold     Sales
 	Contacts Contacts
 }
 
@@ -62,8 +62,9 @@ type Mark struct {
 
 	// contacts are those after it, if it could alter them. The numbers that it moves
 	// come to the holder, or leave with its authority, or leave without.
-	contacts             *Contacts
-	gains, sales, forged []number.Range
+	contacts      *Contacts
+	gains, forged []number.Range
+	sales         []Sale
 }
 
 // Shown reports whether the entry is a change that the holder is shown.
@@ -119,9 +120,9 @@ func (f *Filter) Pass(m *Mark) {
 	for _, r := range m.forged {
 		f.Numbers.Add(r)
 	}
-	for _, r := range m.sales {
-		f.Numbers.Add(r)
-		f.Sold.Add(r)
+	for _, sale := range m.sales {
+		f.Numbers.Add(sale.Range)
+		f.Sold.Add(sale)
 	}
 }
 
@@ -177,20 +178,20 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	m.Order = s.current && s.trustees && c.LastResort && !isEnrolment
 	s.authorized = m.Order || m.Doubt == ""
 	m.Uncounted = !c.take(f.Holder, change.Op, s) && s.authorized
-	m.Confirm = m.move(f.Holder, s.authorized) || m.Confirm || m.Order
+	m.Confirm = m.move(f.Holder, s) || m.Confirm || m.Order
 	return m
 }
 
 // move notes the numbers that the change would move, and reports whether it is the holder's sale.
-func (m *Mark) move(holder entry.HolderID, authorized bool) (sale bool) {
+func (m *Mark) move(holder entry.HolderID, s *step) (sale bool) {
 	r, moves := moved(m.Change.Op)
 	transfer, _ := m.Change.Op.(*entry.Transfer)
 	switch {
 	case !moves:
 	case transfer == nil || transfer.To == holder:
 		m.gains = []number.Range{r}
-	case authorized:
-		m.sales = []number.Range{r}
+	case s.authorized:
+		m.sales = []Sale{{r, s.index}}
 	default:
 		m.forged = []number.Range{r}
 	}
@@ -237,9 +238,10 @@ func (f *Filter) Undo(change *entry.Change, v *verdict.Verdict) {
 
 // Lose takes back entries that the filter may have followed, and that a recovery with this head gave up.
 func (f *Filter) Lose(head uint64, lost func(index uint64) bool) {
-	f.Contacts.forget(func(index uint64) bool { return index >= head || lost(index) })
+	gone := func(index uint64) bool { return index >= head || lost(index) }
+	f.Contacts.forget(gone)
 	f.Contacts.rewind(head)
-	f.Sold = nil
+	f.Sold = slices.DeleteFunc(f.Sold, func(sale Sale) bool { return gone(sale.Index) })
 }
 
 // Open follows the last of epochs, after the Undo of all that it set aside. It returns the keys that counted, and were ruled stolen.
