@@ -67,6 +67,20 @@ func TestOldTimestampsOfAStalledRoundDoNotPutARightClockBack(t *testing.T) {
 	}
 }
 
+// restartWithFirstRoundHeld restarts a lone replica, and holds up its calls to the cosigners until release.
+func (g *registry) restartWithFirstRoundHeld() (_ *leader, release func()) {
+	g.stop(0)
+	held, release := context.WithCancel(g.t.Context())
+	g.intercept.Store(new(func(_ string, r *http.Request) bool {
+		if shows(r) {
+			<-held.Done()
+		}
+		return true
+	}))
+	g.start(0)
+	return g.at(g.leading()).leader.Load(), release
+}
+
 func TestNewLeaderJudgesNoTransferByItsOwnClock(t *testing.T) {
 	const day = 24 * time.Hour
 	for name, c := range map[string]struct {
@@ -85,17 +99,7 @@ func TestNewLeaderJudgesNoTransferByItsOwnClock(t *testing.T) {
 			sale := g.sign(&entry.Transfer{From: acme, To: entry.Pool, Range: r, Expires: uint64(time.Now().Add(c.expires).Unix())}, testKey("ACME"))
 
 			// The next leader's first round waits until that leader has had the sale for a while.
-			g.stop(0)
-			held, release := context.WithCancel(t.Context())
-			defer release()
-			g.intercept.Store(new(func(_ string, r *http.Request) bool {
-				if shows(r) {
-					<-held.Done()
-				}
-				return true
-			}))
-			g.start(0)
-			l := g.at(g.leading()).leader.Load()
+			l, release := g.restartWithFirstRoundHeld()
 			time.AfterFunc(300*time.Millisecond, release)
 			d := l.decide(t.Context(), attempt{}, []server.Submission{sale})[0]
 			if d.Retry { // a starved machine may have held the round for too long

@@ -93,17 +93,7 @@ func TestChangesThatWaitedForANewLeaderShareItsFirstRound(t *testing.T) {
 	for range changes {
 		batch = append(batch, g.fresh())
 	}
-	g.stop(0)
-	held, release := context.WithCancel(t.Context())
-	defer release()
-	g.intercept.Store(new(func(_ string, r *http.Request) bool {
-		if shows(r) {
-			<-held.Done()
-		}
-		return true
-	}))
-	g.start(0)
-	l := g.at(g.leading()).leader.Load()
+	l, release := g.restartWithFirstRoundHeld()
 	var wg sync.WaitGroup
 	decisions := make([]decision, changes)
 	for i := range batch {

@@ -48,7 +48,8 @@ func (a *asker) askVoter(ctx context.Context, r *Round, l lane) error {
 			return err
 		}
 		a.takeProgress(r, got, asked)
-		if left := a.wants(r); !(wants.Vote && left.Vote || wants.Cosignature && left.Cosignature) {
+		left := a.wants(r) // which may have grown meanwhile, and is then the other lane's to ask for
+		if lacking := wants.Vote && left.Vote || wants.Cosignature && left.Cosignature; !lacking {
 			return nil
 		}
 		if need = got.Need; len(need) == 0 {

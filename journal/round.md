@@ -1,0 +1,76 @@
+# The leader's side of the round, and its pace
+
+## The problem
+
+[Votes and the escrow](vote-escrow-cosign.md) add two trips to a round. With the 25th witness W = 250 ms away and mirrors M = 100 ms away, a round takes
+D = 2W + M = 600 ms where it took 250. An update waits for the round before its own, and a leader that dies wastes at most one trip, so the slowest takes
+2D + W + E, for an election of E. With the library's E of up to 600 ms that is 2.05 s before any disk, and the promise is 2 s. With near cosigners the
+trouble was the opposite: of an update's 307 ms, 250 were the wait for the next round.
+
+## How the leader asks
+
+The decisions are `cosign/tally`, with scenario files. These differ from the first draft, and each has a test with real witnesses in `cosign/escrow_test.go` or `stock_test.go`.
+
+| Choice | What goes wrong otherwise | Test |
+|---|---|---|
+| Every round needs votes under the leader's term, even a refresh | Witnesses cosign an escrowed note for anyone. A new leader would get its quorum, seal a rival of a lost round, and split the votes. | `TestNewLeadersFirstPassNeedsVotesAndSoFindsALostRound`, `...ShutsOutTheOldLeadersLateRequests` |
+| Votes are asked for again after a restart | The escrowed note was only in the leader's memory | `TestRoundIsSavedAfterAPowerCutInItsLastStep` |
+| The saved note is cut down to an escrowed one, and goes with the next vote | Witnesses that missed a round could not cosign it, and one that voted for a lost round would stay out | `TestSavedNoteBringsUpWitnessesThatMissedItsRound`, `TestWitnessThatVotedForALostRoundCosignsAtOnceAndVotesPastIt`, `TestWitnessesAreSentOnlyTheMirrorsLinesOfASavedNote` |
+| A refresh needs the mirrors again | Dead mirrors go unnoticed, and live ones serve an ageing checkpoint | `TestRefreshNeedsTheMirrorsAgain` |
+| Stock witnesses go first after 300 ms without a quorum of votes | They and the mirrors wait for each other | `TestStockWitnessVotesWhenTheOthersAreTooFew` |
+| A witness has two lanes of calls | A new leader learns the escrowed note from a near witness, and a far one's vote would hold it back for a trip | `TestEscrowedNoteDoesNotWaitForTheWitnessesOwnVote` |
+| A push ends after 1 s without votes, and is made again | The status would call healthy mirrors hanging whenever witnesses are down | `TestMirrorsThatWaitForVotesAreNotBlamed` |
+| Lost rounds are sought among the votes, and what is saved among the cosignatures | A round that only votes show would never be taken back | `TestLostRoundThatOnlyVotesShowIsTakenBackFromTheMirror` in `replica` |
+
+Rounds do not overlap. That would take one D off the slowest update, but a replica that starts infers what is saved from "a round is sealed only once the last is saved",
+and admission needs the witnesses' time. Stock witnesses that were needed once are not sent first from then on: under load they would stay exposed to lost rounds for good. So where they are needed, each round pays the 300 ms.
+
+## Under 2 s
+
+The slowest update, at 200 a second, with W = 250 and M = 100 through relays. Each row adds one change. The machine was shared, with a load average of 20 to 100 on 32 cores, so
+a round took 620 to 700 ms, and the runs show causes and not final figures. "Site" freezes a second replica and a mirror with the leader. The last two rows have 15 bad witnesses.
+
+| Build | No fault | Killed | Frozen | Site |
+|---|---|---|---|---|
+| The three steps alone (7c2c754d) | 1.43 s | 2.41 | 2.42 | |
+| Elections in turn (fd4289bb), and warm connections (0ab2ef41) | | 2.15 | 2.36 | |
+| Changes that waited share the first round (4e9c3588) | | 1.51, 1.54, 1.53 | 1.82, 1.75, 1.86 | |
+| A write is late after 250 ms, not 500 (cd947851) | 1.36, 1.36 | 1.56, 1.53, 1.66 | 1.77, 1.70, 2.13 | 2.74 |
+| A quicker search for a stand-in (19eb8427) | 1.39 | 1.55, 1.62, 1.63 | 2.02, 1.81, 1.71 | 1.93, 2.06, 2.20 |
+
+- **The guess that the election and the trips were the trouble was wrong.** A trace of each round's milestones showed a round of one change after every election. Changes wait for a new leader's first quorum,
+  which gives it the witnesses' time. The first of them to be admitted woke the sealer, and the rest waited for that round too. 0.7.0 has the same race, at 250 ms a time. Waiting for them gains a whole D.
+- **Warm connections** gain the 260 ms in the column of kills, where the election did not change. A follower kept one connection to each witness, and none of those that feed the mirrors.
+- **Elections in turn** make E 300 ms, or 350 if the next in turn is down too. The library draws 300 to 600, and the least of four draws is about 360. So this gains 60 ms on average, and removes the tail and the ties.
+  The least silence that starts an election is what it was. A lower one would gain as much again, but a leader that is starved for 200 ms is common on a busy machine, and it was not tried.
+- **The client was the longest path.** A write that lies in a frozen leader's draft has already waited up to D. It must reach the new leader before its first round is sealed, E + W = 550 ms after the freeze, or it pays a third D.
+  The client slept 250 ms, asked one other replica, and only then gave its own 300 ms. If the other was frozen too, that took a second more. It now asks both at once, and a third after 150 ms.
+  The change to 250 ms by itself was not seen to gain: by arithmetic it is needed for writes that are sent just after the freeze.
+
+FINAL
+
+## The pace
+
+The peak is 150,000 lookups and 2,000 updates a second on 4 million records, with 12 of 40 witnesses killed, for 12 s. Each build ran three times, in turn, on an idle machine with 32 cores.
+
+| Between rounds | Updates' p50, ms | Updates' p99 | Lookups' p50 | Lookups' p99 | Cores of 28 witnesses |
+|---|---|---|---|---|---|
+| 500 ms: 0.7.0 | 305, 313, 301 | 557, 840, 553 | 1.1, 1.0, 0.9 | 49, 37, 42 | 0.11 |
+| 200 | 155, 152, 151 | 449, 827, 602 | 5.2, 1.2, 1.4 | 348, 38, 403 | 0.5 |
+| 100 | 94, 88, 89 | 159, 145, 146 | 42, 1.7, 1.3 | 383, 80, 51 | 0.9 |
+| 50 | 64, 63, 62 | 99, 104, 95 | 4.1, 8.0, 2.8 | 127, 132, 62 | 1.6 |
+
+The high p99 at 200 ms has no known cause. On a shared machine with 8,000 records, the new round gave 289 / 549 ms at 500, 154 / 274 at 200, 96 / 177 at 100, 66 / 116 at 50 and 55 / 117 at 10.
+So the two further steps cost near cosigners next to nothing, and an update takes about 38 ms and half the interval.
+
+**75 ms was chosen**, as the longest that gives a p50 under 80 ms. It costs:
+
+| Who | 13 rounds a second, against 2 |
+|---|---|
+| A busy client | It checks each checkpoint (1.9 ms with 40 witnesses) and syncs it, and its lookups wait meanwhile. That is the rise in lookups' times above, all from one client. A client that asks seldom pays nothing more. |
+| An HTTP cache | An answer is current for a shorter time. Not measured. |
+| A witness | About 4% of a core, and 27 syncs a second. A slower disk only lengthens the round. Its history keeps at most one checkpoint a second, so its size is unchanged. |
+| The log | At the peak, a seal for every 150 changes, not every 1,000: 0.6% more entries. At a few changes a second, nearly every change has its own seal, where one in two had. |
+| A check of seals | The upper levels of the trie are hashed once a seal. For even traffic on 4 million records that is about 17 hashes a change where it was 14, by arithmetic. A trial on the busy machine was all noise. |
+
+Epochs of the old kind keep 500 ms. A witness of 0.7.0 keeps its last 3,600 checkpoints and reports its last 8, however quickly they came, so dates and floors would suffer.
