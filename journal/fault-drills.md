@@ -219,8 +219,8 @@ A power loss drops the writes that were not synced. `cadastre-drill check` judge
 
 ## The check of release 0.4.0
 
-Unless said otherwise, all on one 32-core machine that other work shared. "The three runs" are those in
-[docs/promises.md](../docs/promises.md#results). No run gave a wrong answer or lost a saved change.
+Unless said otherwise, all on one 32-core machine that other work shared. "The three runs" are
+[the final ones](#the-final-runs-of-release-040). No run gave a wrong answer or lost a saved change.
 
 | Code | Run | Load average | Result |
 |---|---|---|---|
@@ -330,7 +330,7 @@ time. Each met 12 s of one kind of fault, with 8 witnesses and seed 1.
 
 ## The check of release 0.5.0
 
-The four final runs are in [promises](../docs/promises.md#results). Before them, at e5680a6, the same model made three with no violation (37,865, 25,012 and 8,707 operations).
+The four final runs are [below](#the-last-runs-of-release-050). Before them, at e5680a6, the same model made three with no violation (37,865, 25,012 and 8,707 operations).
 It stopped three more unchecked, when the last fixes arrived. The final runs had no TLS, no stock witnesses and no full chunk. They left out `narrow-clients`, `slow-mirrors` and `restart-among-slow-witnesses`.
 
 Testers and fixers made some thirty runs of the outside checker on earlier commits of this release. None showed a lost change or a wrong answer. These had violations:
@@ -392,6 +392,24 @@ of 18 to 54. Each run is judged against every promise.
 The replies include 1,700 final refusals. After the upgrade, `cadastre verify --log` recomputed the last
 certificate from a mirror and the founding trust file alone.
 
+Two [storms](../docs/promises.md#storms) struck each of the 16 attacks, on histories of 1.1 million changes with 2 to 5 workers.
+They dealt 212 faults, and nothing differed from what was planted.
+
+**On ten two-core virtual machines**, once. Five ran a replica each,
+four ran 10 witnesses each and the mirrors, and one ran `cadastre-drill traffic --rate 60`. Replicas and mirrors served TLS.
+A power loss drops the writes that were not synced. The faults came from scripts that are not in the repository.
+
+| Load | Faults | Operations | Saved | Refused | Unknown | Honest replies | Violations |
+|---|---|---|---|---|---|---|---|
+| 150 s | A rolling upgrade from 0.3.0 with 2 power losses, then version 3 of the rules | 14,629 | 4,529 | 1,629 | 5 | 17,990 | 0 |
+| 300 s, after an intrusion on every replica's disk | 8 power losses, 3 of them of all replicas and 2 of all cosigners; 5 partitions, one of them one-way and one leaving 20 witnesses for 22 s; 9 lying witnesses; a pause; 50 s with 25 to 50 ms of delay and 0.5% loss | 28,598 | 7,382 | 4,617 | 116 | 44,076 | 0 |
+| 30 s | None, but it followed the recovery below and a power loss of all ten machines | 3,709 | 1,098 | 275 | 0 | 4,016 | 0 |
+
+The recovery refused with 20 witnesses. It then completed among 9 liars with the log key, without a ruling, while three of its
+four workers failed during the replay: one killed, one frozen and one without power. A waiting replica, and a machine with 10 witnesses and a mirror, lost
+power too. All five replicas got their seed in that run. `cadastre verify --log` recomputed the certificate, and all 57 verdicts were those that the intrusion called for.
+`cadastre-drill check` then judged the last two loads together against the recovered log, and 15 s without a quorum against P4, with no violation.
+
 ### The last runs of release 0.5.0
 
 **On one machine**, release 0.5.0 at commit 2a25b1d, with 40 witnesses, at load averages of 35 to 110. A model that had written none of the code made the runs.
@@ -437,7 +455,20 @@ The simulation now catches two planted faults that it had passed.
 
 ## The check of release 0.7.0
 
-The manual has the last runs. Before them, models acting as testers made about 30 runs, on 0.6.0 and on the fixes as they came, at load averages of 40 to 130. They added TLS, loss of power,
+**On one machine**, release 0.7.0 at commit 63a43f5, with 40 witnesses. A model that had written none of the code made each run once.
+The outside checker is the testers' own, and is not in the repository. It shares the same parts with the product as the drill's, and also reads history, RDAP and WHOIS.
+
+| Run of the outside checker | Operations | Saved | Refused | Unknown | Violations |
+|---|---|---|---|---|---|
+| Every standard kind of fault, with recoveries, up to epoch 10 | 330,317 | 200,295 | 20,003 | 2,617 | 0 |
+| Upgraded from 0.6.0 amid faults, with empty, old and damaged disks, and a recovery | 67,962 | 11,510 | 8,065 | 319 | 0 |
+| The same, with up to all five replicas losing their disks while releases were mixed | 92,032 | 12,832 | 10,424 | 409 | 0 |
+| Three replicas go on without the other two, and rounds are lost (16 witnesses) | 64,940 | 10,427 | 8,135 | 191 | 0 |
+| A liar passes on lost rounds, and a fence meets liars (16 witnesses) | 19,167 | 2,570 | 1,204 | 40 | 0 |
+
+About 179,000 of the first run's saved changes only fill the log. The machine's load average was 70 to 170.
+
+Before those, models acting as testers made about 30 runs, on 0.6.0 and on the fixes as they came, at load averages of 40 to 130. They added TLS, loss of power,
 wrong clocks, changes of the roster and of quorums, and chunks of over 128 MiB. None lost a saved change. These had violations:
 
 | Run | What happened |
@@ -469,3 +500,49 @@ These runs were of d317735, with 40 witnesses. The one violation is that same ex
 |---|---|---|---|---|---|
 | Upgraded from 0.4.0 amid faults, with 3 upkeeps and a recovery | 50,964 | 9,651 | 5,487 | 206 | 1 |
 | The same from 0.6.0 | 51,196 | 10,350 | 4,969 | 172 | 0 |
+
+## The check of release 0.8.0
+
+The round had been replaced, so a model that had written none of the code brought the outside checker up to date and ran it on both kinds of epoch.
+Its proxies now read the leader's requests, and stop a round at one of 13 points, or 8 in the old kind. The cosigners' own status then shows how far the round got.
+What was stopped is dropped, or arrives after the leader's death. At each point one of these follows:
+
+- the leader is killed or frozen, or every node is killed;
+- the tolerated witnesses and a mirror come back on old or empty disks;
+- the round is lost: of the three replicas that hold it, two stay down and one loses its disk;
+- an upkeep, or a recovery without the replicas. Half of those recoveries meet the tolerated liars, who have the log key.
+
+Epochs of the old kind were founded by 0.7.0 and upgraded node by node under load. Four witnesses stayed on 0.7.0, so that later epochs kept that kind.
+"Standard" is 30 episodes of kills, freezes, cut links, lost and full disks, lying witnesses, a lying mirror, upkeeps and recoveries. Other work shared the 32 cores.
+
+| Run | Code | Witnesses | Faults | Load average | Operations, old kind | New kind | Violations |
+|---|---|---|---|---|---|---|---|
+| 0 | 4494fad | 16 | An upkeep and a recovery | about 60 | | 11,026 | 5 |
+| 1 | 4494fad | 40 | At each point | 66 to 228 | | 102,054 | 1 |
+| 2 | 4494fad | 40 | The upgrade, standard, the change of kind | 66 to 229 | 180,338 | 7,661 | 0 |
+| 3 | 6bbcd80 | 16 | The upgrade, and at each point | 96 to 228 | 59,180 | | 1 |
+| 4 | 6bbcd80 | 16 | The change of kind in mid-round | 169 to 194 | 6,097 | | 1 |
+| 5 | 6bbcd80 | 40 | Standard | 92 to 171 | | 163,320 | 0 |
+| 6 | d9474d9 | 40 | Storms while releases are mixed; the change of kind by a recovery among liars | 105 to 122 | 12,633 | 12,440 | 0 |
+| 7 | d9474d9 | 16 | At each point; fences that race rounds; one true mirror; any replicas lose their disks | 92 to 147 | | 66,025 | 0 |
+| 8 | a89642f | 40 | The change of kind in mid-round, with three witnesses upgraded only afterwards | 83 to 124 | 10,948 | 15,538 | 0 |
+| 9 | a89642f | 16 | The scenes of earlier bugs | 72 | | not checked | |
+| 10 | a89642f | 40 | As run 7 but for the last, and upkeeps and recoveries at each point | 56 to 226 | 89,089 | | 0 |
+| 11 | a89642f | 16 | The scenes of earlier bugs | 116 to 226 | | 33,540 | 1 |
+| 12 | a89642f | 16 | The rest of those scenes | 112 to 169 | | 7,908 | 0 |
+
+No run lost a saved change, gave a wrong answer or answered late. No recovery or upkeep in the new kind refused for doubt. These failed:
+
+| Run | Why |
+|---|---|
+| 1, 3 | Writes stopped for the whole minute after a lost round. The dead leader's late requests reached the witnesses, no mirror had the entries, and the two replicas that had them were down. Writes resumed when those returned. The [survey](../docs/consensus.md#every-start-assumes-an-old-disk) is meant to wait then, but the limits did not name this case, and now do. The harness had skipped the points that leave no copy, and overlooked that late requests make one more. It now runs them all, and allows the wait only while too many witnesses show that round. |
+| 0 | The harness read documents with an operator's key, which a recovery now retires. |
+| 4 | The harness expected the change of kind while a replica was down. The upkeep kept the old kind, and said why. |
+| 9 | The first scene erases a document in advance, which is now refused, so the run stopped. |
+| 11 | A scene gave an upkeep the founding's roster after four later epochs. It was rightly refused. |
+
+**The old kind's price.** A fence that meets a round at 16 to 24 witnesses and no mirror needs the marked [cut](../docs/recovery.md#cutting-the-log), even with every node honest and up.
+Release 0.7.0 left that round out by itself. No cut lost a saved change.
+
+**Teeth.** The checker caught each of 38 spoiled copies of run 5's record. In one more run, every node was put back on an old disk after five changes were saved, which no
+design survives. It reported those five as lost, among 119 violations.
