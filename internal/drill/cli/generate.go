@@ -23,14 +23,18 @@ func generateCommand() *cobra.Command {
 	var join bool
 	var options history.Options
 	cmd := &cobra.Command{
-		Use:   "generate --dir D --changes N [--attack NAME] [--seed S]",
+		Use:   "generate --dir D --changes N [--records N --holders N] [--attack NAME] [--seed S]",
 		Short: "Write a suspect history, its witnesses' disks and the expected verdicts",
 		Long:  "Write a suspect history, its witnesses' disks and the expected verdicts.\n\nAttacks:\n" + history.DescribeAttacks(),
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// The states are large and full of pointers, so collect seldom.
-			debug.SetGCPercent(300)
-			machine.UseHugePages(min(options.Changes*200, memory.Allowed()*65/100))
+			percent, heap := 300, options.Changes*200
+			if options.Records > 0 || options.Holders > 0 {
+				percent, heap = 50, uint64(max(options.Records, 0))*1500 // one state, which may be most of the memory
+			}
+			debug.SetGCPercent(percent)
+			machine.UseHugePages(min(heap, memory.Allowed()*65/100))
 			debug.SetMemoryLimit(int64(memory.Allowed() * 65 / 100))
 			start := time.Now()
 			if part != "" {
@@ -68,6 +72,8 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&options.Attack, "attack", history.Standard, "what the intruder does")
 	flags.Uint64Var(&options.Seed, "seed", 1, "the same seed gives the same history")
 	flags.IntVar(&options.RecordFactor, "record-factor", 1, "multiply the number of records, by up to 10")
+	flags.IntVar(&options.Records, "records", 0, "found the registry with an import of this many records (default: 167 for each of --holders)")
+	flags.IntVar(&options.Holders, "holders", 0, "how many holders that import has (default: one for 167 records)")
 	flags.Uint32Var(&options.Rules, "rules", 0, "the version of the rules, if not the newest; release 0.3.0 can recover version 2")
 	flags.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
 	addOldKindFlag(cmd, &options.OldKind)

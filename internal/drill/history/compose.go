@@ -92,7 +92,13 @@ func (c *composer) upperOp(m *move) entry.Op {
 			entry.Contact{Key: c.keyring.key(h.owner + 1).Public, Roles: entry.RoleEdit})
 	case moveBind:
 		c.signers = append(c.signers[:0], c.trustees[:]...)
-		return &entry.BindKeys{Bindings: []entry.Binding{{Holder: h.id, Key: owner.Public}, {Holder: h.id, Key: c.keyring.key(h.staff).Public}}}
+		op := new(entry.BindKeys)
+		for _, bound := range c.members[m.holder:][:m.subject] {
+			for _, key := range []uint32{bound.owner, bound.staff} {
+				op.Bindings = append(op.Bindings, entry.Binding{Holder: bound.id, Key: c.keyring.key(key).Public})
+			}
+		}
+		return op
 	case moveAllocate, moveTransfer:
 		op := &entry.Transfer{
 			To:              c.members[m.buyer].id,

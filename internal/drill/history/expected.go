@@ -146,3 +146,6 @@ func (d Dir) TrueState() (*state.State, error) {
 	defer f.Close()
 	return state.ReadSnapshot(f)
 }
+
+// Bystander is the handle of an everyday holder, whom no plot touches. It is among the last to appear, and so a small one.
+func (e *Expected) Bystander() string { return handleOf(int32(e.Census.Holders * 3 / 4)) }

@@ -71,6 +71,9 @@ func (w *world) diskNeeded(parts int) uint64 {
 	} else if w.Attack != Standard {
 		perChange = 175 // rewritten copies, or longer changes
 	}
+	if w.Records > 0 && (w.Attack == Standard || w.Attack == StolenKeys) {
+		perChange = 125
+	}
 	// Altering a document gives the replicas and backups a pack of their own.
 	altered := 3 * w.documentBytes(min(w.Changes, segment.Size))
 	return altered + (w.Changes*perChange+w.documentBytes(w.Changes))/uint64(parts) + uint64(len(w.layout.places))*700 + 400<<20
@@ -85,14 +88,17 @@ func (s *scene) writeLog(ctx context.Context) error {
 	return s.assemble([]*summary{whole})
 }
 
-// workers is how many writers fit. Each holds a whole state, of about 420 bytes a
-// place and 300 a removed key, and the collector needs room.
+// workers is how many writers fit. Unless they share an imported state, each holds a whole one,
+// of about 420 bytes a place and 300 a removed key, and the collector needs room.
 func (w *world) workers() int {
 	var removed uint64
 	if w.shape.resale {
 		removed = w.Changes / 20
 	} else if w.shape.keyLife > 0 {
 		removed = w.Changes / uint64(w.shape.keyLife+2)
+	}
+	if w.Records > 0 {
+		return min(runtime.GOMAXPROCS(0), sharingWriters)
 	}
 	perWorker := uint64(len(w.layout.places))*560 + removed*400 + 64<<20 + w.documentBytes(segment.Size)*2
 	return max(1, min(runtime.GOMAXPROCS(0), int(memory.Allowed()*3/4/perWorker)))
@@ -107,15 +113,18 @@ func (s *scene) writePart(ctx context.Context, part Part) (*summary, error) {
 	first, end := part.entries(s.end.size)
 	workers := s.workers()
 	sum := &summary{Options: s.Options, Part: part}
-	slices := cutSlices(first, end, workers)
+	slices, ahead := cutSlices(first, end, workers), workers
+	if s.Records > 0 {
+		slices, ahead = cutSegments(first, end), 0
+	}
 	witnessed := s.retainedSizes()
 	meter := s.log.Meter("writing the log", end-first)
 	defer meter.Stop()
 
 	group, ctx := errgroup.WithContext(ctx)
-	ready := make(chan *slice, workers)
+	ready := make(chan *slice, ahead)
 	group.Go(func() error {
-		prepass := &prepass{planner: newPlanner(s.world)}
+		prepass := newPrepass(s.world)
 		if err := prepass.run(ctx, slices, ready); err != nil || end < s.end.size {
 			return err
 		}
@@ -145,7 +154,7 @@ func (s *scene) writePart(ctx context.Context, part Part) (*summary, error) {
 
 // writeTrueState needs a prepass that has reached the end.
 func (s *scene) writeTrueState(prepass *prepass) error {
-	truth, err := restore(prepass.planner, (*step).stand)
+	truth, err := prepass.trueState()
 	if err != nil {
 		return fmt.Errorf("in the true state: %w", err)
 	}

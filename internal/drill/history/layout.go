@@ -17,6 +17,8 @@ type layout struct {
 	places  []place
 	// byBlock lists the places block by block, in address order.
 	byBlock []int32
+	// ragged makes few IPv4 assignments prefixes.
+	ragged bool
 }
 
 // A block is one allocation. Its first place is the holding's own record.
@@ -85,7 +87,7 @@ func newLayout(seed uint64, holders, records int, shape shape) *layout {
 	r := newRandom(seed, streamLayout, 0)
 	places := records + records/(spareShare-1)
 	l := &layout{holders: holders}
-	free := freeSpace{ipv4: everydayIPv4.First.Lo, ipv6: everydayIPv6.First.Hi, asn: everydayASNs.First.Lo}
+	free := newFreeSpace()
 	for holder, quota := range quotas(holders, places) {
 		if shape.oneHolder {
 			quota = 1
@@ -192,12 +194,22 @@ func (l *layout) name(p place) entry.Name {
 		size = [...]uint64{8, 16, 8, 4, 8, 16, 12, 1}[variety.below(8)]
 	}
 	first := b.First.Lo + cell<<ipv4CellBits
-	r := number.Range{Family: number.IPv4, First: number.From64(first), Last: number.From64(first + size - 1)}
-	return entry.Name{Kind: entry.KindAssignment, Range: r}
+	if l.ragged {
+		first, size = fray(first, level, &variety)
+	}
+	return entry.Name{Kind: entry.KindAssignment, Range: ipv4Range(first, size)}
+}
+
+func ipv4Range(first, size uint64) number.Range {
+	return number.Range{Family: number.IPv4, First: number.From64(first), Last: number.From64(first + size - 1)}
 }
 
 // freeSpace is where the next block of each family starts.
 type freeSpace struct{ ipv4, ipv6, asn uint64 }
+
+func newFreeSpace() freeSpace {
+	return freeSpace{ipv4: everydayIPv4.First.Lo, ipv6: everydayIPv6.First.Hi, asn: everydayASNs.First.Lo}
+}
 
 // take returns a block with room for count places. When IPv4 runs out, it
 // gives IPv6.

@@ -26,7 +26,7 @@ type move struct {
 	flag    bool // grant the role; keep the assignments
 	fields  fieldSet
 	at      moment
-	subject int32  // a slot, a block or a step of the plot
+	subject int32  // a slot, a block or a step of the plot; how many holders are bound
 	holder  int32  // who acts; the seller
 	buyer   int32  // who receives a block
 	key     uint32 // who signs a record change; the contact concerned

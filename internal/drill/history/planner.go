@@ -54,7 +54,7 @@ func (s *slot) latest() moment { return max(s.floor, s.edited[0], s.edited[1], s
 
 func newPlanner(w *world) *planner {
 	p := &planner{world: w, cadence: w.start, dice: newRandom(w.Seed, streamPlan, 0), keys: 1, busy: lookahead{skewed: true}}
-	if w.shape.imported {
+	if w.imports() {
 		p.adoptImport()
 	}
 	return p
@@ -225,7 +225,7 @@ func (p *planner) churn(m *move) {
 	switch {
 	case len(p.unlisted) > 0:
 		p.create(m, takeAt(&p.unlisted, 0))
-	case len(p.vacant) > len(p.slots)/spareShare:
+	case len(p.vacant) > p.spare():
 		p.create(m, takeAt(&p.vacant, p.dice.below(len(p.vacant))))
 	default:
 		for range 16 {
@@ -238,6 +238,14 @@ func (p *planner) churn(m *move) {
 		}
 		p.edit(m)
 	}
+}
+
+// spare is how many places are kept vacant. An import fills them all, and its records should stay about as many.
+func (p *planner) spare() int {
+	if p.imports() {
+		return len(p.slots) / 1000
+	}
+	return len(p.slots) / spareShare
 }
 
 // takeAt removes an item from a list whose order does not matter.

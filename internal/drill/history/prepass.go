@@ -5,13 +5,15 @@ import (
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
 
 // A slice is a run of whole segments, which one sliceWriter writes.
 type slice struct {
 	first, end uint64
-	planner    *planner // at first
+	planner    *planner     // at first
+	state      *state.State // at first, if the prepass carries one
 	written    *written
 }
 
@@ -32,6 +34,16 @@ type written struct {
 type prepass struct {
 	*planner
 	moves [moveKinds]uint64
+	// carrier is nil if each sliceWriter restores a state of its own.
+	carrier *carrier
+}
+
+func newPrepass(w *world) *prepass {
+	s := &prepass{planner: newPlanner(w)}
+	if w.Records > 0 {
+		s.carrier = newCarrier(s.planner)
+	}
+	return s
 }
 
 // cutSlices divides some whole segments among workers. A sliceWriter cannot start until the
@@ -64,6 +76,12 @@ func (s *prepass) run(ctx context.Context, slices []*slice, ready chan<- *slice)
 			s.advance(min(s.size+segment.Size, next.first))
 		}
 		next.planner = s.clone()
+		if c := s.carrier; c != nil {
+			if c.err != nil {
+				return c.err
+			}
+			next.state = c.txn.Commit()
+		}
 		select {
 		case ready <- next:
 		case <-ctx.Done():
@@ -81,6 +99,17 @@ func (s *prepass) advance(end uint64) {
 		} else {
 			s.next(&m)
 			s.moves[m.kind]++
+			if s.carrier != nil {
+				s.carrier.carry(&m)
+			}
 		}
 	}
+}
+
+// trueState is the state that the changes that stand have led to so far.
+func (s *prepass) trueState() (*state.Txn, error) {
+	if s.carrier != nil {
+		return s.carrier.trueState()
+	}
+	return restore(s.planner, (*step).stand)
 }

@@ -19,30 +19,28 @@ import (
 // A sliceWriter writes one slice of the log: it signs each change, applies it, and
 // seals each batch with the state's root.
 type sliceWriter struct {
-	composer
+	applier
 	dir string
 	// witnessed are the sizes of the checkpoints that witnesses retain.
 	witnessed []uint64
 	meter     *progress.Meter
 
-	txn      *state.Txn
-	editor   rules.Editor
-	allowAll allowAll
-	out      written
-	signer   *fastsign.Signer
-	hinter   batch.Hinter
-	arena    []byte
-	entries  [][]byte
-	pack     []document.Document
+	out     written
+	signer  *fastsign.Signer
+	hinter  batch.Hinter
+	arena   []byte
+	entries [][]byte
+	pack    []document.Document
 }
 
-// begin takes over the slice's planner and restores its state.
+// begin takes over the slice's planner and its state, which it restores if there is none.
 func (s *sliceWriter) begin(job *slice) (err error) {
 	s.planner, job.planner = job.planner, nil
-	if s.txn, err = restore(s.planner, (*step).corrupt); err != nil {
+	if job.state != nil {
+		s.txn, job.state = job.state.Begin(), nil
+	} else if s.txn, err = restore(s.planner, (*step).corrupt); err != nil {
 		return err
 	}
-	s.allowAll.Reader = s.txn
 	s.out = written{Before: s.txn.Root(), Nodes: nodes{}}
 	return nil
 }
@@ -144,12 +142,6 @@ func (s *sliceWriter) writeChange() error {
 	}
 	s.arena = appendSigned(append(s.arena, s.body...), s.signer, signed, s.signers)
 	s.pack = appendDocuments(s.pack, m.at, s.documents)
-	if m.kind > movePlot {
-		return applyClean(s.txn, &s.act)
-	}
-	if len(s.txn.Expired(rules.Period(s.act.Index))) > 0 {
-		prune(s.txn, m.at)
-	}
 	if m.kind == moveSpoiled {
 		s.out.Spoiled = append(s.out.Spoiled, verdict.Verdict{
 			Index: s.act.Index,
@@ -157,10 +149,32 @@ func (s *sliceWriter) writeChange() error {
 			Class: verdict.Unauthorized,
 			Fault: rules.Unsigned,
 		})
+	}
+	return s.apply(s.txn, &m)
+}
+
+// An applier applies everyday moves to a state.
+type applier struct {
+	composer
+	txn      *state.Txn
+	editor   rules.Editor
+	allowAll allowAll
+}
+
+// apply applies m, which has just been composed.
+func (a *applier) apply(txn *state.Txn, m *move) error {
+	if m.kind > movePlot {
+		return applyClean(txn, &a.act)
+	}
+	if len(txn.Expired(rules.Period(a.act.Index))) > 0 {
+		prune(txn, m.at)
+	}
+	if m.kind == moveSpoiled {
 		return nil
 	}
-	rec, outcome := s.editor.Write(&s.allowAll, &s.act, &s.record, s.txn.Record(s.record.Name))
-	s.txn.PutRecord(s.record.Name, rec)
+	a.allowAll.Reader = txn
+	rec, outcome := a.editor.Write(&a.allowAll, &a.act, &a.record, txn.Record(a.record.Name))
+	txn.PutRecord(a.record.Name, rec)
 	return outcome.Err()
 }
 

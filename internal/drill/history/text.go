@@ -11,6 +11,8 @@ import (
 type vocabulary struct {
 	seed  uint64
 	words []word
+	// even makes every word as likely as any other, so that values hardly repeat.
+	even bool
 }
 
 // A word is kept in place, since following a pointer costs more than copying it.
@@ -84,7 +86,11 @@ func (v *vocabulary) text(n uint64) string {
 }
 
 func (v *vocabulary) word(b []byte, r *random) []byte {
-	w := &v.words[r.skewed(r.skewed(len(v.words))+1)]
+	n := r.skewed(r.skewed(len(v.words)) + 1)
+	if v.even {
+		n = r.below(len(v.words))
+	}
+	w := &v.words[n]
 	return append(b, w.letters[:w.length]...)
 }
 

@@ -56,7 +56,7 @@ const fullTheft = 5000
 func tell(p *plot, times int, stories ...story) {
 	t := &theft{plot: p, estate: newParcels("10.0.0.0/10", 24), spare: newParcels("2001:db8::/32", 48)}
 	added := []number.Range{t.estate.all, t.spare.all}
-	if !p.shape.imported {
+	if !p.imports() {
 		added = append([]number.Range{everydayIPv4, everydayIPv6, everydayASNs}, added...)
 	}
 	for _, r := range added {

@@ -22,6 +22,9 @@ type Options struct {
 	Seed    uint64 `json:"seed"`
 	// RecordFactor multiplies the number of records, by up to 10.
 	RecordFactor int `json:"record_factor"`
+	// Records, unless 0, founds the registry with an import of so many, shared among Holders.
+	Records int `json:"imported_records,omitempty"`
+	Holders int `json:"imported_holders,omitempty"`
 	// Rules is the version of the rules that the registry is founded with, or 0 for
 	// the newest. Release 0.3.0 can recover a history of version 2.
 	Rules uint32 `json:"rules,omitempty"`
@@ -117,6 +120,9 @@ func newWorld(o Options) (*world, error) {
 	if o.Rules > rules.Version {
 		return nil, fmt.Errorf("there is no version %d of the rules: ask for 1 to %d", o.Rules, rules.Version)
 	}
+	if err := o.sizeImport(); err != nil {
+		return nil, err
+	}
 	attack, err := findAttack(o.Attack)
 	if err != nil {
 		return nil, err
@@ -128,14 +134,10 @@ func newWorld(o Options) (*world, error) {
 	dice := newRandom(o.Seed, streamShape, 0)
 	w := &world{Options: o, attack: attack, shape: attack.shape(&dice)}
 	w.words = newVocabulary(o.Seed)
-	w.keyring = newKeyring(o.Seed, 2*o.Changes)
-	changes := int(o.Changes)
-	holders := min(max(1000, changes/20_000), changes/50)
-	records := changes * o.RecordFactor / 150
-	if w.shape.imported {
-		records = changes / 15
+	w.keyring = newKeyring(o.Seed, 2*(o.Changes+uint64(o.Holders)))
+	if err := w.layOut(); err != nil {
+		return nil, err
 	}
-	w.layout = newLayout(o.Seed, holders, records, w.shape)
 	if err := w.found(); err != nil {
 		return nil, err
 	}
@@ -148,6 +150,24 @@ func newWorld(o Options) (*world, error) {
 	return w, err
 }
 
+func (w *world) layOut() error {
+	if w.Records > 0 {
+		if w.shape.imported || w.shape.oneHolder {
+			return fmt.Errorf("the %s history has holders and records of its own: leave out --records and --holders", w.Attack)
+		}
+		w.layout, w.words.even = newRegionalLayout(w.Seed, w.Holders, w.Records), true
+		return nil
+	}
+	changes := int(w.Changes)
+	holders := min(max(1000, changes/20_000), changes/50)
+	records := changes * w.RecordFactor / 150
+	if w.shape.imported {
+		records = changes / 15
+	}
+	w.layout = newLayout(w.Seed, holders, records, w.shape)
+	return nil
+}
+
 func (w *world) weighMoves() mix {
 	if w.shape.imported {
 		return mix{edits: 1, total: 1}
@@ -158,7 +178,12 @@ func (w *world) weighMoves() mix {
 	}
 	// Growth is enrolments, allocations and creates, so each comes off its share.
 	changes := int(w.Changes)
-	share := func(percent, growth int) int { return max(changes*percent/100-growth, changes/1000) }
+	share := func(percent, growth int) int {
+		if w.imports() {
+			growth = 0
+		}
+		return max(changes*percent/100-growth, changes/1000)
+	}
 	m := mix{
 		edits: share(edits, 0), churn: share(8, len(w.layout.places)),
 		contacts: share(upper, w.layout.holders), trades: share(upper, len(w.layout.blocks)),
@@ -199,7 +224,7 @@ func (w *world) found() error {
 	}
 	var imports [][]byte
 	var err error
-	if w.shape.imported {
+	if w.imports() {
 		record.Import, imports, err = w.manifest()
 		if err != nil {
 			return err
