@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // authors is what the senders of updates share.
@@ -74,23 +75,45 @@ func (r *run) bindKeys(ctx context.Context) error {
 		return err
 	}
 	r.authors.keys = make([]*sig.PrivateKey, len(answers))
-	secret := r.Trustees[0].Seed()
+	stolen := stolenKeys(r.client.Chain())
 	var missing []entry.Binding
 	for i, a := range answers {
 		if a.Holder == nil || !a.Holder.LastResort {
 			continue
 		}
-		key := sig.KeyFromSeed(entry.Sum("cadastre/load-key/v1\n", slices.Concat(secret[:], a.Holder.ID[:])))
+		key := r.keyOf(a.Holder.ID, stolen)
 		r.authors.keys[i] = key
 		if !slices.ContainsFunc(a.Holder.Contacts, func(c state.Contact) bool { return c.Key == key.Public() }) {
 			missing = append(missing, entry.Binding{Holder: a.Holder.ID, Key: key.Public()})
 		}
 	}
+	// One stolen signature has an order refused, however many others it has.
+	trustees := slices.DeleteFunc(slices.Clone(r.Trustees), func(key *sig.PrivateKey) bool { return stolen[key.Public()] })
 	var orders []*client.Change
 	for some := range slices.Chunk(missing, 256) {
-		orders = append(orders, r.signed(&entry.BindKeys{Bindings: some}, r.Trustees...))
+		orders = append(orders, r.signed(&entry.BindKeys{Bindings: some}, trustees...))
 	}
 	return r.save(ctx, orders)
+}
+
+// keyOf returns the same key for a holder in every run, until a ruling calls it stolen. Then the next takes its place.
+func (r *run) keyOf(holder entry.HolderID, stolen map[sig.PublicKey]bool) *sig.PrivateKey {
+	for seed := r.Trustees[0].Seed(); ; {
+		seed = entry.Sum("cadastre/load-key/v1\n", slices.Concat(seed[:], holder[:]))
+		if key := sig.KeyFromSeed(seed); !stolen[key.Public()] {
+			return key
+		}
+	}
+}
+
+func stolenKeys(chain *trust.Chain) map[sig.PublicKey]bool {
+	stolen := map[sig.PublicKey]bool{}
+	for _, record := range chain.Records(0) {
+		for _, theft := range record.Ruling.Stolen {
+			stolen[theft.Key] = true
+		}
+	}
+	return stolen
 }
 
 func (r *run) writable() (list []int32) {

@@ -3,8 +3,11 @@ package load
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -90,6 +93,16 @@ func TestOnRealNodes(t *testing.T) {
 		}
 	})
 	t.Run("proven but wrong answers are caught", func(t *testing.T) { spoilAnswers(t, c) })
+	t.Run("runs go on after a ruling that one of their keys was stolen", func(t *testing.T) {
+		holder, err := c.Find(t.Context(), "MEMBER-1")
+		must(t, err)
+		recoverUnder(t, nodes, fmt.Sprintf(`{"stolen": [{"key": "%s", "from": 0}]}`, holder.Holder.Contacts[0].Key))
+		r, err := Run(t.Context(), c, Options{Lookups: 200, Updates: 200, Duration: time.Second, Timeout: time.Minute, Seed: 1, Trustees: trustees, OnlyPopulated: true})
+		must(t, err)
+		if r.LookupsAnswered != 200 || r.UpdatesSaved != 200 || r.WrongAnswers != 0 {
+			t.Errorf("%+v", r)
+		}
+	})
 	t.Run("a registry that may be real is not written to", func(t *testing.T) {
 		registrars, err := cluster.ReadKeys(nodes.Keys.Registrars...)
 		must(t, err)
@@ -110,6 +123,31 @@ func TestOnRealNodes(t *testing.T) {
 			t.Errorf("got %v, and the log went from %s to %s", err, before, c.Head().Number)
 		}
 	})
+}
+
+func recoverUnder(t *testing.T, nodes *cluster.Cluster, ruling string) {
+	t.Helper()
+	dir := filepath.Join(nodes.Dir, "recovery")
+	must(t, os.WriteFile(dir+".json", []byte(ruling), 0o644))
+	binary, err := nodes.Binary(t.Context())
+	must(t, err)
+	logKey, _, err := nodes.NewKey("second-log")
+	must(t, err)
+	registrar, _, err := nodes.NewKey("second-registrar")
+	must(t, err)
+	must(t, nodes.Stop(nodes.Replicas...))
+	args := []string{
+		"recover", "--trust", nodes.Trust, "--dir", dir, "--source", nodes.Replicas[0].Dir, "--ruling", dir + ".json", "--log-key", logKey, "--pool-key", registrar,
+	}
+	for _, key := range nodes.Keys.Trustees {
+		args = append(args, "--trustee-key", key)
+	}
+	if out, err := exec.CommandContext(t.Context(), binary, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	must(t, nodes.ReplaceReplicas(t.Context(), filepath.Join(dir, "seed"), logKey))
+	must(t, nodes.WaitServing(t.Context()))
+	nodes.Keys.Registrars = []string{registrar}
 }
 
 func spoilAnswers(t *testing.T, c *client.Client) {
