@@ -15,7 +15,7 @@ import (
 
 func init() {
 	register(func() *cobra.Command {
-		return command.Group("bench", "Measure recovery and serving", benchRecoverCommand(), benchServeCommand())
+		return command.Group("bench", "Measure recovery and serving", benchRecoverCommand(), benchIncidentCommand(), benchServeCommand())
 	})
 }
 
@@ -34,10 +34,10 @@ func benchRecoverCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := output(cmd, result, func(w io.Writer) { describeRehearsal(w, result) }); err != nil || result.WrongVerdicts == 0 {
+			if err := output(cmd, result, func(w io.Writer) { describeRehearsal(w, result) }); err != nil {
 				return err
 			}
-			return fmt.Errorf("the recovery differs from what was planted in %d ways: its findings are under %s", result.WrongVerdicts, options.Dir.Scratch())
+			return differences(result.WrongVerdicts, options.Dir)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "a directory that generate wrote")

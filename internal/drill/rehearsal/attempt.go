@@ -220,11 +220,18 @@ func (r *run) cadastre(ctx context.Context, command string, flags ...string) (*o
 	output := &relay{prefix: command, log: r.Log}
 	cmd := exec.CommandContext(ctx, binary, append([]string{command}, flags...)...)
 	cmd.Stderr = output
+	err = output.failure(cmd, cmd.Run())
+	return cmd.ProcessState, err
+}
+
+// failure is the error of a command that has ended and whose output w has seen, if it failed.
+func (w *relay) failure(cmd *exec.Cmd, err error) error {
 	// An audit of these histories finds their intrusion, and says so by its status. One from before it leaves seals unchecked.
-	if err := cmd.Run(); err != nil && (command != "audit" || cmd.ProcessState.ExitCode() != audit.FoundStatus && cmd.ProcessState.ExitCode() != exit.UnfinishedStatus) {
-		return cmd.ProcessState, fmt.Errorf("cadastre %s: %w: %s", command, err, output.last)
+	status := cmd.ProcessState.ExitCode()
+	if err == nil || cmd.Args[1] == "audit" && (status == audit.FoundStatus || status == exit.UnfinishedStatus) {
+		return nil
 	}
-	return cmd.ProcessState, nil
+	return fmt.Errorf("cadastre %s: %w: %s", cmd.Args[1], err, w.last)
 }
 
 // A relay logs each line that is written to it.

@@ -80,26 +80,37 @@ func (r *run) timeAudit(ctx context.Context, a *attempt, more ...string) (*audit
 	return f, seconds, err
 }
 
-// auditPast audits the registry as it was AuditedAgo changes before the end, with
-// witnesses and mirrors of that time.
-func (r *run) auditPast(ctx context.Context, a *attempt) (err error) {
-	past := &run{Options: Options{Dir: history.Dir(r.scratch("past")), Log: r.Log, Binary: r.Binary, Hints: HintsTrue}, expected: r.expected}
+// inThePast runs the witnesses and mirrors as they were so many changes before the end, until visit returns.
+func (r *run) inThePast(ctx context.Context, changes uint64, visit func(past *run) error) (err error) {
+	past := &run{Options: Options{Dir: history.Dir(r.scratch("past")), Log: r.Log, Binary: r.Binary, Hints: HintsTrue}, expected: r.expected, nodes: r.nodes}
 	defer func() { err = errors.Join(err, past.tearDown(), os.RemoveAll(string(past.Dir))) }()
-	r.Log.Printf("setting up the registry as it was %d changes ago", r.AuditedAgo)
-	if err := r.Dir.WritePast(ctx, past.Dir, r.expected, r.AuditedAgo); err != nil {
+	r.Log.Printf("setting up the registry as it was %d changes ago", changes)
+	if err := r.Dir.WritePast(ctx, past.Dir, r.expected, changes); err != nil {
 		return err
 	}
 	if err := past.setUp(ctx); err != nil {
 		return err
 	}
-	then := &attempt{dir: a.dir, trust: past.cluster.Trust, sources: []string{past.Dir.Copy(history.Name("replica", 0))}}
-	f, seconds, err := past.timeAudit(ctx, then)
-	if err != nil {
-		return err
-	}
+	return visit(past)
+}
+
+// auditPast audits the registry as it was AuditedAgo changes before the end.
+func (r *run) auditPast(ctx context.Context, a *attempt) error {
+	return r.inThePast(ctx, r.AuditedAgo, func(past *run) error {
+		then := &attempt{dir: a.dir, trust: past.cluster.Trust, sources: []string{past.Dir.Copy(history.Name("replica", 0))}}
+		f, seconds, err := past.timeAudit(ctx, then)
+		if err != nil {
+			return err
+		}
+		a.phases.Audit, a.audited = seconds, r.headInThePast(f)
+		return nil
+	})
+}
+
+// headInThePast returns how many entries an earlier audit saw.
+func (r *run) headInThePast(f *audit.Findings) uint64 {
 	r.expect(f.Basis == audit.Live && f.Refusal == nil, "the earlier audit did not end on the witnesses' word: %v", f.Refusal)
-	a.phases.Audit, a.audited = seconds, f.Head.Size
-	return nil
+	return f.Head.Size
 }
 
 // checkScan checks that every seal was looked at, and that they are false from the first forgery on.

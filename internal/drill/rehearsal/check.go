@@ -27,13 +27,22 @@ func (r *run) expect(ok bool, format string, args ...any) {
 // check compares all that the first recovery reported, signed and now serves
 // with what was planted.
 func (r *run) check(ctx context.Context, a *attempt) error {
+	if err := r.checkAndStopReplicas(ctx); err != nil {
+		return err
+	}
+	return r.checkFindings(ctx, a)
+}
+
+func (r *run) checkAndStopReplicas(ctx context.Context) error {
+	if err := r.checkServed(ctx, r.expected.Holdings); err != nil {
+		return err
+	}
+	return r.stopReplicas()
+}
+
+// checkFindings is the part of check that needs `cadastre recover` to have ended, and no replica.
+func (r *run) checkFindings(ctx context.Context, a *attempt) error {
 	e := r.expected
-	if err := r.checkServed(ctx, e.Holdings); err != nil {
-		return err
-	}
-	if err := r.stopReplicas(); err != nil {
-		return err
-	}
 	f, err := audit.ReadFindings(a.dir)
 	if err != nil {
 		return err

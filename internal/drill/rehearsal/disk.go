@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -31,10 +32,10 @@ func (r *run) checkRoom() error {
 		return err
 	}
 	const bytesPerRecord = 250
-	states := uint64(r.expected.Census.Records) * bytesPerRecord * (history.Replicas + 1)
-	needed := min(log*history.Replicas, roomToCopy) + states + lastReserve
+	state, replicas := uint64(r.expected.Census.Records)*bytesPerRecord, uint64(cmp.Or(r.nodes.Replicas, history.Replicas))
+	needed := min(log*replicas, roomToCopy) + state*(replicas+1) + lastReserve
 	if r.Machines.replicasAreRemote() {
-		needed = states/(history.Replicas+1) + lastReserve
+		needed = state + lastReserve
 	}
 	if free, err := durable.Free(string(r.Dir)); err == nil && free < needed {
 		return fmt.Errorf("recovering this history needs about %.1f GB, and %s has %.1f GB free: make room", float64(needed)/1e9, r.Dir, float64(free)/1e9)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -18,25 +19,30 @@ import (
 // moveMirrorsAway puts a relay before each mirror, which holds every request for one
 // round trip, and the first on a connection for two. It does not limit what is in flight,
 // as TCP's window would. The recovery's trust file and sources then name the relays.
-func (r *run) moveMirrorsAway() error {
+func (r *run) moveMirrorsAway() (err error) {
 	r.trust, r.relays = r.cluster.Trust, map[string]string{}
 	if r.Distance == 0 {
 		return nil
 	}
+	for _, n := range r.cluster.Mirrors {
+		if r.relays[n.Name], err = r.startRelay(n.URL); err != nil {
+			return err
+		}
+	}
+	r.trust = r.scratch("distant.trust")
+	return r.writeTrust(r.trust, r.relays, r.cluster.ReplicaURLs())
+}
+
+// writeTrust writes a trust file in which some cosigners, by name, and the replicas have other URLs.
+func (r *run) writeTrust(path string, cosigners map[string]string, replicas []string) error {
 	chain, err := r.cluster.Chain()
 	if err != nil {
 		return err
 	}
 	addresses := chain.Addresses()
-	for _, n := range r.cluster.Mirrors {
-		relay, err := r.startRelay(n.URL)
-		if err != nil {
-			return err
-		}
-		r.relays[n.Name], addresses.Cosigners[n.Name] = relay, relay
-	}
-	r.trust = r.scratch("distant.trust")
-	return os.WriteFile(r.trust, chain.WithAddresses(addresses).Marshal(), 0o644)
+	addresses.Replicas = replicas
+	maps.Copy(addresses.Cosigners, cosigners)
+	return os.WriteFile(path, chain.WithAddresses(addresses).Marshal(), 0o644)
 }
 
 type handshakeKey struct{}

@@ -140,16 +140,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		Changes: expected.Changes, Attack: expected.Attack, Seed: expected.Seed, Records: expected.Census.Records,
 		Cold: !o.AuditFirst && !o.Machines.Resume && machine.CanEvict, Cores: runtime.GOMAXPROCS(0),
 	}}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if err = r.setUp(ctx); err == nil {
-		go r.watchDisk(ctx, cancel)
-		err = r.perform(ctx)
-	}
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	if err := errors.Join(err, r.tearDown()); err != nil {
+	if err := r.stage(ctx, r.perform); err != nil {
 		return nil, err
 	}
 	result := r.result
@@ -168,6 +159,21 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		result.DocumentsRead, err3 = machine.TimeColdRead(archive.DocumentDir(mirror))
 	}
 	return result, errors.Join(err1, err2, err3)
+}
+
+// stage sets the nodes up, runs perform, and stops them.
+func (r *run) stage(ctx context.Context, perform func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	err := r.setUp(ctx)
+	if err == nil {
+		go r.watchDisk(ctx, cancel)
+		err = perform(ctx)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return errors.Join(err, r.tearDown())
 }
 
 func (r *run) perform(ctx context.Context) error {

@@ -35,6 +35,8 @@ type run struct {
 	// trust is the recovery's trust file, and relays has the URL of each distant mirror.
 	trust  string
 	relays map[string]string
+	// nodes may set how many replicas there are, and alter the nodes' commands.
+	nodes cluster.Options
 }
 
 func (r *run) scratch(parts ...string) string {
@@ -77,7 +79,8 @@ func (r *run) setUp(ctx context.Context) error {
 
 // openCluster lays the nodes out on fresh disks, unless an earlier rehearsal is resumed.
 func (r *run) openCluster() (*cluster.Cluster, error) {
-	options := cluster.Options{Dir: r.scratch(), Binary: r.Binary, Spread: r.Machines.Spread}
+	options := r.nodes
+	options.Dir, options.Binary, options.Spread = r.scratch(), r.Binary, r.Machines.Spread
 	if r.Machines.Resume {
 		return cluster.Load(options)
 	}

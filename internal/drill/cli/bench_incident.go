@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/link"
+	"meridian.example/cadastre/internal/drill/rehearsal"
+	"meridian.example/cadastre/internal/progress"
+)
+
+// The trustees' links. Those who keep up with the log can do with less.
+var (
+	coldLinks     = []string{"300@30ms", "100@150ms", "100@300ms"}
+	preparedLinks = []string{"100@30ms", "50@150ms", "15@300ms"}
+)
+
+type incidentFlags struct {
+	rehearsal.IncidentOptions
+	operatorMachine, trusteeMachine, memberMachine string
+	operatorLink, memberLink                       string
+	trusteeLinks                                   []string
+}
+
+func benchIncidentCommand() *cobra.Command {
+	var f incidentFlags
+	cmd := &cobra.Command{
+		Use:   "incident --dir D [--prepared]",
+		Short: "Time the whole runbook on a generated history, with each party on its own cores and link",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			f.Log, f.Prepared = progress.New(cmd.ErrOrStderr()), f.Prepared || cmd.Flags().Changed("prepared-ago")
+			if err := f.parseMeans(); err != nil {
+				return err
+			}
+			result, err := rehearsal.RunIncident(cmd.Context(), f.IncidentOptions)
+			if err != nil {
+				return err
+			}
+			if err := output(cmd, result, func(w io.Writer) { describeIncident(w, result) }); err != nil {
+				return err
+			}
+			return differences(result.WrongVerdicts, f.Dir)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&f.Dir), "dir", "", "a directory that generate wrote")
+	flags.BoolVar(&f.Prepared, "prepared", false, "every party has followed the log until shortly before its end")
+	flags.Uint64Var(&f.PreparedAgo, "prepared-ago", 100_000, "like --prepared, but this many `changes` before the end, and at most half of them")
+	flags.StringVar(&f.Order, "order", rehearsal.FenceFirst, "the order of work: fence-first, or check-first, in which the trustees audit before the fence too")
+	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
+	flags.StringVar(&f.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
+	flags.StringVar(&f.operatorMachine, "operator-machine", "8:32", "the operator's `CORES:GIB`")
+	flags.StringVar(&f.trusteeMachine, "trustee-machine", "4:12", "each trustee's `CORES:GIB`")
+	flags.StringVar(&f.memberMachine, "member-machine", "2:1", "the member's `CORES:GIB`")
+	flags.StringVar(&f.operatorLink, "operator-link", "1000@80ms", "the operator's `MBIT@ROUND-TRIP`")
+	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
+		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and prepared %v)", coldLinks, preparedLinks))
+	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
+	command.Require(cmd, "dir")
+	return cmd
+}
+
+func (f *incidentFlags) parseMeans() (err error) {
+	parse := func(machine, line string) rehearsal.Means {
+		computer, err1 := rehearsal.ParseComputer(machine)
+		shape, err2 := link.ParseShape(line)
+		err = cmp.Or(err, err1, err2)
+		return rehearsal.Means{Computer: computer, Link: shape}
+	}
+	links := f.trusteeLinks
+	switch {
+	case len(links) == 0 && f.Prepared:
+		links = preparedLinks
+	case len(links) == 0:
+		links = coldLinks
+	case len(links) != 1 && len(links) != len(f.Trustees):
+		return errors.New("--trustee-links takes one link for all trustees, or one for each of the three")
+	}
+	f.Operator, f.Member = parse(f.operatorMachine, f.operatorLink), parse(f.memberMachine, f.memberLink)
+	for i := range f.Trustees {
+		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
+	}
+	return err
+}
+
+// differences is the error for a recovery that differs from what was planted, if it does.
+func differences(count int, dir history.Dir) error {
+	if count == 0 {
+		return nil
+	}
+	return fmt.Errorf("the recovery differs from what was planted in %d ways: its findings are under %s", count, dir.Scratch())
+}
+
+func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
+	const mb = 1e6
+	fmt.Fprintf(w, "Served again after %.1f s, with writes stopped for %.1f s. The floor is %.1f s.\n", r.Seconds, r.WritesStopped, r.Floor)
+	fmt.Fprintf(w, "The log has %d changes (%s) in %.1f MB, of which %.1f MB were new.\n\n", r.Changes, r.Attack, float64(r.LogBytes)/mb, float64(r.NewBytes)/mb)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "step\tseconds")
+	for _, p := range r.Parties {
+		fmt.Fprintf(table, "\t%s MB", p.Name)
+	}
+	for i, s := range slices.Concat(r.Steps, r.Afterwards) {
+		if i >= len(r.Steps) {
+			s.Name = "afterwards: " + s.Name
+		}
+		fmt.Fprintf(table, "\n%s\t%.1f", s.Name, s.Seconds)
+		for _, p := range r.Parties {
+			fmt.Fprintf(table, "\t%.1f", float64(s.Pulled[p.Name])/mb)
+		}
+	}
+	fmt.Fprintln(table, "\n\nparty\tlink\tMB pulled\tlogs\tMB after the fence\tpeak MiB\tof\tCPU s")
+	for _, p := range r.Parties {
+		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.2f\t%.1f\t%d\t%d\t%.1f\n", p.Name, p.Link, float64(p.Pulled)/mb, float64(p.Pulled)/float64(r.LogBytes),
+			float64(p.PulledAfterFence)/mb, p.PeakMemory>>20, p.MemoryLimit>>20, p.CPUSeconds)
+	}
+	_ = table.Flush()
+	fmt.Fprintf(w, "\nOf %d verdicts, %d are wrong.\n", r.Quarantined, r.WrongVerdicts)
+	if r.SharedCores {
+		fmt.Fprintln(w, "This machine has too few cores, so parties shared some.")
+	}
+	for _, line := range r.Wrong {
+		fmt.Fprintf(w, "  %s\n", line)
+	}
+}

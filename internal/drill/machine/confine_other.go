@@ -1,0 +1,12 @@
+//go:build !linux
+
+package machine
+
+import "os/exec"
+
+func ownCores() []int { return firstCores() }
+
+// keepToCores does nothing, so only the number of cores is limited.
+func keepToCores(*exec.Cmd, []int) error { return nil }
+
+func peakSoFar(int) uint64 { return 0 }

@@ -1,0 +1,304 @@
+package rehearsal
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/sig"
+)
+
+// IncidentOptions say how to run a whole incident.
+type IncidentOptions struct {
+	Dir history.Dir
+	Log *progress.Log
+	// Binary is the cadastre program. If it is empty, cluster.FindBinary finds it.
+	Binary string
+	// Order is FenceFirst or CheckFirst.
+	Order string
+	// Prepared has every party follow the log until PreparedAgo changes before its end, or half of them if that is less.
+	Prepared    bool
+	PreparedAgo uint64
+	// Replicas is how many new ones start.
+	Replicas int
+
+	Operator, Member Means
+	Trustees         [history.TrusteeQuorum]Means
+}
+
+// IncidentResult is what a whole incident measured and found.
+type IncidentResult struct {
+	// Seconds run from the first audit to the first verified lookup and acknowledged update, and WritesStopped from the fence.
+	Seconds       float64 `json:"seconds"`
+	WritesStopped float64 `json:"writes_stopped_s"`
+	// Floor is how long the slowest link of the operator and the trustees takes for NewBytes.
+	Floor         float64  `json:"floor_s"`
+	WrongVerdicts int      `json:"wrong_verdicts"`
+	Wrong         []string `json:"wrong,omitempty"`
+	// LogBytes is one stored copy of the log, with hashes and hints. NewBytes is the part that no party had seen.
+	LogBytes uint64        `json:"log_bytes"`
+	NewBytes uint64        `json:"new_bytes"`
+	Parties  []PartyResult `json:"parties"`
+	// Steps add up to Seconds. The clock has stopped for those Afterwards.
+	Steps      []StepResult `json:"steps"`
+	Afterwards []StepResult `json:"afterwards"`
+
+	Order       string `json:"order"`
+	Prepared    bool   `json:"prepared"`
+	NewChanges  uint64 `json:"new_changes"`
+	Changes     uint64 `json:"changes"`
+	Records     int    `json:"records"`
+	Attack      string `json:"attack"`
+	Quarantined int    `json:"quarantined"`
+	// SharedCores says that this machine has too few cores to give each party its own.
+	SharedCores bool `json:"shared_cores"`
+}
+
+// A StepResult is how long one step of the runbook took, and what each party pulled meanwhile.
+type StepResult struct {
+	Name    string            `json:"name"`
+	Seconds float64           `json:"seconds"`
+	Pulled  map[string]uint64 `json:"pulled_bytes"`
+}
+
+// An incident is a recovery by the runbook, with each party on a machine of its own.
+type incident struct {
+	*run
+	Order  string
+	result IncidentResult
+
+	operator, member *party
+	trustees         []*party
+	attempt          *attempt
+	// documentKey is the file of the operator's key, which the mirrors list.
+	documentKey string
+	// seen is how many entries the member's watch had read before the recovery.
+	seen uint64
+
+	fenced     time.Time
+	background sync.WaitGroup
+	// recovering is closed when `cadastre recover` has ended, with recoverErr.
+	recovering chan struct{}
+	recoverErr error
+}
+
+// trusteeKey is the name of a trustee's key in its home.
+const trusteeKey = "trustee.key"
+
+// RunIncident recovers the history in o.Dir by the runbook. A wrong outcome is in the result, and is no error.
+func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error) {
+	expected, err := o.Dir.Expected()
+	switch {
+	case err != nil:
+		return nil, err
+	case o.Order != FenceFirst && o.Order != CheckFirst:
+		return nil, fmt.Errorf("the order of work cannot be %.40q: use %s or %s", o.Order, FenceFirst, CheckFirst)
+	case o.Replicas < 1:
+		return nil, fmt.Errorf("%d replicas cannot serve: ask for at least one", o.Replicas)
+	case expected.NeedsCut:
+		return nil, fmt.Errorf("after the %s attack an audit finds no head: recover this history with bench recover", expected.Attack)
+	}
+	expected.KeepMirrors()
+	r := &run{Options: Options{Dir: o.Dir, Log: o.Log, Binary: o.Binary, Hints: HintsTrue}, expected: expected, result: new(Result)}
+	operator := expected.Key(operatorKey).Public().String()
+	r.nodes = cluster.Options{Replicas: o.Replicas, Prepare: func(n *cluster.Node, cmd *exec.Cmd) {
+		if n.Role == cluster.Mirror {
+			cmd.Args = append(cmd.Args, "--operator", operator)
+		}
+	}}
+	in := &incident{run: r, Order: o.Order, seen: expected.Head.Size, result: IncidentResult{
+		Order: o.Order, Prepared: o.Prepared, NewChanges: expected.Changes, Changes: expected.Changes, Records: expected.Census.Records, Attack: expected.Attack,
+	}}
+	if o.Prepared {
+		in.result.NewChanges = min(o.PreparedAgo, expected.Changes/2)
+	}
+	if err := r.stage(ctx, func(ctx context.Context) error { return in.perform(ctx, o) }); err != nil {
+		return nil, err
+	}
+	return &in.result, in.sumUp()
+}
+
+const operatorKey = "operator"
+
+func (in *incident) parties() []*party {
+	return slices.Concat([]*party{in.operator}, in.trustees, []*party{in.member})
+}
+
+// readers are the parties whose work the clock waits for.
+func (in *incident) readers() []*party { return append([]*party{in.operator}, in.trustees...) }
+
+func (in *incident) perform(ctx context.Context, o IncidentOptions) (err error) {
+	if err := in.cast(o); err != nil {
+		return err
+	}
+	if o.Prepared {
+		if err := in.prepare(ctx); err != nil {
+			return err
+		}
+	}
+	if err := machine.Evict(string(in.Dir)); err != nil {
+		return fmt.Errorf("emptying the page cache: %w", err)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer in.background.Wait()
+	defer stop()
+	in.background.Go(func() { in.reportProgress(ctx) })
+	start := time.Now()
+	if in.result.Steps, err = in.follow(ctx, in.runbook()); err != nil {
+		return err
+	}
+	in.result.Seconds, in.result.WritesStopped = time.Since(start).Seconds(), time.Since(in.fenced).Seconds()
+	in.Log.Printf("serving again after %.2f s, with writes stopped for %.2f s", in.result.Seconds, in.result.WritesStopped)
+	// The replicas are stopped as soon as may be, since each copies the whole log.
+	in.result.Afterwards, err = in.follow(ctx, []step{{"watch", in.watch}, {"look up the disputed blocks", in.checkAndStopReplicas}, {"documents", in.awaitDocuments}})
+	if err != nil {
+		return err
+	}
+	return in.checkFindings(ctx, in.attempt)
+}
+
+// cast gives every party its machine and its keys.
+func (in *incident) cast(o IncidentOptions) (err error) {
+	means := slices.Concat([]Means{o.Operator}, o.Trustees[:], []Means{o.Member})
+	names, counts := []string{"operator", "trustee-1", "trustee-2", "trustee-3", "member"}, []int{}
+	for _, m := range means {
+		counts = append(counts, m.Cores)
+	}
+	cores, shared := machine.Divide(counts)
+	parties := make([]*party, len(means))
+	for i := range parties {
+		if parties[i], err = in.newParty(names[i], means[i], cores[i]); err != nil {
+			return err
+		}
+	}
+	in.operator, in.trustees, in.member = parties[0], parties[1:len(parties)-1], parties[len(parties)-1]
+	in.result.SharedCores, in.relays = shared, in.operator.cosigners
+	for i, p := range in.trustees {
+		if _, err := p.receive(in.cluster.Keys.Trustees[i], trusteeKey); err != nil {
+			return err
+		}
+	}
+	if in.attempt, err = in.newAttempt(in.expected.Ruling, nil); err != nil {
+		return err
+	}
+	in.attempt.dir, in.documentKey = in.operator.dir(), in.operator.file("operator.key")
+	return sig.WriteKeyFile(in.documentKey, in.expected.Key(operatorKey))
+}
+
+// prepare has the operator and the trustees audit the past, with no ruling and over no link.
+func (in *incident) prepare(ctx context.Context) error {
+	defer debug.FreeOSMemory() // writing the past takes a whole state
+	return in.inThePast(ctx, in.result.NewChanges, func(past *run) error {
+		err := each(in.readers(), func(ctx context.Context, p *party) error {
+			err := p.cadastre(ctx, nil, append([]string{"audit"}, in.auditFlags(p, past.cluster.Trust)...)...)
+			p.cpuSeconds = 0
+			return err
+		})(ctx)
+		if err != nil {
+			return err
+		}
+		f, err := audit.ReadFindings(in.operator.dir())
+		if err == nil {
+			in.seen = in.headInThePast(f)
+		}
+		return err
+	})
+}
+
+// follow takes steps, and measures each.
+func (in *incident) follow(ctx context.Context, steps []step) (results []StepResult, err error) {
+	for _, s := range steps {
+		in.Log.Printf("step: %s", s.name)
+		began, before := time.Now(), in.pulled()
+		if err := s.do(ctx); err != nil {
+			return nil, fmt.Errorf("in the step %q: %w", s.name, err)
+		}
+		pulled := in.pulled()
+		for name := range pulled {
+			pulled[name] -= before[name]
+		}
+		results = append(results, StepResult{s.name, time.Since(began).Seconds(), pulled})
+	}
+	return results, nil
+}
+
+func (in *incident) pulled() map[string]uint64 {
+	pulled := map[string]uint64{}
+	for _, p := range in.parties() {
+		pulled[p.name] = p.link.Pulled()
+	}
+	return pulled
+}
+
+func (in *incident) reportProgress(ctx context.Context) {
+	for sleep.For(ctx, 10*time.Second) {
+		var each []string
+		for _, p := range in.parties() {
+			each = append(each, fmt.Sprintf("%s %d", p.name, p.link.Pulled()/1e6))
+		}
+		in.Log.Printf("MB pulled: %s", strings.Join(each, ", "))
+	}
+}
+
+// awaitDocuments returns once `cadastre recover` has ended, with its report on documents final.
+func (in *incident) awaitDocuments(context.Context) error {
+	<-in.recovering
+	return in.recoverErr
+}
+
+// watch has a member whom the intrusion did not touch follow the recovery, from where it had read to.
+func (in *incident) watch(ctx context.Context) error {
+	p := in.member
+	args := append([]string{"watch", in.expected.Bystander(), "--once", "--json", "--trust", p.trust(), "--from", strconv.FormatUint(in.seen, 10)},
+		repeated("--replica", p.replicas...)...)
+	var out bytes.Buffer
+	if err := p.cadastre(ctx, &out, args...); err != nil {
+		return err
+	}
+	recoveries := 0
+	for events := json.NewDecoder(&out); events.More(); {
+		var event struct{ Recovery json.RawMessage }
+		if err := events.Decode(&event); err != nil {
+			return fmt.Errorf("reading what the member's watch printed: %w", err)
+		}
+		if len(event.Recovery) > 0 {
+			recoveries++
+		}
+	}
+	in.expect(recoveries == 1, "the member's watch told of %d recoveries, and there was one", recoveries)
+	return nil
+}
+
+// sumUp completes the result once every command has ended.
+func (in *incident) sumUp() error {
+	r := &in.result
+	r.WrongVerdicts, r.Wrong = len(in.wrong), in.wrong[:min(len(in.wrong), wrongShown)]
+	r.Quarantined = in.run.result.Quarantined
+	for _, p := range in.parties() {
+		r.Parties = append(r.Parties, p.result())
+	}
+	var err1, err2 error
+	r.LogBytes, err1 = in.Dir.LogBytes(0, in.expected.Head.Size)
+	if r.NewBytes = r.LogBytes; r.Prepared {
+		r.NewBytes, err2 = in.Dir.LogBytes(in.seen, in.expected.Head.Size)
+	}
+	for _, p := range in.readers() {
+		r.Floor = max(r.Floor, p.shape.Time(r.NewBytes).Seconds())
+	}
+	return errors.Join(err1, err2)
+}

@@ -1,0 +1,43 @@
+package rehearsal
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/link"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	h := generate(t, history.Options{Changes: history.MinChanges, Records: 1000, Holders: 20, Attack: history.StolenKeys, Seed: 1, Witnesses: 7})
+	near := Means{Computer{Cores: 2, Memory: 4 << 30}, link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
+	o := IncidentOptions{Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, PreparedAgo: 50, Operator: near, Member: near, Trustees: [3]Means{near, near, near}}
+	for _, o.Order = range []string{FenceFirst, CheckFirst} {
+		o.Prepared = o.Order == CheckFirst
+		r, err := RunIncident(t.Context(), o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r.WrongVerdicts > 0 || r.Quarantined == 0 || len(r.Parties) != 5 {
+			t.Fatalf("%s: %d parties, and %d of %d verdicts are wrong:\n%s", o.Order, len(r.Parties), r.WrongVerdicts, r.Quarantined, strings.Join(r.Wrong, "\n"))
+		}
+		if r.NewBytes == 0 || (r.NewBytes < r.LogBytes) != o.Prepared {
+			t.Errorf("%s: %d of the log's %d bytes count as new", o.Order, r.NewBytes, r.LogBytes)
+		}
+		for _, p := range r.Parties {
+			// Nobody checks a change without its signature, which does not compress.
+			least := 64 * r.NewChanges
+			if p.Name == "member" {
+				least = 1
+			}
+			readEarly := p.Name == "operator" || p.Name != "member" && o.Order == CheckFirst
+			if p.Pulled < least || p.PulledAfterFence == 0 || (p.PulledAfterFence < p.Pulled) != readEarly {
+				t.Errorf("%s: %+v", o.Order, p)
+			}
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/drill/link"
+	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/progress"
+)
+
+// A Computer is what a party works on. As a flag it is written CORES:GIB, such as 4:12.
+type Computer struct {
+	Cores  int
+	Memory uint64
+}
+
+// ParseComputer reads CORES:GIB.
+func ParseComputer(text string) (Computer, error) {
+	before, after, _ := strings.Cut(text, ":")
+	cores, err1 := strconv.ParseUint(before, 10, 12)
+	gib, err2 := strconv.ParseUint(after, 10, 16)
+	if err1 != nil || err2 != nil || cores == 0 || gib == 0 {
+		return Computer{}, fmt.Errorf("%.40q is no machine: give its cores and its GiB of memory, as in 4:12", text)
+	}
+	return Computer{int(cores), gib << 30}, nil
+}
+
+// Means are a party's computer and its link to the witnesses, mirrors and replicas.
+type Means struct {
+	Computer
+	Link link.Shape
+}
+
+// PartyResult is what one party had and used.
+type PartyResult struct {
+	Name        string `json:"name"`
+	Cores       int    `json:"cores"`
+	MemoryLimit uint64 `json:"memory_limit_bytes"`
+	Link        string `json:"link"`
+
+	Pulled           uint64  `json:"pulled_bytes"`
+	PulledAfterFence uint64  `json:"pulled_after_fence_bytes"`
+	PeakMemory       uint64  `json:"peak_memory_bytes"`
+	CPUSeconds       float64 `json:"cpu_s"`
+}
+
+// A party is somebody with a machine of their own. Its commands see only the
+// files in its home, and its trust file leads only to relays on its link.
+type party struct {
+	name, home string
+	share      machine.Share
+	shape      link.Shape
+	link       *link.Link
+	// cosigners has each one's URL on the link by name, and replicas has theirs.
+	cosigners map[string]string
+	replicas  []string
+	stage     *run
+	// log has what its commands printed on standard error.
+	log *progress.Log
+
+	beforeFence uint64
+	mu          sync.Mutex
+	peak        uint64
+	cpuSeconds  float64
+}
+
+func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
+	home, err := filepath.Abs(r.scratch(name))
+	if err != nil {
+		return nil, err
+	}
+	p := &party{
+		name: name, home: home, share: machine.Share{Cores: cores, Memory: means.Memory}, stage: r,
+		shape: means.Link, link: link.New(means.Link), cosigners: map[string]string{},
+	}
+	r.closers = append(r.closers, p.link)
+	for _, n := range r.cluster.Nodes() {
+		address, err := p.link.Relay(n.Address())
+		if err != nil {
+			return nil, err
+		}
+		if n.Role == cluster.Replica {
+			p.replicas = append(p.replicas, "http://"+address)
+		} else {
+			p.cosigners[n.Name] = "http://" + address
+		}
+	}
+	if err := os.MkdirAll(home, 0o700); err != nil {
+		return nil, err
+	}
+	log, err := os.Create(p.file("log"))
+	if err != nil {
+		return nil, err
+	}
+	p.log, r.closers = progress.New(log), append(r.closers, log)
+	return p, r.writeTrust(p.trust(), p.cosigners, p.replicas)
+}
+
+func (p *party) file(parts ...string) string {
+	return filepath.Join(append([]string{p.home}, parts...)...)
+}
+
+func (p *party) trust() string { return p.file("trust") }
+
+// dir is the party's --dir.
+func (p *party) dir() string { return p.file("audit") }
+
+// receive copies somebody else's file into the party's home. That takes no time, and is not counted.
+func (p *party) receive(from, name string) (string, error) {
+	b, err := os.ReadFile(from)
+	if err != nil {
+		return "", err
+	}
+	return p.file(name), os.WriteFile(p.file(name), b, 0o600)
+}
+
+// cadastre runs one command on the party's machine. Its standard output goes to out, which may be nil.
+func (p *party) cadastre(ctx context.Context, out io.Writer, args ...string) error {
+	binary, err := p.stage.cluster.Binary(ctx)
+	if err != nil {
+		return err
+	}
+	output := &relay{prefix: args[0], log: p.log}
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Stdout, cmd.Stderr = out, output
+	cmd.Env = append(cmd.Environ(), "CADASTRE_MEMORY="+p.file("memory"))
+	peak, err := p.share.Run(cmd)
+	if ended := cmd.ProcessState; ended != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.peak, p.cpuSeconds = max(p.peak, peak), p.cpuSeconds+(ended.UserTime()+ended.SystemTime()).Seconds()
+	}
+	if err := output.failure(cmd, err); err != nil {
+		return fmt.Errorf("%w (see %s)", err, p.file("log"))
+	}
+	return nil
+}
+
+// result needs all the party's commands to have ended.
+func (p *party) result() PartyResult {
+	return PartyResult{
+		Name: p.name, Cores: len(p.share.Cores), MemoryLimit: p.share.Memory, Link: p.shape.String(),
+		Pulled: p.link.Pulled(), PulledAfterFence: p.link.Pulled() - p.beforeFence, PeakMemory: p.peak, CPUSeconds: p.cpuSeconds,
+	}
+}
