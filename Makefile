@@ -30,7 +30,7 @@ demo: build
 PACKAGES = $(or $(patsubst meridian.example/cadastre/%,./%,$(shell $(GO) list ./...)),$(error go list found no packages))
 # Nearly every test of these packages runs a whole cluster, or a whole recovery. The slowest
 # come first, so that none ends alone. Elsewhere, testenv.Slow marks single tests.
-SLOW    := ./internal/drill/rehearsal ./internal/recovery ./internal/drill/model/modeltest ./internal/replay/worker \
+SLOW    := ./internal/drill/rehearsal ./internal/incident/recovery ./internal/drill/model/modeltest ./internal/replay/worker \
 	./internal/drill/promises ./internal/drill/simulation
 E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./internal/e2e/%,$(PACKAGES)))
 # The fault tests limit how long a cluster may stall, and bring their own load. They run alone,

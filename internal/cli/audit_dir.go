@@ -5,10 +5,10 @@ import (
 	"errors"
 	"io"
 
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/report"
 )
 
 // claimDir readies an audit's directory, and keeps other processes out of it until the result is closed.

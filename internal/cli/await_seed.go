@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/delivery"
+	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replica"
 	"meridian.example/cadastre/sig"

@@ -2,7 +2,7 @@ package cli
 
 import (
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 // cutFlag is --cut-at. It leaves the tree nil unless it is given.

@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 // The exit statuses that scripts rely on, beside 1 for any other failure. The errors of

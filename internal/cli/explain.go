@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/explain"
 )
 
 func init() { register(explainCommand) }

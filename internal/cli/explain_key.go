@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/state"
 )
 

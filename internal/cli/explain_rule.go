@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/explain"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/audit/explain"
+	"meridian.example/cadastre/internal/incident/explain"
 )
 
 func printHistory(w io.Writer, h *history.History) { printHistoryPart(w, h, true, true) }

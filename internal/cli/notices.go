@@ -16,10 +16,10 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit/notices"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/notices"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/number"
 )
 

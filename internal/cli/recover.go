@@ -12,12 +12,12 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/trust"
 )
 

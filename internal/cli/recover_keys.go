@@ -14,11 +14,11 @@ import (
 	"strconv"
 	"strings"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/operators"
-	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

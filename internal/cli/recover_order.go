@@ -9,10 +9,10 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/explain"
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"

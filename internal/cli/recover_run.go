@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/recovery"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )

@@ -14,7 +14,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/delivery"
+	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica"

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/receipt"

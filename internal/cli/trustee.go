@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/sig"

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/ceremony"
+	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/sig"
 )
 

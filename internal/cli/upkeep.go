@@ -11,9 +11,9 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"

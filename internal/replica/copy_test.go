@@ -7,7 +7,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/trust"
 )

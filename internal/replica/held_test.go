@@ -11,9 +11,9 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/trust"
 )
 

@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/ceremony"
 	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/gate"

@@ -17,7 +17,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/direct/directtest"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

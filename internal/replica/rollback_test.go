@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/trust"
 )
 

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replica/upkeep"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )

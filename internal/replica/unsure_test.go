@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

@@ -13,11 +13,11 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 // MarkedCut returns the cut that keeps every saved update, by the word of a recovery that was refused in dir.

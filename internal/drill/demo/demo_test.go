@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/audit/explain"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/verdict"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/explain"
-	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/report"
 )
 
 func (s *story) recoveryDir() string { return s.path("recovery") }

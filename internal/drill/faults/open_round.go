@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/drill/promises"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 func (r *run) recoveryMidRound() (activeFault, error) { return r.intrudeAndRecover(r.withARoundOpen) }

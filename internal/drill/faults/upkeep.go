@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/replica/upkeep"
+	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 // cutFlags runs a recovery that must be refused, and returns the flags for the cut that its refusal marks.

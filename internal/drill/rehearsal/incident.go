@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/sleep"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )

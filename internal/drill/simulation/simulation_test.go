@@ -12,7 +12,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit/head"
+	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"

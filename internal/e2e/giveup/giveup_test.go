@@ -9,11 +9,11 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/head"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/head"
 )
 
 // Only in an epoch of the old kind do witnesses cosign a round that no mirror has.

@@ -14,8 +14,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

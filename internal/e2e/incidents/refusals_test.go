@@ -12,8 +12,8 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
 )

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 func TestBranchesThatEveryMirrorExcludesNeedNoCut(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 func TestKnownIssueAnUnapprovedFactIsNotIrregular(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/testenv"
 )
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 func TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour(t *testing.T) {

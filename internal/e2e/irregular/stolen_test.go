@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/audit/report"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"

@@ -14,10 +14,10 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/sig"
 )
 

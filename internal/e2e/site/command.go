@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 // A Reply is what a command printed under --json.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 // NewAttempt gives the next recovery an empty directory and new keys.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -11,8 +11,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )

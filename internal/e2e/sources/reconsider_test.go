@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/audit"
-	"meridian.example/cadastre/internal/ceremony"
-	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/recovery"
 )
 
 func TestAnUnsignedDraftAdoptsNoListOnceTheTrueOneTurnsUp(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 )
 
 func TestADiskWhoseRewindWasKilledGivesAllItsSavedEntries(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/sig"
 )
 

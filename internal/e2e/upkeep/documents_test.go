@@ -7,9 +7,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
 )

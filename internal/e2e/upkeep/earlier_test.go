@@ -9,10 +9,10 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

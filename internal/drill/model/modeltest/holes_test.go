@@ -9,10 +9,10 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/audit"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/recovery"
 )
 
 // lose makes a hole of one tile, and returns a copy that has all the rest.

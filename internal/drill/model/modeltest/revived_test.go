@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"meridian.example/cadastre/internal/audit"
 	"meridian.example/cadastre/internal/drill/model"
-	"meridian.example/cadastre/internal/recovery"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/verdict"
 )
 

@@ -1,0 +1,150 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/trust"
+)
+
+// BadCut is the cause when the evidence does not allow the cut that was asked for.
+const BadCut Cause = "bad-cut"
+
+// CutName is a tree as --cut-at takes it.
+func CutName(t checkpoint.Tree) string { return fmt.Sprintf("%d:%s", t.Size, t.Root) }
+
+// ParseCut reads what CutName writes.
+func ParseCut(text string) (t checkpoint.Tree, err error) {
+	size, root, _ := strings.Cut(text, ":")
+	if t.Size, err = strconv.ParseUint(size, 10, 64); err == nil {
+		t.Root, err = checkpoint.ParseHash(root)
+	}
+	if err != nil {
+		return checkpoint.Tree{}, fmt.Errorf("%.80q is not SIZE:ROOT: copy both from the refusal, since a size alone can name two histories", text)
+	}
+	return t, nil
+}
+
+// cut gives s the head at CutAt, or a refusal.
+func (a *Auditor) cut(s *Standing) {
+	ev, at := a.evidence(s), *a.CutAt
+	h, err := head.CutAt(ev, s.Copies.Pool, at)
+	if needless, ok := errors.AsType[*head.Needless](err); ok {
+		if s.Head = needless.Head; s.Head.Tree.Contains(at.Size, at.Root) {
+			a.Log.Printf("nothing is cut, since %v", err)
+		} else {
+			s.Refusal = &Refusal{Cause: BadCut, Reason: "the cut is not needed, since " + err.Error(), WayOn: "Run again without --cut-at."}
+		}
+		return
+	}
+	if err != nil {
+		a.refuse(s, err)
+		return
+	}
+	s.Head, s.IsCut = h, true
+	a.noteCut(s)
+	for _, warning := range a.cutWarnings(s) {
+		a.Log.Printf("WARNING: %s", warning)
+	}
+}
+
+// noteCut says, in a standing whose head is a cut, what may be lost.
+func (a *Auditor) noteCut(s *Standing) {
+	if len(s.Head.Outside) > 0 {
+		s.Basis, s.atRisk = Ruled, new(head.AtRisk(a.evidence(s), s.Copies.Pool))
+	}
+}
+
+// cutWarnings is what anybody who takes a cut must be told.
+func (a *Auditor) cutWarnings(s *Standing) (warnings []string) {
+	ev := a.evidence(s)
+	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), describeRisk(head.AtRisk(ev, s.Copies.Pool))))
+	for _, t := range s.Head.LackedNotes() {
+		warnings = append(warnings, "the cut gives up "+CutName(t)+", which a quorum of witnesses cosigned")
+	}
+	for _, c := range head.Cuts(ev, s.Copies.Pool) {
+		if c.Marked && !s.Head.Tree.Contains(c.Size, c.Root) {
+			warnings = append(warnings, "another cut, at "+CutName(c.Tree)+", keeps every saved update unless two mirrors have failed, and this one may not")
+		}
+	}
+	for _, u := range s.Copies.Unread() {
+		warnings = append(warnings, fmt.Sprintf("%s was not read (%s), and may hold what the cut gives up", u.Name, u.Reason))
+	}
+	if unasked := a.unaskedReplicas(); len(unasked) > 0 {
+		warnings = append(warnings, "these replicas are not among the sources, and may hold what the cut gives up: "+firstFew(unasked))
+	}
+	return warnings
+}
+
+// unaskedReplicas lists the replicas that were not given as sources. Nothing asks them
+// unbidden: the intruder may run them, and one that hangs or serves junk would hold up every run.
+func (a *Auditor) unaskedReplicas() []string {
+	return slices.DeleteFunc(slices.Clone(a.Chain.Current().Config.Replicas), func(url string) bool { return slices.Contains(a.Sources.Locations, url) })
+}
+
+func describeRisk(risk stitch.Span) string {
+	if risk.Len() == 0 {
+		return fmt.Sprintf("whatever lies outside it is given up, though the witnesses' answers show nothing saved from entry %d on", risk.First)
+	}
+	return fmt.Sprintf("%s may have been saved, and may be lost", risk)
+}
+
+// offerCuts adds the last resort to a refusal.
+func (a *Auditor) offerCuts(r *Refusal, s *Standing) {
+	ev := a.evidence(s)
+	if r.Cuts = head.Cuts(ev, s.Copies.Pool); len(r.Cuts) == 0 {
+		return
+	}
+	r.AtRisk = new(head.AtRisk(ev, s.Copies.Pool))
+	var all []string
+	for _, c := range r.Cuts {
+		name := CutName(c.Tree)
+		if c.Marked {
+			name += " (marked: it keeps every saved update, unless two mirrors have lied or lost their disks)"
+		}
+		all = append(all, name)
+	}
+	r.WayOn += fmt.Sprintf("Only if all that fails, the trustees may cut the log: run again with --cut-at SIZE:ROOT, which each of them types too. "+
+		"No cut is safe: %s. The sources hold these: %s.", describeRisk(*r.AtRisk), strings.Join(all, ", "))
+}
+
+// RefuseUncut returns the refusal of a head that gives up branches for some other reason than its own answers.
+func (s *Standing) RefuseUncut(cause Cause, reason, wayOn string) *Refusal {
+	return &Refusal{
+		Cause: cause, Reason: reason, Cuts: []head.Cut{{Tree: s.Tree()}},
+		WayOn: fmt.Sprintf("%s To go on, the trustees give that up in public: run again with --cut-at %s, which each of them types too.", wayOn, CutName(s.Tree())),
+	}
+}
+
+// endsInHoles names the copies and answers that end among missing entries, past all that is shown to be saved.
+//
+// A mirror that alone has a long round can prove its root, and withhold the hashes around the end of the saved
+// log. The saved entries there cannot be proven under that root, though other mirrors hold them. To give up
+// the hole would lose them, so it takes a cut: at the head, or at the shorter history.
+func (s *Standing) endsInHoles(chain *trust.Chain, missing []stitch.Span) (names []string) {
+	saved := s.SavedPrefix(chain)
+	note := func(name string, size uint64) {
+		if size > saved && slices.ContainsFunc(missing, func(m stitch.Span) bool { return m.First < size && size < m.End }) {
+			names = append(names, fmt.Sprintf("%s (%d entries)", name, size))
+		}
+	}
+	for _, src := range s.Copies.Opened {
+		note(src.Name(), src.Size())
+	}
+	for _, m := range chain.Current().Config.Mirrors.Members {
+		note("the answer of "+m.Name, s.heard.Last[m.Name].Size)
+	}
+	for _, e := range chain.Epochs() {
+		for _, c := range cosignedIn(e, s.Copies.Notes...) {
+			note("a cosigned note", c.Note.Size)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

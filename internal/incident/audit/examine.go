@@ -1,0 +1,306 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/internal/incident/mentions"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
+)
+
+// Examine audits the log up to a settled head. If a record has been drafted for
+// that head, the entries that it gives up stay out. It writes nothing, and may
+// leave documents for FinishDocuments.
+func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
+	return a.examineWidely(ctx, s, drafted, false)
+}
+
+// examineWidely tries again with more sources if some entries are in none. Only an audit
+// keeps waypoints and notes: a recovery waits for nothing that it does not need.
+func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+	r, err := a.examine(ctx, s, drafted, keepWaypoints)
+	_, refused := errors.AsType[*Refusal](err)
+	// What seems lost may be in a source that was only slow.
+	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.awaitSlowSources(ctx, s) {
+		r, err = a.examine(ctx, s, drafted, keepWaypoints)
+	}
+	if errors.Is(err, errOtherHoles) {
+		a.progress = func() (*saved, error) { return nil, errOtherHoles }
+		r, err = a.examine(ctx, s, drafted, keepWaypoints)
+	}
+	return r, missingOrUnread(s.Copies, err)
+}
+
+// errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
+var errOtherHoles = errors.New("the entries that are in no source are not the same as then")
+
+// errSourceChanged ends one that read some entries twice, and got them only once.
+var errSourceChanged = errors.New("a source changed while the log was replayed: run again")
+
+func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer cancel() // before the wait, which an early return would otherwise sit out
+	r := a.begin(s)
+	f, tree := r.Findings, s.Head.Tree
+	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
+	seen := make(chan []int64, 1)
+	beside.Go(func() { seen <- seenBy(ctx, r.witnesses, tree) })
+	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
+	agreed := sync.OnceValue(func() (agreed []uint64) {
+		f.Sources = bisect(s.Copies, tree, a.Scan)
+		for _, src := range f.Sources {
+			agreed = append(agreed, src.Agreed)
+			a.Log.Printf("source %s", src.Describe())
+		}
+		return agreed
+	})
+	beside.Go(func() {
+		agreed()
+		dateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
+	})
+	var err error
+	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, r.witnesses, tree); err != nil {
+		return nil, err
+	}
+	if drafted == nil { // a record's ruling is past correcting
+		if err := a.Draft.checkIndexes(tree); err != nil {
+			return nil, err
+		}
+	}
+
+	records := a.Chain.Records(0)
+	adopted := a.Draft.AdoptQuarantine
+	if drafted != nil {
+		records = append(records, drafted)
+		adopted = drafted.Adopted
+	}
+	read := provenlog.NewLog(tree, provenlog.Lost(records...))
+	docs := newDocumentCheck(s.Copies, agreed, tree.Size())
+	defer docs.wait()
+	if a.Scan {
+		read.ScanTo = agreed()
+	}
+	if a.Dir != "" {
+		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, RepairsDir))
+	}
+	defer read.Repairs.Flush()
+	r.Log = read
+	certified, err := a.earlierQuarantine(ctx, s, records, adopted)
+	if err != nil {
+		return nil, err
+	}
+	r.certified = certified
+	kept := &waypoints{Auditor: a, log: read}
+	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() && a.expected == nil {
+		a.expected = expectWaypoint(a.Dir, f.Ruling.Reach())
+	}
+	kept.early, a.expected = a.expected, nil
+	earlier := a.resume(tree)
+	var found knownUnwitnessed
+	beside.Go(func() {
+		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed(), earlier)
+	})
+	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
+	job.SeenBy = <-seen
+	if drafted != nil {
+		job.Rules = uint64(drafted.Config.Rules)
+	}
+	defer kept.writing.Wait()
+	job.Waypoints = kept
+	if keepWaypoints {
+		job.KeepWaypoint = kept.keep
+		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
+		job.Scanned = notes.Add
+		defer a.warnOfNotes(notes)
+	}
+	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
+		return nil, err
+	}
+	undecided, err := a.decide(ctx, r, drafted != nil)
+	if err != nil {
+		return nil, err
+	}
+	docs.flush()
+	erased := erasedBy(tree, r.Replay.Erasures)
+	beside.Wait()
+	a.hearRest(r)
+	r.conclude(a.Chain, read, docs, erased, found)
+	r.saved.Draft = a.Draft.digest()
+	if err := a.findRevived(ctx, r); err != nil {
+		return nil, err
+	}
+	a.recallSeals(r)
+	a.checkLastSeal(r)
+	if f.Refusal == nil {
+		// A decision on irregular changes comes last, since more evidence could change them.
+		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
+	}
+	if f.Refusal == nil && drafted == nil { // each trustee's check decides on a record's
+		f.Refusal = f.refuseRevived()
+	}
+	return r, ctx.Err()
+}
+
+func (a *Auditor) warnOfNotes(notes *mentions.Writer) {
+	if err := notes.Err(); err != nil {
+		a.Log.Printf("explaining a key or a resource will take longer, since not every chunk could be noted: %v", err)
+	}
+}
+
+// refuseReplayed returns the first reason not to go on from a finished replay, or nil.
+func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *Refusal {
+	needsCut := drafted == nil && !r.IsCut && len(r.endsInHoles(a.Chain, r.Findings.Missing)) > 0
+	if needsCut || !covers(a.Draft.GiveUp.Entries, r.Findings.Missing) {
+		refusal := a.refuseHoles(r)
+		a.withholdGiveUp(refusal, r.Copies)
+		return refusal
+	}
+	// A ruling is no reason to give up what a source failed to send this time.
+	if unread := r.Copies.UnreadIn(r.Findings.Missing); len(unread) > 0 {
+		refusal := a.refuseHoles(r)
+		refusal.GiveUp, refusal.Cuts, refusal.WayOn = nil, nil, readFirst(unread)
+		return refusal
+	}
+	if refusal := a.checkUpkeeps(r.Standing, drafted); refusal != nil {
+		return refusal
+	}
+	if drafted != nil {
+		return nil
+	}
+	return a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
+}
+
+func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documentCheck) (err error) {
+	job.Stored = read.Stored()
+	job.NewReader = read.NewReader
+	job.Documents = docs.chunk
+	job.Workers = a.Workers
+	job.Building = a.Building
+	if earlier != nil {
+		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
+		r.Findings.Trial = a.isTrial(earlier)
+		// What a source held then says nothing of what it holds now. Only a monitor's turns,
+		// and the quick audits that try out a ruling, go by it.
+		if (a.sealsBehind != nil || a.NoSeals || r.Findings.Trial) && earlier.Tally.covers(docs.tally.Directories) {
+			docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
+		} else {
+			docs.checkAgain(earlier.Tree.Size)
+		}
+		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
+	}
+	job.Fleet = a.Pool.For(read)
+	meter := a.Log.Meter("replay", job.Size)
+	job.Progress = meter.Set
+	r.job = job
+	r.job.KeepWaypoint, r.job.Scanned = nil, nil // they are for this replay alone
+	job.Second = new(a.allowance(job.Size))
+	r.Replay, err = replay.Run(ctx, job)
+	meter.Stop()
+	if errors.Is(err, replay.ErrFilled) {
+		return errOtherHoles
+	}
+	if err != nil {
+		return fmt.Errorf("replaying the log: %w", err)
+	}
+	if err := a.confirmHoles(ctx, read, earlier, r.Replay, r.Findings.Trial); err != nil {
+		return err
+	}
+	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
+	return nil
+}
+
+// confirmHoles checks that the holes which a record would give up are the very ones that
+// the replay went without. For that it reads whatever saved progress spared the replay.
+func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved, result *replay.Result, isTrial bool) (err error) {
+	if earlier == nil {
+		if !read.Lacks(result.Gaps) {
+			return errSourceChanged
+		}
+		return nil
+	}
+	size, gaps := earlier.Tree.Size, earlier.replay.Gaps
+	if isMonitor := a.sealsBehind != nil; isMonitor || isTrial {
+		err = read.Probe(ctx, size, gaps)
+	} else {
+		a.Log.Printf("checking that the sources still hold those %d entries", size)
+		err = read.ProveRest(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	// What the progress says of documents is of the entries that it had, too.
+	if !read.Lacks(result.Gaps) || !slices.Equal(result.Gaps.Within(0, size), gaps) {
+		return errOtherHoles
+	}
+	return nil
+}
+
+// resume returns the saved progress, if there is any that can be built on.
+func (a *Auditor) resume(tree *stitch.Tree) *saved {
+	if a.Scan { // which is to read every entry again
+		return nil
+	}
+	a.Prepare()
+	s, err := a.progress()
+	a.progress = nil // a later audit must read what this one saves
+	if err == nil {
+		err = s.fits(a.Chain.ID(), tree)
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			a.Log.Printf("starting afresh, since the saved progress is of no use: %v", err)
+		}
+		return nil
+	}
+	return s
+}
+
+// conclude gathers what the replay and the checks beside it found.
+func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []Document, found knownUnwitnessed) {
+	f := r.Findings
+	r.Holes = read.NewHoles()
+	r.Repaired = read.Repaired()
+	f.Missing = provenlog.SpansOf(r.Holes)
+	f.addReplay(r.Replay, latestRecoverySize(chain))
+	docs.report(f, erased)
+	for i := range f.Sources {
+		src := &f.Sources[i]
+		src.Used = read.Used(i)
+		// Past its departure a source is different, which is not damage.
+		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
+		src.Damaged = slices.Concat(src.Damaged, damaged)
+		noteUnread(r.Copies.Opened[i], src)
+		src.Damaged = stitch.Join(src.Damaged)
+		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
+	}
+	f.Sources = append(f.Sources, unusable(r.Copies)...)
+	checked, tally := docs.progress()
+	r.documents = docs
+	r.saved = &saved{
+		Registry:    chain.ID(),
+		Tree:        f.Head,
+		Documents:   checked,
+		Tally:       tally,
+		Unwitnessed: found,
+		replay:      r.Replay,
+	}
+}
+
+// covers reports whether every one of some spans lies within the named ones.
+func covers(named, spans []stitch.Span) bool {
+	named = stitch.Join(named)
+	return !slices.ContainsFunc(spans, func(s stitch.Span) bool {
+		return !slices.ContainsFunc(named, func(n stitch.Span) bool { return n.Contains(s) })
+	})
+}

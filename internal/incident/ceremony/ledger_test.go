@@ -1,0 +1,47 @@
+package ceremony_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/internal/incident/ceremony"
+	tt "meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/trust"
+)
+
+func recoveryAt(t *testing.T, chain *trust.Chain, head uint64) *ceremony.Review {
+	t.Helper()
+	r, err := ceremony.NewReview(tt.Recovery(chain.Current(), log.Tree(head)), chain)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func agree() error { return nil }
+
+func TestRecordSignedWhileAnotherWaitsAtItsPromptStopsThatOne(t *testing.T) {
+	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
+	waiting, meanwhile := recoveryAt(t, chain, 10), recoveryAt(t, chain, 11)
+	err := waiting.Sign(key, ledger, func() error { return meanwhile.Sign(key, ledger, agree) })
+	if len(meanwhile.Signers()) != 1 || len(waiting.Signers()) != 0 || err == nil {
+		t.Fatalf("the first has %v and the second %v: %v", waiting.Signers(), meanwhile.Signers(), err)
+	}
+}
+
+func TestLedgerSavedWithoutItsLastLineEndKeepsALineForEachRecord(t *testing.T) {
+	ledger := filepath.Join(t.TempDir(), "ledger")
+	if err := os.WriteFile(ledger, []byte("cadastre ledger v1"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	r := recoveryAt(t, tt.Found(t, tt.Founding(4, 3, 0)), 10)
+	if err := r.Sign(tt.Key("trustee-0"), ledger, agree); err != nil {
+		t.Fatal(err)
+	}
+	if file, _ := os.ReadFile(ledger); !strings.HasPrefix(string(file), "cadastre ledger v1\nepoch 2 ") {
+		t.Errorf("the ledger is %q", file)
+	}
+}

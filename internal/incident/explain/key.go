@@ -1,0 +1,364 @@
+package explain
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/mentions"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/verdict"
+)
+
+// KeyPrefix begins a question about a key.
+const KeyPrefix = "key:"
+
+// A Selection is some of the changes that one key signed. Zero values select all.
+type Selection struct {
+	Key          sig.PublicKey
+	Since, Until time.Time
+	// From and To are the first and last index.
+	From, To uint64
+	Ops      []entry.Code
+	Holders  []entry.HolderID
+}
+
+// ParseOp returns the operation with this name.
+func ParseOp(name string) (entry.Code, error) {
+	var names []string
+	for code := range entry.Code(255) {
+		if known := code.String(); known == name {
+			return code, nil
+		} else if !strings.Contains(known, " ") {
+			names = append(names, known)
+		}
+	}
+	return 0, fmt.Errorf("%.40q is no operation: say one of %s", name, strings.Join(names, ", "))
+}
+
+// ParseTime reads a time with its zone, or a day in UTC. A day stands for its
+// start, or for its end if that is asked for.
+func ParseTime(text string, endOfDay bool) (time.Time, error) {
+	if day, err := time.Parse(time.DateOnly, text); err == nil && endOfDay {
+		return day.Add(24*time.Hour - time.Second), nil
+	} else if err == nil {
+		return day, nil
+	}
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return t, fmt.Errorf("%.40q is neither a day, such as 2026-03-01, nor a time with its zone, such as 2026-03-01T14:00:00Z", text)
+	}
+	return t, nil
+}
+
+// An Act is one change that a key signed.
+type Act struct {
+	Index   uint64           `json:"index"`
+	ID      entry.ID         `json:"id"`
+	When    audit.Period     `json:"when,omitzero"`
+	Op      string           `json:"op"`
+	Says    string           `json:"says"`
+	Parties []entry.HolderID `json:"parties"`
+	Range   *number.Range    `json:"range,omitempty"`
+	// Class is that of its verdict, and absent if it stands. Partly says that some of it does.
+	Class  verdict.Class `json:"class,omitzero"`
+	Partly bool          `json:"partly,omitempty"`
+}
+
+// Acts sums up a selection.
+type Acts struct {
+	Key   sig.PublicKey  `json:"key"`
+	Role  string         `json:"role"`
+	Count int            `json:"count"`
+	Stand int            `json:"stand"`
+	Ops   map[string]int `json:"ops"`
+	// FalselyNamed counts the other changes that bear the key's name with a signature that is not its own.
+	FalselyNamed int `json:"falsely_named,omitempty"`
+	// Unread is set if some entries are in no source. Nobody can tell who signed those.
+	Unread bool `json:"unread,omitempty"`
+}
+
+// Signed gives each selected change to take, oldest first. It reads the true log,
+// since nothing on a suspect disk can be trusted to say where a key appears.
+func (c Case) Signed(ctx context.Context, s *state.State, log Log, selection Selection, take func(*Act) error) (*Acts, error) {
+	span, err := c.spanOf(selection)
+	if err != nil {
+		return nil, err
+	}
+	acts := &Acts{Key: selection.Key, Role: c.roleIn(s, selection.Key), Ops: map[string]int{}, Unread: len(c.Missing)+len(c.Lost) > 0}
+	// The list has nil for a false signature.
+	pick := func(list []*Act, index uint64, b []byte) []*Act {
+		change := selection.match(b)
+		if change == nil {
+			return list
+		}
+		if !slices.Contains(signers.Of(change), selection.Key) {
+			return append(list, nil)
+		}
+		return append(list, c.act(s, index, change))
+	}
+	skippedAt := c.VerdictFinder()
+	count := func(list []*Act) error {
+		for _, act := range list {
+			if act == nil {
+				acts.FalselyNamed++
+				continue
+			}
+			if skipped := skippedAt(act.Index); skipped != nil {
+				act.Class, act.Partly = skipped.Class, len(skipped.Skipped) > 0
+			} else {
+				acts.Stand++
+			}
+			acts.Count++
+			acts.Ops[act.Op]++
+			if err := take(act); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	may := func(note mentions.Note) bool { return note.MaySign(&selection.Key) }
+	return acts, (&search[*Act]{span, may, pick, count}).run(ctx, c, log)
+}
+
+func (c Case) spanOf(selection Selection) (stitch.Span, error) {
+	timed := !selection.Since.IsZero() || !selection.Until.IsZero()
+	if timed && !slices.ContainsFunc(c.Calendar, func(s audit.Stretch) bool { return s.Period != audit.Period{} }) {
+		return stitch.Span{}, fmt.Errorf("these findings have no dates: run the audit again with more witnesses online, or select by --from and --to")
+	}
+	first, end := c.Calendar.Between(selection.Since, selection.Until)
+	if selection.To > 0 && selection.To < end {
+		end = selection.To + 1
+	}
+	return stitch.Span{First: max(first, selection.From), End: min(end, c.Head.Size)}, nil
+}
+
+// match returns the change in b if it is selected, and has some signature in the key's name.
+func (s *Selection) match(b []byte) *entry.Change {
+	if len(s.Ops) > 0 && !slices.Contains(s.Ops, entry.CodeOf(b)) || !bytes.Contains(b, s.Key[:]) {
+		return nil
+	}
+	change, err := entry.ParseChange(b)
+	if err != nil {
+		return nil
+	}
+	named := slices.ContainsFunc(change.Signatures, func(signature entry.Signature) bool { return signature.Key == s.Key })
+	selected := func(id entry.HolderID) bool { return slices.Contains(s.Holders, id) }
+	if !named || len(s.Holders) > 0 && !slices.ContainsFunc(change.Parties(), selected) {
+		return nil
+	}
+	return change
+}
+
+func (c Case) act(s *state.State, index uint64, change *entry.Change) *Act {
+	act := &Act{Index: index, ID: change.ID(), When: c.Calendar.When(index), Op: change.Op.Code().String(), Parties: change.Parties()}
+	if r, ok := entry.Addresses(change.Op); ok {
+		act.Range = &r
+	}
+	act.Says = withNames(change.Op.String(), act.Parties, func(id entry.HolderID) string {
+		if h, exists := s.Holder(id); exists {
+			return nameOf(id, h.Handle())
+		}
+		return c.Name(id)
+	})
+	return act
+}
+
+// Role says in words whose a key is, as far as the findings know.
+func (c Case) Role(key sig.PublicKey) string {
+	if owner, known := c.Owners[key]; known && owner == entry.Pool {
+		return registrarsKey
+	} else if known {
+		return "a key of " + c.Name(owner)
+	}
+	if chain := c.chain(); chain != nil {
+		for _, e := range slices.Backward(chain.Epochs()) {
+			if role := e.Config.RoleOf(key); role != "" {
+				return role
+			}
+		}
+	}
+	return otherKey
+}
+
+const (
+	registrarsKey = "the registrar's key"
+	otherKey      = "another key"
+)
+
+// roleIn is Role for any holder's key. The findings know only those near the incident.
+func (c Case) roleIn(s *state.State, key sig.PublicKey) string {
+	if role := c.Role(key); role != otherKey {
+		return role
+	}
+	for id, h := range s.Holders() {
+		switch {
+		case !c.wasContact(s.Contact(id, key)):
+		case id == entry.Pool:
+			return registrarsKey
+		default:
+			return "a key of " + nameOf(id, h.Handle())
+		}
+	}
+	return otherKey
+}
+
+// wasContact reports whether a key was a contact at the audited head. In a recovery's
+// directory the state may be the seed's, which has the new registrar's keys and lacks the stolen ones.
+func (c Case) wasContact(contact rules.Contact) bool {
+	byRecovery := contact.Floor == entry.Stamp{Seen: c.Head.Size}
+	return contact.Live != byRecovery
+}
+
+// keysAtHead returns a holder's contacts at the audited head.
+func (c Case) keysAtHead(s *state.State, id entry.HolderID) (keys []sig.PublicKey) {
+	for key, contact := range everyContact(s, id) {
+		if c.wasContact(contact) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// everyContact returns a holder's contacts, with those that were removed.
+func everyContact(s *state.State, id entry.HolderID) map[sig.PublicKey]rules.Contact {
+	all := maps.Collect(s.Contacts(id))
+	maps.Insert(all, s.Tombstones(id))
+	return all
+}
+
+// A NamedKey is a key that a question can name.
+type NamedKey struct {
+	Key  sig.PublicKey `json:"key"`
+	Role string        `json:"role"`
+	// Causes counts the new root causes that it signed, of which First is the earliest.
+	Causes int           `json:"causes"`
+	First  *audit.Change `json:"-"`
+	// InDoubt counts, apart from those, its changes that may have rested on a false seal.
+	InDoubt int `json:"in_doubt,omitempty"`
+	// Stolen is set if the audit's ruling names it.
+	Stolen bool `json:"stolen,omitempty"`
+}
+
+// Keys lists the keys that signed root causes, the most first, and then those
+// that the ruling names and the registrar's.
+func (c Case) Keys() []*NamedKey {
+	_ = c.Unfold() // findings that do not decode fail every other question too
+	keys := map[sig.PublicKey]*NamedKey{}
+	named := func(key sig.PublicKey) *NamedKey {
+		if keys[key] == nil {
+			keys[key] = &NamedKey{Key: key, Role: c.Role(key)}
+		}
+		return keys[key]
+	}
+	for i := range c.Quarantine {
+		if change := &c.Quarantine[i]; isRootCause(change) && !c.Told(change) {
+			for _, key := range change.Signers {
+				k := named(key)
+				if c.Doubt(change) != nil {
+					k.InDoubt++
+					continue
+				}
+				k.Causes++
+				if k.First == nil {
+					k.First = change
+				}
+			}
+		}
+	}
+	for _, theft := range c.Ruling.Stolen {
+		named(theft.Key).Stolen = true
+	}
+	for key := range c.Owners {
+		if c.Owners[key] == entry.Pool {
+			named(key)
+		}
+	}
+	return slices.SortedFunc(maps.Values(keys), func(a, b *NamedKey) int {
+		if a.Causes != b.Causes {
+			return b.Causes - a.Causes
+		}
+		return bytes.Compare(a.Key[:], b.Key[:])
+	})
+}
+
+// FindKey returns the one key that name stands for: its digits or the first of
+// them, "registrar", or its holder. Members choose their handles, so digits never
+// name a holder unless "holder:" comes first.
+func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
+	if key, err := sig.ParsePublicKey(name); err == nil {
+		return key, nil
+	}
+	found := map[sig.PublicKey]bool{}
+	var holders []entry.HolderID
+	switch digits := strings.ToLower(name); {
+	case name == "registrar":
+		holders = []entry.HolderID{entry.Pool}
+	case len(digits) < shortestID || strings.Trim(digits, "0123456789abcdef") != "":
+		holders = c.Named(s, name)
+	default:
+		for key := range c.knownKeys(s) {
+			if strings.HasPrefix(key.String(), digits) {
+				found[key] = true
+			}
+		}
+	}
+	for _, id := range holders {
+		for _, key := range c.keysAtHead(s, id) {
+			found[key] = true
+		}
+	}
+	var choices []string
+	for key := range found {
+		if len(found) == 1 {
+			return key, nil
+		}
+		choices = append(choices, KeyPrefix+key.String())
+	}
+	if len(choices) == 0 {
+		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d, a handle (after holder: if it looks like digits), or \"registrar\"; %s by itself lists some", name, shortestID, KeyPrefix)
+	}
+	slices.Sort(choices)
+	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), shortestID, strings.Join(choices, "\n  "))
+}
+
+// knownKeys has each key that ever had a role, was ruled stolen, or signed a listed change, whatever became
+// of it. If one were left out, its digits would name no key, or another that begins with the same digits.
+func (c Case) knownKeys(s *state.State) map[sig.PublicKey]bool {
+	known := map[sig.PublicKey]bool{}
+	for _, k := range c.Keys() {
+		known[k.Key] = true
+	}
+	for i := range c.Quarantine {
+		for _, key := range c.Quarantine[i].Signers {
+			known[key] = true
+		}
+	}
+	if chain := c.chain(); chain != nil {
+		for _, e := range chain.Epochs() {
+			for _, theft := range e.Record.Ruling.Stolen {
+				known[theft.Key] = true
+			}
+			for _, key := range e.Effect().Trustees.Keys {
+				known[key] = true
+			}
+		}
+	}
+	for id := range s.Holders() {
+		for key := range everyContact(s, id) {
+			known[key] = true
+		}
+	}
+	return known
+}

@@ -1,0 +1,136 @@
+package explain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/sig"
+)
+
+// A Rule is what a ruling is to say of a selection.
+type Rule string
+
+// The rules.
+const (
+	// Stolen: the key was stolen, from the first selected change on.
+	Stolen Rule = "stolen"
+	// Except: the selected changes are genuine, although the key was stolen by then.
+	Except Rule = "except"
+	// Void: each selected change is undone, and the key stays good.
+	Void Rule = "void"
+)
+
+// mostNamed is the most changes that one step names. Trustees read a record, and every client fetches it.
+const mostNamed = 10_000
+
+// A Drafter adds what a rule says of some changes to a ruling.
+type Drafter struct {
+	rule   Rule
+	ruling *audit.Draft
+	size   uint64
+	// final reports whether no ruling can make the change at an index stand again.
+	final func(index uint64) bool
+	acts  []*Act
+}
+
+// NewDrafter returns one that amends ruling.
+func (c Case) NewDrafter(rule Rule, ruling *audit.Draft) *Drafter {
+	return &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, final: c.setAsideEarlier}
+}
+
+func (c Case) setAsideEarlier(index uint64) bool {
+	change := c.Skipped(index)
+	return change != nil && change.Earlier
+}
+
+func voided(ruling *audit.Draft) map[uint64]bool {
+	named := map[uint64]bool{}
+	for _, void := range ruling.Void {
+		named[*void.Index] = true
+	}
+	return named
+}
+
+// Check refuses an unknown rule.
+func (r Rule) Check() error {
+	if r != Stolen && r != Except && r != Void {
+		return fmt.Errorf("%.40q is no rule: say stolen, except or void", string(r))
+	}
+	return nil
+}
+
+// Add selects one more change. They must come in order.
+func (d *Drafter) Add(act *Act) error {
+	// A change that falls for another reason is named all the same, since a later step can take that reason away.
+	if d.rule == Stolen && len(d.acts) > 0 || d.rule == Void && act.Class != 0 && !act.Partly && d.final(act.Index) {
+		return nil
+	}
+	if len(d.acts) == mostNamed {
+		return fmt.Errorf("more than %d changes are selected, which is too many to name in a record: select fewer, or rule the key stolen from another time", mostNamed)
+	}
+	d.acts = append(d.acts, act)
+	return nil
+}
+
+// Amend changes the ruling, and says in words how.
+func (d *Drafter) Amend(key sig.PublicKey) (string, error) {
+	ruling := d.ruling
+	if d.rule == Void {
+		return d.void(ruling)
+	}
+	i := slices.IndexFunc(ruling.Stolen, func(t audit.DraftTheft) bool { return t.Key == key })
+	if d.rule == Except {
+		if i < 0 {
+			return "", errors.New("the ruling does not have this key as stolen, so there is nothing to except: use --rule stolen first")
+		}
+		return d.except(&ruling.Stolen[i])
+	}
+	if i >= 0 && len(d.acts) == 0 {
+		return "", errors.New("no change is selected, and the ruling has this key as stolen already, so it is unchanged: select the first change that the thief signed")
+	}
+	if i < 0 {
+		i, ruling.Stolen = len(ruling.Stolen), append(ruling.Stolen, audit.DraftTheft{Key: key})
+	}
+	// A key that has signed nothing since the theft is barred from now on.
+	from := d.size
+	if len(d.acts) > 0 {
+		from = d.acts[0].Index
+	}
+	theft := &ruling.Stolen[i]
+	theft.From, theft.Since = &from, nil
+	theft.Except = slices.DeleteFunc(theft.Except, func(index uint64) bool { return index < from })
+	return fmt.Sprintf("The key is stolen from entry %d on. That takes all that it signed from there, selected or not, but for %d exception(s).", from, len(theft.Except)), nil
+}
+
+func (d *Drafter) except(theft *audit.DraftTheft) (string, error) {
+	if theft.From == nil {
+		return "", errors.New("the ruling dates this key's theft by a time: use --rule stolen with --since to turn that into an entry first")
+	}
+	before := len(theft.Except)
+	for _, act := range d.acts {
+		if act.Index >= *theft.From {
+			theft.Except = append(theft.Except, act.Index)
+		}
+	}
+	if len(theft.Except) == before {
+		return "", fmt.Errorf("no selected change is at or after entry %d, where the theft begins, so the ruling is unchanged", *theft.From)
+	}
+	slices.Sort(theft.Except)
+	theft.Except = slices.Compact(theft.Except)
+	return fmt.Sprintf("The stolen key's signature still counts in %d change(s).", len(theft.Except)), nil
+}
+
+func (d *Drafter) void(ruling *audit.Draft) (string, error) {
+	if len(d.acts) == 0 {
+		return "", errors.New("no change is selected that an earlier recovery has not set aside, so the ruling is unchanged")
+	}
+	named := voided(ruling)
+	for _, act := range d.acts {
+		if !named[act.Index] {
+			ruling.Void = append(ruling.Void, audit.DraftVoid{Index: &act.Index, ID: act.ID})
+		}
+	}
+	return fmt.Sprintf("The ruling voids %d change(s) by name.", len(ruling.Void)), nil
+}

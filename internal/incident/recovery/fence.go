@@ -1,0 +1,238 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/trust"
+)
+
+// signedOrder returns the signed fence order, and sets Chain to end at its epoch. Once
+// that is signed the chain is fixed, or a resumed run would learn of its own
+// record and fence the epoch that it is opening.
+func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
+	order, err := durable.Load(r.path(FenceFile), trust.ParseFence)
+	if err != nil {
+		return nil, err
+	}
+	fenced, err := durable.Load(r.path(TrustFile), trust.Parse)
+	if err != nil {
+		return nil, err
+	}
+	if fenced != nil && fenced.ID() != r.Chain.ID() {
+		return nil, fmt.Errorf("%s holds a recovery of another registry: give a new --dir", r.Dir)
+	}
+	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
+		// The addresses were written for the trust file's newest epoch.
+		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
+		return r.Signatures.WithReason(fenced.Current(), order, r.Reason, r.Log), err
+	}
+	newest := r.Learn(ctx)
+	// A question that was cut short looks like one that found no newer epoch.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	e := r.Chain.Current()
+	// Cosigners would leave that record for this one, and the clients that followed it could not.
+	if e.Number > 1 && cosigners.RivalMayHaveOpened(ctx, r.Client, r.Chain) {
+		return nil, fmt.Errorf("nothing was fenced, since another record than %s has opened epoch %d, unless witnesses that are silent can show otherwise: bring those online, or run again with a trust file that ends before that epoch, and without sources that hold this record", e.Digest, e.Number)
+	}
+	if err := r.tryAll(ctx); err != nil {
+		return nil, err
+	}
+	// A run that only goes on with a draft keeps the first one's note, or its lack of one.
+	if newest || order == nil || order.Record != e.Digest {
+		if err := r.noteBlind(!newest); err != nil {
+			return nil, err
+		}
+	}
+	for _, s := range r.Signatures.Copies {
+		if signed, ok := s.(*trust.Fence); ok && signed.Record == e.Digest && (order == nil || len(order.Signatures) == 0) {
+			order = e.Fence(signed.Reason) // the trustees may have drafted it themselves
+		}
+	}
+	if order == nil || order.Record != e.Digest {
+		order = e.Fence(cmp.Or(r.Reason, "recovery"))
+	}
+	order = r.Signatures.WithReason(e, order, r.Reason, r.Log)
+	if err := r.write(TrustFile, r.Chain.Marshal()); err != nil {
+		return nil, err
+	}
+	return order, r.approve(order, FenceFile)
+}
+
+// dropIdleFence forgets a fence that decided nothing, so that the newest epoch gets one.
+// A run that hears from no cosigner cannot know that its trust file is old, and signs such a fence.
+// The caller has seen that no record was drafted.
+func (r *recovery) dropIdleFence(ctx context.Context, fenced *trust.Epoch) (dropped bool, _ error) {
+	if r.Chain.Current().Number <= fenced.Number || r.has(finalFile) {
+		return false, nil
+	}
+	// A recovery since the first run may have dealt with this very incident, and must not be fenced. That
+	// no answers are saved does not rule it out: a run can be killed once it has sent the fence.
+	last := history.LatestRecovery(r.Chain, r.Chain.Current().Number)
+	if last != nil && last.Epoch > fenced.Number && !r.openedBeforeBlindRun(ctx, last.Epoch) {
+		return false, nil
+	}
+	held, err := durable.Load(r.path(answersFile), parseAnswers)
+	if err != nil {
+		return false, err
+	}
+	// A few answers may be from cosigners that lag.
+	if len(held) >= fenced.Config.Witnesses.Quorum {
+		return false, nil
+	}
+	r.Log.Printf("epoch %d is closed, and its fence here decided nothing: drafting one for epoch %d", fenced.Number, r.Chain.Current().Number)
+	r.FencedHere = 0
+	if err := durable.Remove(r.path(answersFile)); err != nil {
+		return false, err
+	}
+	return true, durable.Remove(r.path(FenceFile))
+}
+
+// checkAddresses makes sure that quorums of the next epoch's cosigners can be called.
+// A source's URL will not do for a mirror's: it may be anyone's, and mirrors are sent documents.
+func checkAddresses(addresses trust.Addresses, next *trust.Config) error {
+	for _, group := range []trust.Group{next.Witnesses, next.Mirrors} {
+		var lacking []string
+		for _, c := range group.Members {
+			if cmp.Or(addresses.Cosigners[c.Name], c.URL) == "" {
+				lacking = append(lacking, c.Name)
+			}
+		}
+		if len(group.Members)-len(lacking) < group.Quorum {
+			return fmt.Errorf("nothing was fenced, since the next epoch could not be opened: the trust file gives no URL for %s. "+
+				"Add lines such as \"cosigner %s URL\" to the addresses at its end. A --source is only read", strings.Join(lacking, ", "), lacking[0])
+		}
+	}
+	return nil
+}
+
+// approve gathers the trustees' signatures on a statement, and saves it.
+func (r *recovery) approve(s trust.Statement, name string) error {
+	if err := r.Signatures.Gather(s, r.Chain, r.path(name), r.path(TrustFile)); err != nil {
+		return err
+	}
+	r.Log.Printf("%s: signed by the trustees", name)
+	return nil
+}
+
+// answers gathers the cosigners' answers to a fence, over any number of runs.
+type answers struct {
+	r       *recovery
+	fencing *cosigners.Fencing
+	err     error // from saving them
+}
+
+type answersForm struct {
+	Version int      `json:"version"`
+	Answers []string `json:"answers"`
+}
+
+func parseAnswers(file []byte) ([]trust.Answer, error) {
+	var form answersForm
+	if err := json.Unmarshal(file, &form); err != nil {
+		return nil, err
+	}
+	if form.Version != 1 {
+		return nil, fmt.Errorf("it is of version %d, and this release reads 1", form.Version)
+	}
+	list := make([]trust.Answer, len(form.Answers))
+	for i, text := range form.Answers {
+		var err error
+		if list[i], err = trust.ParseAnswer([]byte(text)); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
+
+// FencedEpoch returns the epoch for whose fence an unfinished recovery in dir holds answers, or 0.
+func FencedEpoch(dir string) uint64 {
+	// Run reports damage to either file.
+	order, _ := durable.Load(filepath.Join(dir, FenceFile), trust.ParseFence)
+	held, _ := durable.Load(filepath.Join(dir, answersFile), parseAnswers)
+	if order == nil || len(held) == 0 || exists(dir, CertificateFile) {
+		return 0
+	}
+	return order.Epoch
+}
+
+// fence sends the order to every witness and mirror.
+func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, error) {
+	earlier, err := durable.Load(r.path(answersFile), parseAnswers)
+	if err != nil {
+		return nil, err
+	}
+	if r.Record != nil {
+		earlier = r.Record.Answers
+	}
+	if len(earlier) == 0 {
+		if err := r.checkFenceCanBeAnswered(ctx); err != nil {
+			return nil, err
+		}
+		r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
+	} else {
+		r.Log.Printf("fencing epoch %d again, for any that have not answered", r.Chain.Current().Number)
+	}
+	fencing := cosigners.Fence(ctx, r.Client, r.Chain, order, earlier)
+	fencing.Closed = r.Record != nil
+	return &answers{r: r, fencing: fencing}, nil
+}
+
+// hear waits for the answers that settle the head, or for all, and saves them.
+func (a *answers) hear(all bool) audit.Heard {
+	var heard audit.Heard
+	if all {
+		heard = a.fencing.Hear(true)
+	} else {
+		heard = a.fencing.HearHead()
+	}
+	a.err = errors.Join(a.err, a.save(heard))
+	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
+	if rest := heard.Rest; rest != nil {
+		heard.Rest = sync.OnceValue(func() audit.Heard {
+			whole := rest()
+			if len(whole.Last) > len(heard.Last) {
+				_ = a.save(whole) // A quorum is saved already, and the next run asks the others again.
+				a.r.Log.Printf("%d more have answered", len(whole.Last)-len(heard.Last))
+			}
+			return whole
+		})
+	}
+	return heard
+}
+
+// awaitMirrors waits for every answer if a mirror's is lacking, and reports whether any came.
+func (a *answers) awaitMirrors() bool {
+	given := a.list()
+	isSilent := func(m trust.Cosigner) bool {
+		return !slices.ContainsFunc(given, func(answer trust.Answer) bool { return answer.Cosigner == m.Name })
+	}
+	return slices.ContainsFunc(a.r.Chain.Current().Config.Mirrors.Members, isSilent) && len(a.hear(true).Last) > len(given)
+}
+
+func (a *answers) save(heard audit.Heard) error {
+	form := answersForm{Version: 1}
+	for _, answer := range heard.Answers {
+		form.Answers = append(form.Answers, string(answer.Marshal()))
+	}
+	file, err := json.Marshal(form)
+	if err != nil {
+		return err
+	}
+	return a.r.write(answersFile, file)
+}
+
+func (a *answers) list() []trust.Answer { return a.fencing.Answers() }

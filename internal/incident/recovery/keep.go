@@ -1,0 +1,205 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/report"
+)
+
+// keptPrefix, with the number of the epoch that a recovery opened, names the
+// directory that keeps its files once the audit's directory is used again.
+const keptPrefix = "epoch-"
+
+// The files of an incident. In each list the last marks the others as present.
+var (
+	findingsFiles = []string{report.File, audit.VerdictsFile, audit.ReviewFile, audit.FindingsFile}
+	recoveryFiles = []string{
+		documentsOwed, blindFile, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, sumsFile,
+		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
+	}
+)
+
+// KeepIncident is called before an audit writes in its directory. If a recovery
+// has ended there, its findings and results are kept in a directory of their
+// own. What earlier recoveries quarantined is added to the audit's sources.
+func KeepIncident(a *audit.Auditor) error {
+	for _, name := range []string{CertificateFile, unsignedFile} {
+		c, err := durable.Load(filepath.Join(a.Dir, name), certificate.Parse)
+		if err != nil {
+			a.Log.Printf("the findings in %s will be replaced, since it is not known which recovery they are of: %v", a.Dir, err)
+		}
+		if c != nil && err == nil {
+			if err := keep(a.Dir, c); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	return addKeptVerdicts(a)
+}
+
+func addKeptVerdicts(a *audit.Auditor) error {
+	files, err := os.ReadDir(a.Dir)
+	for _, f := range slices.Backward(files) {
+		if kept, _ := filepath.Match(keptPrefix+"*", f.Name()); kept {
+			a.Sources.Verdicts = append(a.Sources.Verdicts, archive.QuarantinePath(filepath.Join(a.Dir, f.Name(), audit.SeedDir)))
+		}
+	}
+	return err
+}
+
+func keptDir(dir string, c *certificate.Certificate) string {
+	return filepath.Join(dir, fmt.Sprint(keptPrefix, recordOf(c).Epoch))
+}
+
+// keep links a recovery's files into its own directory. They also stay where they
+// are, since replicas may be reading the seed. It can be repeated after a crash.
+func keep(dir string, c *certificate.Certificate) error {
+	kept := keptDir(dir, c)
+	if err := durable.MkdirAll(kept, 0o755); err != nil {
+		return err
+	}
+	// Findings that are kept are never replaced: by now those in dir may be the monitor's.
+	if !exists(kept, audit.FindingsFile) {
+		if err := linkPresent(dir, kept, findingsFiles); err != nil {
+			return err
+		}
+	}
+	if exists(kept, CertificateFile) || !exists(dir, CertificateFile) {
+		return nil
+	}
+	return keepResults(dir, kept)
+}
+
+// keepResults links the seed and the files of a certified recovery, in place of any that were kept.
+func keepResults(dir, kept string) error {
+	if err := durable.Remove(filepath.Join(kept, CertificateFile)); err != nil {
+		return err
+	}
+	if exists(dir, audit.SeedDir) {
+		if err := os.RemoveAll(filepath.Join(kept, audit.SeedDir)); err != nil {
+			return err
+		}
+		if err := archive.Clone(filepath.Join(dir, audit.SeedDir), filepath.Join(kept, audit.SeedDir)); err != nil {
+			return fmt.Errorf("keeping the seed in %s: %w", kept, err)
+		}
+	}
+	return linkPresent(dir, kept, recoveryFiles)
+}
+
+func linkPresent(from, to string, names []string) error {
+	for _, name := range names {
+		if !exists(from, name) {
+			continue
+		}
+		if err := durable.Link(filepath.Join(from, name), filepath.Join(to, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// clearForNext clears the directory of a complete recovery for the next one. Only the
+// audit's progress stays, and the seed until writes are fenced.
+func (r *recovery) clearForNext(ctx context.Context, c *certificate.Certificate) (err error) {
+	// Even with no witness in reach, the next fence must not be of the epoch that c closed.
+	if r.Chain, err = r.Chain.Extend(c.Records...); err != nil {
+		return fmt.Errorf("%s does not follow from the trust file: %w", r.path(CertificateFile), err)
+	}
+	r.Learn(ctx)
+	if _, _, err := r.checkNewKeys(nil); err != nil {
+		return err
+	}
+	if err := r.Sources.Check(); err != nil {
+		return err
+	}
+	if err := keep(r.Dir, c); err != nil {
+		return err
+	}
+	if err := r.write(seedOwnerFile, []byte(filepath.Base(keptDir(r.Dir, c)))); err != nil {
+		return err
+	}
+	if err := r.checkEarlierSeedUnused(); err != nil {
+		return errors.Join(err, durable.Remove(r.path(seedOwnerFile)))
+	}
+	if err := r.moveSeed(partialSeed, keptDir(r.Dir, c)); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(r.path(draftsDir)); err != nil {
+		return err
+	}
+	for _, name := range slices.Concat([]string{unsignedFile}, recoveryFiles) {
+		if err := durable.Remove(r.path(name)); err != nil {
+			return err
+		}
+	}
+	r.Log.Printf("the recovery that opened epoch %d is kept in %s", recordOf(c).Epoch, keptDir(r.Dir, c))
+	return nil
+}
+
+// seedOwnerFile names the directory of the earlier recovery whose seed is still in place,
+// since replicas are started with it for as long as their epoch takes writes.
+const seedOwnerFile = "seed.owner"
+
+func (r *recovery) earlierSeedsOwner() (string, error) {
+	return durable.Load(r.path(seedOwnerFile), func(name []byte) (string, error) {
+		if kept, _ := filepath.Match(keptPrefix+"*", string(name)); !kept || !r.has(string(name)) {
+			return "", fmt.Errorf("it is damaged: write in it the name of the latest %sN directory", keptPrefix)
+		}
+		return r.path(string(name)), nil
+	})
+}
+
+// checkEarlierSeedUnused refuses a source that this recovery is going to move away.
+func (r *recovery) checkEarlierSeedUnused() error {
+	kept, err := r.earlierSeedsOwner()
+	if kept == "" {
+		return err
+	}
+	seed, _ := os.Stat(r.path(audit.SeedDir)) // no source is the same as one that is gone
+	for _, location := range r.Sources.Locations {
+		if source, err := os.Stat(location); err == nil && os.SameFile(source, seed) {
+			return fmt.Errorf("the source %s will make way for the new seed: give %s instead", location, filepath.Join(kept, audit.SeedDir))
+		}
+	}
+	return nil
+}
+
+// retireEarlierSeed makes way for this recovery's.
+func (r *recovery) retireEarlierSeed() error {
+	kept, err := r.earlierSeedsOwner()
+	if kept == "" {
+		return err
+	}
+	if err := r.moveSeed(audit.SeedDir, kept); err != nil {
+		return err
+	}
+	return durable.Remove(r.path(seedOwnerFile))
+}
+
+// moveSeed puts a seed in the place of its links, in case it was written again since.
+func (r *recovery) moveSeed(name, kept string) error {
+	if !r.has(name) {
+		return nil
+	}
+	to := filepath.Join(kept, audit.SeedDir)
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return durable.Rename(r.path(name), to)
+}
+
+func exists(dir, name string) bool {
+	_, err := os.Lstat(filepath.Join(dir, name))
+	return !errors.Is(err, fs.ErrNotExist)
+}

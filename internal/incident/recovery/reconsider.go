@@ -1,0 +1,92 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/trust"
+)
+
+// Signatures take days, and a refusal tells the team to look for more copies meanwhile. So a
+// draft that gives anything up is compared with the sources again, before anybody here signs it.
+
+// reconsider drops such a draft if more is held now. Once a trustee has signed, it can only warn.
+func (r *recovery) reconsider(ctx context.Context) error {
+	if err := r.dropExcluded(); err != nil {
+		return err
+	}
+	if err := r.dropUnsearched(); err != nil {
+		return err
+	}
+	record := r.Record
+	if record == nil || !record.GivesUp() && record.Adopted.IsZero() {
+		return nil
+	}
+	ruling := r.rulingOf(record)
+	why, hasVerdicts := "", !record.Adopted.IsZero() && r.HoldsVerdicts(ctx)
+	var err error
+	if hasVerdicts {
+		why = "a source has the last recovery's own verdicts"
+	} else if record.GivesUp() {
+		why, err = r.Outdated(ctx, record)
+	}
+	if why == "" || err != nil {
+		return err
+	}
+	if r.isSigned(record) {
+		r.Log.Printf("WARNING: the record has been signed, so it stays as it is, though now %s. Keep the sources: they are the only evidence of what is lost", why)
+		return nil
+	}
+	if hasVerdicts {
+		ruling.AdoptQuarantine = entry.Hash{}
+		r.Ruling = &ruling
+	}
+	r.Record = nil
+	r.redraft(record, "since "+why)
+	return r.takeRuling()
+}
+
+// dropExcluded drops a draft whose head the answers exclude, which trustees refuse. An
+// earlier release may have left one.
+func (r *recovery) dropExcluded() error {
+	record := r.Record
+	if record == nil {
+		return nil
+	}
+	_, err := ceremony.NewReview(record, r.Chain)
+	if !errors.Is(err, trust.ErrExcluded) {
+		return nil
+	}
+	if r.isSigned(record) {
+		return fmt.Errorf("%s cannot get more signatures under this release: %w. If the trustees who have not signed it make a quorum, move it and its copies away, "+
+			"run this again, and have those trustees sign the new draft. Otherwise have the rest sign it with the release that drafted it, and give their copies with --signed",
+			r.path(RecordFile), trust.ErrExcluded)
+	}
+	r.Record = nil
+	r.redraft(record, "since the end of its head was never saved")
+	return r.takeRuling()
+}
+
+// dropUnsearched drops an unsigned draft whose ruling may revive a forgery that nobody has seen, before
+// keys at hand sign it. An earlier release may have left one. Trustees who sign apart have their own check.
+func (r *recovery) dropUnsearched() error {
+	record := r.Record
+	if record == nil || len(r.Signatures.AtHand) == 0 || record.Ruling.Reach() >= record.Head.Size && len(record.Lost) == 0 || r.isSigned(record) {
+		return nil
+	}
+	if d, err := r.readDecided(record); err == nil && d != nil && d.Searched && (d.SearchedLoss || len(record.Lost) == 0) {
+		return nil
+	}
+	r.Record = nil
+	r.redraft(record, "to look for forgeries that its ruling makes valid")
+	return r.takeRuling()
+}
+
+// isSigned reports whether any trustee is known to have signed a record.
+func (r *recovery) isSigned(record *trust.Record) bool {
+	return len(record.Signatures) > 0 || slices.ContainsFunc(r.copies(), func(s trust.Statement) bool { return s.Digest() == record.Digest() })
+}

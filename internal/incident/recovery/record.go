@@ -1,0 +1,180 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// readDraft sets Record to the one drafted before, unless nobody has signed it
+// and the options now ask for another.
+func (r *recovery) readDraft() error {
+	record, err := durable.Load(r.path(RecordFile), trust.ParseRecord)
+	if err != nil {
+		return err
+	}
+	if record != nil {
+		if err := r.checkDrafted(record); err != nil {
+			return err
+		}
+		what := r.changedOption(record)
+		// A signed record need not name an operator, whom a node can be given as KEY@EPOCH. So only a draft is held to them.
+		if what == "" && record.V2 && len(r.Operators) > 0 && !slices.Equal(r.Operators, record.Operators) {
+			what = "operators' keys"
+		}
+		if what == "" || r.isSigned(record) {
+			r.Record = record
+			return r.checkUnchanged(record)
+		}
+		r.redraft(record, "with the new "+what)
+	}
+	return r.takeRuling()
+}
+
+// redraft takes from an unsigned draft whatever the options leave out, for a new one. A cut must be given again.
+func (r *recovery) redraft(record *trust.Record, why string) {
+	r.Log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
+	config, pool := r.chosenKeys(record)
+	r.Config, r.Pool = &config, pool
+	if len(r.Operators) == 0 {
+		r.Operators = record.Operators
+	}
+	drafted := r.rulingOf(record)
+	r.Ruling = cmp.Or(r.Ruling, &drafted)
+	r.Irregular = cmp.Or(r.Irregular, r.Ruling.Irregular, drafted.Irregular)
+}
+
+// takeRuling gives the audit the ruling that the next draft is to have, and checks its keys.
+func (r *recovery) takeRuling() error {
+	r.Draft = audit.Draft{}
+	if r.Ruling != nil {
+		r.Draft = *r.Ruling
+	}
+	r.Draft.Irregular = cmp.Or(r.Irregular, r.Draft.Irregular)
+	_, _, err := r.checkNewKeys(nil)
+	return err
+}
+
+// certify turns an audit into a signed record and a seed.
+func (r *recovery) certify(ctx context.Context, result *examined, order *trust.Fence) (*certificate.Certificate, error) {
+	if refusal := result.Findings.Refusal; refusal != nil {
+		return nil, refusal
+	}
+	var recovered *state.State
+	if r.Record != nil {
+		recovered = openEpoch(result, r.Record)
+		if recovered.Root() != r.Record.StateRoot || result.Findings.QuarantineRoot != r.Record.QuarantineRoot {
+			return nil, fmt.Errorf("the roots in %s do not follow from the log, so it will not be used: find out who changed that file", r.path(RecordFile))
+		}
+	} else {
+		var err error
+		if recovered, err = r.draft(ctx, result, order); err != nil {
+			return nil, err
+		}
+		if err := r.approveRecord(); err != nil {
+			return nil, err
+		}
+	}
+	// A record that came back from the cosigners has no proofs with it.
+	proven := *r.Record
+	result.Prove(r.Chain.Current(), &proven)
+	chain, err := r.Chain.Extend(&proven)
+	if err != nil {
+		return nil, err
+	}
+	c, err := certificate.New(chain, result.Head.Tree, result.Replay.Quarantine)
+	if err != nil {
+		return nil, err
+	}
+	if result.Findings.Unlisted > 0 {
+		c.Quarantine, c.Unlisted = nil, result.Findings.Quarantined
+	}
+	opening, err := certificate.Opening(r.Record, c.Edge)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := chain.Current().Signer(r.LogKey)
+	if err != nil {
+		return nil, err
+	}
+	c.Checkpoint = signer.Sign(opening)
+	if note := result.Head.Note; note != nil && note.Tree == r.Record.Head {
+		c.Cosigned = note
+	}
+	return c, r.writeSeed(ctx, chain, result.Result, recovered, opening)
+}
+
+// draft sets Record, and returns the state that it certifies.
+func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fence) (*state.State, error) {
+	config, pool, err := r.checkNewKeys(result.Replay)
+	if err != nil {
+		return nil, err
+	}
+	record := r.Chain.Current().Draft(trust.Recovery, result.Tree(), order, result.answers)
+	record.Config, record.Pool, record.Ruling = config, pool, result.Findings.Ruling
+	record.V2, record.KeptIrregular = r.v2, uint64(result.Findings.Irregulars.Kept)
+	if record.V2 {
+		record.Operators = r.Operators
+	}
+	record.Adopted = r.Draft.AdoptQuarantine
+	for _, h := range result.Holes {
+		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
+	}
+	if result.IsCut {
+		for _, branch := range slices.Concat(result.Head.Abandoned(), audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
+			if !slices.Contains(record.Abandoned, branch) {
+				record.Abandoned = append(record.Abandoned, branch)
+			}
+		}
+	} else {
+		record.Unsaved = result.Head.Unsaved
+	}
+	record.Escrow = result.Head.Escrow
+	result.Prove(r.Chain.Current(), record)
+	recovered := openEpoch(result, record)
+	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
+	if record.VerdictIndex, err = audit.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
+		return nil, err
+	}
+	if err := r.checkRoom(len(record.Marshal())); err != nil {
+		return nil, err
+	}
+	// Trustees at hand have the report, and writes are stopped meanwhile.
+	if !r.trusteesAreAtHand() {
+		read := result.Head.Tree.NewReader().Entry
+		if record.Briefing, err = ceremony.Brief(result.Replay.Quarantine, result.Findings.Quarantined, read, recovered); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.keepUnsaved(ctx, result.Result, record); err != nil {
+		return nil, err
+	}
+	// An old draft goes first, so that a crash cannot pair it with this ruling.
+	if err := durable.Remove(r.path(RecordFile)); err != nil {
+		return nil, err
+	}
+	r.Record = record
+	if err := r.noteDraft(record, r.Draft); err != nil {
+		return nil, err
+	}
+	return recovered, r.write(decidedFile(record), result.decided)
+}
+
+func (r *recovery) trusteesAreAtHand() bool {
+	return len(r.Signatures.AtHand) >= r.Chain.Current().Config.TrusteeQuorum
+}
+
+func openEpoch(result *examined, record *trust.Record) *state.State {
+	txn := result.Replay.State.Begin()
+	rules.OpenEpoch(txn, record.Effect())
+	return txn.Commit()
+}

@@ -1,0 +1,80 @@
+package recovery_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/witness/clock"
+	"meridian.example/cadastre/rules"
+)
+
+func TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate(t *testing.T) {
+	s, in, _ := breakIn(t)
+	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: 1}
+	must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar"))))
+	s.save(in)
+	var mute atomic.Bool
+	mute.Store(true)
+	for _, w := range s.witnesses {
+		honest := *w.handler.Load()
+		w.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if mute.Load() && r.URL.Path == "/clock" {
+				panic(http.ErrAbortHandler)
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	s.options = s.attempt("second")
+	_, _ = s.refused(audit.NoQuorum)
+	mute.Store(false)
+	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
+		t.Errorf("the irregular changes are %+v", f.Irregulars)
+	}
+}
+
+// Liars deny the last round, and with some honest witnesses down, too few are left that show it.
+func TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint(t *testing.T) {
+	s, in, _ := breakIn(t)
+	// The witnesses' earlier checkpoints are all from before the expiry.
+	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
+	for !rules.HasLapsed(sale, time.Now()) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
+	s.save(in)
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
+	s.options = s.attempt("second")
+	if _, f := s.refused(audit.NoQuorum); f.Irregulars.Undated != 1 {
+		t.Errorf("the irregular changes are %+v", f.Irregulars)
+	}
+	s.options.Irregular = audit.Keep
+	s.recover()
+}
+
+func TestASaleIsDatedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
+	s, in, _ := breakIn(t)
+	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
+	for !rules.HasLapsed(sale, time.Now()) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
+	s.save(in)
+	credible := s.chain.Current().Config.Witnesses.Credible()
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses[credible:]...) // they missed the last round
+	intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/clock" {
+			time.Sleep(4 * cosigners.Grace)
+		}
+		return false
+	}, s.witnesses[:credible]...)
+	s.options = s.attempt("second")
+	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
+		t.Errorf("the irregular changes are %+v", f.Irregulars)
+	}
+}

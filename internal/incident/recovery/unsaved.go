@@ -1,0 +1,133 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/trust"
+)
+
+// A head may end in entries that only one mirror has. Trustees and witnesses take one record for each epoch,
+// so once they have this one, losing that mirror would leave no way on. Worse, the saved entries that share
+// a chunk with those could no longer be proven. So the recovery keeps a copy before anybody signs.
+
+const (
+	// unsavedDir is that copy, until the recovery is complete. Any draft may yet come back
+	// signed, so each further head has a copy of its own, with a number after this name.
+	unsavedDir = "unsaved"
+	// unsavedHeadFile, in a copy, says whose end it is.
+	unsavedHeadFile = "head"
+)
+
+// unsavedCopies lists the copies, and returns the place for one more.
+func (r *recovery) unsavedCopies() (dirs []string, next string) {
+	for next = r.path(unsavedDir); ; next = r.path(fmt.Sprint(unsavedDir, "-", len(dirs)+1)) {
+		if _, err := os.Stat(next); err != nil {
+			return dirs, next
+		}
+		dirs = append(dirs, next)
+	}
+}
+
+func (r *recovery) removeUnsaved() error {
+	dirs, _ := r.unsavedCopies()
+	for _, dir := range slices.Backward(dirs) { // so that a crash leaves no gap in their numbers
+		if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unsavedSpan returns the head's entries that a node may have supplied, and no quorum of mirrors is shown to hold.
+func (r *recovery) unsavedSpan(result *audit.Result) stitch.Span {
+	span := stitch.Span{First: result.SavedPrefix(r.Chain)}
+	span.End = span.First
+	for _, src := range result.Copies.Opened {
+		if src.Remote {
+			span.End = max(span.End, min(src.Size(), result.Head.Tree.Size()))
+		}
+	}
+	return span
+}
+
+// unsavedChunks lists the head's whole chunks that have any of those, but for chunks that are lost.
+func (r *recovery) unsavedChunks(result *audit.Result, lost merkle.Holes) (chunks []uint64) {
+	span, whole := r.unsavedSpan(result), result.Head.Tree.Size()/stitch.ChunkSize
+	for n := span.First / stitch.ChunkSize; span.Len() > 0 && n < whole && n*stitch.ChunkSize < span.End; n++ {
+		if hole, isLost := lost.Covering(n * stitch.ChunkSize); !isLost || hole.Level < stitch.ChunkLevel {
+			chunks = append(chunks, n)
+		}
+	}
+	return chunks
+}
+
+// keepUnsaved makes the copy for a record, if its head has such entries and no copy yet.
+func (r *recovery) keepUnsaved(ctx context.Context, result *audit.Result, record *trust.Record) error {
+	head := fmt.Appendf(nil, "%d %s\n", record.Head.Size, record.Head.Root)
+	dirs, next := r.unsavedCopies()
+	isKept := slices.ContainsFunc(dirs, func(dir string) bool {
+		of, _ := os.ReadFile(filepath.Join(dir, unsavedHeadFile)) // without it, another copy is made
+		return bytes.Equal(of, head)
+	})
+	if isKept || r.unsavedSpan(result).Len() == 0 {
+		return nil
+	}
+	dir, lost := r.path(unsavedDir+".partial"), provenlog.Lost(append(r.Chain.Records(0), record)...)
+	err := errors.Join(os.RemoveAll(dir), archive.Create(dir))
+	var kept *archive.Seed
+	if err == nil {
+		kept, err = headLog(ctx, result, lost, r.unsavedChunks(result, lost), dir)
+	}
+	if err = errors.Join(err, ctx.Err()); err == nil {
+		kept.Records = r.Chain.Files()
+		err = errors.Join(archive.WriteSeed(dir, *kept), durable.WriteFile(filepath.Join(dir, unsavedHeadFile), head, 0o644))
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("keeping the entries that only one mirror may have: %w", err), os.RemoveAll(dir))
+	}
+	return durable.Rename(dir, next)
+}
+
+// keepUnsavedOfOldDraft makes the copy for a draft of a release up to 0.6.0, which made none.
+func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
+	d, _ := r.readDecided(r.Record) // one that cannot be read counts as old
+	if dirs, _ := r.unsavedCopies(); len(dirs) > 0 || d != nil && d.SearchedLoss {
+		return
+	}
+	s, err := r.Pin(ctx, audit.Heard{}, r.Record)
+	if err == nil {
+		err = r.keepUnsaved(ctx, &audit.Result{Standing: s, Log: new(provenlog.Log)}, r.Record)
+	}
+	if err != nil {
+		r.Log.Printf("WARNING: the end of the record's head could not be copied, so keep every mirror's disk: %v", err)
+	}
+}
+
+// auditWithUnsaved is audit, with the copies as a last resort. They are no sources
+// otherwise, since they have no documents and would be reported for lacking them.
+func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*examined, error) {
+	result, err := r.audit(ctx, order)
+	refusal, _ := errors.AsType[*audit.Refusal](err)
+	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == audit.MissingEntries || refusal.Cause == audit.Scattered || refusal.Cause == audit.BadCut)
+	lacksEntries := err == nil && len(result.Findings.Missing) > 0
+	dirs, _ := r.unsavedCopies()
+	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {
+		return result, err
+	}
+	r.Log.Printf("the sources lack entries: adding %s", strings.Join(dirs, ", "))
+	r.Sources.Locations = slices.Concat(r.Sources.Locations, dirs)
+	return r.audit(ctx, order)
+}

@@ -1,0 +1,70 @@
+package report
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
+)
+
+func render(t *testing.T, f *audit.Findings) string {
+	t.Helper()
+	dir := t.TempDir()
+	if err := Write(dir, f); err != nil {
+		t.Fatal(err)
+	}
+	b, err := os.ReadFile(filepath.Join(dir, File))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(b)
+}
+
+func TestUsersTextStaysTextAmongThousandsOfDependents(t *testing.T) {
+	const markup = `<script>alert(1)</script><img src=x onerror="alert(2)">`
+	victim := entry.HolderID{1}
+	f := &audit.Findings{Holders: map[entry.HolderID]audit.Holder{victim: {Exists: true, Handle: markup, Name: markup}}}
+	f.Registry, f.Replayed, f.Head.Size = markup, true, 9000
+	f.Sources = []audit.SourceFinding{{Name: markup, Size: 9000, Agreed: 4321, Exact: true, Rewritten: true, Damaged: []stitch.Span{{}}}}
+	f.Quarantine = []audit.Change{{Index: 7, Class: verdict.Unauthorized, Fault: rules.NoAuthority, Says: markup}}
+	for i := range uint64(5000) {
+		f.Quarantine = append(f.Quarantine, audit.Change{
+			Index: 100 + i, Class: verdict.Dependent, Fault: rules.NoAuthority, ReliedOn: []uint64{7}, Causes: []uint64{7},
+			Op: "transfer", Says: "transfer from " + victim.Short(), Parties: []entry.HolderID{victim, {2}},
+		})
+	}
+	html := render(t, f)
+	if strings.Contains(html, "<script") || strings.Contains(html, "<img") || strings.Contains(html, "ZgotmplZ") {
+		t.Error("a user's markup reached the page")
+	}
+	for _, want := range []string{"&lt;script&gt;", "with <b>5,000</b> dependent", "from entry 4,321 of 9,000", ">5099<"} {
+		if !strings.Contains(html, want) {
+			t.Errorf("the page lacks %q", want)
+		}
+	}
+}
+
+func TestARefusalShowsTheWayOnAndClaimsNoCleanLog(t *testing.T) {
+	f := new(audit.Findings)
+	f.Refusal = &audit.Refusal{Reason: "24 witnesses answered", WayOn: "bring one more back"}
+	html := render(t, f)
+	if !strings.Contains(html, "bring one more back") || strings.Contains(html, "properly authorized") {
+		t.Errorf("the page of a refused audit is:\n%s", html)
+	}
+}
+
+func TestAnUnreadSourceIsNotDrawnAsTainted(t *testing.T) {
+	for unread, want := range map[string]bool{"": true, "the server answered 503": false} {
+		f := new(audit.Findings)
+		f.Sources = []audit.SourceFinding{{Name: "mirror", Size: 600, Unread: unread}}
+		if drawn := strings.Contains(render(t, f), `<rect class="tainted"`); drawn != want {
+			t.Errorf("with unread %q, it is drawn as tainted: %t", unread, drawn)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	// replicaPatience is how long a replica gets to catch up with the witnesses.
+	replicaPatience = 2 * time.Second
+	askAgainAfter   = 100 * time.Millisecond
+)
+
+// auditor returns what settles the head. It reads the mirrors by itself.
+func (j *Job) auditor(client *cosign.Client, chain *trust.Chain, next *trust.Config) *audit.Auditor {
+	locations := slices.Concat(j.Sources, chain.Current().Config.Replicas, next.Replicas)
+	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: audit.Sources{Locations: locations}}
+}
+
+// continueFrom delivers the fence order, and drafts a record with the head that
+// the answers settle.
+func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.Fence) (*trust.Record, error) {
+	fencing := cosigners.Fence(ctx, a.Client, a.Chain, order, nil)
+	s, unsaved, err := findHead(ctx, a, fencing.Hear)
+	if err != nil {
+		return nil, err
+	}
+	head := s.Tree()
+	if err := j.awaitReplica(ctx, head); err != nil {
+		return nil, err
+	}
+	// Every later head must extend this one, and whoever has just served its
+	// last entries may never do so again.
+	if err := unsaved.Write(j.Dir); err != nil {
+		return nil, err
+	}
+	epoch := j.Chain.Current()
+	record := epoch.Draft(trust.Upkeep, head, order, fencing.Answers())
+	record.Escrow = s.Head.Escrow
+	return record, addEvidence(epoch, record, s, unsaved)
+}
+
+// addEvidence gives a draft the unsigned lines by which a trustee checks its head.
+func addEvidence(epoch *trust.Epoch, record *trust.Record, s *audit.Standing, unsaved *tail.Tail) error {
+	s.Prove(epoch, record)
+	weight, err := epoch.CheckDraft(record)
+	if err != nil || !ceremony.LacksMirrors(&epoch.Config, record, weight) {
+		return err
+	}
+	first := max(unsaved.First, weight.Mirrored)
+	record.Briefing, err = ceremony.BriefEnding(s.Head.Tree, s.Head.SavedNote, first, unsaved.Entries[first-unsaved.First:])
+	return err
+}
+
+// renewEvidence mends a draft from disk that trustees would refuse for lack of those
+// lines. Its head and digest stay, since some trustees may have signed it.
+func (j *Job) renewEvidence(ctx context.Context, record *trust.Record) error {
+	epoch := j.Chain.Current()
+	if _, err := ceremony.NewReview(record, j.Chain); err == nil || epoch.CheckNext(record) != nil {
+		return nil // gather reports a record that is wrong in itself
+	}
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	reached, _, err := j.rollCall(ctx, client, &record.Config)
+	if err != nil {
+		return err
+	}
+	a := j.auditor(client, reached, &record.Config)
+	if tail.Exists(j.Dir) {
+		a.Sources.Locations = append(a.Sources.Locations, j.Dir)
+	}
+	s, err := a.Pin(ctx, cosigners.Fence(ctx, client, reached, record.Fence, nil).Hear(false), record)
+	if err != nil {
+		return err
+	}
+	unsaved, err := unsavedEnd(s, epoch)
+	if err != nil {
+		return err
+	}
+	return addEvidence(epoch, record, s, unsaved)
+}
+
+func unsavedEnd(s *audit.Standing, epoch *trust.Epoch) (*tail.Tail, error) {
+	return tail.Of(s.Head.Tree, max(s.Head.Saved, epoch.Record.Head.Size))
+}
+
+// findHead settles the head, and reads those of its entries that no quorum of
+// mirrors is known to hold.
+func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigners.Heard) (*audit.Standing, *tail.Tail, error) {
+	const wayOn = "run this again when more witnesses, mirrors and replicas are up, or with a copy of the log as --source. If the log key was misused, run cadastre recover"
+	s, err := a.Settle(ctx, hear)
+	if err != nil {
+		return nil, nil, err
+	}
+	if s.Refusal != nil {
+		return nil, nil, fmt.Errorf("%s: %s", s.Refusal.Reason, wayOn)
+	}
+	unsaved, err := unsavedEnd(s, a.Chain.Current())
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %s", err, wayOn)
+	}
+	return s, unsaved, nil
+}
+
+// awaitReplica checks that the replica could go on from head. Trustees sign one
+// record for an epoch, so one that cannot be used would get in a recovery's way.
+func (j *Job) awaitReplica(ctx context.Context, head checkpoint.Tree) error {
+	for deadline := time.Now().Add(replicaPatience); ; {
+		report, err := j.Replica.Report(ctx)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(report.Line, head) {
+			return nil
+		}
+		if time.Now().After(deadline) || !sleep.For(ctx, askAgainAfter) {
+			return fmt.Errorf("the witnesses' history ends at size %d with root %s, and the log of the replica %s does not: try another --replica, or run cadastre recover",
+				head.Size, head.Root, report.Name)
+		}
+	}
+}

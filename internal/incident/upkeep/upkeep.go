@@ -1,0 +1,237 @@
+// Package upkeep changes a running registry's log key, witnesses, mirrors,
+// trustees, replicas' URLs or version of the rules, by opening an epoch.
+//
+// The trustees sign twice: an order that fences the present epoch, and then a
+// record that holds the witnesses' answers to it and the new config. Writes stop
+// between the two, and reads go on. The record holds no state root, so upkeep
+// never vouches for a state that nobody audited.
+//
+// The replica that is asked may be in an intruder's hands already. So the head
+// comes from the witnesses' answers, as a recovery's does (head.go).
+//
+// Each statement is kept in a directory, so the work can wait for trustees who
+// are offline, and resumes after any interruption.
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+)
+
+// A Job is one change of config.
+type Job struct {
+	Dir   string
+	Chain *trust.Chain
+	// Edit turns a copy of the present config into the next.
+	// Its Rules become the newest version if every replica knows that.
+	Edit func(*trust.Config)
+	// RosterEpoch is the epoch whose roster Edit starts from, or 0.
+	RosterEpoch uint64
+	// NewestRules makes it an error if some replica does not.
+	NewestRules bool
+	// Sources are copies of the log, besides the replicas' and mirrors' URLs.
+	Sources  []string
+	Reason   string
+	Trustees ceremony.Signatures
+	Replica  *operator.Client
+	Log      *progress.Log
+}
+
+// The files in a job's directory.
+const (
+	fenceFile  = "fence"
+	sentFile   = "fence-sent"
+	recordFile = "record"
+	// TrustFile is for the trustees while they sign, and holds the new epoch at the end.
+	TrustFile = "trust"
+)
+
+// Run takes the job as far as it can, and returns the record once its epoch has
+// a saved checkpoint. The error is a *ceremony.Waiting while signatures are due.
+func Run(ctx context.Context, j Job) (*trust.Record, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := durable.MkdirAll(j.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := durable.Lock(j.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	record, err := durable.Load(j.path(recordFile), trust.ParseRecord)
+	if err != nil {
+		return nil, err
+	}
+	if record == nil {
+		record, err = j.draft(ctx)
+	} else {
+		err = j.resume(record)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if j.Chain.Epoch(record.Epoch) == nil {
+		if err := j.renewEvidence(ctx, record); err != nil {
+			return nil, fmt.Errorf("%s lacks what trustees need to check its head: %w", j.path(recordFile), err)
+		}
+		if err := j.keepDocuments(ctx, &record.Config); err != nil {
+			return nil, fmt.Errorf("writes stay stopped until the documents of the last entries are kept: %w", err)
+		}
+		if err := j.gather(record, recordFile); err != nil {
+			return nil, err
+		}
+	}
+	if j.Chain, err = j.Chain.Extend(record); err != nil {
+		return nil, err
+	}
+	if err := j.Replica.Upkeep(ctx, record); err != nil {
+		return nil, fmt.Errorf("writes stay stopped until this is run again and succeeds: %w", err)
+	}
+	j.dismiss(ctx, record.Epoch) // while the chain has their addresses
+	closed := &j.Chain.Epoch(record.Epoch - 1).Record.Config
+	j.Chain = j.Chain.WithAddresses(j.Chain.Addresses().Outlasting(closed, &record.Config))
+	if err := j.saveChain(); err != nil {
+		return nil, err
+	}
+	return record, j.dropDocuments(ctx, record.Epoch)
+}
+
+// dismiss tells the cosigners that an open epoch has dropped. A mirror that was told sooner
+// would refuse the old log key, with which the leader fetches what it feeds the new mirrors.
+func (j *Job) dismiss(ctx context.Context, epoch uint64) {
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	chain := j.Chain.UpTo(epoch)
+	cosigners.Dismiss(ctx, client, chain, j.Log.Printf)
+	for _, m := range cosigners.Dropped(chain, chain.Epoch(epoch-1).Config.Mirrors.Members) {
+		j.Log.Printf("keep the replaced mirror %s running until every replica and mirror logs that its archive is complete", m.Name)
+	}
+}
+
+func (j *Job) path(name string) string { return filepath.Join(j.Dir, name) }
+
+func (j *Job) saveChain() error {
+	return durable.WriteFile(j.path(TrustFile), j.Chain.Marshal(), 0o644)
+}
+
+func (j *Job) gather(s trust.Statement, name string) error {
+	return j.Trustees.Gather(s, j.Chain, j.path(name), j.path(TrustFile))
+}
+
+// resume takes up a job whose record is already drafted.
+func (j *Job) resume(record *trust.Record) error {
+	config := record.Config.Clone()
+	j.Edit(&config)
+	config.Rules = record.Config.Rules // settled when it was drafted
+	if j.NewestRules {
+		config.Rules = rules.Version
+	}
+	if record.Kind != trust.Upkeep || len(record.Config.Changes(&config)) > 0 {
+		return fmt.Errorf("%s holds another change than this one: finish that, then give a new --dir", j.Dir)
+	}
+	saved, err := durable.Load(j.path(TrustFile), trust.Parse)
+	if err != nil || saved == nil {
+		return err
+	}
+	return j.learn(saved.UpTo(record.Epoch-1).Records(0), saved.Records(record.Epoch-1))
+}
+
+// learn extends the chain, and drops the addresses that the earlier records replace.
+// Run does that for the job's own record, once its epoch is open.
+func (j *Job) learn(earlier, own []*trust.Record) error {
+	longer, err := j.Chain.Extend(earlier...)
+	if err != nil {
+		return err
+	}
+	j.Chain, err = longer.WithAddresses(longer.AddressesSince(j.Chain.Current().Number)).Extend(own...)
+	return err
+}
+
+// draft fences the present epoch, and returns the unsigned record of the next.
+func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
+	// An order that has its signatures may still be unsent, if the trustees signed the file itself.
+	sent, _ := durable.Load(j.path(sentFile), trust.ParseFence) // without it, the cosigners are only asked once more
+	isFenced := func() bool { return sent != nil && sent.Epoch >= j.Chain.Current().Number }
+	defer func() {
+		if err != nil && isFenced() {
+			err = fmt.Errorf("epoch %d is fenced, so writes have stopped: %w", sent.Epoch, err)
+		}
+	}()
+	report, err := j.Replica.Report(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := j.learn(report.Records, nil); err != nil {
+		return nil, err
+	}
+	epoch := j.Chain.Current()
+	config := epoch.Record.Config.Clone()
+	j.Edit(&config)
+	if config.Rules, err = j.rulesToName(ctx); err != nil {
+		return nil, err
+	}
+	// A fence cannot be undone, so first catch what would stop the record.
+	if err := j.check(&config, report); err != nil {
+		return nil, err
+	}
+	for _, change := range epoch.Record.Config.Changes(&config) {
+		j.Log.Printf("epoch %d: %s", epoch.Number+1, change)
+	}
+	client := cosign.NewClient(nil)
+	defer client.Close()
+	reached, roll, err := j.rollCall(ctx, client, &config)
+	if err != nil {
+		return nil, err
+	}
+	v2 := j.takesV2(ctx, roll)
+	// A node may fall silent after the fence of an upkeep that was only to change over. Writes must resume all the same.
+	if !isFenced() && v2 == epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
+		return nil, errors.New("nothing would change, so nothing was done")
+	}
+	auditor := j.auditor(client, reached, &config)
+	if err := auditor.Sources.Check(); err != nil {
+		return nil, err
+	}
+	order, err := durable.Load(j.path(fenceFile), trust.ParseFence)
+	if err != nil {
+		return nil, err
+	}
+	if order == nil || order.Record != epoch.Digest {
+		order = epoch.Fence(cmp.Or(j.Reason, "upkeep"))
+	}
+	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
+	if sent == nil || sent.Digest() != order.Digest() {
+		if _, _, err := findHead(ctx, auditor, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
+			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
+		}
+	}
+	if err := j.saveChain(); err != nil {
+		return nil, err
+	}
+	if err := j.gather(order, fenceFile); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(j.path(sentFile), order.Marshal(), 0o644); err != nil {
+		return nil, err
+	}
+	sent = order
+	record, err := j.continueFrom(ctx, auditor, order)
+	if err != nil {
+		return nil, err
+	}
+	record.V2, record.Config = v2, config
+	return record, nil
+}
