@@ -15,7 +15,6 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/state"
 )
 
@@ -68,7 +67,9 @@ That none was left out is not proven. The dates are asked of the witnesses.`,
 			if err != nil {
 				return err
 			}
-			addDates(cmd.Context(), c, h)
+			dates := snapshots.NewReader()
+			defer dates.Close()
+			addDates(cmd.Context(), dates, c, h)
 			return output(cmd, h, func(w io.Writer) { printHistory(w, h) })
 		},
 	}
@@ -104,7 +105,8 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 	items := []history.Item{}
 	tracer := c.NewTracer()
 	var epoch uint64
-	dated := true
+	dates := snapshots.NewReader()
+	defer dates.Close()
 	for listed := 0; ; {
 		h, err := c.History(cmd.Context(), subject, before, min(limit-listed, history.MaxLimit))
 		if err != nil {
@@ -115,7 +117,7 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 		}
 		epoch = h.Checkpoint.Epoch
 		addCauses(cmd, tracer, h)
-		dated = dated && addDates(cmd.Context(), c, h) // silent witnesses are waited for once
+		addDates(cmd.Context(), dates, c, h)
 		first := listed == 0
 		before, listed = h.Next, listed+len(h.Items)
 		last := before == 0 || listed >= limit
@@ -136,19 +138,14 @@ func listHistory(cmd *cobra.Command, c *client.Client, subject history.Subject, 
 	}
 }
 
-// addDates reports whether enough witnesses answered about every entry.
-func addDates(ctx context.Context, c *client.Client, h *history.History) bool {
+func addDates(ctx context.Context, dates *snapshots.Reader, c *client.Client, h *history.History) {
 	indexes := make([]uint64, len(h.Items))
 	for i, item := range h.Items {
 		indexes[i] = item.Index
 	}
-	witnesses := cosign.NewClient(nil)
-	defer witnesses.Close()
-	periods := snapshots.Periods(ctx, witnesses, c.Chain(), indexes)
-	for i, period := range periods {
+	for i, period := range dates.Periods(ctx, c.Chain(), indexes) {
 		h.Items[i].Logged = period
 	}
-	return len(periods) == len(indexes)
 }
 
 // addCauses follows each change that relied on others back to its root causes.

@@ -166,6 +166,12 @@ func (b *Brackets) unsavedUntil() time.Time {
 // Sure returns a period that the log key and the liars together cannot move off the entry.
 func (b *Brackets) Sure() Period { return between(b.unsavedUntil(), b.SeenBy()) }
 
+// SureOnAnyBranch is Sure for marks that may be of other histories. The honest witnesses
+// that the log key left out of a quorum and led onto one are, with the liars, still short of a quorum.
+func (b *Brackets) SureOnAnyBranch() Period {
+	return between(b.unsavedUntil(), timeOf(smallest(b.group.Quorum, b.next, secondOf)))
+}
+
 // between widens the start where the first witnesses saw an entry well before a quorum did.
 func between(after, before time.Time) Period {
 	if !before.IsZero() && after.After(before) {
