@@ -241,6 +241,41 @@ func TestNoUndoneTransferExcusesTheNextTheft(t *testing.T) {
 	}
 }
 
+func TestARunningWatchFlagsATheftOfNumbersWhoseSaleItSawUndone(t *testing.T) {
+	inBothKinds(t, func(t *testing.T, s *scene) {
+		s.void(s.Do(s.add("intruder", entry.AllRoles), "ALICE"))
+		sale := s.void(s.log(s.Change(s.sale("10.1.5.0/24"), "intruder", "THIEF", "registrar")))
+		var want, foreign []entry.ID
+		enough := errors.New("enough")
+		s.options.Once = false
+		err := s.follow(func(e Event) error {
+			if e.ID == sale && !e.Revised {
+				s.recover()
+				want = []entry.ID{s.editBy("intruder"), s.stealUnnamed("10.1.5.0/24"), s.editBy("ALICE")}
+			} else if e.Foreign && e.Reason != "sold-numbers" {
+				foreign = append(foreign, e.ID)
+			} else if want != nil && e.ID == want[2] {
+				return enough
+			}
+			return nil
+		})
+		if !errors.Is(err, enough) || !slices.Equal(foreign, want[:2]) {
+			t.Errorf("foreign are %v, want %v: %v", foreign, want[:2], err)
+		}
+	})
+}
+
+func TestAKeyThatStemsFromABelievedOneFallsWithIt(t *testing.T) {
+	s := newScene(t)
+	s.void(s.Do(s.add("first", entry.AllRoles), "ALICE"))
+	s.startAfresh()
+	s.void(s.Do(s.add("second", entry.AllRoles), "first"))
+	s.wantForeign()
+	s.recover()
+	s.editBy("ALICE")
+	s.wantForeign(s.editBy("first"), s.editBy("second"))
+}
+
 func TestASaleThatARecoveryKeepsStaysASale(t *testing.T) {
 	s := newScene(t)
 	s.Do(s.sale("10.1.5.0/24"), deal...)

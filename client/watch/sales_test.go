@@ -64,12 +64,35 @@ func TestASaleThatCanNoLongerApplyIsFlaggedAndItsNumbersFollowed(t *testing.T) {
 					resale := s.resell("10.1.5.0/24")
 					events := s.events()
 					sold, resold := events[len(events)-2], events[len(events)-1]
-					if sold.ID != sale.ID() || !sold.Confirm || sold.Foreign != (name == "signed before a recovery") || resold.ID != resale || !resold.Foreign {
+					if sold.ID != sale.ID() || !sold.Confirm || sold.Foreign != (name == "signed before a recovery") || resold.ID != resale || !resold.Foreign || !resold.Flagged() {
 						t.Errorf("it printed %v", events)
 					}
 				})
 			}
 		}
+	}
+}
+
+// The rules refuse such a sale, since the order's stamp outranks it. The watch leaves that to the holder.
+func TestAResaleThatWasDraftedWithAnOrderedPurchaseIsToConfirm(t *testing.T) {
+	s := newScene(t)
+	purchase := s.Change(s.purchase("10.2.5.0/24"), append([]string{"ALICE", "THIEF"}, trustees...)...)
+	sale := s.stamped(entry.Stamp{Seq: 1}, s.sale("10.2.5.0/25"), deal...)
+	s.save(purchase)
+	s.log(sale)
+	s.want("flagged", Event.Flagged, []entry.ID{purchase.ID(), sale.ID(), s.resell("10.2.5.0/25")})
+}
+
+func TestAnOrderThatTheHolderSignedTooIsNotForeignThoughItWithdrewIt(t *testing.T) {
+	s := newScene(t)
+	order := s.Change(s.sale("10.1.5.0/24"), append([]string{"ALICE"}, trustees...)...)
+	s.Do(&entry.Withdraw{Holder: s.alice, Transfer: order.ID()}, "ALICE")
+	s.Do(order.Op, deal...)
+	s.Do(s.purchase("10.1.5.0/24"), deal...)
+	s.wantForeign()
+	s.save(order)
+	if e := s.wantForeign()[0]; !e.Order || !e.Confirm {
+		t.Errorf("the order is %v", e)
 	}
 }
 
@@ -129,6 +152,19 @@ func TestASaleByAContactThatCannotSellIsForeign(t *testing.T) {
 	}
 }
 
+// A position with no keys believes the list, so the sale is not foreign. It is put to the holder all the same.
+func TestASaleUnderAFalseThresholdThatIsBelievedIsStillFlagged(t *testing.T) {
+	s := newScene(t)
+	s.Do(s.add("clerk", entry.RoleTransfer), "ALICE")
+	s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+	s.events()
+	s.position.Keys = ""
+	sale := s.Change(s.sale("10.1.5.0/24"), "clerk", "THIEF", "registrar")
+	s.Forge(s.Change(s.need(entry.RoleTransfer, 1), "ALICE"), sale)
+	s.want("flagged", Event.Flagged, []entry.ID{sale.ID(), s.resell("10.1.5.0/24")})
+	s.wantWarning("the position has no keys")
+}
+
 func TestAnOrderIsMarkedAsOne(t *testing.T) {
 	s := newScene(t)
 	order := s.Do(s.sale("10.1.5.0/24"), append(trustees, "THIEF", "registrar")...)
@@ -177,8 +213,10 @@ func TestAWatchOfTheWholeLogSeesAForgeryOnNumbersThatWereSoldAfterIt(t *testing.
 	s := newScene(t)
 	forged := s.log(s.Change(&entry.Transfer{From: entry.Pool, To: s.thief, Range: block("10.1.5.0/24")}, "THIEF", "registrar"))
 	s.Do(s.sale("10.1.5.0/24"), deal...)
-	s.position = Position{Next: 1}
-	s.wantForeign(forged)
+	stopped := s.position
+	for _, s.position = range []Position{{Next: stopped.Next}, stopped, {Next: 1}} {
+		s.wantForeign(forged)
+	}
 }
 
 func TestAWatchOfThePoolAccusesNoBuyerAndFollowsNumbersThatAreAdded(t *testing.T) {
