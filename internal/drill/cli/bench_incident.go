@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +58,7 @@ func benchIncidentCommand() *cobra.Command {
 	flags.Uint64Var(&f.PreparedAgo, "prepared-ago", 100_000, "like --prepared, but this many `changes` before the end, and at most half of them")
 	flags.StringVar(&f.Order, "order", rehearsal.FenceFirst, "the order of work: fence-first, or check-first, in which the trustees audit before the fence too")
 	flags.IntVar(&f.Replicas, "replicas", 1, "how many new replicas start; each goes on to copy the log")
+	flags.DurationVar(&f.WatchLimit, "watch-limit", 3*time.Minute, "stop the member's watch after this long; 0 for never")
 	flags.StringVar(&f.Binary, "cadastre", "", "the cadastre program to run, such as an earlier release's")
 	flags.StringVar(&f.operatorMachine, "operator-machine", "8:32", "the operator's `CORES:GIB`")
 	flags.StringVar(&f.trusteeMachine, "trustee-machine", "4:12", "each trustee's `CORES:GIB`")
@@ -125,6 +127,9 @@ func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
 	}
 	_ = table.Flush()
 	fmt.Fprintf(w, "\nOf %d verdicts, %d are wrong.\n", r.Quarantined, r.WrongVerdicts)
+	if r.WatchGivenUp {
+		fmt.Fprintln(w, "The member's watch was stopped unfinished, so it needs more than it pulled.")
+	}
 	if r.SharedCores {
 		fmt.Fprintln(w, "This machine has too few cores, so parties shared some.")
 	}

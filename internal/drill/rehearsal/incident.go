@@ -2,10 +2,12 @@ package rehearsal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"runtime/debug"
 	"slices"
@@ -36,6 +38,8 @@ type IncidentOptions struct {
 	PreparedAgo uint64
 	// Replicas is how many new ones start.
 	Replicas int
+	// WatchLimit, unless 0, is when the member gives up.
+	WatchLimit time.Duration
 
 	Operator, Member Means
 	Trustees         [history.TrusteeQuorum]Means
@@ -57,6 +61,8 @@ type IncidentResult struct {
 	// Steps add up to Seconds. The clock has stopped for those Afterwards.
 	Steps      []StepResult `json:"steps"`
 	Afterwards []StepResult `json:"afterwards"`
+	// WatchGivenUp says that the member's watch was stopped at its limit, and would have pulled more.
+	WatchGivenUp bool `json:"watch_given_up"`
 
 	Order       string `json:"order"`
 	Prepared    bool   `json:"prepared"`
@@ -79,8 +85,8 @@ type StepResult struct {
 // An incident is a recovery by the runbook, with each party on a machine of its own.
 type incident struct {
 	*run
-	Order  string
-	result IncidentResult
+	options IncidentOptions
+	result  IncidentResult
 
 	operator, member *party
 	trustees         []*party
@@ -121,13 +127,13 @@ func RunIncident(ctx context.Context, o IncidentOptions) (*IncidentResult, error
 			cmd.Args = append(cmd.Args, "--operator", operator)
 		}
 	}}
-	in := &incident{run: r, Order: o.Order, seen: expected.Head.Size, result: IncidentResult{
+	in := &incident{run: r, options: o, seen: expected.Head.Size, result: IncidentResult{
 		Order: o.Order, Prepared: o.Prepared, NewChanges: expected.Changes, Changes: expected.Changes, Records: expected.Census.Records, Attack: expected.Attack,
 	}}
 	if o.Prepared {
 		in.result.NewChanges = min(o.PreparedAgo, expected.Changes/2)
 	}
-	if err := r.stage(ctx, func(ctx context.Context) error { return in.perform(ctx, o) }); err != nil {
+	if err := r.stage(ctx, in.perform); err != nil {
 		return nil, err
 	}
 	return &in.result, in.sumUp()
@@ -142,11 +148,11 @@ func (in *incident) parties() []*party {
 // readers are the parties whose work the clock waits for.
 func (in *incident) readers() []*party { return append([]*party{in.operator}, in.trustees...) }
 
-func (in *incident) perform(ctx context.Context, o IncidentOptions) (err error) {
-	if err := in.cast(o); err != nil {
+func (in *incident) perform(ctx context.Context) (err error) {
+	if err := in.cast(in.options); err != nil {
 		return err
 	}
-	if o.Prepared {
+	if in.options.Prepared {
 		if err := in.prepare(ctx); err != nil {
 			return err
 		}
@@ -267,7 +273,12 @@ func (in *incident) watch(ctx context.Context) error {
 	args := append([]string{"watch", in.expected.Bystander(), "--once", "--json", "--trust", p.trust(), "--from", strconv.FormatUint(in.seen, 10)},
 		repeated("--replica", p.replicas...)...)
 	var out bytes.Buffer
-	if err := p.cadastre(ctx, &out, args...); err != nil {
+	limited, cancel := context.WithTimeout(ctx, cmp.Or(in.options.WatchLimit, math.MaxInt64))
+	defer cancel()
+	if err := p.cadastre(limited, &out, args...); err != nil {
+		if in.result.WatchGivenUp = limited.Err() != nil; in.result.WatchGivenUp {
+			return ctx.Err()
+		}
 		return err
 	}
 	recoveries := 0

@@ -1,10 +1,16 @@
 package rehearsal
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/testenv"
@@ -27,6 +33,16 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 		}
 		if r.NewBytes == 0 || (r.NewBytes < r.LogBytes) != o.Prepared {
 			t.Errorf("%s: %d of the log's %d bytes count as new", o.Order, r.NewBytes, r.LogBytes)
+		}
+		copies, err := os.ReadFile(filepath.Join(o.Dir.Scratch(), "operator", "audit", "seed", "copies"))
+		nodes, loadErr := cluster.Load(cluster.Options{Dir: o.Dir.Scratch()})
+		if err := errors.Join(err, loadErr); err != nil {
+			t.Fatal(err)
+		}
+		for _, location := range strings.Fields(string(copies)) {
+			if archive.IsURL(location) && !slices.ContainsFunc(nodes.Mirrors, func(n *cluster.Node) bool { return n.URL == location }) {
+				t.Errorf("%s: the replica was sent to %s for the log, which counts as the operator's bytes", o.Order, location)
+			}
 		}
 		for _, p := range r.Parties {
 			// Nobody checks a change without its signature, which does not compress.

@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/sleep"
 )
@@ -33,7 +35,7 @@ type step struct {
 // runbook is all that the clock times. Each step uses only what the manual tells its party to do.
 func (in *incident) runbook() []step {
 	auditors := []*party{in.operator}
-	if in.Order == CheckFirst {
+	if in.options.Order == CheckFirst {
 		auditors = append(auditors, in.trustees...)
 	}
 	steps := []step{{"audit", each(auditors, in.audit)}}
@@ -157,5 +159,23 @@ func (in *incident) sign(ctx context.Context, p *party, verb, name string, flags
 }
 
 func (in *incident) serve(ctx context.Context) error {
+	if err := in.nameTheRealMirrors(); err != nil {
+		return err
+	}
 	return in.serveAgain(ctx, in.attempt, func() float64 { return 0 })
+}
+
+// nameTheRealMirrors edits the seed's list of copies, as an operator may. It has the
+// mirrors as the operator reaches them, so the replicas would fill up over that link.
+func (in *incident) nameTheRealMirrors() error {
+	path := filepath.Join(in.operator.dir(), audit.SeedDir, "copies")
+	copies, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var moves []string
+	for _, n := range in.cluster.Mirrors {
+		moves = append(moves, in.operator.cosigners[n.Name]+"\n", n.URL+"\n")
+	}
+	return durable.WriteFile(path, []byte(strings.NewReplacer(moves...).Replace(string(copies))), 0o644)
 }
