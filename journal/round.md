@@ -47,7 +47,8 @@ a round took 620 to 700 ms, and the runs show causes and not final figures. "Sit
   The client slept 250 ms, asked one other replica, and only then gave its own 300 ms. If the other was frozen too, that took a second more. It now asks both at once, and a third after 150 ms.
   The change to 250 ms by itself was not seen to gain: by arithmetic it is needed for writes that are sent just after the freeze.
 
-FINAL
+On an idle machine, in turn with 0.7.0, the slowest of 36 runs with a fault took 1.86 s ([figures](../docs/figures.md#five-replicas)). The sum 2D + W + E gives 1.85 for rounds of 625 ms,
+so nothing is left to gain but from E or from overlapping rounds. The margin is 140 ms, which a machine as starved as the one above uses up. With no fault the slowest is 1.3 s, where 0.7.0 has 0.55.
 
 ## The pace
 
@@ -60,7 +61,7 @@ The peak is 150,000 lookups and 2,000 updates a second on 4 million records, wit
 | 100 | 94, 88, 89 | 159, 145, 146 | 42, 1.7, 1.3 | 383, 80, 51 | 0.9 |
 | 50 | 64, 63, 62 | 99, 104, 95 | 4.1, 8.0, 2.8 | 127, 132, 62 | 1.6 |
 
-The high p99 at 200 ms has no known cause. On a shared machine with 8,000 records, the new round gave 289 / 549 ms at 500, 154 / 274 at 200, 96 / 177 at 100, 66 / 116 at 50 and 55 / 117 at 10.
+The high p99 at 200 ms is not of the pace: those runs, and the second of 0.7.0, came every 72,000 entries. See [below](#the-stall-at-a-chunks-end). On a shared machine with 8,000 records, the new round gave 289 / 549 ms at 500, 154 / 274 at 200, 96 / 177 at 100, 66 / 116 at 50 and 55 / 117 at 10.
 So the two further steps cost near cosigners next to nothing, and an update takes about 38 ms and half the interval.
 
 **75 ms was chosen**, as the longest that gives a p50 under 80 ms. It costs:
@@ -74,3 +75,9 @@ So the two further steps cost near cosigners next to nothing, and an update take
 | A check of seals | The upper levels of the trie are hashed once a seal. For even traffic on 4 million records that is about 17 hashes a change where it was 14, by arithmetic. A trial on the busy machine was all noise. |
 
 Epochs of the old kind keep 500 ms. A witness of 0.7.0 keeps its last 3,600 checkpoints and reports its last 8, however quickly they came, so dates and floors would suffer.
+
+## The stall at a chunk's end
+
+Some runs had updates of 600 to 1,200 ms, in both releases. A trace put the slow rounds just after a multiple of 65,536 entries. There every replica and mirror adds the chunk to its last segment,
+by copying that whole file, here 270 MB of imported data, and syncing it once. On one machine eight do so to one disk, and every round's small syncs wait behind them.
+At the peak that is every 33 s, so it sets the p99.
