@@ -30,6 +30,19 @@ Paxos has acceptors promise a number first, but a liar can claim any promise. So
 beyond one above what any quorum shows, and m+2 beats all of it. The three offers run in the background, 3 s after the election, unless an operator is waiting.
 
 `TestNoLeaderGoesBackBehindAConfirmedEdit` runs 480 leaders, each from any Raft log that ever was, with two liars and two witnesses down of seven.
+It fails if a leader confirms at m+1, and if it goes straight to m+2.
+
+## What a failover pays
+
+`bench serve` with the leader killed, 7 witnesses 250 ms away and mirrors 100 ms away, on 32 cores with a load average of about 135. The slowest update of each run, in 15 runs of each build in turn:
+
+| Build | Least | Median | Worst three |
+|---|---|---|---|
+| Before | 1,450 ms | 1,663 ms | 1,802, 2,023, 2,032 ms |
+| With a hold in force | 1,507 ms | 1,737 ms | 2,490, 2,605, 2,654 ms |
+
+The worst three are unexplained. In 14 more runs, of a build that logged it, a new leader waited at most 1 ms for the list after its first quorum, and the slowest
+updates took 1,450 to 2,023 ms. So there is no further trip, but the tail wants measuring on a quiet machine.
 
 ## Raft keeps a copy
 
