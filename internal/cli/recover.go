@@ -87,7 +87,7 @@ if the epoch is open but a replica did not take its seed.`,
 	flags.BoolVar(&f.wait, "wait", false, "do not exit for the trustees' signatures, but go on as their copies appear in DIR/"+inboxDir)
 	// --fence-anyway stops an intruder's writes at once. It is off because honest writes then stay stopped until
 	// the ruling is right and enough cosigners are up. Turn it on while forgeries go on. See journal/bugs/core-stock-and-offline-block-recovery.md.
-	flags.BoolVar(&f.fenceAnyway, "fence-anyway", false, "stop writes at once, even if the ruling is untried, or the cosigners or the disk would not do to finish")
+	flags.BoolVar(&f.fenceAnyway, "fence-anyway", false, "stop writes at once, and only then try the ruling, the next epoch's cosigners and the disk")
 	cmd.MarkFlagsOneRequired("log-key", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "new-keys")
 	cmd.MarkFlagsMutuallyExclusive("roster", "pool-key")

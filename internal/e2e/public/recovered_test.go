@@ -77,8 +77,16 @@ func TestVictimsOfARecoveryThatWasOvertakenGetTheirNotices(t *testing.T) {
 	r := newScene(site.FoundSmall(t))
 	_, sold := r.rob()
 	r.StopReplicas()
+	args := []string{"--source", r.Disk, "--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.buyer.key.Public(), sold))}
+	// The mirrors fail between the draft and its signatures, so the record's epoch never opens.
+	apart := append([]string{"recover", "--trust", r.Trust, "--dir", r.AuditDir, "--log-key", r.NewLogKey, "--pool-key", r.NewPoolKey}, args...)
+	r.JSON(3, apart...)
+	for _, key := range r.Keys.Trustees[:3] {
+		r.JSON(0, "trustee", "sign", filepath.Join(r.AuditDir, "fence"), "--trust", r.Trust, "--key", key, "--yes")
+	}
+	r.JSON(3, apart...)
 	r.Check(r.Stop(r.Mirrors[1:]...))
-	r.Recover(2, "--source", r.Disk, "--fence-anyway", "--ruling", r.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, r.buyer.key.Public(), sold)))
+	r.Recover(2, args...)
 	seed := filepath.Join(r.AuditDir, "seed.partial")
 	r.Check(r.Start(t.Context(), r.Mirrors[1:]...))
 	r.NewAttempt("second")

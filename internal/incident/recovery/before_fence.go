@@ -18,6 +18,7 @@ import (
 
 // tryAll tries what could stop the record, or keep its epoch from opening. A fence cannot be lifted, and
 // trustees sign one record for an epoch. So each run calls it before it drafts either, or sends the fence.
+// FenceAnyway lets the fence go first, and spares the record nothing.
 func (r *recovery) tryAll(ctx context.Context) error {
 	if r.hasTried {
 		return nil
@@ -105,24 +106,26 @@ func (r *recovery) callRoll(ctx context.Context, next *trust.Config) error {
 	roll := cosigners.CallRoll(ctx, r.Client, r.Chain, next)
 	short := roll.Witnesses.AwaitQuorum(0)
 	sameKey := func(a, b trust.Cosigner) bool { return a.Key == b.Key }
-	switch {
-	case short == nil:
+	// The same witnesses' answers to the fence add up over runs, and no record is drafted without a quorum of those.
+	// While too few of them are up, a fence stops no writes.
+	writesAreStopped := short != nil && slices.EqualFunc(next.Witnesses.Members, now.Config.Witnesses.Members, sameKey)
+	if short == nil || writesAreStopped {
 		short = roll.Mirrors.AwaitQuorum(0)
-	case slices.EqualFunc(next.Witnesses.Members, now.Config.Witnesses.Members, sameKey):
-		short = nil // Their answers to the fence add up over runs, and no record is drafted without a quorum of those.
 	}
 	// A question that was cut short looks like one that nobody answered.
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if short != nil && !r.FenceAnyway {
-		return &audit.Refusal{
-			Cause: audit.NoQuorum, Reason: "no record was drafted, since " + short.Error(),
-			WayOn: "Start those that are down, or replace them with --roster, and run again. " + orFenceAnyway,
-		}
-	}
 	if short != nil {
-		r.Log.Printf("WARNING: sign no record until more are up, since %v", short)
+		r.cannotOpen = &audit.Refusal{
+			Cause: audit.NoQuorum, Reason: "no record was drafted, since " + short.Error(),
+			WayOn: "Start those that are down, or replace them with --roster, and run again.",
+		}
+		if !r.FenceAnyway && !writesAreStopped {
+			r.cannotOpen.WayOn += " " + orFenceAnyway
+			return r.cannotOpen
+		}
+		r.Log.Printf("WARNING: no record can be drafted until more are up, since %v", short)
 	}
 	if r.v2 = now.Record.V2; r.v2 {
 		return nil

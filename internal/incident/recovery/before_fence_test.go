@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -94,6 +95,34 @@ func TestNoFenceOrRecordIsDraftedForAnEpochWhoseMirrorsCouldNotOpenIt(t *testing
 	next.Mirrors.Members, next.Mirrors.Quorum = next.Mirrors.Members[:1], 1
 	s.options.Config = &next
 	s.recover()
+}
+
+func TestFencingAnywayBindsTheTrusteesToNoRecordThatCouldNotOpen(t *testing.T) {
+	s := start(t, history.Standard)
+	setDown(true, s.mirrors[1:]...)
+	s.options.FenceAnyway = true
+	if refusal, _ := s.refused(audit.NoQuorum); !strings.Contains(refusal.Reason, "1 of the 2 cosigners") || s.fenced() == 0 {
+		t.Fatalf("%d are fenced: %v", s.fenced(), refusal)
+	}
+	if _, err := os.Stat(s.file(recovery.RecordFile)); err == nil {
+		t.Fatal("a record was drafted")
+	}
+	setDown(false, s.mirrors[1:]...)
+	s.recover()
+}
+
+func TestAnswersThatAddUpOverRunsDraftNoRecordForMirrorsThatAreGone(t *testing.T) {
+	s := start(t, history.Standard)
+	setDown(true, s.witnesses[20:]...)
+	_, _ = s.refused(audit.NoQuorum)
+	setDown(false, s.witnesses[20:]...)
+	setDown(true, slices.Concat(s.witnesses[:20], s.mirrors[1:])...)
+	if refusal, _ := s.refused(audit.NoQuorum); !strings.Contains(refusal.Reason, "1 of the 2 cosigners") {
+		t.Fatal(refusal)
+	}
+	if _, err := os.Stat(s.file(recovery.RecordFile)); err == nil {
+		t.Fatal("a record was drafted")
+	}
 }
 
 func TestADiskWithNoRoomForTheSeedFencesNothing(t *testing.T) {

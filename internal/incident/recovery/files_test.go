@@ -44,8 +44,7 @@ func (s *scene) stopAt(step string) {
 
 func TestADamagedFileOfAnUnfinishedRecoveryIsWrittenAgain(t *testing.T) {
 	s := start(t, history.Standard)
-	setDown(true, s.mirrors...)
-	s.options.FenceAnyway = true
+	failAfterRollCall(s.mirrors...)
 	s.stopAt("opening epoch")
 	names := []string{"certificate.partial", "seed.sums", recovery.RecordFile, recovery.FenceFile, recovery.TrustFile}
 	s.check(fs.WalkDir(os.DirFS(s.options.Dir), "seed.partial", func(name string, d fs.DirEntry, err error) error {

@@ -122,6 +122,8 @@ type recovery struct {
 	returned []trust.Statement
 	// hasTried says that this run has called tryAll, and v2 that it then chose a record of version 2.
 	hasTried, v2 bool
+	// cannotOpen is why the roll call allows no record, or nil.
+	cannotOpen *audit.Refusal
 	// examined is this run's audit, if it has led to a seed.
 	examined *audit.Result
 }
@@ -337,6 +339,7 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 	done := &examined{Result: result, answers: given, decided: marshalDecided(result.Findings)}
 	if r.Record == nil {
 		r.checkRivalHeads(ctx, done)
+		result.Findings.Refusal = cmp.Or(result.Findings.Refusal, r.cannotOpen)
 	}
 	return done, nil
 }

@@ -51,13 +51,15 @@ type node struct {
 	witness *witness.Witness
 	handler atomic.Pointer[http.Handler]
 	down    atomic.Bool
+	// answersRoll exempts the roll call from down.
+	answersRoll atomic.Bool
 }
 
 func (n *node) serve(h http.Handler) { n.handler.Store(&h) }
 
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h := n.handler.Load()
-	if h == nil || n.down.Load() {
+	if h == nil || n.down.Load() && (!n.answersRoll.Load() || !r.URL.Query().Has(cosign.ProbeParameter)) {
 		panic(http.ErrAbortHandler)
 	}
 	(*h).ServeHTTP(w, r)
@@ -66,6 +68,15 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func setDown(down bool, nodes ...*node) {
 	for _, n := range nodes {
 		n.down.Store(down)
+		n.answersRoll.Store(false)
+	}
+}
+
+// failAfterRollCall has nodes say that they are up for the next epoch, and answer nothing else.
+func failAfterRollCall(nodes ...*node) {
+	for _, n := range nodes {
+		n.down.Store(true)
+		n.answersRoll.Store(true)
 	}
 }
 

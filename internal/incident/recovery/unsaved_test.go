@@ -59,9 +59,8 @@ func TestASignedRecordOutlivesTheOneMirrorThatHadItsLastRound(t *testing.T) {
 
 func TestAnOpeningOutlivesTheOneMirrorThatHadItsLastWholeChunk(t *testing.T) {
 	s, open := atOneMirror(t, true)
-	setDown(true, s.mirrors[1:]...)
+	failAfterRollCall(s.mirrors[1:]...)
 	patience := s.options.Patience
-	s.options.FenceAnyway = true
 	s.options.Patience = 3 * time.Second
 	_, _ = s.refused(audit.NoQuorum) // once the witnesses have been shown the record
 	setDown(true, s.mirrors[0])
@@ -167,9 +166,8 @@ func (s *scene) keepsWhole(saved round) {
 
 // withoutHonestMirrors has the mirrors that hold the saved round down and skipped.
 func (s *scene) withoutHonestMirrors() {
-	setDown(true, s.mirrors[1:]...)
+	failAfterRollCall(s.mirrors[1:]...)
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
-	s.options.FenceAnyway = true
 }
 
 func TestASavedRoundThatOnlyOneHonestMirrorHasIsKept(t *testing.T) {
