@@ -81,3 +81,5 @@ Epochs of the old kind keep 500 ms. A witness of 0.7.0 keeps its last 3,600 chec
 Some runs had updates of 600 to 1,200 ms, in both releases. A trace put the slow rounds just after a multiple of 65,536 entries. There every replica and mirror adds the chunk to its last segment,
 by copying that whole file, here 270 MB of imported data, and syncing it once. On one machine eight do so to one disk, and every round's small syncs wait behind them.
 At the peak that is every 33 s, so it sets the p99.
+
+Syncing the copy every 4 MB (bc2df9e6) was tried only on a machine so busy that the result was noise, and was reverted. The real cure is not to copy the segment.
