@@ -47,6 +47,19 @@ An operator and a trustee who forked in different places could then disagree, as
 
 The cold rows are the shared scan's alone. A withdrawal has no second replay, so its 6.5 s are the trial's alone: 2.4 s of hashing, and the rest documents. The other 3.8 s of a step are the fork's.
 
+Two things came next. A step was still 0.29 of a cold recovery, so the fork no longer waits for a trie, bulky records are noted as a state is built, and a trial reads only the state that it starts from. Those three were timed only together.
+And `recover` began to audit under its ruling before it fences. This host was busier.
+
+| | 2ec221bb | 27ffe417 |
+|---|---|---|
+| A step that reaches back 4% | 5.09, 5.26, 3.46 | 3.66, 3.02, 2.22 |
+| Cold, with no ruling | | 13.64, 14.72, 12.06 |
+| Cold, reaching back 4% | | 19.53, 16.83, 18.08 |
+| Cold, reaching back 90% | | 21.52, 21.00, 18.41 |
+
+By medians a step is 0.22 of a cold recovery, and 0.27 in the worst round. But the cold ratios went from 1.05 and 1.16 to 1.33 and 1.54, against targets of 1.15 and 1.5. The audit before the fence is one pass. After it the recovery hashes the whole log again, for about 3 s,
+since the intruder sees a fence coming and can destroy what was read. To skip that for a recent audit was not built, for that reason. It can go once the recovery keeps a copy of what it hashed. In these runs nothing is logged between the audit and the fence.
+
 ## Cost
 
 Both replays' tables are in memory at once, and for a moment both tries. With a reach of 90% the peak rose from 4.2 to 4.9 GiB.
