@@ -530,6 +530,12 @@ Epochs of the old kind were founded by 0.7.0 and upgraded node by node under loa
 | 10 | a89642f | 40 | As run 7 but for the last, and upkeeps and recoveries at each point | 56 to 226 | 89,089 | | 0 |
 | 11 | a89642f | 16 | The scenes of earlier bugs | 116 to 226 | | 33,540 | 1 |
 | 12 | a89642f | 16 | The rest of those scenes | 112 to 169 | | 7,908 | 0 |
+| 13 | 8c71ac7 | 40 | Standard, and everything at each point | 93 to 207 | | 381,268 | 0 |
+| 14 | 8c71ac7 | 40 | The upgrade, the same, and the change of kind | 93 to 207 | 305,584 | 22,893 | 0 |
+| 15 | 8c71ac7 | 16 | An upkeep and a recovery | 179 to 198 | | 12,206 | 0 |
+| 16 | 7146369 | 40 | The upgrade, pauses, recoveries at each point, racing fences, the change of kind | 124 to 198 | 59,268 | 14,895 | 0 |
+| 17 | 7146369 | 40 | Pauses, deaths and lost disks at each point, storms, racing fences | 147 to 198 | | 48,590 | 0 |
+| All | | | | | 723,137 | 899,364 | 9 |
 
 No run lost a saved change, gave a wrong answer or answered late. No recovery or upkeep in the new kind refused for doubt. These failed:
 
@@ -541,8 +547,11 @@ No run lost a saved change, gave a wrong answer or answered late. No recovery or
 | 9 | The first scene erases a document in advance, which is now refused, so the run stopped. |
 | 11 | A scene gave an upkeep the founding's roster after four later epochs. It was rightly refused. |
 
-**The old kind's price.** A fence that meets a round at 16 to 24 witnesses and no mirror needs the marked [cut](../docs/recovery.md#cutting-the-log), even with every node honest and up.
-Release 0.7.0 left that round out by itself. No cut lost a saved change.
+**A needless cut.** In the old kind, a fence that met a round at 20 or 24 witnesses and no mirror needed the marked [cut](../docs/recovery.md#cutting-the-log), even with every node honest and up.
+Release 0.7.0 left that round out by itself. Runs 2, 6, 10 and 14 took five cuts, two of them with no fault but uneven links or none at all, and none lost a saved change.
+Since 082ca6f such a round is left out again. Run 16 met that point among liars, and its 12 recoveries from the old kind needed no cut.
 
-**Teeth.** The checker caught each of 38 spoiled copies of run 5's record. In one more run, every node was put back on an old disk after five changes were saved, which no
-design survives. It reported those five as lost, among 119 violations.
+**A wrong guess.** After a dozen recoveries each replica used a whole core, and the packing of records for RDAP was suspected. In a profile of one that had just started, after 21 recoveries, two fifths went to checking their certificates.
+
+**Teeth.** The checker caught each of 38 spoiled copies of the records of runs 5 and 15. In two runs that the table leaves out, every node was put back on an old disk after five changes were saved, which no
+design survives. Each time it reported five changes as lost, among 119 and 149 violations.
