@@ -234,3 +234,12 @@ func FuzzAPositionsSalesSurviveTheirText(f *testing.F) {
 		}
 	})
 }
+
+func TestOneRunDoesNotPassWithAPositionBeyondTheLog(t *testing.T) {
+	s := newScene(t)
+	s.position.Next += 1000
+	s.stealUnnamed("10.1.5.0/24")
+	if err := s.follow(func(Event) error { return nil }); err == nil || !strings.Contains(err.Error(), "beyond") {
+		t.Errorf("it ended with %v", err)
+	}
+}

@@ -159,12 +159,22 @@ func (w *watcher) run(ctx context.Context) error {
 			return err
 		}
 		if w.options.Once {
-			if err := w.feed.CheckPresent(readErr); err == nil || turn >= onceTurns {
+			if err := cmp.Or(w.feed.CheckPresent(readErr), w.checkWithinLog()); err == nil || turn >= onceTurns {
 				return err
 			}
 		}
 		w.feed.WarnIfBlind(readErr)
 		sleep.For(ctx, pollEvery)
+	}
+	return nil
+}
+
+// checkWithinLog fails for a position that is mistyped or another registry's, since all before it would pass unseen.
+func (w *watcher) checkWithinLog() error {
+	for _, m := range w.members {
+		if size := w.feed.ReachedSize(); m.next > size {
+			return fmt.Errorf("the position is at entry %d, beyond the %d that the mirrors show: check it, or try again if they are behind", m.next, size)
+		}
 	}
 	return nil
 }

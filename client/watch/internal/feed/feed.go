@@ -196,6 +196,9 @@ func (f *Feed) Reached(head *trust.Verified) {
 	}
 }
 
+// ReachedSize is that of the checkpoint that was last reached.
+func (f *Feed) ReachedSize() uint64 { return f.proven.Size }
+
 // age is at least how long the feed has had its checkpoint, which holds even if this machine's clock is behind.
 func (f *Feed) age() time.Duration { return max(time.Since(f.cosigned), time.Since(f.renewed)) }
 
