@@ -48,6 +48,11 @@ A calendar of 68,000 stretches from 40 witnesses takes 0.28 s (`-bench Calendar`
   of a source that has no true hashes, and the landmarks of stitching, need every root. They would have kept the old questions alive. At 1,000 witnesses a snapshot of six years is 3.5 GB, so that is the next step there.
 - **Keeping the signatures in the file.** They are checked on arrival. The directory's progress is believed anyway, and rows from `/retained` would need another form.
 
+## A reader has no head
+
+`history` first took an entry's latest time as the audit does, from the 10th earliest witness. But the audit drops rows that its head lacks, and a reader cannot. Without escrow, the log key can strand an honest witness on a long
+branch, and with nine liars that backdated every entry up to the branch's size. A reader now takes the 25th earliest there. Checking each row by a consistency proof would keep the lower count, for a request per row.
+
 ## A wrong guess
 
 The closer start was first given to every period. A source's departure then read "after 23:58:55 and by 23:58:55". Those periods are meant to name the two checkpoints around

@@ -42,6 +42,21 @@ The first filter failed in 18 of 40 histories, each time by counting a key that 
 Then 3 of 600 failed in another way: a purchase from before the first run was a forgery, and a ruling made it valid. It has no verdict any more, so nothing tells the watch. That is a stated limit too, and `--relist` mends it.
 The test excepts these two, and keeps 40 histories.
 
+## What an independent trial found
+
+It used the real programs, and compared the tests with those of 0.7.0.
+
+| Fault | Fix |
+|---|---|
+| A first run during an intrusion believes the intruder's state. A key that was planted with no entry, or a block that was taken by none that names the holder, has no verdict for the watch to undo. So the key counted for ever, and the block went unwatched. | The recovery has `relist` if it judges any entry from before the lists were believed. That also covers the purchase that a ruling makes valid. Asking the registry unbidden, as 0.7.0 did, would make the output depend on when it ran. A proof of the holder at the record's state root would not, but no node serves old state. |
+| After a recovery undid a forged threshold or revocation, the holder's own changes were `foreign`, with no hint. | Any undone change of contacts sets `relist`. To put the old values back, the position would need their history. |
+| A cut or a hole dropped the whole list of sales, so the pool's watch accused every buyer. | Each sale keeps its entry. |
+| A key in a position of 0.7.0 outlasted the branch that added it. | It is dated at the position. |
+| 40 wide changes had the watch fetch 2,000 causes, one at a time. 500 could have taken 32,000. | Other holders' changes share 200. |
+| `--once` passed with a position beyond the log. | It fails. |
+
+With 198,990 forged changes, three running watches of an unaffected holder with 200 scattered ranges each read 1.1 MB from the fence to the recovery's event (`rchar`, with their polling). The cost grows with the number of ranges.
+
 ## What was lost
 
 The package went from 3,550 lines to about 2,950. The judging, about 2,250 lines, went. The plan had 300 in its place, but the filter, the fetching of proven verdicts, many holders and old positions took far more.

@@ -153,7 +153,7 @@ func (r recovery) events(ctx context.Context, revisions *feed.Revisions, f *filt
 	for _, item := range slices.SortedFunc(slices.Values(slices.Concat(own, others)), byIndex) {
 		e := changeEvent(f.Holder, item.Index, item.Change, item.Signers)
 		e.Revised, e.Standing, e.Verdict = true, item.Standing, item.Verdict
-		if e.Causes, err = revisions.Causes(ctx, item.Verdict); err != nil {
+		if e.Causes, err = revisions.Causes(ctx, item.Verdict, slices.Contains(item.Change.Parties(), f.Holder)); err != nil {
 			return nil, err
 		}
 		events = append(events, e)

@@ -181,6 +181,29 @@ func TestAFloodOfWideChangesIsListedInPartAndHidesNoneOfTheHoldersOwn(t *testing
 	})
 }
 
+func TestTheCausesOfOtherHoldersChangesAreTracedOnlySoFar(t *testing.T) {
+	const wide, causesOfEach = 40, 50
+	s := newScene(t)
+	s.flood(wide*causesOfEach, "10.2.0.0/16")
+	s.flood(wide, "0.0.0.0/0")
+	for i, cause := range s.verdicts[:wide*causesOfEach] {
+		v := &s.verdicts[wide*causesOfEach+i/causesOfEach]
+		v.Class, v.Fault, v.ReliedOn = verdict.Dependent, rules.NotHeld, append(v.ReliedOn, cause.Index)
+	}
+	own := s.void(s.editBy("intruder"))
+	v := &s.verdicts[len(s.verdicts)-1]
+	v.Class, v.ReliedOn = verdict.Dependent, []uint64{s.verdicts[wide*causesOfEach-1].Index}
+	s.startAfresh()
+	s.recover()
+	events, causes := s.events(), 0
+	for _, e := range events[:len(events)-1] {
+		causes += len(e.Causes)
+	}
+	if last := events[len(events)-1]; len(events) != wide+2 || causes == 0 || causes > feed.MaxOthersCauses || last.ID != own || len(last.Causes) != 1 {
+		t.Errorf("it printed %d events with %d causes, and then %v", len(events)-1, causes, last)
+	}
+}
+
 func TestTheVerdictsOfARecoveryThatWasOvertakenComeFromTheNext(t *testing.T) {
 	inBothKinds(t, func(t *testing.T, s *scene) {
 		theft, resale := s.rob()

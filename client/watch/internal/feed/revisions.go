@@ -20,6 +20,9 @@ import (
 const (
 	MaxOthers      = 500
 	maxOthersBytes = 1 << 20
+	// Each can rely on dozens more, so their causes have limits of their own.
+	MaxOthersCauses      = 200
+	maxOthersCausesBytes = 1 << 19
 )
 
 // Revisions are what one recovery has newly set aside.
@@ -34,6 +37,8 @@ type Revisions struct {
 	from uint64
 	// traced are the entries that have been fetched as causes.
 	traced map[uint64]*history.Item
+	// othersCauses and othersCausesBytes are what has been fetched for other holders' changes.
+	othersCauses, othersCausesBytes int
 }
 
 // RevisionsOf returns those of a recovery in the feed's chain.
@@ -127,7 +132,7 @@ func (r *Revisions) Touching(ctx context.Context, holder entry.HolderID, numbers
 			more = true
 			return false
 		}
-		if size += len(item.Change.Bytes()) + len(item.Verdict.Append(nil)); !slices.Contains(item.Change.Parties(), holder) {
+		if size += sizeOf(item); !slices.Contains(item.Change.Parties(), holder) {
 			items = append(items, item)
 		}
 		return true
@@ -196,17 +201,31 @@ func (r *Revisions) earlierVerdicts(ctx context.Context, items []history.Item) (
 	return was, nil
 }
 
-// Causes returns the root causes of a change that relied on others.
-func (r *Revisions) Causes(ctx context.Context, v *verdict.Verdict) ([]history.Item, error) {
+// Causes returns the root causes of a change that relied on others. Unless it is the holder's own, they may be too few.
+func (r *Revisions) Causes(ctx context.Context, v *verdict.Verdict, own bool) ([]history.Item, error) {
 	causes, err := history.FindCauses(v, func(index uint64) (*history.Item, error) {
-		if r.traced[index] == nil && !r.isLost(index) {
-			items, err := r.book.items(ctx, []uint64{index})
-			if err != nil {
-				return nil, err
-			}
-			r.traced[index] = &items[0]
+		spent := r.othersCauses >= MaxOthersCauses || r.othersCausesBytes > maxOthersCausesBytes
+		if r.traced[index] != nil || r.isLost(index) || !own && spent {
+			return r.traced[index], nil
+		}
+		items, err := r.book.items(ctx, []uint64{index})
+		if err != nil {
+			return nil, err
+		}
+		if r.traced[index] = &items[0]; !own {
+			r.othersCauses, r.othersCausesBytes = r.othersCauses+1, r.othersCausesBytes+sizeOf(items[0])
 		}
 		return r.traced[index], nil
 	})
 	return causes, r.explain(err)
+}
+
+func sizeOf(item history.Item) (size int) {
+	if item.Change != nil {
+		size = len(item.Change.Bytes())
+	}
+	if item.Verdict != nil {
+		size += len(item.Verdict.Append(nil))
+	}
+	return size
 }
