@@ -16,7 +16,7 @@ Every run that could send the fence or draft the record calls one function, `try
 | The next roster | The roll call that an upkeep already had, now shared | To ask only before the fence would miss a mirror that dies while the trustees sign it. |
 | The disk | Free space against the size of the directory's own progress | The sources' states would size a first run too, but the intruder writes those, and a sparse file would then block the fence. |
 
-A recovery that is given a ruling and has no earlier audit now replays before the fence, and afterwards hashes the log again. `--fence-anyway` is for when the intruder is still writing.
+A recovery that is given a ruling and has no earlier audit now replays before the fence, and afterwards hashes the log again. `--fence-anyway` is for when the intruder is still writing. It only puts the fence first: as first built it also let through a record whose mirrors were down, which brought the second bug back.
 On `stolen-keys` with a million changes, `bench recover` took 4.1, 4.5 and 4.7 s with the trial, and 2.4, 3.6 and 3.9 s with that flag, in turn. The machine was overloaded, so those show only the direction.
 
 A head that the running witnesses do not settle, and entries in no source, do not stop the fence. Both are reasons to stop writes, and only the fence's answers can decide on them.
@@ -24,9 +24,9 @@ A head that the running witnesses do not settle, and entries in no source, do no
 ## The changeover
 
 The same roll call decides whether an older registry's next record is of version 2. A witness that cannot read it is one outage fewer that the registry can bear, so with a bare quorum upgraded any failure would stop writes.
-All but three must be, and of a small roster one more than the quorum. Replicas are asked too, since one of release 0.7.0 would stop at that record.
+All but three must be, and of a small roster one more than the quorum, not counting stock witnesses, which cannot answer the next fence. Replicas are asked too, since one of release 0.7.0 would stop at that record.
 
-The decision is made again by each run that drafts, and is not saved: a roster or an outage can change between the fence and the draft. A lying mirror can keep a registry in the old kind. The command names it, and a roster can replace it.
+The decision is made again by each run that drafts, and is not saved: a roster or an outage can change between the fence and the draft. So an upkeep that has sent its fence goes on even if it now changes nothing. A lying mirror can keep a registry in the old kind. The command names it, and a roster can replace it.
 
 ## Signing unchecked
 

@@ -24,7 +24,7 @@ The figures count cases in that model, with one lying witness and one lying mirr
 | **Mark the cut that contains each mirror's answer which the witnesses do not exclude** | Exists in 340,991, and loses none |
 | Refuse where that history is excluded, and leave the rest to the marked cut | Built first. A recorded load then needed a cut with no fault at all: 20 witnesses and no mirror had the round. The cut lost nothing, but told every holder that something was given up. |
 | Keep 0.7.0's search for a shorter head | It needs a survey of every cosigner's support, about 350 lines, and can end a head on one mirror's word. |
-| **In the old kind, also take a history that a quorum vouches for, if the answers prove that nothing outside it was witnessed or saved** | 25 lines on `Weigh`, which trustees need anyway for 0.7.0's records. The simulation finds no loss with it. It gives up two scenes with liars that the search settled, which now take a cut. |
+| **In the old kind, also take a history that a quorum vouches for, if the answers prove that nothing outside it was saved** | 30 lines on `Weigh`, which trustees need anyway for 0.7.0's records. The simulation finds no loss with it. It gives up two scenes with liars that the search settled, which now take a cut. |
 
 ## What the model left out
 

@@ -57,6 +57,13 @@ func TestACutOnOfferKeepsTheSavedRoundAndItsRivalIsNotMarked(t *testing.T) {
 	if !slices.Contains(r.Cuts, head.Cut{Tree: saved.Tree}) || slices.ContainsFunc(r.Cuts, isMarked) || r.AtRisk.End < saved.Tree.Size {
 		t.Fatalf("it says: %v", &r)
 	}
+	// The member's note settles it: the rival is then neither offered nor allowed.
+	shown := s.Clone(s.Disk)
+	s.Check(archive.PutCheckpoint(shown, saved.Signed.Bytes()))
+	if cuts := s.Refused(audit.MissingEntries, nil, "--source", shown).Cuts; len(cuts) != 1 || cuts[0].Tree != saved.Tree {
+		t.Fatalf("with the saved round's note, the cuts are %v", cuts)
+	}
+	s.Refused(audit.BadCut, nil, "--source", shown, "--cut-at", audit.CutName(unwitnessed.Tree))
 	s.Recover(0, "--source", s.Disk, "--cut-at", audit.CutName(saved.Tree))
 	out, status := s.Text("verify", "--trust", s.Trust, filepath.Join(s.AuditDir, "certificate"), "--log", s.Seed())
 	t.Logf("verify --log: exit %d\n%s", status, out)

@@ -100,9 +100,10 @@ func (a *Auditor) findHead(ctx context.Context, s *Standing, patient bool, effor
 
 // needsNoMoreAnswers reports whether slow cosigners are not worth waiting for. Only a recovery
 // applies a round in doubt with no quorum ever cosigning it, so only it waits to learn more.
+// Their answers may also show that a quorum witnessed a round which it would leave out.
 func (a *Auditor) needsNoMoreAnswers(s *Standing) bool {
 	recovering := s.heard.Fenced && !a.Upkeep
-	return s.Head.Unproven == 0 && (s.Head.InDoubt == 0 || !recovering)
+	return s.Head.Unproven == 0 && len(s.Head.Unsaved) == 0 && (s.Head.InDoubt == 0 || !recovering)
 }
 
 // ErrHeadGone is how Pin fails.

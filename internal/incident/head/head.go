@@ -43,7 +43,7 @@ func Find(evidence Evidence, pool *stitch.Pool, limit stitch.Effort) (*Head, err
 		if h = ev.shortest(pool, effort); h != nil && !h.Excluded {
 			return h, nil
 		}
-		if witnessed := ev.withoutUnsaved(pool, effort); witnessed != nil {
+		if witnessed := ev.withoutUnsaved(pool, effort, h != nil); witnessed != nil {
 			return witnessed, nil
 		}
 	}

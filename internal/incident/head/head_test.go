@@ -181,3 +181,19 @@ func TestARoundThatCannotBeReadDoesNotBlockACutBeforeIt(t *testing.T) {
 		t.Error("a cut may give up the saved round")
 	}
 }
+
+func TestACopyOfAnotherBranchDoesNotTurnAHoleIntoALostBranch(t *testing.T) {
+	saved, junk := founding.grow("true", 1021), founding.grow("junk", 600)
+	disk := stitch.NewSparse("disk")
+	disk.AddEntries(0, saved[:512]...)
+	disk.AddHash(stitch.Span{First: 512, End: 768}, saved[512:768].tree().Root)
+	disk.AddEntries(768, saved[768:]...)
+	short := stitch.NewSparse("short")
+	short.AddEntries(0, junk...)
+	for name, answer := range map[string]history{"a backup has junk": founding, "a mirror answers with it": junk} {
+		h, err := Find(*evidence().answer(40, saved).mirrors(answer, founding), stitch.NewPool(t.Context(), disk, short), stitch.Exhaustive)
+		if err != nil || treeOf(h.Tree) != saved.tree() {
+			t.Errorf("%s: got %+v, %v", name, h, err)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -160,6 +161,71 @@ func TestOnlyACutGetsPastTheLossOfBothMirrorsThatSigned(t *testing.T) {
 	}
 	if record := s.cutAt(base); !slices.Contains(record.Abandoned, saved.Tree) {
 		t.Errorf("the record names only %v", record.Abandoned)
+	}
+}
+
+// signedBy adds the cosignatures of some nodes' keys to a round, and shows those nodes nothing.
+func (s *scene) signedBy(r round, nodes ...*node) round {
+	for _, n := range nodes {
+		r.Signed = r.With(checkpoint.NewSigner(n.name, s.Key(n.name)).Cosign(r.Checkpoint, time.Now()))
+	}
+	return r
+}
+
+// atOneHonestMirror has every witness cosign a round that the first mirror holds, and that the second has only signed for.
+func atOneHonestMirror(t *testing.T) (*scene, round) {
+	s := startOnMirrors(t)
+	base := s.planted()
+	saved := s.signedBy(s.escrow(s.grow(base, "saved", 7), s.mirrors[0]), s.mirrors[1])
+	s.cosign(base, saved, s.witnesses...)
+	return s, saved
+}
+
+func TestASignedRecordOutlivesTheOneHonestMirrorThatEscrowedItsHead(t *testing.T) {
+	s, saved := atOneHonestMirror(t)
+	s.options.Signatures.AtHand = nil
+	s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
+	s.signApart(s.waiting(recovery.RecordFile, 0), 0, 1, 2)
+	setDown(true, s.mirrors[0])
+	s.wantHead(saved)
+}
+
+func TestAnEscrowedHeadOutlastsTwoRecordsThatNeverOpened(t *testing.T) {
+	s, saved := atOneHonestMirror(t)
+	_, chains := s.twoRecords()
+	s.teach(chains[0], s.witnesses[:20]...)
+	s.teach(chains[1], slices.Concat(s.witnesses[20:], s.mirrors)...)
+	s.options = s.attempt("third")
+	s.options.Chain = chains[0]
+	s.wantHead(saved)
+	s.certified()
+}
+
+func TestACheckRefusesARecordThatLacksASavedRoundWhichNineDeny(t *testing.T) {
+	s := startOnMirrors(t)
+	base := s.planted()
+	saved := s.escrow(s.grow(base, "saved", 7), s.mirrors[:2]...)
+	s.cosign(base, saved, s.witnesses[:16]...)
+	s.draft()
+	for name, edit := range map[string]func(*trust.Record){
+		"and says nothing":     unedited,
+		"and calls it unsaved": func(r *trust.Record) { r.Unsaved = []checkpoint.Tree{saved.Tree} },
+		"and gives it up":      func(r *trust.Record) { r.Abandoned = []checkpoint.Tree{saved.Tree} },
+	} {
+		var malformed error // which stops a check before it reads the log
+		check := s.checker(func(r *trust.Record) {
+			r.Head, r.Proofs, r.Escrow = base.Tree, nil, s.signedBy(base, s.mirrors...).Signed
+			edit(r)
+			malformed = s.chain.Current().CheckNext(r)
+		})
+		if isCut := name == "and gives it up"; (malformed == nil) != isCut {
+			t.Errorf("it lacks the round %s, and a client finds: %v", name, malformed)
+		}
+		for _, typed := range []*checkpoint.Tree{nil, &base.Tree} {
+			if faults := check(typed); malformed == nil && len(faults.Wrong) == 0 {
+				t.Errorf("it lacks the round %s, and passes with the cut %v: %+v", name, typed, faults)
+			}
+		}
 	}
 }
 

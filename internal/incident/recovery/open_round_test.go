@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -57,6 +58,27 @@ func TestHeldBranchesThatTheAnswersProveUnsavedCostNoCut(t *testing.T) {
 	s.claim(claimed, s.mirrors[2])
 	s.options.Sources.Locations = []string{claimed.dir, x.dir, y.dir}
 	s.recoverAt(saved)
+}
+
+func TestARoundIsNotLeftOutBeforeTheSlowWitnessesThatMakeItsQuorumHaveAnswered(t *testing.T) {
+	s := startOld(t, history.Standard)
+	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses[:25]...)
+	s.options.Sources.Locations = []string{witnessed.dir}
+	heardQuorum := make(chan struct{})
+	release := sync.OnceFunc(func() { close(heardQuorum) })
+	t.Cleanup(release)
+	s.onLog(func(line string) {
+		if strings.Contains(line, "have answered") {
+			release()
+		}
+	})
+	intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/fence" {
+			<-heardQuorum
+		}
+		return false
+	}, s.witnesses[:10]...)
+	s.recoverAt(witnessed)
 }
 
 func TestARoundThatMayHaveBeenSavedStaysAndIsNamed(t *testing.T) {
