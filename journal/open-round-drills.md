@@ -55,3 +55,10 @@ A registry whose witnesses and mirrors all still ran 0.7.0 was also robbed and r
 
 Slow cosigners cost more than they did, since a round has more trips. With a quorum that needs a witness 6 s away, a sale took 24 s.
 With mirrors that answer after 0.7 and 1.75 s by turns, it took 5.5 to 6.2 s.
+
+## A starved drill resumes slowly
+
+With two drills in one process on two processors, at load averages of 150 to 190, the first change after a recovery once took 50 s of the 60 allowed, and 15 to 27 s in other runs.
+Both drills resumed within 0.2 s of each other each time, while other clusters on the machine went on. The process got about two thirds of a core, and held up to 9,253 descriptors, where
+a replica held about 100. A dump of its goroutines showed the load's own calls, which had piled up in the outage, inside the drill's proxies. So the drill is the likely cause, and that is not proven.
+With one drill to a process, twelve runs resumed in 0.8 to 3.0 s. Nothing was changed.
