@@ -82,4 +82,11 @@ Some runs had updates of 600 to 1,200 ms, in both releases. A trace put the slow
 by copying that whole file, here 270 MB of imported data, and syncing it once. On one machine eight do so to one disk, and every round's small syncs wait behind them.
 At the peak that is every 33 s, so it sets the p99.
 
-Syncing the copy every 4 MB (bc2df9e6) was tried only on a machine so busy that the result was noise, and was reverted. The real cure is not to copy the segment.
+The copy is now synced every 4 MB, unless several chunks are added at once. A first trial on a busy machine was all noise. In turn, for 33 s so that each run crosses one chunk's end:
+
+| The copy is synced | Updates' p50, ms | p99 | The slowest |
+|---|---|---|---|
+| Once | 114, 98, 95 | 618, 578, 537 | 877, 803, 815 |
+| Every 4 MB (bc2df9e6) | 104, 97, 100 | 199, 188, 206 | 303, 276, 289 |
+
+That host withheld 10 to 20% of the cores, so both builds carried only 120,000 to 142,000 of the lookups, seconds late. The real cure is not to copy the segment.

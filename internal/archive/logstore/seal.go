@@ -77,6 +77,7 @@ func (l *Log) sealChunks(first, end uint64) error {
 		return err
 	}
 	defer w.Abort()
+	w.Beside = end == first+1 // more at once is a bulk load, which must keep up
 	if err := w.Keep(first); err != nil {
 		return err
 	}

@@ -23,6 +23,11 @@ type Writer struct {
 	enc    *blockEncoder
 	blocks []byte
 	hints  []Hints
+
+	// Beside says that others wait for syncs of the same disk meanwhile, as a registry's rounds do.
+	// Keep then syncs as it goes, so that theirs never queue behind a whole segment.
+	Beside   bool
+	unsynced int
 }
 
 // NewWriter starts segment n in dir. Defer Abort, then call Commit.
@@ -62,7 +67,7 @@ func (w *Writer) Keep(end uint64) error {
 		}
 		s.length = max(s.length, length)
 		from := io.NewSectionReader(old, int64(s.offset), int64(s.length))
-		if _, err := io.CopyBuffer(io.NewOffsetWriter(w.file, int64(w.offset)), from, make([]byte, 1<<20)); err != nil {
+		if _, err := io.CopyBuffer(w.keeping(), from, make([]byte, 1<<20)); err != nil {
 			return err
 		}
 		s.offset, w.offset = w.offset, w.offset+s.length
@@ -71,6 +76,26 @@ func (w *Writer) Keep(end uint64) error {
 	}
 	w.enc.words.load(words[:wordCount*wordLen])
 	return nil
+}
+
+// keptAtOnce takes a disk some tens of milliseconds at most.
+const keptAtOnce = 4 << 20
+
+type keeper struct {
+	*Writer
+	to io.Writer
+}
+
+// keeping returns where Keep writes the next chunk.
+func (w *Writer) keeping() io.Writer { return keeper{w, io.NewOffsetWriter(w.file, int64(w.offset))} }
+
+func (k keeper) Write(b []byte) (int, error) {
+	n, err := k.to.Write(b)
+	if k.unsynced += n; k.Beside && k.unsynced >= keptAtOnce {
+		k.unsynced = 0
+		durable.Sync(k.file.File)
+	}
+	return n, err
 }
 
 // HashTiles returns the hashes of the whole tiles in entries, which start at
