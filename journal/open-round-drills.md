@@ -53,6 +53,8 @@ the last mirror, kept the old kind. The first upkeep after the last node took th
 
 A registry whose witnesses and mirrors all still ran 0.7.0 was also robbed and recovered. The record was of version 1, and all 40 verdicts were right.
 
+In the old kind, `recovery-mid-round` was refused in each of its runs, and took the marked cut, which lost nothing. Release 0.7.0 had needed no ruling there.
+
 Slow cosigners cost more than they did, since a round has more trips. With a quorum that needs a witness 6 s away, a sale took 24 s.
 With mirrors that answer after 0.7 and 1.75 s by turns, it took 5.5 to 6.2 s.
 

@@ -21,11 +21,20 @@ func (r *run) withARoundOpen(dir string, args []string) (began int64, _ activeFa
 	if err != nil {
 		return 0, activeFault{}, err
 	}
+	chain, _, err := r.lookAround()
+	if err != nil {
+		return 0, activeFault{}, err
+	}
 	lies, err := r.standIn(func() misbehaviour { return misbehaviour{lie: liar.Forked, logKey: stolen[0]} })
 	if err != nil {
 		return 0, activeFault{}, err
 	}
-	began, err = r.recoverCutOff(dir, args)
+	began, err = r.recoverCutOff(func() error {
+		if chain.Current().Escrows() {
+			return r.must(args...)
+		}
+		return r.recoverOrCut(dir, args)
+	})
 	if err != nil {
 		return 0, activeFault{}, errors.Join(err, lies.lift())
 	}
@@ -35,26 +44,19 @@ func (r *run) withARoundOpen(dir string, args []string) (began int64, _ activeFa
 // recoveryUnmirrored runs recover while the leader's last round is one witness short of
 // its quorum, and has reached no mirror. The answers then prove that round unsaved.
 func (r *run) recoveryUnmirrored() (activeFault, error) {
-	return r.intrudeAndRecover(func(dir string, args []string) (int64, activeFault, error) {
-		began, err := r.recoverCutOff(dir, args, r.cluster.Mirrors...)
+	return r.intrudeAndRecover(func(_ string, args []string) (int64, activeFault, error) {
+		began, err := r.recoverCutOff(func() error { return r.must(args...) }, r.cluster.Mirrors...)
 		return began, activeFault{"with a round at no mirror", func() error { return nil }}, err
 	})
 }
 
-// recoverCutOff runs recover once, with the replicas cut off from one witness too many, and from some others.
-func (r *run) recoverCutOff(dir string, args []string, others ...*cluster.Node) (began int64, _ error) {
+// recoverCutOff runs a recovery with the replicas cut off from one witness too many, and from some others.
+func (r *run) recoverCutOff(recovery func() error, others ...*cluster.Node) (began int64, _ error) {
 	c := r.cluster
-	chain, _, err := r.lookAround()
-	if err != nil {
-		return 0, err
-	}
 	reconnect := r.sever(c.Replicas, slices.Concat(r.take(c.Witnesses, len(c.Witnesses)-c.Quorum+1), others))
 	r.sleep(time.Second)
 	began = r.recorder.Now()
-	if chain.Current().Escrows() {
-		return began, errors.Join(r.must(args...), reconnect())
-	}
-	return began, errors.Join(r.recoverOrCut(dir, args), reconnect())
+	return began, errors.Join(recovery(), reconnect())
 }
 
 // recoverOrCut is for an open round of the old kind, which may leave no head. The refusal must then mark a cut.
