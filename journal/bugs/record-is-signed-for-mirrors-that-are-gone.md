@@ -8,4 +8,4 @@
 
 **Fix.** A recovery calls it too, before the fence and before each draft.
 
-**Test.** `TestNoFenceOrRecordIsDraftedForAnEpochWhoseMirrorsCouldNotOpenIt`.
+**Test.** `TestNoFenceOrRecordIsDraftedForAnEpochWhoseMirrorsCouldNotOpenIt`, `TestFencingAnywayBindsTheTrusteesToNoRecordThatCouldNotOpen`, `TestAnswersThatAddUpOverRunsDraftNoRecordForMirrorsThatAreGone`.

@@ -59,7 +59,7 @@ func (r *run) recoverCutOff(recovery func() error, others ...*cluster.Node) (beg
 	return began, errors.Join(recovery(), reconnect())
 }
 
-// recoverOrCut is for an open round of the old kind, which may leave no head. The refusal must then mark a cut.
+// recoverOrCut is for an open round of the old kind among liars, which may leave no head. The refusal must then mark a cut.
 func (r *run) recoverOrCut(dir string, args []string) error {
 	refusal := r.cadastre(commandLimit, args...)
 	if refusal == nil {

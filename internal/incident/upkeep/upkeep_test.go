@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/witnesstest"
@@ -292,7 +293,8 @@ func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T)
 	fails("is fenced")
 }
 
-func TestAChangeoverThatLosesANodeAfterItsFenceStillResumesWrites(t *testing.T) {
+func TestAChangeoverThatLosesANodeAfterItsFenceIsNotCalledNeedless(t *testing.T) {
+	testenv.Slow(t)
 	job, witnesses := keyRotation(t, rules.Version, operator.Report{Lines: trust.Lines, LogKeys: []sig.PublicKey{oldLogKey}})
 	job.Edit, job.NewestRules = func(*trust.Config) {}, true
 	fails := func(want string) {
