@@ -190,6 +190,7 @@ func TestMirrorThatIsBehindDoesNotSayThatNoErasureWaits(t *testing.T) {
 	f := setUp(t)
 	ann, key, data := f.person("ann")
 	f.save()
+	f.restart(func() {}) // a mirror that starts with an empty log has nothing to check
 	f.eventually("the start's check is over", f.mirror.archive.Complete)
 	ahead := trust.Erasure{By: f.leader.Log.Size(), Index: key.Index, Document: key.Hash}
 	_, err := AskErasures(t.Context(), f.url, trusttest.Approve(f.chain.Current().Erasures([]trust.Erasure{ahead})))

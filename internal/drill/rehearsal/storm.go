@@ -14,6 +14,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/sleep"
 )
@@ -152,6 +153,10 @@ func (s *storm) runCommand(ctx context.Context, flags []string) error {
 		cancel()
 		return errors.Join(errKilled, <-ended)
 	case err = <-ended:
+	}
+	// A replica that was struck may miss its seed. The caller checks that every other has one.
+	if cmd.ProcessState.ExitCode() == command.UnfinishedStatus {
+		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("cadastre recover, in storm %d: %w: %s", s.Storm, err, output.last)
