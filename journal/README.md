@@ -100,6 +100,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 ## Drills
 
 - [The history generator](generator.md)
+- [Timing the whole incident](incident-benchmark.md)
 - [What the fault drills found](fault-drills.md)
 - [Drilling open rounds, and the change of kind](open-round-drills.md)
 - [Figures of earlier builds](figures.md)

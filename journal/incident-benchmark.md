@@ -1,0 +1,79 @@
+# Timing the whole incident
+
+## The problem
+
+`bench recover` has the log on a local disk and three trustees' keys at hand, so nobody checks anything and no byte crosses a narrow link.
+By the manual, each trustee reads the log while writes are stopped. `bench incident` runs that, and the generator gives it a registry with ten changes a record, where the standard one has 150.
+
+## Method
+
+```sh
+cadastre-drill generate --dir D --changes 10000000 --records 1000000 --holders 6000 --attack stolen-keys --old-kind
+cadastre-drill bench incident --dir D --watch-limit 1s [--prepared] [--order check-first] [--cadastre OLD]
+```
+
+The history is of the old kind, so that both programs read the same files. One copy of its log, L, is 1,215,911,193 bytes. The floor is 97 s cold. Prepared, 11 MB are new, and it is 6 s.
+Machines and links were the defaults. "Now" is the product of bb4cb871.
+
+The machine was a 32-core EPYC with a load of 25 to 140 from other work. Three or four of these runs went on at once, and gave their parties the same cores. **So the times are rough.**
+Each row is one run. Bytes are counted exactly, though a program that asks again when a reply is late pulls more under load. Every finished run had 5,476 verdicts and none wrong.
+
+| | Clock, s | Writes stopped, s | Operator, L; after the fence | Trustees, L; after the fence | Peak GiB: operator; trustee |
+|---|---|---|---|---|---|
+| 0.7.0, cold | 709 | 491 | 12.25; 6.77 | 2.36 to 2.55; all | 3.2; 2.8 |
+| Now, cold | 464 | 367 | 6.10; 4.00 | 1.05; all | 3.2; 3.0 |
+| Now, cold, `check-first` | 567 | 313 | 5.99; 3.88 | 3.16; 1.07 | 3.8; 3.5 |
+| 0.7.0, prepared: **stopped unfinished** | over 2,100 | over 2,000 | over 9.5 | 2.62, 2.90 and over 2.1; all | |
+| Now, prepared | 1,096 | 919 | 7.51; 3.88 | 1.03 to 1.10; all | 3.2; 3.0 |
+
+An earlier cold run of each gave 641 s with 509 stopped on 0.7.0, and 420 s with 352 stopped on the product of 0bbd6000. So the cold clock is 6.6 to 7.3 times its floor on 0.7.0, and 4.3 to 4.8 times now.
+The unfinished run was stopped as the trustee at 15 Mbit/s was in its second pass.
+
+## What dominates
+
+| Step, cold | 0.7.0: s | Operator's MB | Now: s | Operator's MB |
+|---|---|---|---|---|
+| audit | 49 | 1,719 | 38 | 1,301 |
+| rule | 168 | 4,949 | 59 | 1,248 |
+| draft the record | 191 | 3,218 | 215 | 1,366 |
+| check and sign | 268 | 290 | 130 | 290 |
+| open the epoch, and serve | 33 | 2,829 | 22 | 1,324 |
+| documents, after the clock | 23 | 1,890 | 27 | 1,884 |
+
+- **Drafting the record waits on round trips.** After its replay, `recover` pulls about 0.46 MB a second for 130 s or more, on a link that carries 125. That is one tile for each round trip of 80 ms.
+  It fits `ceremony.Brief`, which reads each verdict's entry in turn, over the 1,900 tiles of the intrusion. That is from the code, and was not profiled. With trustees at hand there is no briefing, so `bench recover` never showed it.
+- **Every audit from the mirrors reads the whole log again**, even in a directory that has audited it. So being prepared saves a trustee no bytes, and its narrower link makes the stop longer. `check-first` only adds two passes.
+- **The documents cost the operator 1.5 L** once the seed is there, though they are about a hundredth of the log.
+- A prepared operator's first audit pulled 2.6 L, and a cold one's 1.07. The cause was not looked for.
+
+The member's watch was measured apart, from the recovery's head. On 0.7.0 it had pulled 383 MB when it was stopped after 250 s, with most of the log still to read.
+On 0bbd6000 it took 225 MB and 141 s, since a record of the old kind has no index of verdicts. On a history of the new kind, with 300,000 changes, it now takes 111 kB.
+There, 117,000 entries behind, it pulled 58 MB for 12 MB of new log.
+
+## The link
+
+The relays of `--distance` delay HTTP requests, and those of the fault drills shape one pair of nodes. Neither has one rate for all of a party's connections, and a reader that opens more would gain.
+So the link relays TCP, and books each 2 ms of bytes on one timeline. A connection may book 20 ms ahead, so that the line is not idle when the relay wakes late.
+A cold trustee at 100 Mbit/s pulled 1,278 MB in a step of 130 s, of which the bytes alone take 102.
+
+Three things went wrong, or would have:
+
+- **The replica was counted as the operator.** The seed lists the mirrors as the operator reaches them, so the new replica filled up through the operator's relays. The benchmark now edits the seed's `copies`, as an operator may.
+  I had taken all 2.1 GB after the clock for the replica's. 1.9 GB of it is the documents.
+- **A child's peak memory from `wait4` is never below its parent's**, and the drill holds a whole state as it writes the past. So the peak is read from `/proc` while the child runs.
+- A memory limit that binds needs a control group, and so privileges. `GOMEMLIMIT` is what the product plans by, and the peak is reported beside it.
+
+## The generator
+
+A writer that [restores its own state](generator.md#time-slices) costs a whole state for each core. With `--records` the prepass carries one state through the history, with no signatures and no seals.
+A writer begins from its commit, and holds only what one segment changes. There are at most five. The true state forks from the carried one at the first verdict, so the traffic can have transfers and deletions of imported records, which a restore cannot rebuild.
+
+| 5 million changes, on 6 shared cores | `GOMAXPROCS` | Peak, GiB | CPU, s |
+|---|---|---|---|
+| 1 million records | 2 | 4.5 | 184 |
+| | 6 | 4.6 | 195 |
+| | 24 | 4.8 | 209 |
+| 4 million records | 6 | 13.3 | 239 |
+
+The log takes 118 bytes an imported record, and 109 a change. By a straight line, 20 million records and 200 million changes take 24 GB of disk and 60 GiB of memory. That was not run.
+The price is that the carrier is one core, so more cores do not help. Slices of one chunk would hold less, but each needs a copy of the planner, which has 48 bytes a record. They were not tried.
