@@ -12,16 +12,16 @@ const module = "meridian.example/cadastre/"
 // layers lists the packages of docs/architecture.md from the bottom up. A package
 // may import its own layer and those below. Each name includes the folders in it.
 var layers = []struct{ name, packages string }{
-	{"plumbing", "internal/bounded internal/direct internal/durable internal/link internal/memory internal/merkle internal/multihash internal/outfile internal/outlast internal/packing internal/progress internal/sleep internal/spill internal/uncached internal/wordfile"},
+	{"plumbing", "internal/bounded internal/direct internal/durable internal/link internal/memory internal/merkle internal/multihash internal/outfile internal/outlast internal/packing internal/parallel internal/progress internal/sleep internal/spill internal/uncached internal/wordfile"},
 	{"formats", "entry number rules sig state trie verdict internal/codec internal/fields internal/rpsl internal/spans"},
 	{"verifiers", "api certificate checkpoint history notice receipt trust internal/approval internal/batch internal/keyring internal/signers"},
 	{"client", "client"},
 	{"storage", "internal/archive internal/backup"},
 	{"parts", "internal client/watch"},
-	{"audit", "internal/incident/audit internal/incident/head internal/incident/explain internal/incident/mentions internal/incident/report internal/incident/notices internal/provenlog"},
+	{"audit", "internal/incident/audit internal/incident/head internal/incident/explain internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/provenlog"},
 	{"jobs", "internal/exporter internal/incident/recovery internal/incident/upkeep internal/replica"},
 	{"commands", "internal/cli internal/command cmd/cadastre"},
-	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/direct/directtest internal/link/linktest internal/replay/worker/workertest internal/testenv internal/trusttest internal/server/servertest internal/witness/witnesstest"},
+	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/direct/directtest internal/incident/incidenttest internal/link/linktest internal/replay/worker/workertest internal/testenv internal/trusttest internal/server/servertest internal/witness/witnesstest"},
 }
 
 // layerOf goes by the longest name that fits.

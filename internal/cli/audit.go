@@ -11,9 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 func init() { register(auditCommand) }
@@ -63,7 +64,7 @@ It is 6 if it found nothing, and left some seals unchecked, which --scan checks,
 }
 
 // unfinished keeps an audit that has checks left from passing for clean. One false seal proves any lookup.
-func unfinished(f *audit.Findings) error {
+func unfinished(f *findings.Findings) error {
 	count := f.UncheckedSeals()
 	if count == 0 && f.Trial {
 		return command.Unfinished("it found nothing wrong, but only tried the changed ruling: run it again to check that the sources still hold the older entries")
@@ -72,13 +73,13 @@ func unfinished(f *audit.Findings) error {
 		return nil
 	}
 	how := "run it again with --scan, or run the monitor"
-	if f.Seals.Stopped == audit.SealsTooLarge {
+	if f.Seals.Stopped == findings.SealsTooLarge {
 		how = "run it with --scan on a machine with more memory"
 	}
 	return command.Unfinished(fmt.Sprintf("it found nothing wrong, but the seals of %d entries are unchecked: %s", count, how))
 }
 
-func writeFindings(w io.Writer, dir string, f *audit.Findings) {
+func writeFindings(w io.Writer, dir string, f *findings.Findings) {
 	f.WriteText(w)
 	if impact := explain.NewCase(f).Impact(); !impact.IsEmpty() {
 		const holdersShown = 6
@@ -86,11 +87,11 @@ func writeFindings(w io.Writer, dir string, f *audit.Findings) {
 		impact.WriteText(w, holdersShown)
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "Report:      %s (as JSON: %s)\n", filepath.Join(dir, report.File), filepath.Join(dir, audit.FindingsFile))
+	fmt.Fprintf(w, "Report:      %s (as JSON: %s)\n", filepath.Join(dir, report.File), filepath.Join(dir, workdir.FindingsFile))
 }
 
 func printAlarm(cmd *cobra.Command, err error) error {
-	alarm, raised := errors.AsType[*audit.Alarm](err)
+	alarm, raised := errors.AsType[*findings.Alarm](err)
 	if !raised && cmd.Context().Err() == nil {
 		return err
 	}
@@ -101,17 +102,17 @@ func printAlarm(cmd *cobra.Command, err error) error {
 	return printed // it was told to stop
 }
 
-func printAudit(cmd *cobra.Command, dir string, f *audit.Findings, took time.Duration) error {
-	path := filepath.Join(dir, audit.FindingsFile)
+func printAudit(cmd *cobra.Command, dir string, f *findings.Findings, took time.Duration) error {
+	path := filepath.Join(dir, workdir.FindingsFile)
 	err := output(cmd, struct {
-		*audit.Summary
+		*findings.Summary
 		Findings string  `json:"findings"`
 		Seconds  float64 `json:"seconds"`
 	}{&f.Summary, path, took.Seconds()}, func(w io.Writer) {
 		writeFindings(w, dir, f)
 	})
 	// Undecided irregular changes are a finding, for which no evidence is lacking.
-	if f.Refusal != nil && f.Refusal.Cause != audit.UndecidedIrregular {
+	if f.Refusal != nil && f.Refusal.Cause != findings.UndecidedIrregular {
 		return errors.Join(fmt.Errorf("a recovery now would be %w", f.Refusal), err)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/report"
 )
@@ -30,7 +31,7 @@ func claimDir(a *audit.Auditor) (io.Closer, error) {
 }
 
 // auditInDir runs an audit with the directory claimed, and writes its report.
-func auditInDir(ctx context.Context, a *audit.Auditor, run func(context.Context) (*audit.Result, error)) (*audit.Findings, error) {
+func auditInDir(ctx context.Context, a *audit.Auditor, run func(context.Context) (*audit.Result, error)) (*findings.Findings, error) {
 	lock, err := claimDir(a)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 // The exit statuses that scripts rely on, beside 1 for any other failure. The errors of
@@ -15,7 +15,7 @@ const (
 	statusRefused = 2
 	statusUnknown = 3
 	// statusFound says that a check ran to its end, and found something wrong.
-	statusFound = audit.FoundStatus
+	statusFound = findings.FoundStatus
 	// statusSavedThenFailed differs from 1, which would say that nothing was sent.
 	statusSavedThenFailed = 5
 )

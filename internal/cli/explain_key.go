@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/state"
 )
@@ -64,7 +64,7 @@ func (f *explainFlags) selection(c explain.Case, s *state.State, name string) (s
 		}
 		if selection.Since.After(c.Time) {
 			return selection, fmt.Errorf("--since %s is after the audit, which was %s: check it, or audit again",
-				f.since, explain.During(audit.Period{After: c.Time, Before: c.Time}))
+				f.since, explain.During(dating.Period{After: c.Time, Before: c.Time}))
 		}
 	}
 	if f.until != "" {

@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -54,18 +55,18 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 		return err
 	}
 	// The file is written last, so that it never holds a ruling that the audit refuses.
-	findings, err := f.auditAgain(cmd, c, ruling)
+	found, err := f.auditAgain(cmd, c, ruling)
 	if err != nil {
 		return err
 	}
-	if spared := drafter.SpareCopies(c, explain.NewCase(findings)); spared > 0 {
+	if spared := drafter.SpareCopies(c, explain.NewCase(found)); spared > 0 {
 		did = fmt.Sprintf("The ruling voids %d change(s) by name. It leaves out %d that fall anyway, since a copy of each stands on other signatures.", len(ruling.Void), spared)
-		findings, err = f.auditAgain(cmd, c, ruling)
+		found, err = f.auditAgain(cmd, c, ruling)
 		if err != nil {
 			return err
 		}
 	}
-	if r := findings.Refusal; r != nil && r.Cause == audit.UnmatchedRuling {
+	if r := found.Refusal; r != nil && r.Cause == findings.UnmatchedRuling {
 		return r
 	}
 	file, err := json.MarshalIndent(ruling, "", "  ")
@@ -75,28 +76,28 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err := outfile.Write(f.ruling, append(file, '\n'), 0o644); err != nil {
 		return err
 	}
-	c = explain.NewCase(findings)
+	c = explain.NewCase(found)
 	impact := c.Impact()
 	return output(cmd, struct {
 		*explain.Acts
-		Ruling          string          `json:"ruling"`
-		Effect          *explain.Impact `json:"effect"`
-		StolenApprovals int             `json:"stolen_approvals"`
-		Refusal         *audit.Refusal  `json:"refusal,omitempty"`
-	}{acts, f.ruling, impact, findings.StolenApprovals, findings.Refusal}, func(w io.Writer) {
+		Ruling          string            `json:"ruling"`
+		Effect          *explain.Impact   `json:"effect"`
+		StolenApprovals int               `json:"stolen_approvals"`
+		Refusal         *findings.Refusal `json:"refusal,omitempty"`
+	}{acts, f.ruling, impact, found.StolenApprovals, found.Refusal}, func(w io.Writer) {
 		printer := f.printer(c, w)
 		if acts != nil {
 			printer.Acts(acts)
 		}
 		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
 		impact.WriteText(w, printer.Most)
-		findings.WriteRevived(w)
-		if n := findings.StolenApprovals; n > 0 {
+		found.WriteRevived(w)
+		if n := found.StolenApprovals; n > 0 {
 			fmt.Fprintf(w, "LEFT STANDING: %s that a stolen key only approved. If one must fall, ask about its index with --rule void.\n",
 				explain.Plural(n, "change"))
 			printer.Brief(c.LeftStanding())
 		}
-		if r := findings.Refusal; r != nil {
+		if r := found.Refusal; r != nil {
 			fmt.Fprintf(w, "A recovery now would be %v\n", r)
 		}
 		fmt.Fprintf(w, "\nNothing is stopped or decided yet. Once the trustees agree with it, give cadastre recover --ruling %s\n", quoteWord(f.ruling))
@@ -104,8 +105,8 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 }
 
 // auditAgain repeats the audit of c under a draft ruling, on the same evidence and any new sources.
-func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling audit.Draft) (*audit.Findings, error) {
-	a, err := c.Again(ruling, f.sources...)
+func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling audit.Draft) (*findings.Findings, error) {
+	a, err := audit.Again(c.Findings, ruling, f.sources...)
 	if err != nil {
 		return nil, err
 	}

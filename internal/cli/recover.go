@@ -14,9 +14,10 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
 )
@@ -155,13 +156,13 @@ func (f *recoverFlags) readNewKeys(o *recovery.Options) error {
 // recoveryResult is what recover prints under --json. Its own keys outrank the
 // summary's, which is absent if this run needed no audit.
 type recoveryResult struct {
-	*audit.Summary
+	*findings.Summary
 	*guide
-	Status  string         `json:"status"`
-	Error   string         `json:"error,omitempty"`
-	Refusal *audit.Refusal `json:"refusal,omitempty"`
-	Sign    string         `json:"sign,omitempty"`
-	Seconds float64        `json:"seconds"`
+	Status  string            `json:"status"`
+	Error   string            `json:"error,omitempty"`
+	Refusal *findings.Refusal `json:"refusal,omitempty"`
+	Sign    string            `json:"sign,omitempty"`
+	Seconds float64           `json:"seconds"`
 
 	Epoch          uint64     `json:"epoch,omitempty"`
 	Head           any        `json:"head,omitempty"`
@@ -184,13 +185,13 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 		guide:       reached.guide,
 		Seconds:     took.Seconds(),
 		Undelivered: o.Undelivered,
-		Findings:    filepath.Join(dir, audit.FindingsFile),
+		Findings:    filepath.Join(dir, workdir.FindingsFile),
 	}
 	if waiting, ok := errors.AsType[*ceremony.Waiting](failure); ok {
 		result.Status = "waiting"
 		result.Sign = waiting.File
 		result.Error = failure.Error()
-	} else if refusal, ok := errors.AsType[*audit.Refusal](failure); ok {
+	} else if refusal, ok := errors.AsType[*findings.Refusal](failure); ok {
 		result.Status = "refused"
 		result.Refusal = refusal
 		result.Error = failure.Error()
@@ -214,7 +215,7 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 	}
 	if o.Verified != nil {
 		result.Quarantined = o.Verified.Quarantined
-		result.Seed = filepath.Join(dir, audit.SeedDir)
+		result.Seed = filepath.Join(dir, workdir.SeedDir)
 		result.Certificate = filepath.Join(dir, recovery.CertificateFile)
 	}
 	return errors.Join(failure, output(cmd, result, func(w io.Writer) { reached.write(w, dir) }))

@@ -13,7 +13,9 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -110,14 +112,14 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	return g, err
 }
 
-func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *audit.Refusal) *guide {
+func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *findings.Refusal) *guide {
 	g := &guide{Done: "The recovery is refused, and no epoch was opened. Nothing is fenced, and writes go on."}
 	order, _ := durable.Load(filepath.Join(f.dir, recovery.FenceFile), trust.ParseFence)
 	fenced, _ := durable.Load(filepath.Join(f.dir, recovery.TrustFile), trust.Parse)
 	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
 		g.Done = "The recovery is refused, and no epoch is open yet. The fence is signed, so take writes to be stopped."
 	}
-	if r.Cause == audit.UndecidedIrregular && f.irregular == "" {
+	if r.Cause == findings.UndecidedIrregular && f.irregular == "" {
 		again := sameCommand(cmd, "signed")
 		g.add("The trustees", "read the irregular changes in the report, and decide whether they fall or stand.")
 		g.add("You", "run one of:", again+" --irregular void", again+" --irregular keep")
@@ -136,7 +138,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 	if o.Earlier {
 		g.Done = fmt.Sprintf("The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key, or a new directory for --new-keys.", f.dir, record.Epoch)
 	}
-	seed := filepath.Join(f.dir, audit.SeedDir)
+	seed := filepath.Join(f.dir, workdir.SeedDir)
 	starts, err := f.replicaCommands(record, o.Addresses)
 	if err != nil {
 		return nil, err

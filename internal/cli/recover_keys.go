@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -171,7 +172,7 @@ func (f *recoverFlags) replicaCommands(record *trust.Record, moved trust.Address
 			local = u.Hostname()
 		}
 		own[i] = []string{
-			"replica", "--trust", filepath.Join(f.dir, recovery.PublicTrustFile), "--seed", filepath.Join(f.dir, audit.SeedDir), "--log-key", f.logKey,
+			"replica", "--trust", filepath.Join(f.dir, recovery.PublicTrustFile), "--seed", filepath.Join(f.dir, workdir.SeedDir), "--log-key", f.logKey,
 			"--key", path, "--dir", fmt.Sprintf("%s-epoch-%d", name, record.Epoch),
 			"--listen", net.JoinHostPort(local, cmp.Or(u.Port(), u.Scheme)), "--peer-listen", net.JoinHostPort(local, peerPort),
 		}

@@ -13,8 +13,8 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/sleep"
@@ -85,7 +85,7 @@ const inboxPoll = 500 * time.Millisecond
 func (f *recoverFlags) runOnce(cmd *cobra.Command, options recovery.Options) stop {
 	outcome, failure := recovery.Run(cmd.Context(), options)
 	waiting, waits := errors.AsType[*ceremony.Waiting](failure)
-	if refusal, refused := errors.AsType[*audit.Refusal](failure); refused {
+	if refusal, refused := errors.AsType[*findings.Refusal](failure); refused {
 		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
 	}
 	if failure != nil && !waits {

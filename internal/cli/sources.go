@@ -9,7 +9,9 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
@@ -55,10 +57,10 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 		return nil, nil, err
 	}
 	a := &audit.Auditor{
-		Chain: chain, Dir: f.dir, Scan: f.scan, Sources: audit.Sources{Locations: f.sources, SkipMirrors: f.skipMirrors},
+		Chain: chain, Dir: f.dir, Scan: f.scan, Sources: provenlog.Sources{Locations: f.sources, SkipMirrors: f.skipMirrors},
 		Client: cosign.NewClient(nil), Log: progress.New(cmd.ErrOrStderr()),
 	}
-	a.Irregular = audit.Decision(f.irregular)
+	a.Irregular = findings.Decision(f.irregular)
 	if err := a.Irregular.Check(); err != nil {
 		return nil, nil, fmt.Errorf("--irregular: %w", err)
 	}
@@ -126,7 +128,7 @@ func (f *certificateFlag) add(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar((*[]string)(f), "certificate", nil, "the previous recovery's certificate `file`, needed only if entries before it are lost")
 }
 
-func (f certificateFlag) read(into *audit.Sources) (err error) {
+func (f certificateFlag) read(into *provenlog.Sources) (err error) {
 	into.Certificates, err = each(f, func(path string) (*certificate.Certificate, error) {
 		into.Verdicts = append(into.Verdicts, path+certificate.VerdictsSuffix)
 		return readText(path, maxEvidence, certificate.Parse)

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -192,7 +193,7 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		}
 		return result, errors.Join(result.Save(a.Dir), result.Findings.Write(a.Dir))
 	})
-	if refusal, ok := errors.AsType[*audit.Refusal](err); ok && refusal.Cause == audit.FalseAdoption {
+	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.FalseAdoption {
 		return nil, wrongRecord{[]string{refusal.Reason}}
 	}
 	if err != nil {
@@ -263,7 +264,7 @@ func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, ef
 		fmt.Fprintf(w, "The stolen key %s is %s. Entry %d, where its theft begins, was logged %s.\n", theft.Key, c.Role(theft.Key), theft.From, when)
 	}
 	printer := explain.Printer{Case: c, W: w, Most: mostShown, Rest: "the report that --dir gives has more"}
-	var voided []*audit.Change
+	var voided []*findings.Change
 	for _, void := range record.Ruling.Void {
 		if change := f.Skipped(void.Index); change != nil {
 			voided = append(voided, change)

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -146,7 +147,7 @@ func (f *verifyFlags) verifyCertificate(cmd *cobra.Command, chain *trust.Chain, 
 
 // recompute replays the copies that the flags name, and returns how many changes they hold.
 func (f *verifyFlags) recompute(cmd *cobra.Command, v *certificate.Verified) (uint64, error) {
-	sources := audit.Sources{Locations: f.logs}
+	sources := provenlog.Sources{Locations: f.logs}
 	if err := f.earlier.read(&sources); err != nil {
 		return 0, err
 	}

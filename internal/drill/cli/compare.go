@@ -16,8 +16,8 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -104,7 +104,7 @@ func checkRecovery(trustFile, dir string, robberies []string) (*checked, error) 
 }
 
 func readSeedState(dir string, record *trust.Record) (*state.State, error) {
-	f, err := os.Open(archive.StatePath(filepath.Join(dir, audit.SeedDir)))
+	f, err := os.Open(archive.StatePath(filepath.Join(dir, workdir.SeedDir)))
 	if err != nil {
 		return nil, err
 	}

@@ -4,12 +4,12 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 // MarkedCut returns the cut that keeps every saved update, by the word of a recovery that was refused in dir.
 func MarkedCut(dir string) (checkpoint.Tree, error) {
-	findings, err := audit.ReadFindings(dir)
+	findings, err := findings.Read(dir)
 	if err != nil {
 		return checkpoint.Tree{}, err
 	}

@@ -13,8 +13,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 )
 
@@ -126,7 +126,7 @@ func (s *story) confirmOffline() error {
 }
 
 func (s *story) compareVerdicts() error {
-	findings, err := audit.ReadFindings(s.recoveryDir())
+	findings, err := findings.Read(s.recoveryDir())
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -75,7 +75,7 @@ func (r *run) intrudeAndRecover(attempts func(dir string, args []string) (began 
 	if err != nil {
 		return activeFault{}, err
 	}
-	findings, err := audit.ReadFindings(dir)
+	findings, err := findings.Read(dir)
 	if err != nil {
 		return activeFault{}, err
 	}

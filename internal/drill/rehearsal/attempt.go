@@ -20,6 +20,8 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/rules"
@@ -144,7 +146,7 @@ func (r *run) recover(ctx context.Context, a *attempt) error {
 	}()
 	struck := make(chan error, 1)
 	go func() { struck <- r.strikeWorker(running) }()
-	seed := filepath.Join(a.dir, audit.SeedDir)
+	seed := filepath.Join(a.dir, workdir.SeedDir)
 	// Looking often takes cores from the recovery, and a thousandth of the time is exact enough.
 	for !archive.Exists(seed) && sleep.For(running, max(2*time.Millisecond, time.Since(start)/1000)) {
 	}
@@ -228,7 +230,7 @@ func (r *run) cadastre(ctx context.Context, command string, flags ...string) (*o
 func (w *relay) failure(cmd *exec.Cmd, err error) error {
 	// An audit of these histories finds their intrusion, and says so by its status. One from before it leaves seals unchecked.
 	status := cmd.ProcessState.ExitCode()
-	if err == nil || cmd.Args[1] == "audit" && (status == audit.FoundStatus || status == exit.UnfinishedStatus) {
+	if err == nil || cmd.Args[1] == "audit" && (status == findings.FoundStatus || status == exit.UnfinishedStatus) {
 		return nil
 	}
 	return fmt.Errorf("cadastre %s: %w: %s", cmd.Args[1], err, w.last)

@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -52,7 +52,7 @@ func (r *run) auditBeforehand(ctx context.Context, a *attempt) (err error) {
 	if r.Scan {
 		flags = append(flags, "--scan")
 	}
-	var f *audit.Findings
+	var f *findings.Findings
 	f, a.phases.Audit, err = r.timeAudit(ctx, a, flags...)
 	if err != nil {
 		return err
@@ -67,7 +67,7 @@ func (r *run) auditBeforehand(ctx context.Context, a *attempt) (err error) {
 }
 
 // timeAudit runs an audit from an empty cache, and returns its findings and its seconds.
-func (r *run) timeAudit(ctx context.Context, a *attempt, more ...string) (*audit.Findings, float64, error) {
+func (r *run) timeAudit(ctx context.Context, a *attempt, more ...string) (*findings.Findings, float64, error) {
 	if err := machine.Evict(string(r.Dir)); err != nil {
 		return nil, 0, fmt.Errorf("emptying the page cache: %w", err)
 	}
@@ -76,7 +76,7 @@ func (r *run) timeAudit(ctx context.Context, a *attempt, more ...string) (*audit
 		return nil, 0, err
 	}
 	seconds := time.Since(start).Seconds()
-	f, err := audit.ReadFindings(a.dir)
+	f, err := findings.Read(a.dir)
 	return f, seconds, err
 }
 
@@ -108,13 +108,13 @@ func (r *run) auditPast(ctx context.Context, a *attempt) error {
 }
 
 // headInThePast returns how many entries an earlier audit saw.
-func (r *run) headInThePast(f *audit.Findings) uint64 {
-	r.expect(f.Basis == audit.Live && f.Refusal == nil, "the earlier audit did not end on the witnesses' word: %v", f.Refusal)
+func (r *run) headInThePast(f *findings.Findings) uint64 {
+	r.expect(f.Basis == findings.Live && f.Refusal == nil, "the earlier audit did not end on the witnesses' word: %v", f.Refusal)
 	return f.Head.Size
 }
 
 // checkScan checks that every seal was looked at, and that they are false from the first forgery on.
-func (r *run) checkScan(f *audit.Findings) {
+func (r *run) checkScan(f *findings.Findings) {
 	r.expect(f.Seals.Checked == r.expected.Head, "the scan checked the seals of %d entries, of %d", f.Seals.Checked.Size, r.expected.Head.Size)
 	r.expect(len(f.Seals.False) == 1, "the scan found %d stretches of false seals, and there is one", len(f.Seals.False))
 	forgery := r.forgery()
@@ -166,7 +166,7 @@ func (r *run) tryRuling(ctx context.Context, a *attempt) error {
 	}
 	rulings := &Rulings{Voided: len(voided)}
 	r.result.Rulings = rulings
-	var f *audit.Findings
+	var f *findings.Findings
 	f, rulings.Tried, err = r.timeAudit(ctx, tried)
 	if err != nil {
 		return err

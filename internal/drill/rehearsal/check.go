@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -43,7 +43,7 @@ func (r *run) checkAndStopReplicas(ctx context.Context) error {
 // checkFindings is the part of check that needs `cadastre recover` to have ended, and no replica.
 func (r *run) checkFindings(ctx context.Context, a *attempt) error {
 	e := r.expected
-	f, err := audit.ReadFindings(a.dir)
+	f, err := findings.Read(a.dir)
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (r *run) checkFindings(ctx context.Context, a *attempt) error {
 
 // checkOutcome compares a recovery's verdicts with those planted, and its state
 // with r.truth, in which it opens the new epoch.
-func (r *run) checkOutcome(a *attempt, f *audit.Findings, planted verdict.List) {
+func (r *run) checkOutcome(a *attempt, f *findings.Findings, planted verdict.List) {
 	r.wrong = append(r.wrong, history.CompareVerdicts(planted, f.Verdicts())...)
 	record, probe := r.client.Chain().Current().Record, r.expected.Probe
 	rules.OpenEpoch(r.truth, record.Effect())
@@ -74,10 +74,10 @@ func (r *run) checkOutcome(a *attempt, f *audit.Findings, planted verdict.List) 
 	r.expect(a.lookup.Holder != nil && a.lookup.Holder.ID == probe.Holder, "the first lookup does not show the victim at %s", probe.Stolen)
 }
 
-func (r *run) checkSources(f *audit.Findings) {
+func (r *run) checkSources(f *findings.Findings) {
 	intact := true
 	for _, planted := range r.expected.Sources {
-		i := slices.IndexFunc(f.Sources, func(s audit.SourceFinding) bool {
+		i := slices.IndexFunc(f.Sources, func(s findings.Source) bool {
 			return s.Name == r.location(planted.Name) || filepath.Base(s.Name) == planted.Name
 		})
 		r.expect(i >= 0, "source %s is not in the findings", planted.Name)
@@ -105,7 +105,7 @@ func (r *run) checkSources(f *audit.Findings) {
 // checkDamage checks that altered entries were noticed. A recovery need not read a source
 // that it has no use for, and workers share their reads among the sources. The findings
 // must then say that the source was not read to the end.
-func (r *run) checkDamage(planted history.Source, found audit.SourceFinding) {
+func (r *run) checkDamage(planted history.Source, found findings.Source) {
 	mayBeUnread := found.Used < r.expected.Head.Size/2 || r.Workers > 0 || slices.Contains(r.RecoverFlags, "--worker")
 	unread := map[uint64]bool{}
 	for _, index := range planted.Altered {
@@ -121,10 +121,10 @@ func (r *run) checkDamage(planted history.Source, found audit.SourceFinding) {
 		"%s gave %d entries, so one of its %d chunks with unreported damage was read", planted.Name, found.Used, len(unread))
 }
 
-func (r *run) checkDocuments(f *audit.Findings) {
+func (r *run) checkDocuments(f *findings.Findings) {
 	r.expect(len(f.Documents.Missing) == 0, "%d documents were reported missing, and none is", len(f.Documents.Missing))
 	for _, index := range r.expected.Altered {
-		restored := slices.ContainsFunc(f.Documents.Restored, func(d audit.Document) bool { return d.Index == index })
+		restored := slices.ContainsFunc(f.Documents.Restored, func(d findings.Document) bool { return d.Index == index })
 		r.expect(restored, "the altered evidence of entry %d was not restored", index)
 	}
 }
@@ -160,7 +160,7 @@ func (r *run) auditWithoutRuling(ctx context.Context, sources []string) error {
 	if _, err := r.cadastre(ctx, "audit", draft.auditFlags()...); err != nil {
 		return err
 	}
-	f, err := audit.ReadFindings(draft.dir)
+	f, err := findings.Read(draft.dir)
 	if err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (r *run) auditWithoutRuling(ctx context.Context, sources []string) error {
 		r.wrong = append(r.wrong, "before the ruling, "+line)
 	}
 	for _, index := range r.expected.Review {
-		listed := slices.ContainsFunc(f.Review, func(c audit.Change) bool { return c.Index == index })
+		listed := slices.ContainsFunc(f.Review, func(c findings.Change) bool { return c.Index == index })
 		r.expect(listed, "entry %d stands on a stolen registrar key, and is not listed for review", index)
 	}
 	return nil

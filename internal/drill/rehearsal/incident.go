@@ -19,7 +19,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
@@ -218,7 +218,7 @@ func (in *incident) prepare(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		f, err := audit.ReadFindings(in.operator.dir())
+		f, err := findings.Read(in.operator.dir())
 		if err == nil {
 			in.seen = in.headInThePast(f)
 		}

@@ -14,7 +14,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -106,7 +106,7 @@ func (in *incident) awaitRecord(ctx context.Context) error {
 }
 
 func (in *incident) awaitSeed(ctx context.Context) error {
-	return in.await(ctx, audit.SeedDir, archive.Exists)
+	return in.await(ctx, workdir.SeedDir, archive.Exists)
 }
 
 func fileExists(path string) bool {
@@ -168,7 +168,7 @@ func (in *incident) serve(ctx context.Context) error {
 // nameTheRealMirrors edits the seed's list of copies, as an operator may. It has the
 // mirrors as the operator reaches them, so the replicas would fill up over that link.
 func (in *incident) nameTheRealMirrors() error {
-	path := filepath.Join(in.operator.dir(), audit.SeedDir, "copies")
+	path := filepath.Join(in.operator.dir(), workdir.SeedDir, "copies")
 	copies, err := os.ReadFile(path)
 	if err != nil {
 		return err

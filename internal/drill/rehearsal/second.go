@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -43,7 +43,7 @@ func (r *run) secondIntrusion(ctx context.Context, first *attempt) error {
 	if err := errors.Join(r.checkServed(ctx, r.expected.Holdings), r.stopReplicas()); err != nil {
 		return err
 	}
-	f, err := audit.ReadFindings(second.dir)
+	f, err := findings.Read(second.dir)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ import (
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/sig"
@@ -100,8 +102,8 @@ func openNewerFiles(t *testing.T, binary string) {
 	if kept.Checkpoint.Checkpoint != whole.Checkpoint.Checkpoint || kept.Unlisted != 2 {
 		t.Errorf("the replica's certificate is of %v, with %d verdicts", kept.Checkpoint.Checkpoint, kept.Unlisted)
 	}
-	var seals audit.Seals
-	check(t, json.Unmarshal(must(os.ReadFile(filepath.Join("audit", audit.SealsFile))), &seals))
+	var seals findings.Seals
+	check(t, json.Unmarshal(must(os.ReadFile(filepath.Join("audit", workdir.SealsFile))), &seals))
 	if head := must(audit.ReadReplay("audit")).Size; seals.Checked.Size != head {
 		t.Errorf("the seals of %d entries were checked, of %d", seals.Checked.Size, head)
 	}
@@ -156,7 +158,7 @@ func openArchive(t *testing.T, chain *trust.Chain) {
 }
 
 func openProgress(t *testing.T, chain *trust.Chain) {
-	findings, replayed := must(audit.ReadFindings("audit")), must(audit.ReadReplay("audit"))
+	findings, replayed := must(findings.Read("audit")), must(audit.ReadReplay("audit"))
 	if want := chain.Current().Record.QuarantineRoot; findings.Verdicts().Root() != want || replayed.Quarantine.Root() != want {
 		t.Errorf("the findings have %v, and the progress %v", findings.Verdicts(), replayed.Quarantine)
 	}

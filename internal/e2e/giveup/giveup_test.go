@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 )
 
@@ -52,7 +53,7 @@ func TestACutOnOfferKeepsTheSavedRoundAndItsRivalIsNotMarked(t *testing.T) {
 	s.Show(served, s.Forge(served, false, func(in *intruder.Intruder) { s.Check(in.Raw([]byte("withheld"))) }), site.Span(0, 40)...)
 
 	// The answers fit either mirror's round, so neither is marked.
-	r := s.Refused(audit.MissingEntries, []string{"members' receipts", "may be lost"}, "--source", s.Disk)
+	r := s.Refused(findings.MissingEntries, []string{"members' receipts", "may be lost"}, "--source", s.Disk)
 	isMarked := func(c head.Cut) bool { return c.Marked }
 	if !slices.Contains(r.Cuts, head.Cut{Tree: saved.Tree}) || slices.ContainsFunc(r.Cuts, isMarked) || r.AtRisk.End < saved.Tree.Size {
 		t.Fatalf("it says: %v", &r)
@@ -60,10 +61,10 @@ func TestACutOnOfferKeepsTheSavedRoundAndItsRivalIsNotMarked(t *testing.T) {
 	// The member's note settles it: the rival is then neither offered nor allowed.
 	shown := s.Clone(s.Disk)
 	s.Check(archive.PutCheckpoint(shown, saved.Signed.Bytes()))
-	if cuts := s.Refused(audit.MissingEntries, nil, "--source", shown).Cuts; len(cuts) != 1 || cuts[0].Tree != saved.Tree {
+	if cuts := s.Refused(findings.MissingEntries, nil, "--source", shown).Cuts; len(cuts) != 1 || cuts[0].Tree != saved.Tree {
 		t.Fatalf("with the saved round's note, the cuts are %v", cuts)
 	}
-	s.Refused(audit.BadCut, nil, "--source", shown, "--cut-at", audit.CutName(unwitnessed.Tree))
+	s.Refused(findings.BadCut, nil, "--source", shown, "--cut-at", audit.CutName(unwitnessed.Tree))
 	s.Recover(0, "--source", s.Disk, "--cut-at", audit.CutName(saved.Tree))
 	out, status := s.Text("verify", "--trust", s.Trust, filepath.Join(s.AuditDir, "certificate"), "--log", s.Seed())
 	t.Logf("verify --log: exit %d\n%s", status, out)

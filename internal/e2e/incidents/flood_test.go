@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -84,7 +84,7 @@ func TestAFloodNeitherBlocksARecoveryNorHidesAForgery(t *testing.T) {
 	if r := s.Recover(0, "--source", s.Disk); r.Quarantined != total || r.Unlisted != total-verdict.MaxListed {
 		t.Fatalf("%d verdicts, %d of them unlisted", r.Quarantined, r.Unlisted)
 	}
-	for _, name := range []string{"certificate", "certificate.verdicts", audit.FindingsFile, audit.VerdictsFile} {
+	for _, name := range []string{"certificate", "certificate.verdicts", workdir.FindingsFile, workdir.VerdictsFile} {
 		t.Logf("%s: %d bytes", name, must(os.Stat(filepath.Join(s.AuditDir, name))).Size())
 	}
 	if report := must(os.ReadFile(filepath.Join(s.AuditDir, "report.html"))); !bytes.Contains(report, []byte("flooded")) || !bytes.Contains(report, []byte(block.String())) {

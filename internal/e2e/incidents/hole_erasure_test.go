@@ -16,7 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
 )
@@ -47,7 +47,7 @@ func TestAnOrderErasesADocumentWhoseEntryWasGivenUp(t *testing.T) {
 	must(w.Add(0, entries, merkle.Holes{hole}))
 	s.Check(w.Commit())
 	s.Check(s.Wait(s.Context(), s.Mirrors...))
-	s.Refused(audit.MissingEntries, nil, "--source", s.Disk)
+	s.Refused(findings.MissingEntries, nil, "--source", s.Disk)
 	s.Recover(0, "--source", s.Disk, "--ruling", s.GiveUp())
 	s.Check(s.Stop(s.Mirrors...))
 	for _, m := range s.Mirrors {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
 )
@@ -37,23 +38,23 @@ func TestTooFewWitnessesAreRefusedAndALostTailNeedsACut(t *testing.T) {
 	s := breakIn(t)
 	_, lost := s.Branch(40, 0, 1, 2, 3, 4)
 	s.Check(s.Stop(s.Witnesses[4:]...))
-	s.Refused(audit.NoQuorum, words("only 4 witnesses", "Bring 1 more"), "--source", s.Disk)
+	s.Refused(findings.NoQuorum, words("only 4 witnesses", "Bring 1 more"), "--source", s.Disk)
 
 	s.Check(s.Start(s.Context(), s.Witnesses[4:]...))
 	s.Check(s.Wait(s.Context(), s.Witnesses[4:]...))
-	s.Refused(audit.MissingEntries, words(fmt.Sprintf("entries %d to %d are in no source", s.saved.Size, lost.Size-1), "--source", "--cut-at", "may be lost"), "--source", s.Disk)
+	s.Refused(findings.MissingEntries, words(fmt.Sprintf("entries %d to %d are in no source", s.saved.Size, lost.Size-1), "--source", "--cut-at", "may be lost"), "--source", s.Disk)
 	cut := s.Cut()
 	if _, status := s.Text(s.RecoverArgs("--source", s.Disk, "--cut-at", fmt.Sprint(s.saved.Size))...); status != 1 {
 		t.Errorf("a cut by size alone ends with status %d", status)
 	}
-	s.Refused(audit.BadCut, nil, "--source", s.Disk, "--cut-at", audit.CutName(lost.Tree))
+	s.Refused(findings.BadCut, nil, "--source", s.Disk, "--cut-at", audit.CutName(lost.Tree))
 	s.finish(s.saved, "GAVE IT UP", "--source", s.Disk, cut)
 }
 
 func TestACopyThatTurnsUpSparesTheCut(t *testing.T) {
 	s := breakIn(t)
 	dir, signed := s.Branch(3, 0, 1, 2, 3, 4)
-	s.Refused(audit.MissingEntries, nil)
+	s.Refused(findings.MissingEntries, nil)
 	if r := s.Recover(0, "--source", dir, s.Cut()); r.Head != signed.Tree || r.Quarantined != 3 || s.Verify(0).GivesUp {
 		t.Fatalf("%+v", r)
 	}
@@ -67,11 +68,11 @@ func TestSplitWitnessesAreNamedAsSuchAndOnlyACutGetsPastThem(t *testing.T) {
 	third, _ := s.Branch(9, 6)
 	s.Check(s.Stop(s.Mirrors[0])) // with every mirror's answer, all three branches would be proven unsaved
 	sources := words("--source", left, "--source", right, "--source", third, "--skip-mirror", s.Mirrors[0].Name)
-	r := s.Refused(audit.Scattered, words("split", "more than 4 of their answers", "more copies will not help"), sources...)
+	r := s.Refused(findings.Scattered, words("split", "more than 4 of their answers", "more copies will not help"), sources...)
 	if len(r.Cuts) != 1 || r.Cuts[0].Marked || r.AtRisk.First != s.saved.Size || r.AtRisk.End < short.Size {
 		t.Fatalf("the silent mirror and a lying one may have saved %d entries, and it says: %v", short.Size, &r)
 	}
-	s.Refused(audit.BadCut, words("never saved"), append(sources, "--cut-at", audit.CutName(long.Tree))...)
+	s.Refused(findings.BadCut, words("never saved"), append(sources, "--cut-at", audit.CutName(long.Tree))...)
 	s.finish(short.Tree, "GAVE IT UP", append(sources, "--cut-at", audit.CutName(short.Tree))...)
 }
 
@@ -80,7 +81,7 @@ func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
 	left, signed := s.Branch(2, 0, 1, 2, 3, 4)
 	right, _ := s.Branch(80, 5, 6)
 	s.Check(s.Stop(s.Witnesses[4], s.Mirrors[0])) // with every mirror's answer, both branches would be proven unsaved
-	s.Refused(audit.Scattered, words("split", "may settle it: "+s.Witnesses[4].Name), "--source", right, "--source", left, "--skip-mirror", s.Mirrors[0].Name)
+	s.Refused(findings.Scattered, words("split", "may settle it: "+s.Witnesses[4].Name), "--source", right, "--source", left, "--skip-mirror", s.Mirrors[0].Name)
 	s.Check(s.Start(s.Context(), s.Witnesses[4]))
 	s.Check(s.Wait(s.Context(), s.Witnesses[4]))
 	if r := s.Recover(0, "--source", right, "--source", left); r.Head != signed.Tree {
@@ -100,7 +101,7 @@ func TestTooManyLiarsAreNamedAndNoCutHelps(t *testing.T) {
 	}
 	s.Check(archive.PutCheckpoint(left, first.Bytes()))
 	s.Check(archive.PutCheckpoint(right, second.Bytes()))
-	r := s.Refused(audit.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--cut-at", audit.CutName(first.Tree))
+	r := s.Refused(findings.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--cut-at", audit.CutName(first.Tree))
 	if !slices.Equal(r.Conflict.Liars, liars) || r.GiveUp != nil || r.Cuts != nil {
 		t.Fatalf("named %v, want %v", r.Conflict.Liars, liars)
 	}
@@ -127,8 +128,8 @@ func TestAHoleNeedsARulingAndTheRegistryServesAroundIt(t *testing.T) {
 	s.Check(w.Commit())
 	s.Check(s.Wait(s.Context(), s.Mirrors...))
 
-	s.Refused(audit.MissingEntries, words("entries 51200 to 51455"), "--source", s.Disk)
-	s.Refused(audit.MissingEntries, words("does not name them all"), "--source", s.Disk, "--ruling", s.Ruling(`{"give_up": {"entries": [{"first": 51200, "end": 51455}]}}`))
+	s.Refused(findings.MissingEntries, words("entries 51200 to 51455"), "--source", s.Disk)
+	s.Refused(findings.MissingEntries, words("does not name them all"), "--source", s.Disk, "--ruling", s.Ruling(`{"give_up": {"entries": [{"first": 51200, "end": 51455}]}}`))
 	s.finish(head.Tree, "GAVE THEM UP", "--source", s.Disk, "--ruling", s.GiveUp())
 }
 
@@ -148,7 +149,7 @@ func TestCopiesThatDifferTooMuchAreNotCalledMissing(t *testing.T) {
 		write(dir, func(i int) bool { return i%10 == 0 && int(merkle.Leaf(fmt.Append(nil, i))[0])%2 == which })
 	}
 	head := s.Show(truth, write(truth, func(int) bool { return false }), 0, 1, 2, 3, 4)
-	s.Refused(audit.Undecided, words(fmt.Sprintf("entries %d to %d", s.saved.Size, head.Size-1), "give nothing up yet"), "--source", copies[0], "--source", copies[1])
+	s.Refused(findings.Undecided, words(fmt.Sprintf("entries %d to %d", s.saved.Size, head.Size-1), "give nothing up yet"), "--source", copies[0], "--source", copies[1])
 	if r := s.Recover(0, "--source", copies[0], "--source", copies[1], "--source", truth); r.Head != head.Tree {
 		t.Fatalf("the head is %v, want %v", r.Head, head.Tree)
 	}

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testing.T) {
 	s := breakIn(t)
 	_, lost := s.Branch(40, 0, 1, 2, 3, 4)
-	s.Refused(audit.MissingEntries, nil)
+	s.Refused(findings.MissingEntries, nil)
 	cut := s.Cut()
 	waiting, _ := s.Text("recover", "--trust", s.Trust, "--dir", s.AuditDir, "--log-key", s.NewLogKey, "--pool-key", s.NewPoolKey, cut)
 	if !strings.Contains(waiting, "may have been saved, and may be lost") || !strings.Contains(waiting, "trustee check record --trust trust --key mine.key --cut-at") {
@@ -31,12 +32,12 @@ func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testin
 	run("sign", 0, "yes", 1, "has not checked the record", cut)
 	run("sign", 0, "unchecked", 0, "1 of the 3", cut)
 
-	run("check", 1, "yes", audit.FoundStatus, "may be lost")
-	run("sign", 1, "", audit.FoundStatus, "--despite-check", "--yes", cut)
+	run("check", 1, "yes", findings.FoundStatus, "may be lost")
+	run("sign", 1, "", findings.FoundStatus, "--despite-check", "--yes", cut)
 	run("check", 1, "no", 1, "may be lost", cut)
 	run("sign", 1, "yes", 0, "2 of the 3", cut)
 
-	run("check", 2, "yes", audit.FoundStatus, "not at the cut that you typed", "--cut-at", audit.CutName(lost.Tree))
+	run("check", 2, "yes", findings.FoundStatus, "not at the cut that you typed", "--cut-at", audit.CutName(lost.Tree))
 	run("sign", 2, "", 0, "3 of the 3", "--yes", "--despite-check", cut)
 	s.finish(s.saved, "GAVE IT UP")
 }

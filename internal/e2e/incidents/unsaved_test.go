@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestBranchesThatEveryMirrorExcludesNeedNoCut(t *testing.T) {
@@ -26,11 +27,11 @@ func TestACutThatKeepsARoundIsRefusedOnceMoreAnswersExcludeIt(t *testing.T) {
 	s.Branch(0, 1)
 	s.Check(s.Stop(s.Witnesses[5], s.Witnesses[6], s.Mirrors[0]))
 	sources := words("--source", dir, "--skip-mirror", s.Mirrors[0].Name)
-	s.Refused(audit.Scattered, nil, sources...)
+	s.Refused(findings.Scattered, nil, sources...)
 
 	s.Check(s.Start(s.Context(), s.Witnesses[5:]...))
 	s.Check(s.Wait(s.Context(), s.Witnesses[5:]...))
-	s.Refused(audit.BadCut, words("not needed"), append(sources, "--cut-at", audit.CutName(round.Tree))...)
+	s.Refused(findings.BadCut, words("not needed"), append(sources, "--cut-at", audit.CutName(round.Tree))...)
 	if r := s.Recover(0, sources...); r.Head != s.saved {
 		t.Fatalf("with no cut the head is %v, want %v", r.Head, s.saved)
 	}

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -26,7 +26,7 @@ func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
 	writeOutsideHoldings(s.acme, site.Keys{s.acmeKey})
 	from := s.forge(&entry.Transfer{From: entry.Pool, To: s.acme, Range: site.Block("10.202.0.0/24")}, s.acmeKey, s.Registrar())
 	s.forge(&entry.Transfer{From: entry.Pool, To: s.buyer, Range: site.Block("10.203.0.0/24")}, s.buyerKey, s.Registrar())
-	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
 	s.Recover(0, "--irregular", "keep", "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, s.Registrar().Public(), from)))
 
 	out := t.TempDir()
@@ -48,5 +48,5 @@ func TestAnAuditThatLeavesSealsUncheckedDoesNotPassForClean(t *testing.T) {
 		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{1})}, 1<<18)...))
 	})
 	s.says(command.UnfinishedStatus, "--scan", s.auditArgs()...)
-	s.says(audit.FoundStatus, "FALSE SEALS", s.auditArgs("--scan")...)
+	s.says(findings.FoundStatus, "FALSE SEALS", s.auditArgs("--scan")...)
 }

@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
 )
@@ -50,8 +50,8 @@ func TestVoidLeavesASaleWhoseApprovalALostEntryMayHaveAllowed(t *testing.T) {
 		sale = site.Must(in.Log(s.sale("10.200.0.0/24", time.Now().AddDate(1, 0, 0)), site.Keys{s.acmeKey, s.buyerKey, clerk})).Index
 	})
 	s.destroy(appointed / segment.TileSize)
-	s.Refused(audit.MissingEntries, nil, "--source", s.Disk)
-	s.Refused(audit.UndecidedIrregular, []string{"honest leader may have"}, "--source", s.Disk, "--ruling", s.GiveUp(), "--irregular", "void")
+	s.Refused(findings.MissingEntries, nil, "--source", s.Disk)
+	s.Refused(findings.UndecidedIrregular, []string{"honest leader may have"}, "--source", s.Disk, "--ruling", s.GiveUp(), "--irregular", "void")
 	s.wantIrregular(map[uint64]string{sale: "unapproved"})
 	s.says(0, "in no source", s.explainArgs(fmt.Sprint(appointed))...)
 }

@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/sig"
 )
@@ -50,7 +50,7 @@ func (s *scene) forge(op entry.Op, signers ...*sig.PrivateKey) (index uint64) {
 	return index
 }
 
-func (s *scene) findings() *audit.Findings { return site.Must(audit.ReadFindings(s.AuditDir)) }
+func (s *scene) findings() *findings.Findings { return site.Must(findings.Read(s.AuditDir)) }
 
 // wantIrregular compares the findings' list with each entry's kind and decision.
 func (s *scene) wantIrregular(want map[uint64]string) {
@@ -99,15 +99,15 @@ func TestNoRecordIsDraftedUntilEachIrregularChangeIsDecided(t *testing.T) {
 	lapsed := s.forge(s.sale("10.200.0.0/24", time.Now().AddDate(-1, 0, 0)), s.acmeKey, s.buyerKey, s.Registrar())
 	unapproved := s.forge(s.sale("10.200.1.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey)
 	twin := s.forge(site.Enrolment("acme", squatter, entry.Hash{}, false), squatter, s.Registrar())
-	s.says(audit.FoundStatus, "IRREGULAR:   3", s.auditArgs()...)
+	s.says(findings.FoundStatus, "IRREGULAR:   3", s.auditArgs()...)
 	s.wantIrregular(map[uint64]string{lapsed: "lapsed", unapproved: "unapproved", twin: "taken-handle"})
 
-	s.Refused(audit.UndecidedIrregular, []string{"3 changes", "Nothing has been fenced"})
+	s.Refused(findings.UndecidedIrregular, []string{"3 changes", "Nothing has been fenced"})
 	// An honest round can stall, so nothing proves the lapsed sale dishonest.
-	s.Refused(audit.UndecidedIrregular, []string{fmt.Sprintf("%d (lapsed)", lapsed)}, "--irregular", "void")
+	s.Refused(findings.UndecidedIrregular, []string{fmt.Sprintf("%d (lapsed)", lapsed)}, "--irregular", "void")
 	s.says(0, "voided", "explain", "--dir", s.AuditDir, "10.200.1.0/24")
 	s.says(0, "TO REVIEW: it is irregular", "explain", "--dir", s.AuditDir, "10.200.0.0/24")
-	s.Refused(audit.UnmatchedRuling, []string{"keeps entry 1,"}, "--ruling", s.Ruling(`{"keep": [1]}`))
+	s.Refused(findings.UnmatchedRuling, []string{"keeps entry 1,"}, "--ruling", s.Ruling(`{"keep": [1]}`))
 	if s.has(recovery.FenceFile) {
 		t.Fatal("a fence was drafted before the decision")
 	}
@@ -126,7 +126,7 @@ func TestTrusteesSeeWhatTheyKeepAndCanAskForAnotherDraft(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
 	unapproved := s.forge(s.sale("10.200.1.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey)
-	s.Refused(audit.UndecidedIrregular, []string{"--irregular keep"}) // no audit has run, so this fences
+	s.Refused(findings.UndecidedIrregular, []string{"--irregular keep"}) // no audit has run, so this fences
 	if s.has(recovery.RecordFile) {
 		t.Fatal("a record was drafted before the decision")
 	}
@@ -154,7 +154,7 @@ func TestVoidLeavesAChangeThatLooksIrregularOnlyOnceAForgeryIsGone(t *testing.T)
 	rename := s.forge(&entry.SetFields{Holder: s.acme, Fields: entry.Fields{}.With(entry.FieldHandle, "OTHER")}, s.acmeKey)
 	key := sig.GenerateKey()
 	newcomer := s.forge(site.Enrolment("ACME", key, entry.Hash{}, true), key, s.Registrar())
-	s.Refused(audit.UndecidedIrregular, []string{"honest leader may have"}, "--irregular", "void")
+	s.Refused(findings.UndecidedIrregular, []string{"honest leader may have"}, "--irregular", "void")
 	s.wantIrregular(map[uint64]string{rename: "unapproved void", newcomer: "taken-handle"})
 }
 
@@ -182,10 +182,10 @@ func TestTheMonitorRaisesAnAlarmAtAnIrregularChange(t *testing.T) {
 			forge(s)
 			said = site.Must(io.ReadAll(output))
 			_ = monitor.Wait() // the status says it all
-			if monitor.ProcessState.ExitCode() != audit.FoundStatus || !strings.Contains(string(said), ", "+kind+": transfer") {
+			if monitor.ProcessState.ExitCode() != findings.FoundStatus || !strings.Contains(string(said), ", "+kind+": transfer") {
 				t.Fatalf("status %d: %s", monitor.ProcessState.ExitCode(), said)
 			}
-			s.Refused(audit.UndecidedIrregular, []string{"Nothing has been fenced"})
+			s.Refused(findings.UndecidedIrregular, []string{"Nothing has been fenced"})
 		})
 	}
 }

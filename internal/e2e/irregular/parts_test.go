@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour(t *testing.T) {
@@ -28,7 +28,7 @@ func TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour(t *testing.T) {
 		}
 	})
 	// The first edit leaves three copies of the fields, which an honest leader allows.
-	s.says(audit.FoundStatus, "IRREGULAR:   149", s.auditArgs()...)
+	s.says(findings.FoundStatus, "IRREGULAR:   149", s.auditArgs()...)
 	if r := s.Recover(0, "--irregular", "void"); r.Quarantined != 149 {
 		t.Errorf("%d are quarantined", r.Quarantined)
 	}
@@ -54,8 +54,8 @@ func TestARecoveryUndoesApprovedSalesThatSplitARecordAndHidANeighbour(t *testing
 			site.Must(in.Log(sale, site.Keys{s.acmeKey, s.buyerKey, s.Registrar()}))
 		}
 	})
-	s.says(audit.FoundStatus, "269 swells-answers", s.auditArgs()...)
-	s.Refused(audit.UndecidedIrregular, []string{"(swells-answers)"}, "--irregular", "void")
+	s.says(findings.FoundStatus, "269 swells-answers", s.auditArgs()...)
+	s.Refused(findings.UndecidedIrregular, []string{"(swells-answers)"}, "--irregular", "void")
 	if r := s.Recover(0, "--ruling", s.Ruling(`{"void": [`+strings.Join(excess, ",")+`]}`)); r.Quarantined != len(excess) {
 		t.Errorf("%d are quarantined", r.Quarantined)
 	}
@@ -80,7 +80,7 @@ func TestAVoidedStretchExceptsNoChangeThatSwellsAnswers(t *testing.T) {
 	})
 	unapproved := s.forge(s.sale("10.200.3.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey)
 	ruling := s.Ruling(fmt.Sprintf(`{"void_irregular": {"first": %d, "end": %d}}`, first, unapproved))
-	s.Refused(audit.UndecidedIrregular, []string{"(swells-answers)"}, "--irregular", "void", "--ruling", ruling)
+	s.Refused(findings.UndecidedIrregular, []string{"(swells-answers)"}, "--irregular", "void", "--ruling", ruling)
 	if stretch := s.findings().Ruling.VoidIrregular; !stretch.Contains(unapproved) || len(stretch.Except) > 0 {
 		t.Errorf("the ruling voids %+v", stretch)
 	}

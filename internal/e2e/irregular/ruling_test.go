@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
@@ -57,7 +58,7 @@ func TestAFalseSignatureBeforeTheTrueOneHidesNoTheft(t *testing.T) {
 	s.StopReplicas()
 	key := s.acmeKey.Public()
 	stolen := s.plant(s.rename("Stolen"), []sig.PublicKey{key}, s.acmeKey)
-	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
 	ruling := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "stolen", "key:"+key.String(), "--from", fmt.Sprint(stolen))
 	if from := *ruling.Stolen[0].From; from != stolen {
 		t.Errorf("the key is stolen from entry %d, and the thief signed entry %d", from, stolen)
@@ -80,7 +81,7 @@ func TestAHandleStandsInNeitherForAKeysDigitsNorForAResource(t *testing.T) {
 		decoy := sig.GenerateKey()
 		s.forge(site.Enrolment(handle, decoy, entry.Hash{}, false), decoy, s.Registrar())
 	}
-	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
 	if got := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "stolen", "key:"+digits).Stolen[0].Key; got != s.acmeKey.Public() {
 		t.Errorf("the ruling names %s, and not the key that begins with %s", got, digits)
 	}
@@ -136,7 +137,7 @@ func TestASaleThatLapsedLongBeforeTheAuditIsListed(t *testing.T) {
 			site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
 		}
 	})
-	s.says(audit.FoundStatus, "IRREGULAR:   1", s.auditArgs()...)
+	s.says(findings.FoundStatus, "IRREGULAR:   1", s.auditArgs()...)
 	s.wantIrregular(map[uint64]string{late: "lapsed"})
 }
 
@@ -154,7 +155,7 @@ func TestAMemberWhoReliedOnAFalseSealIsNotAccused(t *testing.T) {
 	record.Holder, record.Addresses = s.acme, site.Block("10.201.0.0/25")
 	record.Name.Range = record.Addresses
 	relied := s.plant(record, nil, s.acmeKey)
-	s.says(audit.FoundStatus, "Replayed:", s.auditArgs()...)
+	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
 
 	doubt := fmt.Sprintf("the false seal at entry %d", seal)
 	s.says(0, doubt, s.explainArgs(fmt.Sprint(relied))...)
@@ -190,7 +191,7 @@ func TestVoidingAFailedCopyLeavesTheChangeThatItsPartiesSigned(t *testing.T) {
 		}
 		s.Check(in.Raw(failed.Bytes(), honest.Bytes()))
 	})
-	s.says(audit.FoundStatus, "1 quarantined", s.auditArgs()...)
+	s.says(findings.FoundStatus, "1 quarantined", s.auditArgs()...)
 	ruling := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "void", "key:"+thief.Public().String())
 	if n := s.findings().Quarantined; n != 1 || len(ruling.Void) > 0 {
 		t.Errorf("%d changes fall, by a ruling that voids %d", n, len(ruling.Void))

@@ -11,7 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/rules"
@@ -55,7 +55,7 @@ func TestAProvenForgeryIsShownAsProvenWhenItsKeyIsRuledStolen(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
 	forged := s.forge(&entry.AddContact{Holder: s.acme, Contact: entry.Contact{Key: sig.GenerateKey().Public(), Roles: entry.AllRoles}}, s.Registrar())
-	s.says(audit.FoundStatus, "and a proven forgery", s.auditArgs("--ruling", s.Ruling(theft(s.Registrar().Public(), fmt.Sprintf(`"from": %d`, forged))))...)
+	s.says(findings.FoundStatus, "and a proven forgery", s.auditArgs("--ruling", s.Ruling(theft(s.Registrar().Public(), fmt.Sprintf(`"from": %d`, forged))))...)
 	f := s.findings()
 	if c := f.Skipped(forged); f.Forged != 1 || c.Class != verdict.Voided || c.Forged != rules.NoAuthority {
 		t.Errorf("%d are proven, and the verdict is %+v", f.Forged, c)
@@ -89,7 +89,7 @@ func TestARulingThatMatchesNothingInTheLogOpensNoEpoch(t *testing.T) {
 		s.says(1, words, s.RecoverArgs("--ruling", s.Ruling(theft(key, rest)))...)
 	}
 	key[31] ^= 1
-	s.Refused(audit.UnmatchedRuling, []string{"never names this key"}, "--ruling", s.Ruling(theft(key, `"from": 0`)))
+	s.Refused(findings.UnmatchedRuling, []string{"never names this key"}, "--ruling", s.Ruling(theft(key, `"from": 0`)))
 	if s.has(recovery.RecordFile) {
 		t.Fatal("a record was drafted")
 	}

@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
@@ -92,7 +92,7 @@ func TestAnAuditWithAnOldTrustFileFindsTheEpochOfNewCosigners(t *testing.T) {
 	wantForgery := func(more ...string) {
 		t.Helper()
 		output, status := s.Text(append([]string{"audit", "--trust", s.Trust, "--dir", t.TempDir()}, more...)...)
-		if status != audit.FoundStatus {
+		if status != findings.FoundStatus {
 			t.Errorf("status %d:\n%s", status, output)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -66,7 +66,7 @@ func (m *monitor) awaitTimes(words string, times int) {
 func (m *monitor) awaitFalseSeal() {
 	m.t.Helper()
 	m.await("ALARM: the seal at entry")
-	if status := <-m.status; status != audit.FoundStatus {
+	if status := <-m.status; status != findings.FoundStatus {
 		m.t.Fatalf("the monitor exited with status %d:\n%s", status, m.said())
 	}
 }
@@ -95,9 +95,9 @@ func TestAFalseSealThatIsNotTheLastIsFoundAndStaysFound(t *testing.T) {
 	fresh := filepath.Join(t.TempDir(), "fresh")
 	for _, args := range [][]string{{"--dir", s.AuditDir}, {"--dir", fresh, "--scan"}} {
 		text, status := s.Text(append([]string{"audit", "--trust", s.Trust}, args...)...)
-		f := site.Must(audit.ReadFindings(args[1]))
+		f := site.Must(findings.Read(args[1]))
 		want := []replay.FalseSeals{{First: index, Last: index, Count: 1}}
-		if status != audit.FoundStatus || !f.WrongSeal || !slices.Equal(f.Seals.False, want) || f.Seals.Checked != f.Head {
+		if status != findings.FoundStatus || !f.WrongSeal || !slices.Equal(f.Seals.False, want) || f.Seals.Checked != f.Head {
 			t.Errorf("audit %v: status %d, seals %+v\n%s", args, status, f.Seals, text)
 		}
 	}
@@ -106,7 +106,7 @@ func TestAFalseSealThatIsNotTheLastIsFoundAndStaysFound(t *testing.T) {
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	s.JSON(0, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
-	if f := site.Must(audit.ReadFindings(s.AuditDir)); f.WrongSeal || len(f.Seals.False) != 1 || len(f.Alarms) != 1 {
+	if f := site.Must(findings.Read(s.AuditDir)); f.WrongSeal || len(f.Seals.False) != 1 || len(f.Alarms) != 1 {
 		t.Errorf("after the recovery: wrong_seal %v, seals %+v, alarms %+v", f.WrongSeal, f.Seals, f.Alarms)
 	}
 }
@@ -149,5 +149,5 @@ func TestAnAuditsStatusSaysThatASourceIsDamaged(t *testing.T) {
 	b[len(b)-100] ^= 0xff
 	s.Check(os.Remove(tail))
 	s.Check(os.WriteFile(tail, b, 0o644))
-	s.JSON(audit.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir, "--scan", "--source", damaged)
+	s.JSON(findings.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir, "--scan", "--source", damaged)
 }

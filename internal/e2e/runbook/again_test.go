@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -210,7 +210,7 @@ func TestTheFinalFindingsSayWhichVoidedChangesWereIrregular(t *testing.T) {
 	r.draft(args)
 	r.sendBack("record", r.Keys.Trustees[:3])
 	r.JSON(0, args...)
-	if f := site.Must(audit.ReadFindings(r.AuditDir)); f.Irregulars.Voided != 1 || len(f.Irregular) != 1 {
+	if f := site.Must(findings.Read(r.AuditDir)); f.Irregulars.Voided != 1 || len(f.Irregular) != 1 {
 		t.Fatalf("the findings have %+v", f.Irregulars)
 	}
 }
@@ -252,9 +252,9 @@ func TestAResumedAuditJudgesEachSourcesDocumentsAsTheyAreNow(t *testing.T) {
 	r.StopReplicas()
 	disk := r.Clone(r.Disk)
 	badIn := func(status int, source string) uint64 {
-		var f struct{ Sources []audit.SourceFinding }
+		var f struct{ Sources []findings.Source }
 		r.Check(json.Unmarshal(r.JSON(status, "audit", "--trust", r.Trust, "--dir", r.AuditDir, "--source", source, "--document-key", r.Keys.Trustees[0]).All, &f))
-		return f.Sources[slices.IndexFunc(f.Sources, func(s audit.SourceFinding) bool { return strings.HasSuffix(source, s.Name) })].BadDocuments
+		return f.Sources[slices.IndexFunc(f.Sources, func(s findings.Source) bool { return strings.HasSuffix(source, s.Name) })].BadDocuments
 	}
 	documents, aside := filepath.Join(disk, "documents"), r.path("documents")
 	lose := func() {

@@ -12,7 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -49,7 +49,7 @@ func TestARecoveryThatLostEveryCopyOfItsOpeningSaysThatTheEpochIsOpen(t *testing
 	r.Check(r.Start(t.Context(), r.Mirrors...))
 	r.Check(os.Remove(r.file("certificate")))
 	r.Check(os.RemoveAll(r.Seed()))
-	refusal := r.Refused(audit.EpochOpen, []string{"epoch 2 is open"}, "--timeout", "3s")
+	refusal := r.Refused(findings.EpochOpen, []string{"epoch 2 is open"}, "--timeout", "3s")
 	if strings.Contains(refusal.Reason+refusal.WayOn, "online") {
 		t.Errorf("with every cosigner up, it says: %v", &refusal)
 	}
@@ -71,12 +71,12 @@ func TestADocumentErasedInTheNewEpochIsNotMissing(t *testing.T) {
 	r.awaitErasure(doc)
 
 	// This is what a run leaves that is killed once it has said that replicas can start.
-	f := site.Must(audit.ReadFindings(r.AuditDir))
+	f := site.Must(findings.Read(r.AuditDir))
 	f.DocumentsPending = true
 	r.Check(f.Write(r.AuditDir))
 	r.Check(os.WriteFile(r.file("documents.pending"), nil, 0o644))
 	r.Recover(0, "--document-key", r.Keys.Trustees[0])
-	f = site.Must(audit.ReadFindings(r.AuditDir))
+	f = site.Must(findings.Read(r.AuditDir))
 	if f.DocumentsPending || f.DocumentsMissing+f.DocumentsUnread > 0 {
 		t.Errorf("the findings on documents are %+v", f.Documents)
 	}

@@ -17,7 +17,8 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/sig"
 )
 
@@ -79,7 +80,7 @@ func (r *rehearsal) rotateLogKey() {
 }
 
 // monitor returns once the monitor is following. Its result waits for the alarm.
-func (r *rehearsal) monitor() func() audit.Alarm {
+func (r *rehearsal) monitor() func() findings.Alarm {
 	var stdout bytes.Buffer
 	cmd := r.Command("audit", "--follow", "--trust", r.Trust, "--dir", r.AuditDir, "--json")
 	cmd.Stdout = &stdout
@@ -91,9 +92,9 @@ func (r *rehearsal) monitor() func() audit.Alarm {
 			r.Fatal("the monitor stopped:", last)
 		}
 	}
-	return func() audit.Alarm {
+	return func() findings.Alarm {
 		_, _ = io.Copy(io.Discard, stderr)
-		var result struct{ Alarm audit.Alarm }
+		var result struct{ Alarm findings.Alarm }
 		if err := errors.Join(cmd.Wait(), json.Unmarshal(stdout.Bytes(), &result)); cmd.ProcessState.ExitCode() != 4 {
 			r.Fatal("no alarm:", err)
 		}
@@ -170,7 +171,7 @@ func TestAnImportedRegistryIsRobbedAndRecoveredTwiceInTheMonitorsDirectory(t *te
 		if !r.Verify(0, "--log", r.Mirrors[0].URL).Recomputed {
 			t.Fatal("an outsider could not recompute it")
 		}
-		findings[fmt.Sprint("epoch-", epoch)] = site.Must(os.ReadFile(filepath.Join(r.AuditDir, audit.FindingsFile)))
+		findings[fmt.Sprint("epoch-", epoch)] = site.Must(os.ReadFile(filepath.Join(r.AuditDir, workdir.FindingsFile)))
 	}
 	// With every list of the first recovery's verdicts lost, they are worked out again, across the upkeep.
 	r.Check(r.Stop(r.Mirrors[0]))
@@ -181,7 +182,7 @@ func TestAnImportedRegistryIsRobbedAndRecoveredTwiceInTheMonitorsDirectory(t *te
 	r.Verify(0, "--log", bare)
 	r.monitor()
 	for dir, want := range findings {
-		if !bytes.Equal(site.Must(os.ReadFile(filepath.Join(r.AuditDir, dir, audit.FindingsFile))), want) {
+		if !bytes.Equal(site.Must(os.ReadFile(filepath.Join(r.AuditDir, dir, workdir.FindingsFile))), want) {
 			t.Errorf("the findings in %s are not the incident's", dir)
 		}
 		r.says(0, "MEMBER-0", "explain", "--dir", filepath.Join(r.AuditDir, dir), "10.0.0.0/16")

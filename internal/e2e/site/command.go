@@ -12,13 +12,13 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 // A Reply is what a command printed under --json.
 type Reply struct {
 	Status, Error string
-	Refusal       audit.Refusal
+	Refusal       findings.Refusal
 	Head          checkpoint.Tree
 	Quarantined   int
 	Unlisted      int

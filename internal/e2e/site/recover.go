@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 // NewAttempt gives the next recovery an empty directory and new keys.
@@ -36,7 +38,7 @@ func (s *Site) Recover(status int, more ...string) Reply {
 }
 
 // Refused fails unless a recovery is refused for this cause, with these words.
-func (s *Site) Refused(cause audit.Cause, words []string, more ...string) audit.Refusal {
+func (s *Site) Refused(cause findings.Cause, words []string, more ...string) findings.Refusal {
 	s.Helper()
 	r := s.Recover(2, more...)
 	if r.Status != "refused" || r.Refusal.Cause != cause || slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(r.Error, w) }) {
@@ -52,7 +54,7 @@ func (s *Site) GiveUp() string {
 			GiveUp json.RawMessage `json:"give_up"`
 		}
 	}
-	s.Check(json.Unmarshal(Must(os.ReadFile(filepath.Join(s.AuditDir, audit.FindingsFile))), &findings))
+	s.Check(json.Unmarshal(Must(os.ReadFile(filepath.Join(s.AuditDir, workdir.FindingsFile))), &findings))
 	return s.Ruling(`{"give_up": ` + string(findings.Refusal.GiveUp) + "}\n")
 }
 
@@ -70,7 +72,7 @@ func (s *Site) Verify(status int, more ...string) Reply {
 }
 
 // Seed is the directory of the recovery's seed.
-func (s *Site) Seed() string { return filepath.Join(s.AuditDir, audit.SeedDir) }
+func (s *Site) Seed() string { return filepath.Join(s.AuditDir, workdir.SeedDir) }
 
 // Serve starts a replica from the seed, and has it save a change.
 func (s *Site) Serve() {
@@ -84,7 +86,7 @@ func (s *Site) Serve() {
 // Cut returns the --cut-at of the marked cut that the refusal lists, or else of its only one.
 func (s *Site) Cut() string {
 	s.Helper()
-	cuts := Must(audit.ReadFindings(s.AuditDir)).Refusal.Cuts
+	cuts := Must(findings.Read(s.AuditDir)).Refusal.Cuts
 	for _, c := range cuts {
 		if c.Marked || len(cuts) == 1 {
 			return "--cut-at=" + audit.CutName(c.Tree)

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 )
 
@@ -31,14 +31,14 @@ func TestEveryToolShowsAForgeryThatARulingRevives(t *testing.T) {
 		}
 	}
 	ruling, entries := filepath.Join(t.TempDir(), "ruling.json"), fmt.Sprintf("take effect under it: entries %d", forged)
-	s.JSON(audit.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	s.JSON(findings.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
 	says(0, entries, "explain", "--dir", s.AuditDir, "key:ALICE", "--from", fmt.Sprint(removal), "--rule", "stolen", "--ruling", ruling)
-	s.Refused(audit.RevivedForgeries, []string{entries}, "--ruling", ruling)
+	s.Refused(findings.RevivedForgeries, []string{entries}, "--ruling", ruling)
 	says(0, "stands only under the ruling", "explain", "--dir", s.AuditDir, fmt.Sprint(forged))
 	says(0, "1 proven forgery", "explain", "--dir", s.AuditDir, fmt.Sprint(forged), "--rule", "void", "--ruling", ruling)
 
 	s.Recover(0, "--ruling", s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}], "revive": [%d]}`, removal, forged)))
 	check := []string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust}
-	says(audit.FoundStatus, entries, check...)
+	says(findings.FoundStatus, entries, check...)
 	says(0, "REVIVED", append(check, "--revive", fmt.Sprint(forged))...)
 }

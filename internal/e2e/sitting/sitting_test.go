@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -86,7 +87,7 @@ func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 	} {
 		var got struct {
 			Count   int
-			Changes []struct{ When audit.Period }
+			Changes []struct{ When dating.Period }
 		}
 		s.Check(json.Unmarshal(s.JSON(0, s.explain(strings.Fields(question)...)...).All, &got))
 		if got.Count != want || len(got.Changes) != want {

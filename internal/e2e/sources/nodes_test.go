@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
@@ -50,7 +51,7 @@ func TestASuspectSourceCannotBorrowTheAuditorsKey(t *testing.T) {
 	if !asked.Load() || leaked.Load() {
 		t.Errorf("asked for documents: %v; read personal data: %v", asked.Load(), leaked.Load())
 	}
-	if f := must(audit.ReadFindings(s.AuditDir)); f.Documents.Checked != 1 || f.DocumentsUnread+f.DocumentsMissing != 0 {
+	if f := must(findings.Read(s.AuditDir)); f.Documents.Checked != 1 || f.DocumentsUnread+f.DocumentsMissing != 0 {
 		t.Errorf("the mirrors themselves were not read: %+v", f.Documents)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -93,7 +94,7 @@ func TestAScanReadsAChunkThatIsTooLargeForHaste(t *testing.T) {
 func (r *registry) giveUp(hole merkle.Subtree) {
 	hole.Hash = merkle.RootOf(r.log[hole.First():hole.End()], hole.First(), nil)
 	r.holes = merkle.Holes{hole}
-	_, _, err := r.recover(from(r.copy()), audit.Draft{GiveUp: audit.GiveUp{Entries: provenlog.SpansOf(r.holes)}})
+	_, _, err := r.recover(from(r.copy()), audit.Draft{GiveUp: findings.GiveUp{Entries: provenlog.SpansOf(r.holes)}})
 	ok(err)
 }
 

@@ -12,7 +12,8 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -47,10 +48,10 @@ func TestTheRecoverCommandCertifiesNoTheftThatTurnsUpBetweenItsPasses(t *testing
 			}
 			run(args...)
 
-			if f := must(audit.ReadFindings(filepath.Join(dir, "out"))); len(f.Ruling.Void) == 0 {
+			if f := must(findings.Read(filepath.Join(dir, "out"))); len(f.Ruling.Void) == 0 {
 				t.Error("nothing was voided, so there was no second pass")
 			}
-			file := must(os.Open(archive.StatePath(filepath.Join(dir, "out", audit.SeedDir))))
+			file := must(os.Open(archive.StatePath(filepath.Join(dir, "out", workdir.SeedDir))))
 			defer file.Close()
 			wantVictim(t, holderOf(must(state.ReadSnapshot(file))))
 			l.behave(true, never)

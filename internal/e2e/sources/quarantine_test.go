@@ -12,17 +12,19 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
-func from(locations ...string) audit.Sources { return audit.Sources{Locations: locations} }
+func from(locations ...string) provenlog.Sources { return provenlog.Sources{Locations: locations} }
 
-func refusalOf(t *testing.T, err error) *audit.Refusal {
+func refusalOf(t *testing.T, err error) *findings.Refusal {
 	t.Helper()
-	refusal, refused := errors.AsType[*audit.Refusal](err)
-	if !refused || refusal.Cause != audit.MissingVerdicts || !strings.Contains(refusal.WayOn, "--certificate") {
+	refusal, refused := errors.AsType[*findings.Refusal](err)
+	if !refused || refusal.Cause != findings.MissingVerdicts || !strings.Contains(refusal.WayOn, "--certificate") {
 		t.Fatalf("not refused for want of the verdicts: %v", err)
 	}
 	return refusal
@@ -108,7 +110,7 @@ func TestTrusteesAdoptARecomputedListOnlyInPublic(t *testing.T) {
 	}
 	// The record stands for one state, whichever lists turn up later.
 	for _, found := range [][]*certificate.Certificate{nil, {first}, {first, second}} {
-		must(audit.Recompute(t.Context(), nil, verified, audit.Sources{Locations: []string{dir}, Certificates: found}, nil))
+		must(audit.Recompute(t.Context(), nil, verified, provenlog.Sources{Locations: []string{dir}, Certificates: found}, nil))
 	}
 }
 
@@ -142,7 +144,7 @@ func TestACertificateThatSilentlyReleasedATheftFailsWithTheReason(t *testing.T) 
 	silent.Record, silent.Chain = &record, must(before.Extend(trusttest.Approve(&record)))
 
 	for reason, given := range map[string][]*certificate.Certificate{"NOT PROVEN": nil, "WRONG: it releases": {second}} {
-		_, err := audit.Recompute(t.Context(), nil, &silent, audit.Sources{Locations: []string{dir}, Certificates: given}, nil)
+		_, err := audit.Recompute(t.Context(), nil, &silent, provenlog.Sources{Locations: []string{dir}, Certificates: given}, nil)
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got: %v", reason, err)
 		}

@@ -15,8 +15,11 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -116,12 +119,12 @@ func (r *registry) copy() string {
 }
 
 // auditor keeps irregular changes, since these logs are written without approvals.
-func (r *registry) auditor(sources audit.Sources) audit.Auditor {
-	return audit.Auditor{Irregular: audit.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}
+func (r *registry) auditor(sources provenlog.Sources) audit.Auditor {
+	return audit.Auditor{Irregular: findings.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}
 }
 
 // recover runs a whole recovery, and says who holds the block in its seed.
-func (r *registry) recover(sources audit.Sources, ruling audit.Draft) (*certificate.Certificate, string, error) {
+func (r *registry) recover(sources provenlog.Sources, ruling audit.Draft) (*certificate.Certificate, string, error) {
 	next := strconv.Itoa(int(r.chain.Current().Number) + 1)
 	o := recovery.Options{Auditor: r.auditor(sources), Ruling: &ruling, LogKey: key("log-" + next), Pool: setup("registrar-" + next)}
 	for i := range 3 {
@@ -134,7 +137,7 @@ func (r *registry) recover(sources audit.Sources, ruling audit.Draft) (*certific
 	c := must(certificate.Parse(must(os.ReadFile(filepath.Join(o.Dir, recovery.CertificateFile)))))
 	v := must(c.Verify(r.chain))
 	r.chain, r.log = v.Chain.WithAddresses(r.chain.Addresses()), append(r.log, certificate.Entries(v.Record)...)
-	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, audit.SeedDir))))
+	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, workdir.SeedDir))))
 	defer file.Close()
 	return c, holderOf(must(state.ReadSnapshot(file))), nil
 }
@@ -157,15 +160,15 @@ func twoRecoveries(t *testing.T) (r *registry, first, second *certificate.Certif
 	r.do(&entry.Transfer{From: victim, To: thief, Range: block}, "ex-employee", "THIEF") // the theft
 	r.sealUpTo(602)
 
-	first, holder, err := r.recover(audit.Sources{Locations: []string{r.copy()}}, audit.Draft{})
+	first, holder, err := r.recover(provenlog.Sources{Locations: []string{r.copy()}}, audit.Draft{})
 	ok(err)
 	wantVictim(t, holder)
 
 	hole := merkle.Subtree{Level: segment.TileLevel, N: 1}
 	hole.Hash = segment.HashTiles(r.log[hole.First():hole.End()], hole.First(), nil)[0]
 	r.holes = merkle.Holes{hole}
-	giveUp := audit.Draft{GiveUp: audit.GiveUp{Entries: []stitch.Span{stitch.SpanOf(hole)}}}
-	second, holder, err = r.recover(audit.Sources{Locations: []string{r.copy()}, Certificates: []*certificate.Certificate{first}}, giveUp)
+	giveUp := audit.Draft{GiveUp: findings.GiveUp{Entries: []stitch.Span{stitch.SpanOf(hole)}}}
+	second, holder, err = r.recover(provenlog.Sources{Locations: []string{r.copy()}, Certificates: []*certificate.Certificate{first}}, giveUp)
 	ok(err)
 	wantVictim(t, holder)
 	return r, first, second

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
@@ -117,7 +118,7 @@ func (r *registry) wantFreshRoots(result *audit.Result) {
 	}
 }
 
-func (r *registry) auditUnder(l *liar, decision audit.Decision, void ...rules.Void) (*audit.Result, error) {
+func (r *registry) auditUnder(l *liar, decision findings.Decision, void ...rules.Void) (*audit.Result, error) {
 	a := r.auditor(from(l.url))
 	a.Irregular, a.Draft, a.NoSeals = decision, audit.DraftOf(rules.Ruling{Void: void}), true
 	return a.Run(r.Context())
@@ -140,11 +141,11 @@ func fourTiles(t *testing.T, size int) (*registry, *liar, rules.Void) {
 func TestAFilledHoleNeverAppliesAForgery(t *testing.T) {
 	r, l, first := fourTiles(t, segment.ChunkSize+10)
 	l.behave(false, only(2))
-	if result := must(r.auditUnder(l, audit.Keep)); len(result.Holes) == 0 {
+	if result := must(r.auditUnder(l, findings.Keep)); len(result.Holes) == 0 {
 		t.Fatal("the spoiled tile is no hole")
 	}
 	l.behave(true, only(2))
-	r.wantFreshRoots(must(r.auditUnder(l, audit.Keep, first)))
+	r.wantFreshRoots(must(r.auditUnder(l, findings.Keep, first)))
 }
 
 func TestAPassThatVoidsNeverAppliesAForgery(t *testing.T) {
@@ -152,7 +153,7 @@ func TestAPassThatVoidsNeverAppliesAForgery(t *testing.T) {
 	for spoiled := range 4 {
 		r.dir = t.TempDir()
 		l.behave(false, func(tile, nth int) bool { return tile == 2 && nth <= spoiled })
-		result := must(r.auditUnder(l, audit.Void))
+		result := must(r.auditUnder(l, findings.Void))
 		if len(result.Findings.Ruling.Void) == 0 {
 			t.Fatal("nothing was voided")
 		}
@@ -163,19 +164,19 @@ func TestAPassThatVoidsNeverAppliesAForgery(t *testing.T) {
 func TestEntriesThatAreGivenUpLeaveTheSavedState(t *testing.T) {
 	r, l, _ := fourTiles(t, 0)
 	l.behave(true, never)
-	must(r.auditUnder(l, audit.Keep))
+	must(r.auditUnder(l, findings.Keep))
 	r.sealUpTo(segment.ChunkSize + 10)
 	r.hold(l)
 	l.behave(false, only(2))
-	r.wantFreshRoots(must(r.auditUnder(l, audit.Keep)))
+	r.wantFreshRoots(must(r.auditUnder(l, findings.Keep)))
 }
 
 func TestAResumedAuditNoticesOldEntriesThatNoSourceHolds(t *testing.T) {
 	r, l, _ := fourTiles(t, segment.ChunkSize+10)
 	l.behave(true, never)
-	must(r.auditUnder(l, audit.Keep))
+	must(r.auditUnder(l, findings.Keep))
 	l.behave(false, only(2))
-	result := must(r.auditUnder(l, audit.Keep))
+	result := must(r.auditUnder(l, findings.Keep))
 	want := provenlog.SpansOf(merkle.Holes{{Level: segment.TileLevel, N: 2}})
 	if f := result.Findings; !slices.Equal(f.Missing, want) || f.Refusal == nil {
 		t.Errorf("missing %v, and the refusal is %v", f.Missing, f.Refusal)
@@ -198,7 +199,7 @@ func TestAReusedDirectoryGivesTheRootsOfAFreshReplay(t *testing.T) {
 				// One tile is true for some requests, and spoiled for the others.
 				spoiled, turn, atFirst := 1+random.IntN(3), random.IntN(5), random.IntN(2) == 0
 				l.behave(random.IntN(3) == 0, func(tile, nth int) bool { return tile == spoiled && (nth <= turn) == atFirst })
-				decision := []audit.Decision{audit.Keep, audit.Void}[random.IntN(2)]
+				decision := []findings.Decision{findings.Keep, findings.Void}[random.IntN(2)]
 				void := []rules.Void{enrolments[random.IntN(len(enrolments))]}[:random.IntN(2)]
 				result, err := r.auditUnder(l, decision, void...)
 				if err != nil || result.Replay == nil {

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestADiskWhoseRewindWasKilledGivesAllItsSavedEntries(t *testing.T) {
@@ -34,7 +34,7 @@ func TestADiskWhoseRewindWasKilledGivesAllItsSavedEntries(t *testing.T) {
 		args = append(args, "--skip-mirror", m.Name)
 	}
 	s.JSON(0, args...)
-	f := must(audit.ReadFindings(s.AuditDir))
+	f := must(findings.Read(s.AuditDir))
 	if found := f.Sources[0]; f.Changes != 2 || found.Rewritten || found.Size != f.Head.Size {
 		t.Errorf("%d changes; %s", f.Changes, found.Describe())
 	}

@@ -15,6 +15,9 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
 )
 
@@ -48,7 +51,7 @@ func (r *registry) serve(dir string, fails func(path string) bool) string {
 	return node.URL
 }
 
-func (r *registry) audit(sources audit.Sources) *audit.Findings {
+func (r *registry) audit(sources provenlog.Sources) *findings.Findings {
 	a := r.auditor(sources)
 	return must(a.Run(r.Context())).Findings
 }
@@ -145,7 +148,7 @@ func TestWhatASeedLeavesToOtherCopiesIsNotCalledRestored(t *testing.T) {
 	r.dir = t.TempDir()
 	_, _, err := r.recover(from(dir), audit.Draft{})
 	ok(err)
-	seed := filepath.Join(r.dir, audit.SeedDir)
+	seed := filepath.Join(r.dir, workdir.SeedDir)
 	r.dir = ""
 	if f := r.audit(from(seed, dir)); f.Documents.Checked != 1 || f.DocumentsRestored != 0 || f.DocumentsMissing != 0 || f.Sources[0].BadDocuments != 0 {
 		t.Errorf("%d restored, %d missing; %s", f.DocumentsRestored, f.DocumentsMissing, f.Sources[0].Describe())

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
 )
@@ -31,7 +31,7 @@ func TestAnUpkeepKeepsTheDocumentsOfItsLastEntries(t *testing.T) {
 		site.Post(n.URL+"/epochs", r.record.Marshal())
 	}
 	s.Recover(0, "--source", s.Disk, "--source", r.dir)
-	if f := site.Must(audit.ReadFindings(s.AuditDir)); f.DocumentsMissing > 0 {
+	if f := site.Must(findings.Read(s.AuditDir)); f.DocumentsMissing > 0 {
 		t.Fatal("the enrolment stands, and its document is in no source")
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -49,7 +49,7 @@ func TestAuditFindsAnEarlierUpkeepThatDroppedSavedUpdates(t *testing.T) {
 	site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
 	s.Check(in.Close())
 
-	s.Refused(audit.BadUpkeep, []string{"the upkeep that opened epoch 2"}, "--source", rewritten)
+	s.Refused(findings.BadUpkeep, []string{"the upkeep that opened epoch 2"}, "--source", rewritten)
 	s.Recover(0, "--source", rewritten, s.Cut())
 	verified := s.Verify(0, "--log", s.Seed())
 	if !verified.GivesUp || !slices.ContainsFunc(verified.NotProven, func(line string) bool { return strings.Contains(line, "GAVE IT UP") }) {

@@ -23,6 +23,8 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
@@ -34,23 +36,16 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-type (
-	// Sources says where to look for the log.
-	Sources = provenlog.Sources
-	// Copies are the sources, opened.
-	Copies = provenlog.Copies
-)
-
 // An Auditor audits one registry up to the end of its newest epoch.
 type Auditor struct {
 	Chain   *trust.Chain
-	Sources Sources
+	Sources provenlog.Sources
 	// Draft is a ruling whose effect to show.
 	Draft Draft
 	// CutAt, if set, is the head that the trustees name where the answers settle none.
 	CutAt *checkpoint.Tree
 	// Irregular, if set, overrides the Draft's decision on irregular changes.
-	Irregular Decision
+	Irregular findings.Decision
 	// MayTry lets Run be a trial (trial.go), if the ruling has changed since the last audit in Dir.
 	MayTry bool
 	// Unruled, if set, is an earlier Result's.
@@ -89,13 +84,10 @@ type Auditor struct {
 	sealsBehind *atomic.Bool
 }
 
-// RepairsDir is where, in its directory, an audit keeps the chunks that it had to stitch.
-const RepairsDir = "stitched"
-
 // A Result is a finished audit.
 type Result struct {
 	*Standing
-	Findings *Findings
+	Findings *findings.Findings
 	// Replay is nil if the audit was refused before it.
 	Replay *replay.Result
 	// Holes are the witnessed subtrees that this audit found in no source.
@@ -137,7 +129,7 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
 		loader := a.prepareTrial()
-		load := sync.OnceValues(func() (*saved, error) { return readSavedBy(loader, a.Dir, ProgressFile) })
+		load := sync.OnceValues(func() (*saved, error) { return readSavedBy(loader, a.Dir, workdir.ProgressFile) })
 		a.progress = load
 		go load() //nolint:errcheck // resume gets the error
 	}
@@ -164,13 +156,13 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	}
 	documentsErr := r.FinishDocuments(ctx)
 	// A monitor's next turn has the erasure in its head.
-	if isMonitor := a.sealsBehind != nil; s.Basis == Live && !isMonitor {
+	if isMonitor := a.sealsBehind != nil; s.Basis == findings.Live && !isMonitor {
 		r.ExcuseLaterErasures(ctx, a.Chain)
 	}
 	var beside sync.WaitGroup
 	beside.Go(func() { r.DateCauses(ctx) })
 	if r.Replay != nil {
-		beside.Go(func() { a.writeOutline(r.Replay.State) })
+		beside.Go(func() { workdir.WriteOutline(a.Dir, r.Replay.State, a.Log) })
 	}
 	// The replay is saved first, since checking seals may take long.
 	saveErr := r.KeepProgressBeforeLoss(a.Dir)
@@ -181,7 +173,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	if r.Replay != nil && !a.NoSeals {
 		err = a.checkSeals(ctx, r)
 	}
-	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.sealsAreSettled()
+	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.SealsAreSettled()
 	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.noteTried(r.Findings))
 }
 
@@ -196,17 +188,17 @@ func (r *Result) Save(dir string) error {
 			return err
 		}
 	}
-	return r.saved.write(dir, ProgressFile)
+	return r.saved.write(dir, workdir.ProgressFile)
 }
 
 func (a *Auditor) begin(s *Standing) *Result {
 	e := a.Chain.Current()
-	f := &Findings{Summary: Summary{
-		Version: findingsVersion, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
+	f := &findings.Findings{Summary: findings.Summary{
+		Version: findings.Version, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
 		Closed: a.closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
-		Witnesses: Witnesses{Quorum: e.Config.Witnesses.Quorum},
+		Witnesses: findings.Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
-	f.noteStanding(e, s)
+	noteStanding(f, e, s)
 	f.Inputs = a.inputs()
 	f.Locations, f.Tails = s.Copies.Locations(), tailsAmong(s.Copies.Given.Locations)
 	for _, r := range a.Chain.Records(0) {
@@ -216,7 +208,7 @@ func (a *Auditor) begin(s *Standing) *Result {
 }
 
 // noteStanding records the head, and how each cosigner's answer bears on it.
-func (f *Findings) noteStanding(e *trust.Epoch, s *Standing) {
+func noteStanding(f *findings.Findings, e *trust.Epoch, s *Standing) {
 	f.Witnesses.Silent = map[string]string{}
 	for _, c := range e.Config.Cosigners() {
 		if _, answered := s.heard.Last[c.Name]; !answered {

@@ -1,18 +1,14 @@
 package audit
 
 import (
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
-
-// ProgressBeforeLoss is the folder of dir that keeps an epoch's progress, before one is saved that lacks some entries.
-func ProgressBeforeLoss(dir string, epoch uint64) string {
-	return filepath.Join(dir, fmt.Sprint("before-loss-", epoch))
-}
 
 // KeepProgressBeforeLoss keeps the last state that had some entries which are now in no source.
 // Only that tells which forgeries those entries kept out, and whose numbers they moved. Call it before Save.
@@ -21,8 +17,8 @@ func (r *Result) KeepProgressBeforeLoss(dir string) error {
 		return nil
 	}
 	f := r.Findings
-	lacksEntries := firstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
-	kept := ProgressBeforeLoss(dir, f.Audited)
+	lacksEntries := findings.FirstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
+	kept := workdir.ProgressBeforeLoss(dir, f.Audited)
 	if earlier, err := peekSaved(kept); err == nil {
 		if lacksEntries || !r.Head.Tree.Contains(earlier.Tree.Size, earlier.Tree.Root) {
 			return nil
@@ -37,5 +33,5 @@ func (r *Result) KeepProgressBeforeLoss(dir string) error {
 	if err := durable.MkdirAll(kept, 0o755); err != nil {
 		return err
 	}
-	return durable.Link(filepath.Join(dir, ProgressFile), filepath.Join(kept, ProgressFile))
+	return durable.Link(filepath.Join(dir, workdir.ProgressFile), filepath.Join(kept, workdir.ProgressFile))
 }

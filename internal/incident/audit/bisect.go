@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/witness/clock"
@@ -18,8 +19,8 @@ import (
 // bisect finds the entry at which each source parts from the true tree, which
 // may be nil. It asks nobody: the tree's hashes are already proven.
 // For a scan it reads without haste where it must, since the scan goes only as far as a source agrees.
-func bisect(c *Copies, tree *stitch.Tree, scan bool) []SourceFinding {
-	found := make([]SourceFinding, len(c.Opened))
+func bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source {
+	found := make([]findings.Source, len(c.Opened))
 	var wg sync.WaitGroup
 	for i, src := range c.Opened {
 		f := &found[i]
@@ -55,16 +56,16 @@ func bisect(c *Copies, tree *stitch.Tree, scan bool) []SourceFinding {
 }
 
 // unusable returns a finding for each source that did not open.
-func unusable(c *Copies) (found []SourceFinding) {
+func unusable(c *provenlog.Copies) (found []findings.Source) {
 	for _, f := range c.Failed {
-		found = append(found, SourceFinding{Name: f.Name, Error: f.Reason})
+		found = append(found, findings.Source{Name: f.Name, Error: f.Reason})
 	}
 	return found
 }
 
 // excuseUnread takes out of a bisection's finding what rests on a read that failed. A
 // later read of the same entries may succeed, but the bisection is not made again.
-func excuseUnread(s *provenlog.Source, f *SourceFinding, failed func() ([]stitch.Span, string)) {
+func excuseUnread(s *provenlog.Source, f *findings.Source, failed func() ([]stitch.Span, string)) {
 	unread, reason := failed()
 	if !f.Exact {
 		f.Unread = reason
@@ -74,7 +75,7 @@ func excuseUnread(s *provenlog.Source, f *SourceFinding, failed func() ([]stitch
 }
 
 // noteUnread says why a source is unread by now. What a seed leaves to other copies is no damage.
-func noteUnread(s *provenlog.Source, f *SourceFinding) {
+func noteUnread(s *provenlog.Source, f *findings.Source) {
 	_, reason := s.Unread()
 	if f.Exact || f.Unread == "" {
 		f.Unread = reason
@@ -85,7 +86,7 @@ func noteUnread(s *provenlog.Source, f *SourceFinding) {
 // dateDepartures finds each departure among the witnesses' retained checkpoints. Where
 // the tree gives no exact answer, or is not final and may end too soon, the
 // source is bisected against those checkpoints instead.
-func dateDepartures(ctx context.Context, c *Copies, witnesses *snapshots.Set, tree *stitch.Tree, final bool, found []SourceFinding) {
+func dateDepartures(ctx context.Context, c *provenlog.Copies, witnesses *snapshots.Set, tree *stitch.Tree, final bool, found []findings.Source) {
 	var wg sync.WaitGroup
 	for i := range found {
 		f := &found[i]
@@ -104,7 +105,7 @@ func dateDepartures(ctx context.Context, c *Copies, witnesses *snapshots.Set, tr
 					f.Unread = cmp.Or(f.Unread, reason)
 					// Only a hash that came can accuse a source. One is enough, so a failed read clears no forgery.
 					if !differs {
-						f.When = Period{}
+						f.When = dating.Period{}
 						return
 					}
 				}
@@ -118,7 +119,7 @@ func dateDepartures(ctx context.Context, c *Copies, witnesses *snapshots.Set, tr
 	wg.Wait()
 }
 
-func dateExactly(b *dating.Brackets, tree *stitch.Tree, f *SourceFinding) {
+func dateExactly(b *dating.Brackets, tree *stitch.Tree, f *findings.Source) {
 	f.When, f.RoundTrips = b.Enclosing(), 1
 	if size := b.Reached(); size > 0 {
 		if root, known := tree.RootAt(size); known {
@@ -129,7 +130,7 @@ func dateExactly(b *dating.Brackets, tree *stitch.Tree, f *SourceFinding) {
 
 // dateByWitnesses bisects each witness's checkpoints for the last that the source agrees with.
 // It reports whether the source has a root that differs from one which a witness retains.
-func dateByWitnesses(ctx context.Context, c *Copies, witnesses *snapshots.Set, final bool, source int, f *SourceFinding) (differs bool) {
+func dateByWitnesses(ctx context.Context, c *provenlog.Copies, witnesses *snapshots.Set, final bool, source int, f *findings.Source) (differs bool) {
 	// Sharing a dead branch makes no source true. A head that is not final may end too soon.
 	mayBeTrue := func(t checkpoint.Tree) bool {
 		head := witnesses.Head

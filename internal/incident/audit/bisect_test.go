@@ -15,7 +15,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -71,13 +73,6 @@ func (s *sketch) Read(first uint64, count int, _ *segment.Buffer) ([][]byte, err
 	return entries, nil
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // slowWitnesses serves 28 real stores that retain a checkpoint for each chunk.
 func slowWitnesses(t testing.TB, truth *sketch, roundTrip time.Duration) *witnessesUp {
 	chain, dir := trusttest.Found(t, trusttest.Founding(40, 25, 0)), t.TempDir()
@@ -118,7 +113,7 @@ type witnessesUp struct {
 
 // dating returns their snapshots for a head, which may be nil.
 func (w *witnessesUp) dating(t testing.TB, head *stitch.Tree) *snapshots.Set {
-	addresses, heard := trust.Addresses{Cosigners: map[string]string{}}, Heard{Last: map[string]checkpoint.Tree{}}
+	addresses, heard := trust.Addresses{Cosigners: map[string]string{}}, cosigners.Heard{Last: map[string]checkpoint.Tree{}}
 	for _, up := range w.witnesses {
 		addresses.Cosigners[up.Name], heard.Last[up.Name] = up.URL, checkpoint.Tree{}
 	}
@@ -128,8 +123,8 @@ func (w *witnessesUp) dating(t testing.TB, head *stitch.Tree) *snapshots.Set {
 }
 
 // bisectFirst bisects the first of some logs, against the head if they prove it.
-func bisectFirst(t testing.TB, witnesses *witnessesUp, head checkpoint.Tree, logs ...*sketch) SourceFinding {
-	c := new(Copies)
+func bisectFirst(t testing.TB, witnesses *witnessesUp, head checkpoint.Tree, logs ...*sketch) findings.Source {
+	c := new(provenlog.Copies)
 	var sources []stitch.Source
 	for i, log := range logs {
 		c.Opened = append(c.Opened, provenlog.NewSource(t.Context(), &archive.Copy{Name: fmt.Sprint(i), Log: log}))
@@ -205,7 +200,7 @@ func BenchmarkBisect(b *testing.B) {
 	witnesses, head := slowWitnesses(b, truth, 50*time.Millisecond), truth.head()
 	for name, logs := range map[string][]*sketch{"exact": {rewritten, truth}, "no-true-hashes": {rewritten}} {
 		b.Run(name, func(b *testing.B) {
-			var f SourceFinding
+			var f findings.Source
 			for b.Loop() {
 				if f = bisectFirst(b, witnesses, head, logs...); f.Agreed < at-segment.ChunkSize || f.Agreed > at {
 					b.Fatalf("got %+v", f)

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
@@ -32,7 +34,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	agreed := a.Draft
 	a.Draft = DraftOf(record.Ruling)
 	a.Draft.Revive, a.Draft.ReviveUntried = agreed.Revive, agreed.ReviveUntried
-	a.Draft.GiveUp = GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
+	a.Draft.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	// A head in doubt is worth waiting for every cosigner that could exclude it.
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
 	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(weight.Standing != trust.Vouched), record), record, record.GivesUp())
@@ -53,7 +55,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 
 // withAnswers puts a record's signed answers in place of what their cosigners say now.
 // Those that the drafter left out keep their word.
-func withAnswers(live Heard, record *trust.Record) Heard {
+func withAnswers(live cosigners.Heard, record *trust.Record) cosigners.Heard {
 	for _, answer := range record.Answers {
 		if _, replied := live.Last[answer.Cosigner]; !replied && live.Silent[answer.Cosigner] == nil {
 			live.Silent[answer.Cosigner] = errors.New("it did not answer in time")
@@ -80,7 +82,7 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 	if faults.Weight, err = fenced.CheckDraft(&proven); err != nil {
 		wrong("%v", err)
 	}
-	if revived := r.Findings.undecidedRevivals(); revived != "" {
+	if revived := r.Findings.UndecidedRevivals(); revived != "" {
 		agree := "to each with --revive INDEX"
 		if r.Findings.RevivedUntried {
 			agree += ", or to all with --revive-untried"
@@ -95,7 +97,7 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 	}
 	ends := r.endsInHoles(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
 	if len(ends) > 0 {
-		faults.Warnings = append(faults.Warnings, "these end among the entries that it gives up, and may hold saved ones: "+firstFew(ends))
+		faults.Warnings = append(faults.Warnings, "these end among the entries that it gives up, and may hold saved ones: "+findings.FirstFew(ends))
 	}
 	if len(record.Abandoned) > 0 {
 		faults.Warnings = append(faults.Warnings, a.cutWarnings(r.Standing)...)
@@ -160,7 +162,7 @@ func (a *Auditor) Outdated(ctx context.Context, record *trust.Record) (string, e
 	}
 	lost := provenlog.SpansOf(provenlog.Lost(record))
 	if ends := s.endsInHoles(a.Chain, lost); len(ends) > 0 && a.CutAt == nil && len(record.Abandoned) == 0 {
-		return "these end among the entries that it gives up: " + firstFew(ends), nil
+		return "these end among the entries that it gives up: " + findings.FirstFew(ends), nil
 	}
 	for _, hole := range lost {
 		if held, _ := countHeld(s.Head.Tree, hole); held > 0 {

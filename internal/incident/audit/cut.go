@@ -8,13 +8,11 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
-
-// BadCut is the cause when the evidence does not allow the cut that was asked for.
-const BadCut Cause = "bad-cut"
 
 // CutName is a tree as --cut-at takes it.
 func CutName(t checkpoint.Tree) string { return fmt.Sprintf("%d:%s", t.Size, t.Root) }
@@ -39,7 +37,7 @@ func (a *Auditor) cut(s *Standing) {
 		if s.Head = needless.Head; s.Head.Tree.Contains(at.Size, at.Root) {
 			a.Log.Printf("nothing is cut, since %v", err)
 		} else {
-			s.Refusal = &Refusal{Cause: BadCut, Reason: "the cut is not needed, since " + err.Error(), WayOn: "Run again without --cut-at."}
+			s.Refusal = &findings.Refusal{Cause: findings.BadCut, Reason: "the cut is not needed, since " + err.Error(), WayOn: "Run again without --cut-at."}
 		}
 		return
 	}
@@ -57,14 +55,14 @@ func (a *Auditor) cut(s *Standing) {
 // noteCut says, in a standing whose head is a cut, what may be lost.
 func (a *Auditor) noteCut(s *Standing) {
 	if len(s.Head.Outside) > 0 {
-		s.Basis, s.atRisk = Ruled, new(head.AtRisk(a.evidence(s), s.Copies.Pool))
+		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(a.evidence(s), s.Copies.Pool))
 	}
 }
 
 // cutWarnings is what anybody who takes a cut must be told.
 func (a *Auditor) cutWarnings(s *Standing) (warnings []string) {
 	ev := a.evidence(s)
-	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), describeRisk(head.AtRisk(ev, s.Copies.Pool))))
+	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), findings.DescribeRisk(head.AtRisk(ev, s.Copies.Pool))))
 	for _, t := range s.Head.LackedNotes() {
 		warnings = append(warnings, "the cut gives up "+CutName(t)+", which a quorum of witnesses cosigned")
 	}
@@ -77,7 +75,7 @@ func (a *Auditor) cutWarnings(s *Standing) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%s was not read (%s), and may hold what the cut gives up", u.Name, u.Reason))
 	}
 	if unasked := a.unaskedReplicas(); len(unasked) > 0 {
-		warnings = append(warnings, "these replicas are not among the sources, and may hold what the cut gives up: "+firstFew(unasked))
+		warnings = append(warnings, "these replicas are not among the sources, and may hold what the cut gives up: "+findings.FirstFew(unasked))
 	}
 	return warnings
 }
@@ -88,15 +86,8 @@ func (a *Auditor) unaskedReplicas() []string {
 	return slices.DeleteFunc(slices.Clone(a.Chain.Current().Config.Replicas), func(url string) bool { return slices.Contains(a.Sources.Locations, url) })
 }
 
-func describeRisk(risk stitch.Span) string {
-	if risk.Len() == 0 {
-		return fmt.Sprintf("whatever lies outside it is given up, though the witnesses' answers show nothing saved from entry %d on", risk.First)
-	}
-	return fmt.Sprintf("%s may have been saved, and may be lost", risk)
-}
-
 // offerCuts adds the last resort to a refusal.
-func (a *Auditor) offerCuts(r *Refusal, s *Standing) {
+func (a *Auditor) offerCuts(r *findings.Refusal, s *Standing) {
 	ev := a.evidence(s)
 	if r.Cuts = head.Cuts(ev, s.Copies.Pool); len(r.Cuts) == 0 {
 		return
@@ -111,12 +102,12 @@ func (a *Auditor) offerCuts(r *Refusal, s *Standing) {
 		all = append(all, name)
 	}
 	r.WayOn += fmt.Sprintf("Only if all that fails, the trustees may cut the log: run again with --cut-at SIZE:ROOT, which each of them types too. "+
-		"No cut is safe: %s. The sources hold these: %s.", describeRisk(*r.AtRisk), strings.Join(all, ", "))
+		"No cut is safe: %s. The sources hold these: %s.", findings.DescribeRisk(*r.AtRisk), strings.Join(all, ", "))
 }
 
 // RefuseUncut returns the refusal of a head that gives up branches for some other reason than its own answers.
-func (s *Standing) RefuseUncut(cause Cause, reason, wayOn string) *Refusal {
-	return &Refusal{
+func (s *Standing) RefuseUncut(cause findings.Cause, reason, wayOn string) *findings.Refusal {
+	return &findings.Refusal{
 		Cause: cause, Reason: reason, Cuts: []head.Cut{{Tree: s.Tree()}},
 		WayOn: fmt.Sprintf("%s To go on, the trustees give that up in public: run again with --cut-at %s, which each of them types too.", wayOn, CutName(s.Tree())),
 	}

@@ -8,33 +8,23 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
 
-type (
-	// A Period is bounded by witnesses' timestamps.
-	Period = dating.Period
-	// A Calendar dates every entry of a head.
-	Calendar = dating.Calendar
-	// A Stretch is a part of a Calendar.
-	Stretch = dating.Stretch
-)
-
-// DatesDir is where, in its directory, an audit keeps the witnesses' snapshots and sinceFile.
-const DatesDir = "dates"
-
 const sinceFile = "since.json"
 
 // snapshots returns what dates a head, which may be nil.
-func (a *Auditor) snapshots(heard Heard, head *stitch.Tree) *snapshots.Set {
+func (a *Auditor) snapshots(heard cosigners.Heard, head *stitch.Tree) *snapshots.Set {
 	o := snapshots.Options{Client: a.Client, Chain: a.Chain, Up: len(heard.Up(a.Chain.Current().Config.Witnesses))}
 	if a.Dir != "" {
-		o.Dir = filepath.Join(a.Dir, DatesDir)
+		o.Dir = filepath.Join(a.Dir, workdir.DatesDir)
 	}
 	if head != nil {
 		o.Head = head
@@ -57,9 +47,9 @@ func seenBy(ctx context.Context, witnesses *snapshots.Set, head *stitch.Tree) []
 // fixedDates are the times that were turned into indexes during one epoch. More witnesses
 // could move an index, and a ruling must mean the same when it is tried and when it is signed.
 type fixedDates struct {
-	Version int        `json:"version"`
-	Epoch   trust.Hash `json:"epoch_record"`
-	Dates   []Date     `json:"dates"`
+	Version int             `json:"version"`
+	Epoch   trust.Hash      `json:"epoch_record"`
+	Dates   []findings.Date `json:"dates"`
 }
 
 // readFixedDates takes a damaged file, or one of another epoch, as empty.
@@ -76,10 +66,10 @@ func readFixedDates(dir string, e *trust.Epoch) *fixedDates {
 	return &fixedDates{Version: 1, Epoch: e.Digest}
 }
 
-func (f *fixedDates) find(since time.Time) (Date, bool) {
-	i := slices.IndexFunc(f.Dates, func(d Date) bool { return d.Since.Equal(since) })
+func (f *fixedDates) find(since time.Time) (findings.Date, bool) {
+	i := slices.IndexFunc(f.Dates, func(d findings.Date) bool { return d.Since.Equal(since) })
 	if i < 0 {
-		return Date{}, false
+		return findings.Date{}, false
 	}
 	return f.Dates[i], true
 }
@@ -93,7 +83,7 @@ func (f *fixedDates) write(dir string) error {
 }
 
 // dates turns each of the draft's times into an index of a head of size entries.
-func (d *Draft) dates(ctx context.Context, witnesses *snapshots.Set, size uint64) (dates []Date, err error) {
+func (d *Draft) dates(ctx context.Context, witnesses *snapshots.Set, size uint64) (dates []findings.Date, err error) {
 	fixed := readFixedDates(witnesses.Dir, witnesses.Chain.Current())
 	known := len(fixed.Dates)
 	for _, theft := range d.Stolen {
@@ -102,14 +92,14 @@ func (d *Draft) dates(ctx context.Context, witnesses *snapshots.Set, size uint64
 		}
 		date, found := fixed.find(*theft.Since)
 		if !found {
-			date = Date{Key: theft.Key, Since: *theft.Since}
+			date = findings.Date{Key: theft.Key, Since: *theft.Since}
 			date.From, date.Until, err = witnesses.All(ctx).IndexAt(date.Since, size)
 			if err = cmp.Or(ctx.Err(), err); err != nil {
 				return nil, err
 			}
 			fixed.Dates = append(fixed.Dates, date)
 		}
-		dates = append(dates, Date{theft.Key, *theft.Since, min(date.From, size), min(date.Until, size)})
+		dates = append(dates, findings.Date{Key: theft.Key, Since: *theft.Since, From: min(date.From, size), Until: min(date.Until, size)})
 	}
 	if len(fixed.Dates) > known {
 		err = fixed.write(witnesses.Dir)
@@ -120,7 +110,7 @@ func (d *Draft) dates(ctx context.Context, witnesses *snapshots.Set, size uint64
 // FixDates turns a draft's times into indexes while the registry still runs, and keeps them in Dir.
 // A recovery calls it before its fence, so that no date can refuse or hold it up once writes have stopped.
 func (a *Auditor) FixDates(ctx context.Context, draft *Draft) error {
-	fixed := readFixedDates(filepath.Join(a.Dir, DatesDir), a.Chain.Current())
+	fixed := readFixedDates(filepath.Join(a.Dir, workdir.DatesDir), a.Chain.Current())
 	if !slices.ContainsFunc(draft.Stolen, func(theft DraftTheft) bool {
 		if theft.From != nil {
 			return false
@@ -149,15 +139,15 @@ func (r *Result) DateCauses(ctx context.Context) {
 	}
 	chain := r.witnesses.Chain
 	r.Findings.Trust = string(chain.Marshal())
-	r.Findings.addPeople(chain, r.Replay.State, r.certified)
-	r.Findings.addHarms(r.Replay, r.certified, latestRecoverySize(chain), r.Head.Tree.NewReader().Entry)
+	r.Findings.AddPeople(chain, r.Replay.State, r.certified)
+	r.Findings.AddHarms(r.Replay, r.certified, findings.LatestRecoverySize(chain), r.Head.Tree.NewReader().Entry)
 	book := hearForCalendar(ctx, r.witnesses, r.heard.Fenced)
 	r.Findings.Calendar = book.Calendar(r.Head.Tree.Size())
 	const chief = 8
 	roots, _ := r.Findings.RootCauses()
 	dated := slices.Clone(roots[:min(len(roots), chief)])
 	if roots = slices.DeleteFunc(roots, r.Findings.Told); len(roots) > 0 {
-		inOrder := func(a, b *Change) int { return cmp.Compare(a.Index, b.Index) }
+		inOrder := func(a, b *findings.Change) int { return cmp.Compare(a.Index, b.Index) }
 		dated = append(dated, slices.MinFunc(roots, inOrder), slices.MaxFunc(roots, inOrder))
 	}
 	for _, c := range dated {

@@ -13,7 +13,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
@@ -83,18 +85,18 @@ func (a *Auditor) snapshotsIn(dir string, size uint64) *snapshots.Set {
 
 // salesExpiring replays a sale for each of these seconds after dawn. They follow one another, from index first on.
 func salesExpiring(t *testing.T, seconds ...uint64) (r *replay.Result, first uint64) {
-	var l testLog
+	var l incidenttest.Log
 	key := sig.KeyFromSeed([32]byte{2})
-	holder := l.enrol("BUYER", key)
+	holder := l.Enrol("BUYER", key)
 	asn := func(i int) number.Range { return number.Single(number.ASN, number.From64(uint64(64500+i))) }
 	for i := range seconds {
-		l.add(&entry.AddNumbers{Range: asn(i)}, registrarsKey)
+		l.Add(&entry.AddNumbers{Range: asn(i)}, incidenttest.RegistrarsKey)
 	}
-	first = uint64(len(l.entries))
+	first = uint64(len(l.Entries))
 	for i, second := range seconds {
-		l.add(&entry.Transfer{From: entry.Pool, To: holder, Range: asn(i), Expires: uint64(dawn.Unix()) + second}, registrarsKey, key)
+		l.Add(&entry.Transfer{From: entry.Pool, To: holder, Range: asn(i), Expires: uint64(dawn.Unix()) + second}, incidenttest.RegistrarsKey, key)
 	}
-	return l.replay(t), first
+	return l.Replay(t), first
 }
 
 func TestABranchThatWasGivenUpDatesNoLaterSale(t *testing.T) {
@@ -212,7 +214,7 @@ func TestADirectoryKeepsItsDatesAndAsksOnlyForNewOnes(t *testing.T) {
 		}
 	})
 	dir := t.TempDir()
-	calendar := func(size uint64, wantCalls, wantFromTheStart int32) Calendar {
+	calendar := func(size uint64, wantCalls, wantFromTheStart int32) dating.Calendar {
 		t.Helper()
 		c := a.snapshotsIn(dir, size).All(t.Context()).Calendar(size)
 		if got, whole := calls.Swap(0), fromTheStart.Swap(0); got != wantCalls || whole != wantFromTheStart {

@@ -8,33 +8,12 @@ import (
 	"maps"
 	"slices"
 
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
-)
-
-// A Decision is what the trustees do with irregular changes. The empty one is none.
-type Decision string
-
-// The decisions. Void, for all at once, takes only those that no honest leader could have logged.
-const (
-	Keep Decision = "keep"
-	Void Decision = "void"
-)
-
-// Check refuses any other word.
-func (d Decision) Check() error {
-	if d != "" && d != Keep && d != Void {
-		return fmt.Errorf("%.40q is no decision on irregular changes: say keep or void", string(d))
-	}
-	return nil
-}
-
-// The causes of refusals that a ruling or a decision ends.
-const (
-	UndecidedIrregular Cause = "irregular-changes"
-	UnmatchedRuling    Cause = "unmatched-ruling"
 )
 
 const (
@@ -50,19 +29,19 @@ const (
 // decide lists the irregular changes in r.Replay, and carries out the decision on
 // them, which may add to the ruling and replay again. It returns a refusal if any
 // is left undecided. Once a record is drafted, its ruling is the decision.
-func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal, error) {
+func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*findings.Refusal, error) {
 	f := r.Findings
-	since := latestRecoverySize(a.Chain)
+	since := findings.LatestRecoverySize(a.Chain)
 	decision := cmp.Or(a.Irregular, a.Draft.Irregular)
 	if drafted {
-		decision = Keep
+		decision = findings.Keep
 	}
 	var left undated
 	find := func() iter.Seq[irregular] {
 		var lapsed *spill.Array[bool]
 		lapsed, left = findLapsed(ctx, r.witnesses, r.Replay, since, a.Dir)
 		f.Irregulars.Undated = left.all
-		return findIrregular(r.Replay, since, firstNewGap(r.Replay.Gaps, f.Lost), lapsed, a.Dir)
+		return findIrregular(r.Replay, since, findings.FirstNewGap(r.Replay.Gaps, f.Lost), lapsed, a.Dir)
 	}
 	r.undecided = r.Replay
 	all, named := find(), map[uint64]bool{}
@@ -76,37 +55,37 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*Refusal
 			kept[index] = true
 		}
 	}
-	if decision == Void {
+	if decision == findings.Void {
 		var err error
 		all, err = a.void(ctx, r, all, kept, find)
 		if err != nil {
 			return nil, err
 		}
 	}
-	f.listIrregular(all, decisionOn(kept, decision), r.Replay, r.undecided)
-	return cmp.Or(unmatchedKeep(named, all), f.refuseUndecided(decision), refuseUndated(left, decision)), nil
+	listIrregular(f, all, decisionOn(kept, decision), r.Replay, r.undecided)
+	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision), refuseUndated(left, decision)), nil
 }
 
 // refuseUndated keeps a lapsed transfer from being certified unseen, only because witnesses did not answer.
-func refuseUndated(left undated, decision Decision) *Refusal {
-	if left.unanswered == 0 || decision == Keep {
+func refuseUndated(left undated, decision findings.Decision) *findings.Refusal {
+	if left.unanswered == 0 || decision == findings.Keep {
 		return nil
 	}
-	return &Refusal{
-		Cause:  NoQuorum,
+	return &findings.Refusal{
+		Cause:  findings.NoQuorum,
 		Reason: fmt.Sprintf("too few witnesses showed their checkpoints to tell whether %d transfers had lapsed when they were logged", left.unanswered),
 		WayOn:  "Bring more witnesses online, and run again. Or let those transfers stand, with every irregular change that the ruling does not void: --irregular keep.",
 	}
 }
 
 // decisionOn gives what became of each change, once Void has taken what it may.
-func decisionOn(kept map[uint64]bool, all Decision) func(irregular) Decision {
-	return func(c irregular) Decision {
+func decisionOn(kept map[uint64]bool, all findings.Decision) func(irregular) findings.Decision {
+	return func(c irregular) findings.Decision {
 		switch {
 		case c.voided:
-			return Void
-		case kept[c.index] || all == Keep:
-			return Keep
+			return findings.Void
+		case kept[c.index] || all == findings.Keep:
+			return findings.Keep
 		}
 		return ""
 	}
@@ -226,7 +205,7 @@ func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
 }
 
 // unmatchedKeep refuses a ruling that keeps what is not an irregular change that stands.
-func unmatchedKeep(kept map[uint64]bool, all iter.Seq[irregular]) *Refusal {
+func unmatchedKeep(kept map[uint64]bool, all iter.Seq[irregular]) *findings.Refusal {
 	if len(kept) == 0 {
 		return nil
 	}
@@ -239,15 +218,15 @@ func unmatchedKeep(kept map[uint64]bool, all iter.Seq[irregular]) *Refusal {
 	if len(unmatched) == 0 {
 		return nil
 	}
-	return &Refusal{
-		Cause: UnmatchedRuling,
+	return &findings.Refusal{
+		Cause: findings.UnmatchedRuling,
 		Reason: fmt.Sprintf("the ruling keeps entry %d, which is no irregular change, or is voided by the rest of the ruling",
 			slices.Min(slices.Collect(maps.Keys(unmatched)))),
-		WayOn: fmt.Sprintf(`Check "keep" against "irregular" in %s.`, FindingsFile),
+		WayOn: fmt.Sprintf(`Check "keep" against "irregular" in %s.`, workdir.FindingsFile),
 	}
 }
 
-func (f *Findings) refuseUndecided(decision Decision) *Refusal {
+func refuseUndecided(f *findings.Findings, decision findings.Decision) *findings.Refusal {
 	n := f.Irregulars
 	if n.Undecided == 0 {
 		return nil
@@ -259,13 +238,13 @@ func (f *Findings) refuseUndecided(decision Decision) *Refusal {
 			first = append(first, fmt.Sprintf("%d (%s)", c.Index, c.Irregular))
 		}
 	}
-	r := &Refusal{
-		Cause:  UndecidedIrregular,
-		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, firstFew(first)),
-		WayOn:  fmt.Sprintf(`Read "irregular" in %s. Then run again with --irregular keep or --irregular void, or %s.`, FindingsFile, each),
+	r := &findings.Refusal{
+		Cause:  findings.UndecidedIrregular,
+		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, findings.FirstFew(first)),
+		WayOn:  fmt.Sprintf(`Read "irregular" in %s. Then run again with --irregular keep or --irregular void, or %s.`, workdir.FindingsFile, each),
 	}
-	if decision == Void {
-		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, and %s.`, FindingsFile, each)
+	if decision == findings.Void {
+		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, and %s.`, workdir.FindingsFile, each)
 	}
 	return r
 }

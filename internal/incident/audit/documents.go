@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -33,7 +34,7 @@ const maxPutOff = 1 << 23
 // keeps only the exceptions. Beside the replay it reads only small packs in directories.
 // The rest is put off, so that a recovery can let writes resume first (documents_later.go).
 type documentCheck struct {
-	copies *Copies
+	copies *provenlog.Copies
 	search *provenlog.Documents
 	// names and agreed are as in the findings on each source. The latter waits for the bisection.
 	names  []string
@@ -47,7 +48,7 @@ type documentCheck struct {
 	pending map[uint64]*wanted // by segment
 	putOff  []*wanted
 	held    int // the keys in putOff
-	found   Documents
+	found   findings.Documents
 	tally   documentTally
 	// overflow counts what was found in the spans of tally.Again, and is never saved.
 	overflow documentTally
@@ -56,7 +57,7 @@ type documentCheck struct {
 	// erased is set once the replay has ended, since overflow cannot be corrected later.
 	erased map[document.Key]bool
 	// erasedLater is what ExcuseLaterErasures found. It is never saved.
-	erasedLater []Document
+	erasedLater []findings.Document
 }
 
 // wanted is the documents of some entries of one segment. It has the span, its keys or
@@ -84,10 +85,10 @@ type documentTally struct {
 	unread int
 }
 
-func newDocumentCheck(c *Copies, agreed func() []uint64, size uint64) *documentCheck {
+func newDocumentCheck(c *provenlog.Copies, agreed func() []uint64, size uint64) *documentCheck {
 	d := &documentCheck{
 		copies: c, agreed: agreed, search: c.Documents(), fresh: stitch.Span{End: size}, pending: map[uint64]*wanted{},
-		found: Documents{Unread: map[string]string{}},
+		found: findings.Documents{Unread: map[string]string{}},
 		tally: documentTally{Bad: map[string]uint64{}}, overflow: documentTally{Bad: map[string]uint64{}},
 	}
 	for _, src := range c.Opened {
@@ -115,7 +116,7 @@ func (d *documentCheck) checkAgain(size uint64) {
 
 // resume takes over an earlier run's results for the first size entries, and looks
 // again for what it missed.
-func (d *documentCheck) resume(earlier Documents, tally documentTally, size uint64) {
+func (d *documentCheck) resume(earlier findings.Documents, tally documentTally, size uint64) {
 	d.fresh.First = size
 	d.found.Checked = earlier.Checked - uint64(len(earlier.Missing))
 	d.found.Restored = earlier.Restored
@@ -136,9 +137,6 @@ func (d *documentCheck) resume(earlier Documents, tally documentTally, size uint
 		d.putOff = append(d.putOff, &wanted{span: span})
 	}
 }
-
-// Key names the document to a store.
-func (doc Document) Key() document.Key { return document.Key{Index: doc.Index, Hash: doc.Hash} }
 
 // chunk is replay.Job.Documents.
 func (d *documentCheck) chunk(first uint64, needed []replay.Document) {
@@ -229,11 +227,11 @@ func (d *documentCheck) check(ctx context.Context, w *wanted, hasty bool) bool {
 }
 
 // exceptions returns the documents that some source lacks, or that none has, by position.
-func (d *documentCheck) exceptions(keys []document.Key, found []bool, answers []document.Answer) map[int]*Document {
-	docs := map[int]*Document{}
-	at := func(i int) *Document {
+func (d *documentCheck) exceptions(keys []document.Key, found []bool, answers []document.Answer) map[int]*findings.Document {
+	docs := map[int]*findings.Document{}
+	at := func(i int) *findings.Document {
 		if docs[i] == nil {
-			docs[i] = &Document{Index: keys[i].Index, Hash: keys[i].Hash}
+			docs[i] = &findings.Document{Index: keys[i].Index, Hash: keys[i].Hash}
 		}
 		return docs[i]
 	}
@@ -280,7 +278,7 @@ func (d *documentCheck) note(w *wanted, found []bool, answers []document.Answer,
 		return false
 	}
 	if overflows {
-		maps.DeleteFunc(docs, func(i int, _ *Document) bool { return d.erased[w.keys[i]] })
+		maps.DeleteFunc(docs, func(i int, _ *findings.Document) bool { return d.erased[w.keys[i]] })
 		d.tally.Again = append(d.tally.Again, w.span)
 		tally, checked = &d.overflow, &d.overflowChecked
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -38,8 +39,8 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 	}
 	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
 	skipped := d.copies.Given.SkipMirrors
-	locations := slices.Concat(f.locationsBut(skippedURLs(chain, skipped)), mirrorURLs(chain, skipped))
-	copies := Sources{Locations: locations}.Open(ctx, chain)
+	locations := slices.Concat(locationsBut(f, skippedURLs(chain, skipped)), mirrorURLs(chain, skipped))
+	copies := provenlog.Sources{Locations: locations}.Open(ctx, chain)
 	tree := savedPast(copies, chain, f)
 	if tree == nil || !asksToErase(ctx, tree, f.Head.Size, absent) {
 		return
@@ -89,7 +90,7 @@ func mirrorURLs(chain *trust.Chain, skipped []string) (urls []string) {
 
 // savedPast returns the longest fully cosigned history of the chain's newest epoch that
 // the copies prove to continue the head, or nil.
-func savedPast(copies *provenlog.Copies, chain *trust.Chain, f *Findings) (longest *stitch.Tree) {
+func savedPast(copies *provenlog.Copies, chain *trust.Chain, f *findings.Findings) (longest *stitch.Tree) {
 	size := f.Head.Size
 	for _, note := range copies.Notes {
 		if note.Size <= size {

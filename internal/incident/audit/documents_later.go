@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
@@ -87,12 +88,12 @@ func namedIn(ctx context.Context, log *provenlog.Log, span stitch.Span) (keys []
 // ReopenDocuments takes up the documents of findings that another run wrote. It opens
 // their sources and any more. If they are pending, FinishDocuments then checks them all.
 // The result is good for nothing else, and must not be saved.
-func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more Sources) (*Result, error) {
+func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources) (*Result, error) {
 	skipped := skippedURLs(chain, more.SkipMirrors)
-	more.Locations = slices.Concat(f.locationsBut(skipped), more.Locations)
+	more.Locations = slices.Concat(locationsBut(f, skipped), more.Locations)
 	more.Patient = true
 	copies := more.Open(ctx, chain)
-	sources := f.findingsOn(copies)
+	sources := findingsOn(f, copies)
 	var agreed []uint64
 	for _, src := range sources {
 		agreed = append(agreed, src.Agreed)
@@ -111,8 +112,8 @@ func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *Findings, more 
 
 // findingsOn returns what the findings say of each of the copies, which are opened anew.
 // Their sources that are not among those are noted as unopened, since they may hold anything.
-func (f *Findings) findingsOn(copies *Copies) []SourceFinding {
-	sources := make([]SourceFinding, len(copies.Opened))
+func findingsOn(f *findings.Findings, copies *provenlog.Copies) []findings.Source {
+	sources := make([]findings.Source, len(copies.Opened))
 	for i, src := range copies.Opened {
 		sources[i].Name = src.Name()
 	}
@@ -136,7 +137,7 @@ func (f *Findings) findingsOn(copies *Copies) []SourceFinding {
 func (r *Result) FetchRestored(ctx context.Context, limit int, hasty bool) (docs []document.Document) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	packs := map[uint64][]Document{}
+	packs := map[uint64][]findings.Document{}
 	for _, doc := range r.Findings.Documents.Restored {
 		packs[doc.Index/segment.Size] = append(packs[doc.Index/segment.Size], doc)
 	}
@@ -166,7 +167,7 @@ func (r *Result) FetchRestored(ctx context.Context, limit int, hasty bool) (docs
 	return docs
 }
 
-func (d *documentCheck) fetch(ctx context.Context, restored []Document, askNodes bool, visit func(document.Key, []byte)) {
+func (d *documentCheck) fetch(ctx context.Context, restored []findings.Document, askNodes bool, visit func(document.Key, []byte)) {
 	var keys []document.Key
 	bad := map[string]int{}
 	for _, doc := range restored {

@@ -8,12 +8,13 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 )
 
 // progress returns what to save, so that the next run does what this one has not.
-func (d *documentCheck) progress() (Documents, documentTally) {
+func (d *documentCheck) progress() (findings.Documents, documentTally) {
 	docs, tally := d.found, d.tally
 	docs.Missing, tally.Again = slices.Clip(docs.Missing), slices.Clip(tally.Again)
 	for _, w := range d.putOff {
@@ -23,7 +24,7 @@ func (d *documentCheck) progress() (Documents, documentTally) {
 		}
 		docs.Checked += uint64(len(w.keys))
 		for _, k := range w.keys {
-			docs.Missing = append(docs.Missing, Document{Index: k.Index, Hash: k.Hash})
+			docs.Missing = append(docs.Missing, findings.Document{Index: k.Index, Hash: k.Hash})
 		}
 	}
 	return docs, tally
@@ -31,7 +32,7 @@ func (d *documentCheck) progress() (Documents, documentTally) {
 
 // settle returns the results less what was validly erased, which nobody should
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
-func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
+func (d *documentCheck) settle(erased []findings.Document) (findings.Documents, documentTally) {
 	docs, tally := d.found, d.tally
 	docs.Checked += d.overflowChecked
 	tally.Restored += d.overflow.Restored
@@ -45,8 +46,8 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	for _, doc := range slices.Concat(erased, d.erasedLater) {
 		gone[doc.Key()] = true
 	}
-	without := func(list []Document) []Document {
-		list = slices.DeleteFunc(slices.Clone(list), func(doc Document) bool {
+	without := func(list []findings.Document) []findings.Document {
+		list = slices.DeleteFunc(slices.Clone(list), func(doc findings.Document) bool {
 			if gone[doc.Key()] {
 				for _, name := range doc.BadIn {
 					tally.Bad[name]--
@@ -63,7 +64,7 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))
 	// What an unread source may hold is not called missing.
 	absent := len(docs.Missing)
-	docs.Missing = slices.DeleteFunc(docs.Missing, func(doc Document) bool { return doc.Unread })
+	docs.Missing = slices.DeleteFunc(docs.Missing, func(doc findings.Document) bool { return doc.Unread })
 	tally.unread = absent - len(docs.Missing)
 	listed := min(len(docs.Missing), maxDocuments)
 	tally.MoreMissing += len(docs.Missing) - listed
@@ -72,7 +73,7 @@ func (d *documentCheck) settle(erased []Document) (Documents, documentTally) {
 }
 
 // report puts the results so far in the findings.
-func (d *documentCheck) report(f *Findings, erased []Document) {
+func (d *documentCheck) report(f *findings.Findings, erased []findings.Document) {
 	var tally documentTally
 	f.Documents, tally = d.settle(erased)
 	f.DocumentsRestored = tally.Restored
@@ -86,14 +87,14 @@ func (d *documentCheck) report(f *Findings, erased []Document) {
 	}
 }
 
-func byKey(a, b Document) int { return document.Compare(a.Key(), b.Key()) }
+func byKey(a, b findings.Document) int { return document.Compare(a.Key(), b.Key()) }
 
 // erasedBy returns the documents that valid erasures remove. Whether one may
 // depends on the change that brought the document, so that is read again.
-func erasedBy(tree *stitch.Tree, marks []rules.Mark) []Document {
+func erasedBy(tree *stitch.Tree, marks []rules.Mark) []findings.Document {
 	marks = slices.SortedFunc(slices.Values(marks), func(a, b rules.Mark) int { return cmp.Compare(a.Index, b.Index) })
 	var mu sync.Mutex
-	var erased []Document
+	var erased []findings.Document
 	var wg sync.WaitGroup
 	const workers = 16
 	for part := range slices.Chunk(marks, len(marks)/workers+1) {
@@ -103,7 +104,7 @@ func erasedBy(tree *stitch.Tree, marks []rules.Mark) []Document {
 				change := document.ParseUnlessRecord(reader.Entry(m.Index))
 				if change != nil && slices.ContainsFunc(change.Documents(), func(a entry.Attachment) bool { return m.Erases(m.Index, change, a) }) {
 					mu.Lock()
-					erased = append(erased, Document{Index: m.Index, Hash: m.Hash})
+					erased = append(erased, findings.Document{Index: m.Index, Hash: m.Hash})
 					mu.Unlock()
 				}
 			}
@@ -111,5 +112,5 @@ func erasedBy(tree *stitch.Tree, marks []rules.Mark) []Document {
 	}
 	wg.Wait()
 	slices.SortFunc(erased, byKey)
-	return slices.CompactFunc(erased, func(a, b Document) bool { return byKey(a, b) == 0 })
+	return slices.CompactFunc(erased, func(a, b findings.Document) bool { return byKey(a, b) == 0 })
 }

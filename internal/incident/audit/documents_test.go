@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
@@ -18,13 +19,13 @@ func lacking(n int) *documentCheck {
 	for i := range keys {
 		keys[i].Index = uint64(i)
 	}
-	d := newDocumentCheck(new(Copies), nil, uint64(n))
+	d := newDocumentCheck(new(provenlog.Copies), nil, uint64(n))
 	d.check(context.Background(), &wanted{span: d.fresh, keys: keys}, false)
 	return d
 }
 
 func TestErasedDocumentsAreNotMissingHoweverLongTheList(t *testing.T) {
-	erased := make([]Document, maxDocuments+1)
+	erased := make([]findings.Document, maxDocuments+1)
 	for i := range erased {
 		erased[i].Index = uint64(i)
 	}
@@ -41,7 +42,7 @@ func TestADocumentOnceMissedIsAlwaysLookedForAgain(t *testing.T) {
 	docs, tally := lacking(maxDocuments + 1).progress()
 	// The second run stops before it has looked, and the third must still do so.
 	for run := 2; run <= 3; run++ {
-		d := newDocumentCheck(new(Copies), nil, maxDocuments+1)
+		d := newDocumentCheck(new(provenlog.Copies), nil, maxDocuments+1)
 		d.resume(docs, tally, maxDocuments+1)
 		if len(d.putOff) != 1 || len(d.putOff[0].keys) != maxDocuments+1 || d.found.Checked != 0 {
 			t.Fatalf("run %d does not look for all %d again", run, maxDocuments+1)
@@ -56,7 +57,7 @@ func TestADocumentOnceMissedIsAlwaysLookedForAgain(t *testing.T) {
 
 func TestAnAuditResumesWithMoreMissingDocumentsThanItRemembers(t *testing.T) {
 	const count = maxMissing + 1
-	first, f := lacking(count), new(Findings)
+	first, f := lacking(count), new(findings.Findings)
 	if first.report(f, nil); f.DocumentsMissing != count || f.Documents.Checked != count || f.DocumentsPending {
 		t.Errorf("%d of %d are missing (pending: %t), want all %d", f.DocumentsMissing, f.Documents.Checked, f.DocumentsPending, count)
 	}
@@ -64,7 +65,7 @@ func TestAnAuditResumesWithMoreMissingDocumentsThanItRemembers(t *testing.T) {
 	if tally.MoreMissing != 0 || docs.Checked != 0 || !slices.Equal(tally.Again, []stitch.Span{{End: count}}) {
 		t.Fatalf("the progress counts %d checked, with %+v", docs.Checked, tally)
 	}
-	second := newDocumentCheck(new(Copies), nil, count)
+	second := newDocumentCheck(new(provenlog.Copies), nil, count)
 	if second.resume(docs, tally, count); len(second.putOff) != 1 || second.putOff[0].span != tally.Again[0] {
 		t.Errorf("the next run does not check those entries again")
 	}
@@ -76,11 +77,11 @@ func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
 	for i := range keys {
 		keys[i].Index = uint64(i)
 	}
-	d := newDocumentCheck(new(Copies), nil, count)
+	d := newDocumentCheck(new(provenlog.Copies), nil, count)
 	d.start(&wanted{span: d.fresh, keys: keys}) // beside the replay, when no erasure is known yet
 	d.wait()
-	r := &Result{Findings: new(Findings), documents: d, saved: new(saved), Log: provenlog.NewLog(new(stitch.Tree), nil)}
-	d.report(r.Findings, []Document{{Index: 3}, {Index: 5}})
+	r := &Result{Findings: new(findings.Findings), documents: d, saved: new(saved), Log: provenlog.NewLog(new(stitch.Tree), nil)}
+	d.report(r.Findings, []findings.Document{{Index: 3}, {Index: 5}})
 	if err := r.FinishDocuments(t.Context()); err != nil || r.Findings.DocumentsMissing != count-2 {
 		t.Errorf("%d are missing, want %d: %v", r.Findings.DocumentsMissing, count-2, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -22,15 +23,15 @@ import (
 // A Draft is a ruling as people write it, in JSON. An audit resolves it against
 // the log and the witnesses into the rules.Ruling that trustees sign.
 type Draft struct {
-	Version int          `json:"version,omitempty"` // 1, or left out
-	Stolen  []DraftTheft `json:"stolen,omitempty"`
-	Void    []DraftVoid  `json:"void,omitempty"`
-	GiveUp  GiveUp       `json:"give_up,omitzero"`
+	Version int             `json:"version,omitempty"` // 1, or left out
+	Stolen  []DraftTheft    `json:"stolen,omitempty"`
+	Void    []DraftVoid     `json:"void,omitempty"`
+	GiveUp  findings.GiveUp `json:"give_up,omitzero"`
 	// Irregular decides on every irregular change that the rest does not name. Keep
 	// has the indexes of some that are to stand, and VoidIrregular is as in rules.Ruling.
-	Irregular     Decision       `json:"irregular,omitempty"`
-	Keep          []uint64       `json:"keep,omitempty"`
-	VoidIrregular *rules.Stretch `json:"void_irregular,omitempty"`
+	Irregular     findings.Decision `json:"irregular,omitempty"`
+	Keep          []uint64          `json:"keep,omitempty"`
+	VoidIrregular *rules.Stretch    `json:"void_irregular,omitempty"`
 	// Revive has the indexes of changes that are forgeries without the ruling, and are to stand under it.
 	Revive []uint64 `json:"revive,omitempty"`
 	// ReviveUntried lets all stand that only might be: after a lost entry, or if the replay without the ruling is given up.
@@ -53,12 +54,6 @@ type DraftTheft struct {
 type DraftVoid struct {
 	Index *uint64  `json:"index"`
 	ID    entry.ID `json:"id,omitzero"`
-}
-
-// GiveUp names what a recovery may go on without.
-type GiveUp struct {
-	// Entries may be lost from the head. Any of them that a source holds is kept.
-	Entries []stitch.Span `json:"entries,omitempty"`
 }
 
 // checkNoBranches explains the keys by which rulings chose a head up to release 0.7.0.
@@ -137,7 +132,7 @@ func DraftOf(r rules.Ruling) Draft {
 }
 
 // resolve turns times into indexes, and looks up the changes to void.
-func (d *Draft) resolve(ctx context.Context, witnesses *snapshots.Set, tree *stitch.Tree) (r rules.Ruling, dates []Date, err error) {
+func (d *Draft) resolve(ctx context.Context, witnesses *snapshots.Set, tree *stitch.Tree) (r rules.Ruling, dates []findings.Date, err error) {
 	if dates, err = d.dates(ctx, witnesses, tree.Size()); err != nil {
 		return r, nil, err
 	}

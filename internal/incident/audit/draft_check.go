@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/signers"
@@ -72,12 +74,12 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 
 // refuseUnknownKeys refuses a ruling on a key that the log never names. It is most
 // likely mistyped, and the key that was stolen would go on writing.
-func (d *Draft) refuseUnknownKeys(chain *trust.Chain, r *replay.Result) *Refusal {
+func (d *Draft) refuseUnknownKeys(chain *trust.Chain, r *replay.Result) *findings.Refusal {
 	for _, theft := range d.Stolen {
 		if !theft.Unused && !heldARole(chain, r, theft.Key) && !namedInRemarksOrVerdicts(r, theft.Key) {
-			return &Refusal{
-				Cause: UnmatchedRuling, Reason: fmt.Sprintf("the ruling names %s as stolen, and the log never names this key", theft.Key),
-				WayOn: `Check it against the holder's contacts and the signers in ` + FindingsFile + `. To bar a key that was stolen before it was ever used, add "unused": true to its item.`,
+			return &findings.Refusal{
+				Cause: findings.UnmatchedRuling, Reason: fmt.Sprintf("the ruling names %s as stolen, and the log never names this key", theft.Key),
+				WayOn: `Check it against the holder's contacts and the signers in ` + workdir.FindingsFile + `. To bar a key that was stolen before it was ever used, add "unused": true to its item.`,
 			}
 		}
 	}

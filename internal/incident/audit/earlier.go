@@ -6,15 +6,13 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
-
-// MissingVerdicts is the cause when an earlier recovery's quarantine is lost.
-const MissingVerdicts Cause = "missing-verdicts"
 
 // earlierQuarantine is Copies.Quarantine for an audit, which is refused without it.
 func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []*trust.Record, adopted entry.Hash) (*verdict.Store, error) {
@@ -44,26 +42,23 @@ func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []
 	return list, err
 }
 
-// FalseAdoption is the cause when a ruling adopts a list that it may not.
-const FalseAdoption Cause = "false-adoption"
-
 // checkAdoption lets a ruling adopt only what the log gives now, and only for a list that is
 // lost. Anyone can store a list under its own root, so that a source holds it proves nothing.
-func checkAdoption(ctx context.Context, copies *Copies, chain []*trust.Record, adopted entry.Hash, job replay.Job) error {
+func checkAdoption(ctx context.Context, copies *provenlog.Copies, chain []*trust.Record, adopted entry.Hash, job replay.Job) error {
 	_, err := copies.Quarantine(ctx, chain, entry.Hash{}, job)
 	lost, isLost := errors.AsType[*provenlog.LostQuarantine](err)
 	switch {
 	case err == nil:
-		return &Refusal{
-			Cause:  FalseAdoption,
+		return &findings.Refusal{
+			Cause:  findings.FalseAdoption,
 			Reason: fmt.Sprintf("the ruling adopts verdicts with root %s, but those of the last recovery are not lost", adopted),
 			WayOn:  `Take "adopt_quarantine" out of the ruling, and run again.`,
 		}
 	case !isLost:
 		return err
 	case lost.Got != adopted:
-		return &Refusal{
-			Cause:  FalseAdoption,
+		return &findings.Refusal{
+			Cause:  findings.FalseAdoption,
 			Reason: fmt.Sprintf("the ruling adopts verdicts with root %s, and the log gives those with root %s", adopted, lost.Got),
 			WayOn:  `Take "adopt_quarantine" out of the ruling and run again, to learn what may be adopted.`,
 		}
@@ -71,18 +66,18 @@ func checkAdoption(ctx context.Context, copies *Copies, chain []*trust.Record, a
 	return nil
 }
 
-func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span, unread []provenlog.Failure) *Refusal {
-	r := &Refusal{
-		Cause: MissingVerdicts, Reason: lost.Error(),
+func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span, unread []provenlog.Failure) *findings.Refusal {
+	r := &findings.Refusal{
+		Cause: findings.MissingVerdicts, Reason: lost.Error(),
 		WayOn: "Run again with that recovery's certificate as --certificate, or with a --source that has its verdicts: a mirror, a replica, its seed or a backup. ",
 	}
 	if len(missing) > 0 {
-		r.Cause = MissingEntries
-		r.Reason = fmt.Sprintf("%s are in no source; %s", firstFewSpans(missing), r.Reason)
+		r.Cause = findings.MissingEntries
+		r.Reason = fmt.Sprintf("%s are in no source; %s", findings.FirstFewSpans(missing), r.Reason)
 	}
 	if len(unread) > 0 {
 		r.WayOn += readFirst(unread)
-		r.verdictsUnread = true
+		r.VerdictsUnread = true
 		return r
 	}
 	r.WayOn += fmt.Sprintf(`If every copy is lost, the trustees may adopt what the log gives now, which can let an old forgery back in: `+

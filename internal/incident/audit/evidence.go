@@ -46,7 +46,7 @@ func (a *Auditor) evidence(s *Standing) head.Evidence {
 }
 
 // wasRead reports whether a location is among the copies, and no read of it has failed.
-func wasRead(copies *Copies, location string) bool {
+func wasRead(copies *provenlog.Copies, location string) bool {
 	return slices.ContainsFunc(copies.Opened, func(src *provenlog.Source) bool {
 		_, reason := src.Unread()
 		return src.Name() == location && reason == ""

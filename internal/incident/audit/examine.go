@@ -10,7 +10,9 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -28,7 +30,7 @@ func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Recor
 // keeps waypoints and notes: a recovery waits for nothing that it does not need.
 func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
-	_, refused := errors.AsType[*Refusal](err)
+	_, refused := errors.AsType[*findings.Refusal](err)
 	// What seems lost may be in a source that was only slow.
 	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.awaitSlowSources(ctx, s) {
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
@@ -92,7 +94,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		read.ScanTo = agreed()
 	}
 	if a.Dir != "" {
-		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, RepairsDir))
+		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, workdir.RepairsDir))
 	}
 	defer read.Repairs.Flush()
 	r.Log = read
@@ -147,7 +149,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
 	}
 	if f.Refusal == nil && drafted == nil { // each trustee's check decides on a record's
-		f.Refusal = f.refuseRevived()
+		f.Refusal = refuseRevived(f)
 	}
 	return r, ctx.Err()
 }
@@ -159,9 +161,9 @@ func (a *Auditor) warnOfNotes(notes *mentions.Writer) {
 }
 
 // refuseReplayed returns the first reason not to go on from a finished replay, or nil.
-func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *Refusal {
+func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Refusal {
 	needsCut := drafted == nil && !r.IsCut && len(r.endsInHoles(a.Chain, r.Findings.Missing)) > 0
-	if needsCut || !covers(a.Draft.GiveUp.Entries, r.Findings.Missing) {
+	if needsCut || !a.Draft.GiveUp.Covers(r.Findings.Missing) {
 		refusal := a.refuseHoles(r)
 		a.withholdGiveUp(refusal, r.Copies)
 		return refusal
@@ -267,12 +269,12 @@ func (a *Auditor) resume(tree *stitch.Tree) *saved {
 }
 
 // conclude gathers what the replay and the checks beside it found.
-func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []Document, found knownUnwitnessed) {
+func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []findings.Document, found knownUnwitnessed) {
 	f := r.Findings
 	r.Holes = read.NewHoles()
 	r.Repaired = read.Repaired()
 	f.Missing = provenlog.SpansOf(r.Holes)
-	f.addReplay(r.Replay, latestRecoverySize(chain))
+	f.AddReplay(r.Replay, findings.LatestRecoverySize(chain))
 	docs.report(f, erased)
 	for i := range f.Sources {
 		src := &f.Sources[i]
@@ -295,12 +297,4 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 		Unwitnessed: found,
 		replay:      r.Replay,
 	}
-}
-
-// covers reports whether every one of some spans lies within the named ones.
-func covers(named, spans []stitch.Span) bool {
-	named = stitch.Join(named)
-	return !slices.ContainsFunc(spans, func(s stitch.Span) bool {
-		return !slices.ContainsFunc(named, func(n stitch.Span) bool { return n.Contains(s) })
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/provenlog"
@@ -48,8 +49,8 @@ func (a *Auditor) Follow(ctx context.Context) error {
 	}))
 	stop(err)
 	beside.Wait()
-	if alarm, raised := errors.AsType[*Alarm](context.Cause(ctx)); raised {
-		return errors.Join(alarm, alarm.record(a.Dir, a.Chain))
+	if alarm, raised := errors.AsType[*findings.Alarm](context.Cause(ctx)); raised {
+		return errors.Join(alarm, alarm.Record(a.Dir, a.Chain))
 	}
 	return err
 }
@@ -79,16 +80,16 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 			sleep.For(ctx, staleEvery)
 			continue
 		}
-		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause == MissingEntries {
+		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause == findings.MissingEntries {
 			// Witnesses cosign a long round before the mirrors have taken it all in.
 			if a.stillMissing(ctx, &wait, asked, r.Findings) {
-				return newAlarm(AlarmWithheld, r.Findings.Head.Size, refusal.Reason)
+				return findings.NewAlarm(findings.AlarmWithheld, r.Findings.Head.Size, refusal.Reason)
 			}
 			sleep.For(ctx, withheldAfter)
 			continue
 		}
 		// Without a quorum no forgery can be saved either, so that is worth waiting out.
-		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause != NoQuorum {
+		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause != findings.NoQuorum {
 			return refusal
 		}
 		if r.Replay == nil {
@@ -117,7 +118,7 @@ func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 		a.Log.Printf(wouldBeRefused, refusal.Reason)
 		verdict = ""
 	}
-	r.Findings.Seals.logTooCostly(a.Log)
+	r.Findings.Seals.LogTooCostly(a.Log)
 	checked := r.Findings.Seals.Checked.Size
 	for _, stretch := range r.Findings.Seals.Left {
 		checked = min(checked, stretch.First)
@@ -154,9 +155,9 @@ func (a *Auditor) survey(ctx context.Context, limit *outlast.Limit, heard gate.S
 
 // stillMissing reports whether the entries that an audit missed count as withheld. Under load each
 // audit may miss a later round, so the wait starts afresh once the last one has come.
-func (a *Auditor) stillMissing(ctx context.Context, wait *auditWait, asked time.Time, f *Findings) bool {
+func (a *Auditor) stillMissing(ctx context.Context, wait *auditWait, asked time.Time, f *findings.Findings) bool {
 	found, _ := a.survey(ctx, &wait.limit, nil) // without an answer the wait goes on
-	sizes := f.sourceSizes()
+	sizes := sourceSizes(f)
 	switch {
 	case wait.blindSince.IsZero():
 		wait.wanted, wait.blindSince = found.Newest.Size, asked
@@ -171,7 +172,7 @@ func (a *Auditor) stillMissing(ctx context.Context, wait *auditWait, asked time.
 }
 
 // sourceSizes has the size of each source that could be opened.
-func (f *Findings) sourceSizes() map[string]uint64 {
+func sourceSizes(f *findings.Findings) map[string]uint64 {
 	sizes := map[string]uint64{}
 	for _, s := range f.Sources {
 		if s.Error == "" {
@@ -222,11 +223,11 @@ func (a *Auditor) couldHideASavedRound(isSilent func(location string) bool) bool
 func (a *Auditor) outage(r *Result) string {
 	refusal := r.Findings.Refusal
 	switch {
-	case refusal == nil || refusal.Cause == TooManyLiars:
+	case refusal == nil || refusal.Cause == findings.TooManyLiars:
 		return ""
-	case refusal.Cause == NoQuorum && (r.Replay == nil || len(r.Holes) > 0): // there is no state to follow from
+	case refusal.Cause == findings.NoQuorum && (r.Replay == nil || len(r.Holes) > 0): // there is no state to follow from
 		return "no quorum of witnesses answers"
-	case refusal.Cause == NoQuorum:
+	case refusal.Cause == findings.NoQuorum:
 		return ""
 	}
 	unread := r.Copies.Unread()
@@ -235,7 +236,7 @@ func (a *Auditor) outage(r *Result) string {
 			return u.Name == location || strings.HasSuffix(u.Name, " at "+location)
 		})
 	}
-	if len(unread) == 0 || refusal.Cause == MissingEntries && !a.couldHideASavedRound(isUnread) {
+	if len(unread) == 0 || refusal.Cause == findings.MissingEntries && !a.couldHideASavedRound(isUnread) {
 		return ""
 	}
 	return unread[0].Name + " cannot be read"
@@ -260,7 +261,7 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 		}
 		if err == nil && r.Findings.Refusal != nil {
 			err = r.Findings.Refusal
-			if r.Findings.Refusal.Cause == NoQuorum {
+			if r.Findings.Refusal.Cause == findings.NoQuorum {
 				log.Printf(wouldBeRefused, r.Findings.Refusal.Reason)
 			}
 		}
@@ -269,7 +270,7 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 			a.sealsBehind.CompareAndSwap(false, behind) // so that the next turn tries again
 			sleep.For(ctx, staleAfter)
 		} else if behind && err == nil {
-			r.Findings.Seals.logTooCostly(log)
+			r.Findings.Seals.LogTooCostly(log)
 			log.Printf("seals are checked up to entry %d: all is well", r.Findings.Seals.Checked.Size)
 		}
 	}

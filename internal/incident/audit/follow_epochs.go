@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -32,7 +33,7 @@ func (a *Auditor) withinEpoch(ctx context.Context, follow func(context.Context) 
 		}
 	})
 	err := follow(ctx)
-	if _, isAlarm := errors.AsType[*Alarm](err); !isAlarm && errors.Is(context.Cause(ctx), errLaterEpoch) {
+	if _, isAlarm := errors.AsType[*findings.Alarm](err); !isAlarm && errors.Is(context.Cause(ctx), errLaterEpoch) {
 		return nil
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 )
 
@@ -18,9 +19,9 @@ const maxPartialAudits = 3
 type partialAudits int
 
 // alarmAfter takes what one of a monitor's audits returned, and returns its alarm or nil.
-func (a *Auditor) alarmAfter(r *Result, err error, partial *partialAudits) *Alarm {
+func (a *Auditor) alarmAfter(r *Result, err error, partial *partialAudits) *findings.Alarm {
 	if r != nil {
-		if alarm := r.Findings.alarm(a.Chain); alarm != nil {
+		if alarm := r.Findings.FirstAlarm(a.Chain); alarm != nil {
 			return alarm
 		}
 	}
@@ -35,7 +36,7 @@ func (a *Auditor) alarmAfter(r *Result, err error, partial *partialAudits) *Alar
 	if *partial < maxPartialAudits {
 		return nil
 	}
-	return newAlarm(AlarmWithheld, index, fmt.Sprintf("%d audits in a row have gone without witnessed entries, which may hide a forgery: %s", *partial, reason))
+	return findings.NewAlarm(findings.AlarmWithheld, index, fmt.Sprintf("%d audits in a row have gone without witnessed entries, which may hide a forgery: %s", *partial, reason))
 }
 
 // wentWithout returns the first entry of its head that an audit could not get, if that is
@@ -44,14 +45,14 @@ func wentWithout(r *Result, err error) (index uint64, reason string) {
 	if missing, ok := errors.AsType[*provenlog.MissingEntry](err); ok {
 		return missing.Index, err.Error()
 	}
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.verdictsUnread {
+	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.VerdictsUnread {
 		return 0, refusal.Reason
 	}
 	switch {
 	case errors.Is(err, errSourceChanged):
 		return 0, err.Error()
 	case err == nil && len(r.Findings.Missing) > 0:
-		return r.Findings.FirstMissing(), "no source gave " + firstFewSpans(r.Findings.Missing)
+		return r.Findings.FirstMissing(), "no source gave " + findings.FirstFewSpans(r.Findings.Missing)
 	}
 	return 0, ""
 }

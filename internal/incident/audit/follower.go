@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/provenlog"
@@ -129,7 +130,7 @@ func (f *follower) leftBehind(heard gate.Survey, floor checkpoint.Tree) bool {
 
 // fork notices an honest witness on another branch. Otherwise an intruder could
 // lead the monitor down a long, harmless branch, and save a forgery on a short one.
-func (f *follower) fork(heard gate.Survey) *Alarm {
+func (f *follower) fork(heard gate.Survey) *findings.Alarm {
 	e := f.Chain.Current()
 	forked, lowest := 0, f.edge.Size()
 	for _, status := range heard {
@@ -152,7 +153,7 @@ func (f *follower) fork(heard gate.Survey) *Alarm {
 		return nil
 	}
 	reason := fmt.Sprintf("%d witnesses have cosigned another history than the one being followed, so someone else has the log key", forked)
-	return newAlarm(AlarmFork, lowest-1, reason)
+	return findings.NewAlarm(findings.AlarmFork, lowest-1, reason)
 }
 
 // advance checks the entries up to target, and returns an *Alarm for the first that is wrong.
@@ -177,7 +178,7 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 			return ctx.Err()
 		}
 		reason := fmt.Sprintf("the witnesses have cosigned %d entries, and no source shows entries from %d on that lead to their root: either the sources are down, or someone else has the log key", target.Size, start)
-		return newAlarm(AlarmWithheld, start, reason)
+		return findings.NewAlarm(findings.AlarmWithheld, start, reason)
 	}
 	f.awaited, f.wait = checkpoint.Tree{}, entryWait{}
 	read := func(_ context.Context, first, count uint64) ([][]byte, error) {
@@ -195,10 +196,10 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 		return err
 	case next.Ledger.Len() > known:
 		for line := range next.Ledger.Lines(known) {
-			return forgeryAlarm(describeLine(line))
+			return findings.ForgeryAlarm(findings.DescribeLine(line))
 		}
 	case next.FalseSeals.Count > 0:
-		return wrongSealAlarm(next.FalseSeals.First)
+		return findings.WrongSealAlarm(next.FalseSeals.First)
 	}
 	if alarm := f.firstIrregular(ctx, next, start); alarm != nil {
 		return alarm
@@ -260,16 +261,16 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 
 // firstIrregular returns the alarm for the first irregular change that the follower
 // has just replayed, from index first on, or nil.
-func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *Alarm {
+func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *findings.Alarm {
 	lapsed, undated := findLapsed(ctx, f.snapshotsFrom(first), next, first, f.Dir)
 	if undated.all > 0 {
 		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated.all)
 	}
-	for found := range findIrregular(next, first, firstNewGap(next.Gaps, nil), lapsed, f.Dir) {
+	for found := range findIrregular(next, first, findings.FirstNewGap(next.Gaps, nil), lapsed, f.Dir) {
 		for remark := range next.Remarks(found.index) {
-			c := describeRemark(remark)
+			c := findings.DescribeRemark(remark)
 			c.Irregular, c.Doubtful = found.kind, found.doubtful
-			return irregularAlarm(c)
+			return findings.IrregularAlarm(c)
 		}
 	}
 	return nil

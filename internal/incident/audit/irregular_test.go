@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -20,15 +21,15 @@ func TestMoreIrregularChangesTakeNoMoreMemoryToGoThrough(t *testing.T) {
 		return int(stats.HeapAlloc)
 	}
 	key, block := sig.KeyFromSeed([32]byte{2}), number.Single(number.ASN, number.From64(64500))
-	var l testLog
-	holder := l.enrol("THIEF", key)
-	l.add(&entry.AddNumbers{Range: block}, registrarsKey)
-	l.add(&entry.Transfer{From: entry.Pool, To: holder, Range: block}, registrarsKey, key)
+	var l incidenttest.Log
+	holder := l.Enrol("THIEF", key)
+	l.Add(&entry.AddNumbers{Range: block}, incidenttest.RegistrarsKey)
+	l.Add(&entry.Transfer{From: entry.Pool, To: holder, Range: block}, incidenttest.RegistrarsKey, key)
 	const changes = 20_000
 	for range changes {
-		l.add(&entry.SetFields{Holder: holder, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, key)
+		l.Add(&entry.SetFields{Holder: holder, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, key)
 	}
-	result, lapsed := l.replay(t), spill.NewArray[bool](t.TempDir())
+	result, lapsed := l.Replay(t), spill.NewArray[bool](t.TempDir())
 	before, seen := live(), 0
 	for range findIrregular(result, 0, math.MaxUint64, lapsed, t.TempDir()) {
 		seen++

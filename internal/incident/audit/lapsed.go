@@ -28,7 +28,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 	lapsed = spill.NewArray[bool](scratch)
 	var heard snapshots.Heard
 	var b *dating.Brackets
-	var when Period
+	var when dating.Period
 	bracket := func(h snapshots.Heard, index uint64) {
 		heard, b = h, h.Around(index)
 		when = b.Enclosing()
@@ -76,7 +76,7 @@ func wentUnanswered(h snapshots.Heard) bool {
 }
 
 // isSettled reports whether no further witness can change the timing of a transfer that b brackets.
-func isSettled(h snapshots.Heard, b *dating.Brackets, when Period, op *entry.Transfer) bool {
+func isSettled(h snapshots.Heard, b *dating.Brackets, when dating.Period, op *entry.Transfer) bool {
 	timing := timingOf(op, when)
 	if timing == inTime || h.Outstanding == 0 {
 		return true
@@ -100,7 +100,7 @@ const (
 	perhapsLate
 )
 
-func timingOf(op *entry.Transfer, logged Period) timing {
+func timingOf(op *entry.Transfer, logged dating.Period) timing {
 	switch {
 	case !logged.Before.IsZero() && !rules.HasLapsed(op, logged.Before):
 		return inTime

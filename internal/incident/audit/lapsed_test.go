@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/dating"
 )
 
 func TestWitnessesThatCameLaterDoNotShowThatATransferWasLate(t *testing.T) {
 	expiry := time.Unix(1_800_000_000, 0)
 	early, late := expiry.Add(-time.Hour), expiry.Add(time.Hour)
-	for when, want := range map[Period]timing{
+	for when, want := range map[dating.Period]timing{
 		{After: early, Before: early}: inTime,
 		{Before: early}:               inTime,
 		{After: early, Before: late}:  perhapsLate,

@@ -16,7 +16,7 @@ import (
 // Recompute replays copies of the log and checks that both roots in a verified
 // certificate follow from it. It returns the number of changes replayed.
 // pool may be nil.
-func Recompute(ctx context.Context, pool *worker.Pool, v *certificate.Verified, sources Sources, log *progress.Log) (uint64, error) {
+func Recompute(ctx context.Context, pool *worker.Pool, v *certificate.Verified, sources provenlog.Sources, log *progress.Log) (uint64, error) {
 	if err := sources.Check(); err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -53,7 +54,7 @@ func TestRecomputingCatchesRootsThatTrusteesSignedInError(t *testing.T) {
 		}
 		chain, err := founded.Extend(record)
 		check(err)
-		_, err = audit.Recompute(t.Context(), nil, &certificate.Verified{Chain: chain, Record: record}, audit.Sources{Locations: []string{dir.Copy("replica0")}}, nil)
+		_, err = audit.Recompute(t.Context(), nil, &certificate.Verified{Chain: chain, Record: record}, provenlog.Sources{Locations: []string{dir.Copy("replica0")}}, nil)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("with the wrong %q: %v", want, err)
 		}

@@ -7,59 +7,24 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
 
-// Cause is why a recovery cannot go on.
-type Cause string
-
-// The causes.
-const (
-	NoQuorum       Cause = "no-quorum"
-	EpochOpen      Cause = "epoch-open"
-	MissingEntries Cause = "missing-entries"
-	Undecided      Cause = "undecided-copies"
-	Scattered      Cause = "scattered-witnesses"
-	TooManyLiars   Cause = "conflicting-histories"
-	RivalOpening   Cause = "rival-opening"
-)
-
-// A Refusal says why the evidence supports no recovery, and what would.
-type Refusal struct {
-	Cause  Cause  `json:"cause"`
-	Reason string `json:"reason"`
-	WayOn  string `json:"way_on"`
-	// GiveUp is the missing entries that a ruling would have to name.
-	GiveUp *GiveUp `json:"give_up,omitempty"`
-	// Mirrors names those that escrowed a history which the sources lack.
-	Mirrors []string `json:"mirrors,omitempty"`
-	// Cuts are the heads that the trustees could name. Entries within AtRisk may have been saved, and any cut may lose them.
-	Cuts   []head.Cut   `json:"cuts,omitempty"`
-	AtRisk *stitch.Span `json:"at_risk,omitempty"`
-	// Conflict is the evidence against the witnesses that signed two histories.
-	Conflict *head.Conflict `json:"conflict,omitempty"`
-
-	// verdictsUnread says that a source which failed this time may have the verdicts that are missing.
-	verdictsUnread bool
-}
-
-func (r *Refusal) Error() string { return fmt.Sprintf("refused: %s. %s", r.Reason, r.WayOn) }
-
-// ExitCode tells a refusal from a failure.
-func (*Refusal) ExitCode() int { return 2 }
-
 const (
 	findCopies  = "Look for more copies (mirrors, the replicas' disks, backups, members' receipts) and run again with --source or --receipt. "
 	fewerCopies = "The true entries may well be in these sources, so give nothing up yet. Run again with one copy that the intruder never reached, " +
 		"or with --receipt for entries there, or without the sources that are most damaged (--skip-mirror leaves a mirror out). "
-	orRule = `As a last resort, the trustees may give them up: put the "give_up" object from ` + FindingsFile + ` in their ruling, and run again with --ruling.`
+	orRule = `As a last resort, the trustees may give them up: put the "give_up" object from ` + workdir.FindingsFile + ` in their ruling, and run again with --ruling.`
 )
 
 // onOtherRecord quotes the first cosigner that refused because it holds another record, or returns "".
-func onOtherRecord(heard Heard) string {
+func onOtherRecord(heard cosigners.Heard) string {
 	for _, name := range slices.Sorted(maps.Keys(heard.Silent)) {
 		// The error has come over the network, as text.
 		if why := heard.Silent[name].Error(); strings.Contains(why, trust.ErrOtherRecord.Error()) {
@@ -72,9 +37,9 @@ func onOtherRecord(heard Heard) string {
 // refuse gives s the refusal for an error of package head. An audit can
 // still say what is in the part that the sources prove, so that becomes the head.
 func (a *Auditor) refuse(s *Standing, err error) {
-	r := &Refusal{Reason: err.Error()}
+	r := &findings.Refusal{Reason: err.Error()}
 	if few, ok := errors.AsType[*head.TooFew](err); ok {
-		r.Cause = NoQuorum
+		r.Cause = findings.NoQuorum
 		r.WayOn = fmt.Sprintf("Bring %d more online and run again; answers to a fence are kept, so they need not all be up at once. No ruling replaces a quorum.", few.Need-few.Have)
 		if few.Have == 0 {
 			r.WayOn = "The findings say why each was silent; check the network and the trust file. " + r.WayOn
@@ -83,15 +48,15 @@ func (a *Auditor) refuse(s *Standing, err error) {
 			r.WayOn = fmt.Sprintf("Cosigners that are online refuse, since they took another record for this epoch (%s). See docs/recovery.md on two records. If others are only down: %s", why, r.WayOn)
 		}
 	} else if conflict, ok := errors.AsType[*head.Conflict](err); ok {
-		r.Cause, r.Conflict = TooManyLiars, conflict
+		r.Cause, r.Conflict = findings.TooManyLiars, conflict
 		r.WayOn = "That is more liars than the trust file tolerates, so neither history can be proven the true one, and no ruling can choose. " +
 			"The findings hold both signed checkpoints as evidence against those witnesses. The members must agree on a history and found the registry anew from it."
 	} else if stuck, ok := errors.AsType[*head.Stuck](err); ok {
 		a.explainStuck(r, stuck, s)
 	} else {
-		r.Cause, r.WayOn = BadCut, "Give the sources with which the cut was listed, or run again without --cut-at to see what the evidence allows now."
+		r.Cause, r.WayOn = findings.BadCut, "Give the sources with which the cut was listed, or run again without --cut-at to see what the evidence allows now."
 	}
-	s.Refusal, s.Basis, s.Head = r, Checkpoint, head.Fallback(a.evidence(s), s.Copies.Pool)
+	s.Refusal, s.Basis, s.Head = r, findings.Checkpoint, head.Fallback(a.evidence(s), s.Copies.Pool)
 }
 
 // excuseMirrors stops a mirror from holding up a ruling by serving nonsense. One that
@@ -123,9 +88,9 @@ func (a *Auditor) noteCutShort(s *Standing) {
 
 // explainStuck asks first for what could settle the head with no loss. It lists
 // the cuts last, and only once every source has been read.
-func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
+func (a *Auditor) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standing) {
 	e := a.Chain.Current()
-	r.Cause, r.Mirrors = Scattered, stuck.Mirrors
+	r.Cause, r.Mirrors = findings.Scattered, stuck.Mirrors
 	if len(stuck.Mirrors) > 0 {
 		r.WayOn = fmt.Sprintf("The mirrors %s signed that they hold it, so wait for them: bring them online, or give their disks as --source, and run again. ", strings.Join(stuck.Mirrors, " and "))
 	}
@@ -136,16 +101,16 @@ func (a *Auditor) explainStuck(r *Refusal, stuck *head.Stuck, s *Standing) {
 		}
 	}
 	if len(silent) > 0 {
-		r.WayOn += fmt.Sprintf("Bring online those that did not answer, who may settle it: %s. ", firstFew(silent))
+		r.WayOn += fmt.Sprintf("Bring online those that did not answer, who may settle it: %s. ", findings.FirstFew(silent))
 		if e.Escrows() { // Honest answers lie on one chain, so too few of them have come.
-			r.Cause = NoQuorum
+			r.Cause = findings.NoQuorum
 		}
 	}
 	copies := findCopies + a.adviceOnReplicas()
 	if stuck.Missing != nil {
-		r.Cause = MissingEntries
+		r.Cause = findings.MissingEntries
 		if crowded, undecided := s.Copies.Pool.Undecided(stuck.Missing.Root); undecided {
-			r.Cause, copies = Undecided, fewerCopies
+			r.Cause, copies = findings.Undecided, fewerCopies
 			r.Reason = fmt.Sprintf("the history of %d entries that was witnessed could not be pieced together: %s", stuck.Missing.Size, tooMany(crowded))
 		}
 	} else if !stuck.LacksEntries {
@@ -171,21 +136,21 @@ const findUnopenedHead = "if the latest record's epoch never opened, give as a -
 // adviceOnReplicas names the replicas. In an epoch of the old kind, only they may hold a round that the fence cut short.
 func (a *Auditor) adviceOnReplicas() string {
 	if unasked := a.unaskedReplicas(); len(unasked) > 0 {
-		return fmt.Sprintf("The replicas may hold what is missing, so give their disks or URLs as --source: %s. ", firstFew(unasked))
+		return fmt.Sprintf("The replicas may hold what is missing, so give their disks or URLs as --source: %s. ", findings.FirstFew(unasked))
 	}
 	return ""
 }
 
 func tooMany(crowded ...stitch.Span) string {
-	return fmt.Sprintf("the sources differ at so many of %s that not every mixture of them could be tried", firstFewSpans(crowded))
+	return fmt.Sprintf("the sources differ at so many of %s that not every mixture of them could be tried", findings.FirstFewSpans(crowded))
 }
 
 // refuseHoles explains holes in a head that is otherwise proven.
-func (a *Auditor) refuseHoles(r *Result) *Refusal {
+func (a *Auditor) refuseHoles(r *Result) *findings.Refusal {
 	missing := r.Findings.Missing
-	refusal := &Refusal{
-		Cause: MissingEntries, Reason: "these were witnessed, but are in no source: " + firstFewSpans(missing),
-		WayOn: findCopies + a.adviceOnReplicas() + orRule, GiveUp: &GiveUp{Entries: missing},
+	refusal := &findings.Refusal{
+		Cause: findings.MissingEntries, Reason: "these were witnessed, but are in no source: " + findings.FirstFewSpans(missing),
+		WayOn: findCopies + a.adviceOnReplicas() + orRule, GiveUp: &findings.GiveUp{Entries: missing},
 	}
 	var crowded []stitch.Span
 	for _, h := range r.Holes {
@@ -194,9 +159,9 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 		}
 	}
 	if len(crowded) > 0 {
-		refusal.Cause, refusal.WayOn = Undecided, fewerCopies+orRule
+		refusal.Cause, refusal.WayOn = findings.Undecided, fewerCopies+orRule
 		refusal.Reason = fmt.Sprintf("these were witnessed, but could not be pieced together: %s; %s",
-			firstFewSpans(missing), tooMany(stitch.Join(crowded)...))
+			findings.FirstFewSpans(missing), tooMany(stitch.Join(crowded)...))
 	}
 	if len(a.Draft.GiveUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
@@ -204,26 +169,9 @@ func (a *Auditor) refuseHoles(r *Result) *Refusal {
 	if ends := r.endsInHoles(a.Chain, missing); len(ends) > 0 && !r.IsCut {
 		refusal.GiveUp = nil
 		refusal.WayOn = fmt.Sprintf("Give nothing up yet: these end among the missing entries, and may hold saved ones that cannot be proven under this head: %s. %s%sAlso, %s. ",
-			firstFew(ends), findCopies, a.adviceOnReplicas(), findUnopenedHead)
+			findings.FirstFew(ends), findCopies, a.adviceOnReplicas(), findUnopenedHead)
 		a.offerCuts(refusal, r.Standing)
 		refusal.WayOn += fmt.Sprintf(" To keep this head and give up its missing entries, cut at %s.", CutName(r.Tree()))
 	}
 	return refusal
-}
-
-func firstFewSpans(spans []stitch.Span) string {
-	var all []string
-	for _, s := range spans {
-		all = append(all, s.String())
-	}
-	return firstFew(all)
-}
-
-// firstFew lists the first few of many things.
-func firstFew(all []string) string {
-	const shown = 8
-	if len(all) <= shown {
-		return strings.Join(all, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(all[:shown], ", "), len(all)-shown)
 }

@@ -7,20 +7,19 @@ import (
 	"path/filepath"
 	"slices"
 
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
 
-// SeedDir is where a recovery leaves its seed, within its directory.
-const SeedDir = "seed"
-
 // OpenLog opens the log that the findings in dir are of, f.Head.Size entries,
 // from the same sources and any more.
-func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (*provenlog.Log, error) {
+func OpenLog(ctx context.Context, dir string, f *findings.Findings, more ...string) (*provenlog.Log, error) {
 	lost := provenlog.Lost(&trust.Record{Lost: f.Lost})
-	sources := Sources{Locations: slices.Concat(more, f.Locations, f.Tails, []string{filepath.Join(dir, SeedDir)})}
+	sources := provenlog.Sources{Locations: slices.Concat(more, f.Locations, f.Tails, []string{filepath.Join(dir, workdir.SeedDir)})}
 	log := sources.OpenAround(ctx, lost).Prove(f.Head, lost)
 	if log == nil {
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources of the audit in %s no longer hold its %d entries: name a copy with --source", dir, f.Head.Size))
@@ -41,7 +40,7 @@ func tailsAmong(locations []string) (tails []string) {
 // ReadReplay returns the replay saved in dir. A recovery that runs straight
 // through saves none: its state is in its seed.
 func ReadReplay(dir string) (*replay.Result, error) {
-	s, err := readSaved(dir, ProgressFile)
+	s, err := readSaved(dir, workdir.ProgressFile)
 	if err != nil {
 		return nil, err
 	}

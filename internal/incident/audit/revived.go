@@ -3,10 +3,10 @@ package audit
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
-	"strconv"
 
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -17,16 +17,13 @@ import (
 // withdrawal of an offer. Without them the forgery is valid. It may instead be an honest change that
 // only the thief's own had made fail, so neither outcome is safe by default, and the trustees decide.
 
-// RevivedForgeries is the cause when a ruling lets a forgery take effect, and does not say so.
-const RevivedForgeries Cause = "revived-forgeries"
-
 // findRevived lists the changes that take effect only under the findings' ruling. Call it after conclude.
 // Their verdicts without it excuse none: an intruder can make a forgery dependent with a decoy, and superseded with a twin.
 func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	f := r.Findings
 	var unruled *replay.Ledger
 	lost := f.Head.Size
-	if covers(a.Draft.GiveUp.Entries, f.Missing) { // otherwise no recovery goes on without them
+	if a.Draft.GiveUp.Covers(f.Missing) { // otherwise no recovery goes on without them
 		var complete uint64
 		unruled, complete = a.withLostEntries(ctx, r)
 		lost = min(lost, max(complete, a.untriedFrom(f, r.Replay.Gaps)))
@@ -48,15 +45,15 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	}
 	list := &revivals{f: f, agreed: slices.Sorted(slices.Values(a.Draft.Revive)), agreedToUntried: a.Draft.ReviveUntried}
 	// The proven ones go in first, so that no number of untried ones crowds them out.
-	defer func() { slices.SortFunc(f.Revived, byIndex) }()
+	defer func() { slices.SortFunc(f.Revived, findings.ByIndex) }()
 	isProven := func(uint64, *verdict.Verdict) bool { return false }
 	if unruled != nil {
-		f.markProven(unruled)
+		markProven(f, unruled)
 		ruled := r.Replay.Ledger.Finder()
 		for line := range unruled.Lines(0) {
 			isLost := r.Replay.Gaps.Cover(replay.Gap{First: line.Index, End: line.Index + 1}) // so it has no verdict, and no effect
 			if !isLost && takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
-				list.add(line.Index, false, func() Change { return describeLine(line) })
+				list.add(line.Index, false, func() findings.Change { return findings.DescribeLine(line) })
 			}
 		}
 		if err := unruled.Err(); err != nil {
@@ -74,14 +71,14 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 
 // revivals fills in Findings.Revived, with the decisions of a draft.
 type revivals struct {
-	f               *Findings
+	f               *findings.Findings
 	agreed          []uint64
 	agreedToUntried bool
 	// decided has the places in the list of the changes that are agreed to.
 	decided []int
 }
 
-func (l *revivals) add(index uint64, untried bool, describe func() Change) {
+func (l *revivals) add(index uint64, untried bool, describe func() findings.Change) {
 	f := l.f
 	f.RevivedUntried = f.RevivedUntried || untried
 	_, isAgreed := slices.BinarySearch(l.agreed, index)
@@ -92,7 +89,7 @@ func (l *revivals) add(index uint64, untried bool, describe func() Change) {
 	place := len(f.Revived)
 	switch last := len(l.decided) - 1; {
 	case place < verdict.MaxListed:
-		f.Revived = append(f.Revived, Change{})
+		f.Revived = append(f.Revived, findings.Change{})
 	case !isAgreed && last >= 0: // a full list must still show what is left to decide
 		place, l.decided = l.decided[last], l.decided[:last]
 	default:
@@ -101,14 +98,14 @@ func (l *revivals) add(index uint64, untried bool, describe func() Change) {
 	c := describe()
 	c.Unsigned = nil // it may be large, and nobody signs it again
 	if isAgreed {
-		c.Decision, l.decided = Keep, append(l.decided, place)
+		c.Decision, l.decided = findings.Keep, append(l.decided, place)
 	}
 	f.Revived[place] = c
 }
 
 // markProven marks the voided forgeries that addForged cannot know: it tries each in the state that the
 // ruling leaves, where these are valid. Unmarked, they would pass for honest, and be offered for signing again.
-func (f *Findings) markProven(unruled *replay.Ledger) {
+func markProven(f *findings.Findings, unruled *replay.Ledger) {
 	verdicts := unruled.Finder()
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
@@ -153,44 +150,15 @@ func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger,
 	return u.verdicts, nil, nil
 }
 
-// undecidedRevivals names the revived forgeries that nobody has agreed to, or is empty.
-func (f *Findings) undecidedRevivals() string {
-	if f.RevivedUndecided == 0 {
-		return ""
-	}
-	var indexes []string
-	for i := range f.Revived {
-		if c := &f.Revived[i]; c.Decision == "" {
-			indexes = append(indexes, strconv.FormatUint(c.Index, 10))
-		}
-	}
-	return fmt.Sprintf("%s changes that %s without the ruling take effect under it: entries %s", f.countRevived(f.RevivedUndecided), f.whatIsRevived(), firstFew(indexes))
-}
-
-// countRevived puts a count in words. The search stops once the list is full.
-func (f *Findings) countRevived(n int) string {
-	if f.RevivedUntried && len(f.Revived) == verdict.MaxListed {
-		return fmt.Sprint(n, " or more")
-	}
-	return strconv.Itoa(n)
-}
-
-func (f *Findings) whatIsRevived() string {
-	if f.RevivedUntried {
-		return "fail, or could not be tried and so may be forgeries,"
-	}
-	return "are forgeries, or otherwise fail,"
-}
-
-func (f *Findings) refuseRevived() *Refusal {
-	reason := f.undecidedRevivals()
+func refuseRevived(f *findings.Findings) *findings.Refusal {
+	reason := f.UndecidedRevivals()
 	if reason == "" {
 		return nil
 	}
-	refusal := &Refusal{
-		Cause:  RevivedForgeries,
+	refusal := &findings.Refusal{
+		Cause:  findings.RevivedForgeries,
 		Reason: reason,
-		WayOn: `Read "revived" in ` + FindingsFile + `. If the ruling voids an honest change that kept them out, such as a key's removal or a withdrawal, except that change. ` +
+		WayOn: `Read "revived" in ` + workdir.FindingsFile + `. If the ruling voids an honest change that kept them out, such as a key's removal or a withdrawal, except that change. ` +
 			`Or void each, with cadastre explain INDEX --rule void. To let an honest one stand, list its index under "revive" in the ruling.`,
 	}
 	if len(f.Missing) > 0 {
@@ -200,15 +168,4 @@ func (f *Findings) refuseRevived() *Refusal {
 		refusal.WayOn += ` To let all the rest stand, put "revive_untried": true in it.`
 	}
 	return refusal
-}
-
-// WriteRevived lists the first of the forgeries that the ruling makes valid, if there are any.
-func (f *Findings) WriteRevived(w io.Writer) {
-	const most = 30
-	if len(f.Revived) > 0 {
-		fmt.Fprintf(w, "REVIVED:     %s changes STAND under the ruling, and %s without it\n", f.countRevived(len(f.Revived)), f.whatIsRevived())
-	}
-	for i := range min(most, len(f.Revived)) {
-		fmt.Fprintf(w, "             %s\n", f.Revived[i].Describe())
-	}
 }

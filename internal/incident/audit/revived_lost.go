@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -19,8 +21,8 @@ import (
 
 // untriedFrom returns the first entry that a replay with these gaps may have let stand for want of a
 // lost one, or an index beyond any. What the latest recovery quarantined stays so, whatever is lost.
-func (a *Auditor) untriedFrom(f *Findings, gaps replay.Gaps) uint64 {
-	return max(firstNewGap(gaps, f.Lost), latestRecoverySize(a.Chain))
+func (a *Auditor) untriedFrom(f *findings.Findings, gaps replay.Gaps) uint64 {
+	return max(findings.FirstNewGap(gaps, f.Lost), findings.LatestRecoverySize(a.Chain))
 }
 
 // firstEffect returns the first entry whose effect a ruling may change, given the verdicts without
@@ -37,12 +39,12 @@ func firstEffect(ruling rules.Ruling, unruled *replay.Ledger) uint64 {
 // lacks, or nil if there is none that a replay can go on from. From the entry at complete on, verdicts may be missing.
 func (a *Auditor) withLostEntries(ctx context.Context, r *Result) (verdicts *replay.Ledger, complete uint64) {
 	f := r.Findings
-	lost := firstNewGap(r.Replay.Gaps, f.Lost)
+	lost := findings.FirstNewGap(r.Replay.Gaps, f.Lost)
 	if lost == math.MaxUint64 || a.Dir == "" {
 		return nil, 0
 	}
-	for _, dir := range []string{ProgressBeforeLoss(a.Dir, f.Audited), a.Dir} {
-		earlier, err := readSaved(dir, ProgressFile)
+	for _, dir := range []string{workdir.ProgressBeforeLoss(a.Dir, f.Audited), a.Dir} {
+		earlier, err := readSaved(dir, workdir.ProgressFile)
 		if err == nil {
 			err = earlier.fits(a.Chain.ID(), r.Head.Tree)
 		}
@@ -63,8 +65,8 @@ func (a *Auditor) withLostEntries(ctx context.Context, r *Result) (verdicts *rep
 }
 
 // wholeUntil returns the first entry that a replay did not have, but for those that an earlier recovery gave up.
-func wholeUntil(result *replay.Result, f *Findings) uint64 {
-	return min(result.Size, firstNewGap(result.Gaps, f.Lost))
+func wholeUntil(result *replay.Result, f *findings.Findings) uint64 {
+	return min(result.Size, findings.FirstNewGap(result.Gaps, f.Lost))
 }
 
 // goOnUnruled is withLostEntries for one progress. What that proves stays proven, however costly the later entries are.

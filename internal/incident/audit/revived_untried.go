@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/verdict"
@@ -37,7 +38,7 @@ func (l *revivals) addUntried(ctx context.Context, r *Result, from, lost uint64,
 		}
 		isUntried := index >= lost || doubts.Change(index, &change, fell)
 		if isUntried && (fell == nil || fell.Partly()) && !isProven(index, fell) {
-			l.add(index, true, func() Change { return describe(index, &change, nil) })
+			l.add(index, true, func() findings.Change { return findings.Describe(index, &change, nil) })
 		}
 	}
 	return ctx.Err()

@@ -13,24 +13,21 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
 
-// ProgressFile, in an audit's directory, is a header line, a line of JSON with its
-// checksum, and a saved replay. It is believed, so an audit's directory must be on a clean machine.
-const (
-	ProgressFile   = "progress"
-	progressHeader = "cadastre audit progress 1\n"
-)
+const progressHeader = "cadastre audit progress 1\n"
 
 // saved is what an audit keeps so that the next pays only for what is new.
 type saved struct {
-	Registry    entry.Hash       `json:"registry"`
-	Tree        checkpoint.Tree  `json:"tree"`
-	Documents   Documents        `json:"documents"`
-	Tally       documentTally    `json:"tally"`
-	Unwitnessed knownUnwitnessed `json:"strays"`
+	Registry    entry.Hash         `json:"registry"`
+	Tree        checkpoint.Tree    `json:"tree"`
+	Documents   findings.Documents `json:"documents"`
+	Tally       documentTally      `json:"tally"`
+	Unwitnessed knownUnwitnessed   `json:"strays"`
 	// Draft is the digest of the draft ruling.
 	Draft entry.Hash `json:"draft,omitzero"`
 
@@ -88,7 +85,7 @@ func ProgressSize(dir string) uint64 {
 
 // peekSaved reads the progress but for its replay.
 func peekSaved(dir string) (*saved, error) {
-	f, err := os.Open(filepath.Join(dir, ProgressFile))
+	f, err := os.Open(filepath.Join(dir, workdir.ProgressFile))
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
@@ -18,7 +20,7 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 		t.Fatalf("a new directory: %v", err)
 	}
 	line, _ := json.Marshal(saved{Registry: ours})
-	if err := os.WriteFile(filepath.Join(dir, ProgressFile), []byte(progressHeader+string(line)+"\n"), 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, workdir.ProgressFile), []byte(progressHeader+string(line)+"\n"), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	if same, other := CheckDir(dir, ours), CheckDir(dir, theirs); same != nil || other == nil {
@@ -27,7 +29,7 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 }
 
 func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
-	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Documents: Documents{Checked: 7}})
+	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Documents: findings.Documents{Checked: 7}})
 	whole := []byte(progressHeader + durable.Stamp(string(line)))
 	if _, err := readHeader(bufio.NewReader(bytes.NewReader(whole))); err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 // checkLastSeal compares the head's last seal with the state that honest replicas would have
@@ -11,7 +12,7 @@ import (
 func (a *Auditor) checkLastSeal(r *Result) {
 	f := r.Findings
 	// What a drafted record gives up is not among the holes, but the replay went without it too.
-	lacksEntries := len(r.Holes) > 0 || firstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
+	lacksEntries := len(r.Holes) > 0 || findings.FirstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
 	// An epoch that has yet to log anything has sealed nothing.
 	if f.WrongSeal || lacksEntries || f.Head == a.Chain.Current().Record.Head {
 		return
@@ -27,11 +28,6 @@ func (a *Auditor) checkLastSeal(r *Result) {
 		f.WrongSeal = sealed != r.unruledRoot
 	default:
 		// An intruder gains nothing by this: nobody is accused, and it could have hidden its false seals behind a true one.
-		f.LastSealSkipped = !f.sealsAreSettled()
+		f.LastSealSkipped = !f.SealsAreSettled()
 	}
-}
-
-// sealsAreSettled reports whether comparing the last seal would add nothing.
-func (f *Findings) sealsAreSettled() bool {
-	return f.WrongSeal || f.Seals.Checked == f.Head && f.Seals.afterLosses() == 0
 }

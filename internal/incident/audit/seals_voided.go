@@ -2,25 +2,11 @@ package audit
 
 import (
 	"context"
-	"fmt"
 	"math"
 
 	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
-)
-
-// Seals are judged as replicas then saw the log, so their check applies what later rulings void. An intruder
-// can make that state larger than any machine. So from the first such change, the check of a stretch counts
-// the memory that it takes. The next stretch starts from the recovery's state, and owes it nothing.
-
-// Why a check of seals ended before the head.
-const (
-	// SealsLeft is for a plain audit, which leaves long or large work to a scan or the monitor.
-	SealsLeft = "left_to_scan"
-	// SealsTooLarge is for a state that the changes which a draft voids make too large for the machine.
-	SealsTooLarge = "too_large"
 )
 
 const (
@@ -102,15 +88,4 @@ func (r *Result) firstFallen(from, end uint64) uint64 {
 		}
 	}
 	return end
-}
-
-func describeTooCostly(s rules.Stretch) string {
-	return fmt.Sprintf("the seals from entry %d to entry %d are NOT checked: changes that a recovery voided make their states too large for this machine; audit --scan in a new directory, with more memory, may check them", s.First, s.End-1)
-}
-
-// logTooCostly keeps a monitor's "all is well" from seeming to cover them.
-func (s *Seals) logTooCostly(log *progress.Log) {
-	for _, stretch := range s.TooCostly {
-		log.Printf("%s", describeTooCostly(stretch))
-	}
 }

@@ -8,27 +8,26 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
-// Heard is what the cosigners of the newest epoch said.
-type Heard = cosigners.Heard
-
 // A Standing is a head, or a refusal, with the copies that it rests on.
 type Standing struct {
-	Copies *Copies
+	Copies *provenlog.Copies
 	// Head is nil if the copies prove nothing. Beside a Refusal it is only the
 	// best that they do prove.
 	Head    *head.Head
-	Basis   Basis
-	Refusal *Refusal
+	Basis   findings.Basis
+	Refusal *findings.Refusal
 	// IsCut says that the head is at the Auditor's CutAt.
 	IsCut bool
 
-	heard Heard
+	heard cosigners.Heard
 	// pinned is the record that names the head, or nil.
 	pinned *trust.Record
 	// atRisk, if the head is a cut that leaves out answers, is where it may lose saved entries.
@@ -46,14 +45,14 @@ func (s *Standing) proven() *stitch.Tree {
 // Settle finds the head by the rule in package head, or takes the cut at CutAt. It calls hear first for the answers that come promptly.
 // Only if those settle nothing, or a head whose end is in doubt, does it call it for
 // every answer that there is to be had.
-func (a *Auditor) Settle(ctx context.Context, hear func(all bool) Heard) (*Standing, error) {
-	s := &Standing{Basis: Live}
+func (a *Auditor) Settle(ctx context.Context, hear func(all bool) cosigners.Heard) (*Standing, error) {
+	s := &Standing{Basis: findings.Live}
 	var err error
 	for _, effort := range []stitch.Effort{stitch.Quick, stitch.Exhaustive} {
 		all := effort == stitch.Exhaustive
 		s.heard = hear(all)
 		if s.heard.Fenced {
-			s.Basis = Fenced
+			s.Basis = findings.Fenced
 		}
 		err = a.findHead(ctx, s, all, effort)
 		if err == nil && a.CutAt == nil && (all || a.needsNoMoreAnswers(s)) {
@@ -111,13 +110,13 @@ var ErrHeadGone = errors.New("the sources no longer hold the head that the recor
 
 // Pin returns the standing of a head that was settled before. It fails if the
 // sources no longer prove that head.
-func (a *Auditor) Pin(ctx context.Context, heard Heard, record *trust.Record) (*Standing, error) {
+func (a *Auditor) Pin(ctx context.Context, heard cosigners.Heard, record *trust.Record) (*Standing, error) {
 	return a.pin(ctx, heard, record, false)
 }
 
 // pin is Pin. If it is thorough, it waits for every source even when the first ones would do.
-func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, thorough bool) (*Standing, error) {
-	s := &Standing{Basis: Fenced, heard: heard, pinned: record}
+func (a *Auditor) pin(ctx context.Context, heard cosigners.Heard, record *trust.Record, thorough bool) (*Standing, error) {
+	s := &Standing{Basis: findings.Fenced, heard: heard, pinned: record}
 	prove := func(patient bool) *stitch.Tree {
 		s.Copies = a.openCopies(ctx, heard, patient)
 		return s.Copies.Pool.Prove(record.Head.Size, record.Head.Root, stitch.Exhaustive)
@@ -132,7 +131,7 @@ func (a *Auditor) pin(ctx context.Context, heard Heard, record *trust.Record, th
 	s.Head = head.Describe(a.evidence(s), s.Copies.Pool, tree)
 	if len(record.Abandoned) > 0 {
 		a.noteCut(s)
-		s.Basis = Ruled
+		s.Basis = findings.Ruled
 	}
 	return s, nil
 }
@@ -166,17 +165,17 @@ func (a *Auditor) hearRest(r *Result) {
 	}
 	r.heard = r.heard.Rest()
 	r.Head = head.Describe(a.evidence(r.Standing), r.Copies.Pool, r.Head.Tree)
-	r.Findings.noteStanding(a.Chain.Current(), r.Standing)
+	noteStanding(r.Findings, a.Chain.Current(), r.Standing)
 }
 
 // askLive returns a hear function for Settle that fences nobody.
-func (a *Auditor) askLive(ctx context.Context) func(bool) Heard {
+func (a *Auditor) askLive(ctx context.Context) func(bool) cosigners.Heard {
 	return cosigners.AskLive(ctx, a.Client, a.Chain).Hear
 }
 
 // hasHistory reports whether there is one history to replay. With too many liars there are two.
 func (s *Standing) hasHistory() bool {
-	conflicting := s.Refusal != nil && s.Refusal.Cause == TooManyLiars
+	conflicting := s.Refusal != nil && s.Refusal.Cause == findings.TooManyLiars
 	return s.Head != nil && s.Head.Tree.Size() > 0 && !conflicting
 }
 

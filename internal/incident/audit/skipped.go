@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/trust"
 )
 
@@ -20,6 +21,6 @@ func skippedURLs(chain *trust.Chain, names []string) (urls []string) {
 
 // locationsBut returns the findings' sources without some. The run that wrote them may
 // have read a mirror which this one skips.
-func (f *Findings) locationsBut(skipped []string) []string {
+func locationsBut(f *findings.Findings, skipped []string) []string {
 	return slices.DeleteFunc(slices.Clone(f.Locations), func(location string) bool { return slices.Contains(skipped, location) })
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
@@ -27,7 +28,7 @@ func TestASlowLinkDoesNotEndTheReplayWithoutTheRuling(t *testing.T) {
 		job := replay.Job{Size: 100, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: func() replay.Reader { return read }}
 		ruled, err := replay.Run(t.Context(), job)
 		if err == nil {
-			_, err = new(Auditor).replayUnruled(t.Context(), &Result{Findings: new(Findings), Replay: ruled}, job)
+			_, err = new(Auditor).replayUnruled(t.Context(), &Result{Findings: new(findings.Findings), Replay: ruled}, job)
 		}
 		if err != nil {
 			t.Error(err)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
@@ -32,7 +31,7 @@ func TestNoGoodCopyIsStitchedWhateverTheDamage(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			var sources audit.Sources
+			var sources provenlog.Sources
 			for _, s := range planted.Sources {
 				sources.Locations = append(sources.Locations, dir.Copy(s.Name))
 			}

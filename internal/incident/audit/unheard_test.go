@@ -14,6 +14,8 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -62,7 +64,7 @@ func TestAScanDoesNotCallAnUnreadCopyRewritten(t *testing.T) {
 	t.Parallel()
 	const size = 2*segment.ChunkSize + 100
 	truth := newSketch(size, size, segment.ChunkSize)
-	c := &Copies{Opened: []*provenlog.Source{
+	c := &provenlog.Copies{Opened: []*provenlog.Source{
 		provenlog.NewSource(t.Context(), &archive.Copy{Name: "whole", Log: truth}),
 		provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://dead.example", Log: deadCopy{truth}}),
 	}}
@@ -78,9 +80,9 @@ func TestAnUnreadHonestCopyIsNotTainted(t *testing.T) {
 	const size = 2*segment.ChunkSize + 100
 	truth := newSketch(size, size, segment.ChunkSize)
 	witnesses := slowWitnesses(t, truth, 0)
-	var accused []SourceFinding
+	var accused []findings.Source
 	for _, proven := range []bool{true, false} {
-		c := &Copies{Opened: []*provenlog.Source{
+		c := &provenlog.Copies{Opened: []*provenlog.Source{
 			provenlog.NewSource(t.Context(), &archive.Copy{Name: "whole", Log: truth}),
 			provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://dead.example", Log: deadCopy{truth}}),
 		}}
@@ -93,7 +95,7 @@ func TestAnUnreadHonestCopyIsNotTainted(t *testing.T) {
 		dateDepartures(t.Context(), c, witnesses.dating(t, tree), tree, proven, found)
 		if f := found[1]; f.Unread == "" {
 			t.Errorf("with the head proven (%t), the dead copy: %+v", proven, f)
-		} else if f.Tainted != nil || f.When != (Period{}) {
+		} else if f.Tainted != nil || f.When != (dating.Period{}) {
 			accused = append(accused, f)
 		}
 	}
@@ -107,11 +109,11 @@ func TestACopyThatDiesBeforeTheCheckOfSealsIsCalledUnread(t *testing.T) {
 	const size = 2*segment.ChunkSize + 100
 	truth := newSketch(size, size, segment.ChunkSize)
 	mortal := &struct{ logstore.Source }{truth}
-	c := &Copies{Opened: []*provenlog.Source{provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://mortal.example", Log: mortal})}}
+	c := &provenlog.Copies{Opened: []*provenlog.Source{provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://mortal.example", Log: mortal})}}
 	c.Pool = stitch.NewPool(t.Context(), c.Opened[0])
-	r := &Result{Standing: &Standing{Copies: c}, Findings: &Findings{}}
+	r := &Result{Standing: &Standing{Copies: c}, Findings: &findings.Findings{}}
 	r.Log = provenlog.NewLog(c.Pool.Prove(size, truth.head().Root, stitch.Quick), nil)
-	r.Findings.Head, r.Findings.Sources = truth.head(), make([]SourceFinding, 1)
+	r.Findings.Head, r.Findings.Sources = truth.head(), make([]findings.Source, 1)
 	r.job = replay.Job{Size: size, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: r.Log.NewReader}
 	var err error
 	r.Replay, err = replay.Run(t.Context(), r.job)
@@ -128,8 +130,8 @@ func TestACopyThatDiesBeforeTheCheckOfSealsIsCalledUnread(t *testing.T) {
 func TestSealsThatWerePassedOverAreSavedInAVersionThatOldReleasesDistrust(t *testing.T) {
 	t.Parallel()
 	some := []rules.Stretch{{First: 1, End: 2}}
-	for _, seals := range []Seals{{Left: some}, {TooCostly: some}} {
-		if saved := (savedSeals{seals.version(), seals}); saved.Version == 2 || !saved.isTrusted() {
+	for _, seals := range []findings.Seals{{Left: some}, {TooCostly: some}} {
+		if saved := (savedSeals{versionOf(seals), seals}); saved.Version == 2 || !saved.isTrusted() {
 			t.Errorf("saved as %+v", saved)
 		}
 	}
@@ -145,7 +147,7 @@ func TestAFailedReadDoesNotClearAForgedCopy(t *testing.T) {
 	const size, at = 2*segment.ChunkSize + 100, segment.ChunkSize + 5
 	truth := newSketch(size, size, at)
 	witnesses := slowWitnesses(t, truth, 0)
-	c := &Copies{Opened: []*provenlog.Source{
+	c := &provenlog.Copies{Opened: []*provenlog.Source{
 		provenlog.NewSource(t.Context(), &archive.Copy{Name: "whole", Log: truth}),
 		provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://forged.example", Log: fickleCopy{newSketch(size, at, at)}}),
 	}}

@@ -8,13 +8,16 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
 )
 
 // withholdGiveUp takes the offer of a ruling or a cut out of a refusal while a source is unread.
-func (a *Auditor) withholdGiveUp(r *Refusal, c *Copies) {
+func (a *Auditor) withholdGiveUp(r *findings.Refusal, c *provenlog.Copies) {
 	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Cuts != nil) {
 		r.GiveUp, r.Cuts, r.WayOn = nil, nil, a.adviceOnReplicas()+readFirst(unread)
 	}
@@ -26,29 +29,26 @@ func readFirst(unread []provenlog.Failure) string {
 		all = append(all, fmt.Sprintf("%s (%s)", u.Name, u.Reason))
 	}
 	return fmt.Sprintf("Give nothing up yet, since these sources were not read and may hold it: %s. "+
-		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", firstFew(all))
+		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", findings.FirstFew(all))
 }
 
 // missingOrUnread names the unread sources in the error of a second reading that could not get an entry.
-func missingOrUnread(c *Copies, err error) error {
+func missingOrUnread(c *provenlog.Copies, err error) error {
 	if _, missing := errors.AsType[*provenlog.MissingEntry](err); missing {
 		return c.OrUnread(err)
 	}
 	return err
 }
 
-// openRoundDir is where a recovery of a release up to 0.7.0 kept the entries that only replicas had.
-const openRoundDir = "open-round"
-
 // openCopies opens the sources, with the mirrors as the last of them. It comes
 // after the cosigners have spoken, so that live copies cover their word. Unless it
 // is patient, it leaves unread the mirrors that have not, and nodes that are slow.
-func (a *Auditor) openCopies(ctx context.Context, heard Heard, patient bool) *Copies {
+func (a *Auditor) openCopies(ctx context.Context, heard cosigners.Heard, patient bool) *provenlog.Copies {
 	sources := a.Sources
 	mirrors := a.Chain.Current().Config.Mirrors
 	sources.Locations = slices.Clone(sources.Locations)
 	sources.Patient = patient
-	if openRound := filepath.Join(a.Dir, openRoundDir); a.Dir != "" && tail.Exists(openRound) && !slices.Contains(sources.Locations, openRound) {
+	if openRound := filepath.Join(a.Dir, workdir.OpenRoundDir); a.Dir != "" && tail.Exists(openRound) && !slices.Contains(sources.Locations, openRound) {
 		sources.Locations = append(sources.Locations, openRound)
 	}
 	up := heard.Up(mirrors)
@@ -89,7 +89,7 @@ const loneMirrorTime = time.Minute
 // rationLoneMirror keeps one mirror from holding up a fenced registry with entries that no other
 // mirror claims. A silent one claims none, or the liar could lift the limit by not answering. It may be honest,
 // so an operator can name it as a source.
-func (a *Auditor) rationLoneMirror(heard Heard, copies *Copies) {
+func (a *Auditor) rationLoneMirror(heard cosigners.Heard, copies *provenlog.Copies) {
 	if !heard.Fenced {
 		return
 	}

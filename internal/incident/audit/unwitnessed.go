@@ -11,7 +11,10 @@ import (
 	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/parallel"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/trust"
@@ -36,7 +39,7 @@ const (
 // A differ finds the changes that sources hold and the head does not. A rewrite
 // shifts entries, so a change counts as witnessed wherever the head has it.
 type differ struct {
-	copies   *Copies
+	copies   *provenlog.Copies
 	tree     *stitch.Tree
 	agreed   []uint64
 	ends     []uint64            // how far each source is read
@@ -54,7 +57,7 @@ type differ struct {
 	stamps map[entry.Stamp]bool
 }
 
-func newDiffer(c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) *differ {
+func newDiffer(c *provenlog.Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) *differ {
 	d := &differ{
 		copies:   c,
 		tree:     tree,
@@ -75,7 +78,7 @@ type extraChange struct {
 	sources []int
 }
 
-func unwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) (changes []Change, more bool) {
+func unwitnessed(ctx context.Context, c *provenlog.Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64) (changes []findings.Change, more bool) {
 	d := newDiffer(c, chain, tree, agreed)
 	first, end := tree.Size(), uint64(0)
 	for i, src := range c.Opened {
@@ -274,16 +277,16 @@ func (d *differ) makeRoom(b []byte) bool {
 	return true
 }
 
-func (d *differ) list() []Change {
+func (d *differ) list() []findings.Change {
 	ids := slices.SortedFunc(maps.Keys(d.extra), func(a, b entry.ID) int {
 		return cmp.Or(cmp.Compare(d.extra[a].index, d.extra[b].index), bytes.Compare(a[:], b[:]))
 	})
-	changes := make([]Change, len(ids))
-	inParts(len(ids), runtime.GOMAXPROCS(0), func(_, from, to int) {
+	changes := make([]findings.Change, len(ids))
+	parallel.InParts(len(ids), runtime.GOMAXPROCS(0), func(_, from, to int) {
 		for i := from; i < to; i++ {
 			s := d.extra[ids[i]]
 			change, _ := entry.ParseChange(s.entry) // it parsed before
-			changes[i] = describe(s.index, change, signers.Of(change))
+			changes[i] = findings.Describe(s.index, change, signers.Of(change))
 			changes[i].Class = verdict.Unwitnessed
 			for _, source := range s.sources {
 				changes[i].Sources = append(changes[i].Sources, d.copies.Opened[source].Name())

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
@@ -15,11 +17,11 @@ import (
 type knownUnwitnessed struct {
 	// Copies gives the tree that each claimed, by name.
 	Copies  map[string]checkpoint.Tree `json:"copies,omitempty"`
-	Changes []Change                   `json:"changes,omitempty"`
+	Changes []findings.Change          `json:"changes,omitempty"`
 }
 
 // within returns those of changes that the copies hold, with only those as sources.
-func (s knownUnwitnessed) within(changes []Change) (held []Change) {
+func (s knownUnwitnessed) within(changes []findings.Change) (held []findings.Change) {
 	for _, c := range changes {
 		c.Sources = slices.DeleteFunc(slices.Clone(c.Sources), func(name string) bool { return s.Copies[name].Size == 0 })
 		if len(c.Sources) > 0 {
@@ -31,7 +33,7 @@ func (s knownUnwitnessed) within(changes []Change) (held []Change) {
 
 // unwitnessedSince is unwitnessed, but takes an earlier audit's word for the
 // copies that claim the same tree as then. earlier may be nil.
-func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []Change, more bool, now knownUnwitnessed) {
+func unwitnessedSince(ctx context.Context, c *provenlog.Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []findings.Change, more bool, now knownUnwitnessed) {
 	same := knownUnwitnessed{Copies: map[string]checkpoint.Tree{}}
 	now.Copies = map[string]checkpoint.Tree{}
 	agreed = slices.Clone(agreed)
@@ -61,16 +63,16 @@ func unwitnessedSince(ctx context.Context, c *Copies, chain *trust.Chain, tree *
 }
 
 // stillUnwitnessed drops the changes that the head has gained from entry first on.
-func stillUnwitnessed(ctx context.Context, c *Copies, chain *trust.Chain, tree *stitch.Tree, first uint64, changes []Change) []Change {
+func stillUnwitnessed(ctx context.Context, c *provenlog.Copies, chain *trust.Chain, tree *stitch.Tree, first uint64, changes []findings.Change) []findings.Change {
 	d := newDiffer(c, chain, tree, nil)
 	for _, change := range changes {
 		d.extra[change.ID] = new(extraChange)
 	}
 	d.each(ctx, first, tree.Size(), d.dropWitnessed)
-	return slices.DeleteFunc(changes, func(change Change) bool { return d.extra[change.ID] == nil })
+	return slices.DeleteFunc(changes, func(change findings.Change) bool { return d.extra[change.ID] == nil })
 }
 
-func mergeUnwitnessed(fresh, remembered []Change) []Change {
+func mergeUnwitnessed(fresh, remembered []findings.Change) []findings.Change {
 	at := make(map[[32]byte]int, len(fresh))
 	for i, c := range fresh {
 		at[c.ID] = i
@@ -82,6 +84,8 @@ func mergeUnwitnessed(fresh, remembered []Change) []Change {
 			fresh = append(fresh, c)
 		}
 	}
-	slices.SortFunc(fresh, func(a, b Change) int { return cmp.Or(cmp.Compare(a.Index, b.Index), slices.Compare(a.ID[:], b.ID[:])) })
+	slices.SortFunc(fresh, func(a, b findings.Change) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), slices.Compare(a.ID[:], b.ID[:]))
+	})
 	return fresh
 }

@@ -26,7 +26,7 @@ func TestLargeUnwitnessedChangesAreCutShortAndCrowdOutNoSmallOne(t *testing.T) {
 		}
 		return c.Bytes()
 	}
-	c := new(Copies)
+	c := new(provenlog.Copies)
 	for _, size := range []uint64{1, large + 2} {
 		c.Opened = append(c.Opened, provenlog.NewSource(t.Context(), &archive.Copy{Log: invented{size: size, entry: change}}))
 	}

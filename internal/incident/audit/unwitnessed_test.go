@@ -48,7 +48,7 @@ func TestAMovedChangeIsNotCalledUnwitnessedWhenTooManyMovedToRemember(t *testing
 		}
 		return change(index - far + size - 1)
 	}}
-	c, edge := new(Copies), new(merkle.Edge)
+	c, edge := new(provenlog.Copies), new(merkle.Edge)
 	for n := range uint64(size) {
 		edge.Append(merkle.Leaf(change(n)))
 	}

@@ -4,13 +4,10 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
 )
-
-// BadUpkeep is the cause when an earlier upkeep continued from another history
-// than the witnesses had cosigned.
-const BadUpkeep Cause = "bad-upkeep"
 
 // DroppedByUpkeeps lists the branches that bad upkeeps left out of a log, and
 // that no record has given up.
@@ -26,7 +23,7 @@ func DroppedByUpkeeps(chain *trust.Chain, log *stitch.Tree) (branches []checkpoi
 
 // checkUpkeeps refuses a log that an upkeep may have robbed of saved updates,
 // until the trustees give those up in public. drafted may be nil.
-func (a *Auditor) checkUpkeeps(s *Standing, drafted *trust.Record) *Refusal {
+func (a *Auditor) checkUpkeeps(s *Standing, drafted *trust.Record) *findings.Refusal {
 	var givingUp []checkpoint.Tree
 	if drafted != nil {
 		givingUp = drafted.Abandoned
@@ -41,6 +38,6 @@ func (a *Auditor) checkUpkeeps(s *Standing, drafted *trust.Record) *Refusal {
 	for _, t := range bad.Branches {
 		branches = append(branches, CutName(t))
 	}
-	return s.RefuseUncut(BadUpkeep, fmt.Sprintf("%v; the log lacks what the others had cosigned: %s", bad, firstFew(branches)),
+	return s.RefuseUncut(findings.BadUpkeep, fmt.Sprintf("%v; the log lacks what the others had cosigned: %s", bad, findings.FirstFew(branches)),
 		"The log has gone on from that head, so no copy can put those entries back: members must send their changes again, and the mirrors' dead branches show which.")
 }

@@ -10,12 +10,13 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 )
 
 // waypointPrefix and a size name the progress that an audit had made at that size.
-const waypointPrefix = ProgressFile + "-"
+const waypointPrefix = workdir.ProgressFile + "-"
 
 // mostWaypoints bounds the disk that they take, which is a state's each.
 const mostWaypoints = 4

@@ -18,6 +18,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -68,7 +70,7 @@ func (a *Answer) WriteJSON(out io.Writer) error {
 // Open reads the findings in an audit's or a recovery's directory. Ask needs no
 // more, but Impact needs them unfolded.
 func Open(dir string) (Case, error) {
-	f, err := audit.SkimFindings(dir)
+	f, err := findings.Skim(dir)
 	if err == nil && !f.Replayed {
 		err = fmt.Errorf("the audit in %s was refused before it judged any change: see its report", dir)
 	}
@@ -135,7 +137,7 @@ func (c Case) Outline(dir string) (*state.State, error) {
 }
 
 func (c Case) outlineOr(dir string, whole func() (*state.State, error)) (*state.State, error) {
-	if outline := audit.ReadOutline(dir, c.HeadStateRoot); outline != nil {
+	if outline := workdir.ReadOutline(dir, c.HeadStateRoot); outline != nil {
 		return outline, nil
 	}
 	return whole()
@@ -160,7 +162,7 @@ func (c Case) State(dir string) (*state.State, error) {
 
 // SeedState reads the state of the seed in a recovery's directory, if that recovery had this head and these verdicts.
 func SeedState(dir string, head checkpoint.Tree, quarantine entry.Hash) (*state.State, error) {
-	seed := filepath.Join(dir, audit.SeedDir)
+	seed := filepath.Join(dir, workdir.SeedDir)
 	records := archive.ReadRecords(seed)
 	if len(records) == 0 {
 		return nil, fmt.Errorf("there is no seed in %s", seed)

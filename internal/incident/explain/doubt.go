@@ -3,7 +3,7 @@ package explain
 import (
 	"fmt"
 
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -29,7 +29,7 @@ func (d *Doubt) String() string {
 
 // Doubt returns nil unless the change had the authority of its parties, and failed only
 // for want of something that a false seal before it may have shown.
-func (c Case) Doubt(change *audit.Change) *Doubt {
+func (c Case) Doubt(change *findings.Change) *Doubt {
 	if change.Class != verdict.Unauthorized {
 		return nil
 	}

@@ -12,7 +12,8 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -20,12 +21,12 @@ import (
 
 // Case is an audit's findings, arranged for questions.
 type Case struct {
-	*audit.Findings
+	*findings.Findings
 	chain func() *trust.Chain
 }
 
 // NewCase arranges findings for questions.
-func NewCase(f *audit.Findings) Case { return Case{f, sync.OnceValue(f.Chain)} }
+func NewCase(f *findings.Findings) Case { return Case{f, sync.OnceValue(f.Chain)} }
 
 // Chain is Findings.Chain, read once.
 func (c Case) Chain() *trust.Chain { return c.chain() }
@@ -34,7 +35,7 @@ func (c Case) Chain() *trust.Chain { return c.chain() }
 func (c Case) Name(id entry.HolderID) string { return nameOf(id, c.Holders[id].Handle) }
 
 // Says is what a change does, in words, with handles for its parties.
-func (c Case) Says(change *audit.Change) string {
+func (c Case) Says(change *findings.Change) string {
 	return withNames(cmp.Or(change.Says, "an entry that is not a change"), change.Parties, c.Name)
 }
 
@@ -46,12 +47,12 @@ func withNames(says string, parties []entry.HolderID, name func(entry.HolderID) 
 }
 
 // When is the period in which a change of the head was logged.
-func (c Case) When(change *audit.Change) audit.Period {
+func (c Case) When(change *findings.Change) dating.Period {
 	return cmp.Or(change.When, c.Calendar.When(change.Index))
 }
 
 // Why is the ground of a change's verdict, in words.
-func (c Case) Why(change *audit.Change) string {
+func (c Case) Why(change *findings.Change) string {
 	if change.Irregular != rules.Regular {
 		return whyIrregular(change)
 	}
@@ -85,26 +86,26 @@ func (c Case) Why(change *audit.Change) string {
 	return why
 }
 
-func whyIrregular(change *audit.Change) string {
+func whyIrregular(change *findings.Change) string {
 	why := "it is irregular, since " + change.Irregular.Meaning()
 	if change.Doubtful {
 		why += ", but an honest leader may have logged it"
 	}
 	switch change.Decision {
-	case audit.Keep:
+	case findings.Keep:
 		return why + "; it is kept"
-	case audit.Void:
+	case findings.Void:
 		return why + "; it is voided"
 	}
 	return why + "; it stands until the trustees decide"
 }
 
 // questioned is the change at index if it was applied, and is revived, irregular or has a stolen key's approval.
-func (c Case) questioned(index uint64) *audit.Change {
+func (c Case) questioned(index uint64) *findings.Change {
 	if change := find(c.Revived, index); change != nil {
 		return change
 	}
-	if change := find(c.Irregular, index); change != nil && change.Decision != audit.Void {
+	if change := find(c.Irregular, index); change != nil && change.Decision != findings.Void {
 		return change
 	}
 	if change := c.Reviewed(index); change != nil && change.StolenApproval {
@@ -114,8 +115,8 @@ func (c Case) questioned(index uint64) *audit.Change {
 }
 
 // find looks in a list that is in order of index.
-func find(list []audit.Change, index uint64) *audit.Change {
-	i, found := slices.BinarySearchFunc(list, index, func(c audit.Change, index uint64) int { return cmp.Compare(c.Index, index) })
+func find(list []findings.Change, index uint64) *findings.Change {
+	i, found := slices.BinarySearchFunc(list, index, func(c findings.Change, index uint64) int { return cmp.Compare(c.Index, index) })
 	if !found {
 		return nil
 	}
@@ -138,13 +139,13 @@ func entries(indexes []uint64) string {
 type Story struct {
 	Index uint64 `json:"index"`
 	// Change is nil for an entry in the head that was applied in full and is not under review.
-	Change *audit.Change `json:"change,omitempty"`
+	Change *findings.Change `json:"change,omitempty"`
 	// Doubt is set if the change may have rested on a false seal.
 	Doubt *Doubt `json:"doubt,omitempty"`
 	// Lost is set if the entry is in no source, so that nothing is known of it.
 	Lost bool `json:"lost,omitempty"`
 	// Path is every skipped change that it relied on, however indirectly, newest first.
-	Path []*audit.Change `json:"path,omitempty"`
+	Path []*findings.Change `json:"path,omitempty"`
 	// More is set if Path was cut short.
 	More bool `json:"more,omitempty"`
 	// Causes are the root causes in Path.
@@ -164,7 +165,7 @@ func (c Case) Entry(index uint64) (*Story, error) {
 	if change := c.Reviewed(index); change != nil {
 		return c.story(change), nil
 	}
-	if i := slices.IndexFunc(c.Unwitnessed, func(change audit.Change) bool { return change.Index == index }); i >= 0 && index >= c.Head.Size {
+	if i := slices.IndexFunc(c.Unwitnessed, func(change findings.Change) bool { return change.Index == index }); i >= 0 && index >= c.Head.Size {
 		return c.story(&c.Unwitnessed[i]), nil
 	}
 	if index >= c.Head.Size {
@@ -175,7 +176,7 @@ func (c Case) Entry(index uint64) (*Story, error) {
 
 // matching returns the findings that match: the quarantined, and then those in
 // the other lists. It stops after most, and reports whether there are more.
-func matching(where func(func(*audit.Change) bool) iter.Seq[*audit.Change], most int, match func(*audit.Change) bool, others ...[]audit.Change) (found []*audit.Change, more bool) {
+func matching(where func(func(*findings.Change) bool) iter.Seq[*findings.Change], most int, match func(*findings.Change) bool, others ...[]findings.Change) (found []*findings.Change, more bool) {
 	for change := range where(match) {
 		more = len(found) == most
 		if more {
@@ -203,7 +204,7 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 		return nil, false
 	}
 	prefix = strings.ToLower(prefix)
-	found, more := matching(c.WhereID, mostCopies, func(change *audit.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) },
+	found, more := matching(c.WhereID, mostCopies, func(change *findings.Change) bool { return strings.HasPrefix(change.ID.String(), prefix) },
 		c.Unwitnessed, c.Irregular, c.Review, c.UnlistedWithID(prefix, mostCopies))
 	for _, change := range found {
 		stories = append(stories, c.story(change))
@@ -214,7 +215,7 @@ func (c Case) WithID(prefix string) (stories []*Story, more bool) {
 // longPath is the length from which decoding all the findings is quicker than searching them for each link.
 const longPath = 1000
 
-func (c Case) story(change *audit.Change) *Story {
+func (c Case) story(change *findings.Change) *Story {
 	s := &Story{Index: change.Index, Change: change, Doubt: c.Doubt(change), Causes: change.Causes}
 	if change.Class == verdict.Unwitnessed {
 		return s

@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
@@ -29,7 +30,7 @@ func block(text string) *number.Range {
 
 // caseOf has a log's size, and returns its reader.
 func caseOf(log [][]byte) (Case, func() replay.Reader) {
-	f := new(audit.Findings)
+	f := new(findings.Findings)
 	f.Head.Size = uint64(len(log))
 	return NewCase(f), func() replay.Reader {
 		return func(_ context.Context, first, count uint64) ([][]byte, error) { return log[first : first+count], nil }
@@ -84,9 +85,9 @@ func TestAKeysChangesComeInOrderAcrossChunksAndOnlyWithItsTrueSignature(t *testi
 func TestATimeSelectsEveryEntryThatMayBeOfIt(t *testing.T) {
 	at := func(minute int) time.Time { return time.Date(2026, 3, 1, 0, minute, 0, 0, time.UTC) }
 	c, _ := caseOf(make([][]byte, 40))
-	c.Calendar = audit.Calendar{
-		{End: 10, Period: audit.Period{Before: at(10)}}, {End: 20, Period: audit.Period{After: at(10), Before: at(20)}},
-		{End: 30, Period: audit.Period{After: at(20), Before: at(30)}}, {End: 40, Period: audit.Period{After: at(30)}},
+	c.Calendar = dating.Calendar{
+		{End: 10, Period: dating.Period{Before: at(10)}}, {End: 20, Period: dating.Period{After: at(10), Before: at(20)}},
+		{End: 30, Period: dating.Period{After: at(20), Before: at(30)}}, {End: 40, Period: dating.Period{After: at(30)}},
 	}
 	for selection, want := range map[*Selection]stitch.Span{
 		{Since: at(15)}: {First: 10, End: 40}, {Since: at(20).Add(time.Millisecond)}: {First: 10, End: 40}, {Since: at(59)}: {First: 30, End: 40},
@@ -101,9 +102,9 @@ func TestATimeSelectsEveryEntryThatMayBeOfIt(t *testing.T) {
 func TestAThiefWhoseOwnKeyIsRuledStolenIsNoVictim(t *testing.T) {
 	victim, thief, buyer, old := entry.HolderID{1}, entry.HolderID{2}, entry.HolderID{3}, entry.HolderID{4}
 	c, _ := caseOf(nil)
-	c.Holders = map[entry.HolderID]audit.Holder{victim: {Exists: true}, thief: {Exists: true, LostKeys: 1}, buyer: {Exists: true}, old: {Exists: true}}
-	sale := func(class verdict.Class, from, to entry.HolderID, numbers string) *audit.Change {
-		c.Quarantine = append(c.Quarantine, audit.Change{
+	c.Holders = map[entry.HolderID]findings.Holder{victim: {Exists: true}, thief: {Exists: true, LostKeys: 1}, buyer: {Exists: true}, old: {Exists: true}}
+	sale := func(class verdict.Class, from, to entry.HolderID, numbers string) *findings.Change {
+		c.Quarantine = append(c.Quarantine, findings.Change{
 			Index: uint64(len(c.Quarantine)), Class: class, Fault: rules.NoAuthority, Op: "transfer", Parties: []entry.HolderID{from, to}, Range: block(numbers),
 		})
 		return &c.Quarantine[len(c.Quarantine)-1]
@@ -162,7 +163,7 @@ func TestASelectionTooLongForARecordIsRefusedAndNotCutShort(t *testing.T) {
 
 func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
 	c, _ := caseOf(nil)
-	c.Quarantine, c.Unlisted = []audit.Change{{Class: verdict.Unauthorized, Earlier: true}}, 999
+	c.Quarantine, c.Unlisted = []findings.Change{{Class: verdict.Unauthorized, Earlier: true}}, 999
 	c.Classes, c.EarlierClasses = map[verdict.Class]int{verdict.Unauthorized: 1000}, map[verdict.Class]int{verdict.Unauthorized: 1000}
 	if impact := c.Impact(); !impact.IsEmpty() {
 		t.Error(impact.Sentences())
@@ -175,7 +176,7 @@ func TestAFloodThatAnEarlierRecoverySetAsideIsNoNewIncident(t *testing.T) {
 
 func TestAHolderThatNeverHadAKeyIsNotSaidToNeedANewOne(t *testing.T) {
 	for lost, want := range []string{"had no key to begin with", "needs a new key"} {
-		touched := Touched{Holder: audit.Holder{Exists: true, Keyless: true, LostKeys: lost}}
+		touched := Touched{Holder: findings.Holder{Exists: true, Keyless: true, LostKeys: lost}}
 		if got := touched.Outcome(); !strings.HasSuffix(got, want) {
 			t.Errorf("with %d keys lost: %s", lost, got)
 		}

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/notices"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -20,14 +20,14 @@ type Account struct {
 	Exists bool           `json:"exists"`
 	Undone []Undone       `json:"undone"`
 	// LeftStanding are its changes that stand although a key ruled stolen approved them.
-	LeftStanding []*audit.Change `json:"left_standing,omitempty"`
+	LeftStanding []*findings.Change `json:"left_standing,omitempty"`
 	// More is set if Undone was cut short.
 	More bool `json:"more,omitempty"`
 }
 
 // Undone is a change, to which the holder was a party, that did not stand.
 type Undone struct {
-	*audit.Change
+	*findings.Change
 	Remedy Remedy `json:"remedy"`
 	// Doubt is set if it may have rested on a false seal.
 	Doubt *Doubt `json:"doubt,omitempty"`
@@ -71,8 +71,8 @@ func (c Case) Named(s *state.State, text string) []entry.HolderID {
 func (c Case) holder(s *state.State, whole func() (*state.State, error), id entry.HolderID) (_ *Account, err error) {
 	a := &Account{Holder: id}
 	_, a.Exists = s.Holder(id)
-	var undone []*audit.Change
-	undone, a.More = matching(c.Where, verdict.MaxListed, func(change *audit.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)
+	var undone []*findings.Change
+	undone, a.More = matching(c.Where, verdict.MaxListed, func(change *findings.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)
 	t := &trial{Case: c, state: s, innocence: sync.OnceValue(func() *notices.Innocence { return c.innocence(s) })}
 	if slices.ContainsFunc(undone, t.needsRecords) {
 		t.state, err = whole()
@@ -93,7 +93,7 @@ func (c Case) holder(s *state.State, whole func() (*state.State, error), id entr
 
 // LeftStanding returns the listed changes that stand although a key ruled stolen
 // approved them. Review must be unfolded.
-func (c Case) LeftStanding() (changes []*audit.Change) {
+func (c Case) LeftStanding() (changes []*findings.Change) {
 	for i := range c.Review {
 		if c.Review[i].StolenApproval {
 			changes = append(changes, &c.Review[i])
@@ -123,7 +123,7 @@ type trial struct {
 }
 
 // signers returns who would sign the change again, or nil if nobody should.
-func (t *trial) signers(change *audit.Change) []sig.PublicKey {
+func (t *trial) signers(change *findings.Change) []sig.PublicKey {
 	// The registrar's keys of that time are gone after a recovery, so the present ones stand in.
 	needsOtherKeys := change.Class == verdict.Voided && change.Forged == rules.None ||
 		change.Class == verdict.Dependent && slices.Contains(change.Parties, entry.Pool)
@@ -137,12 +137,12 @@ func (t *trial) signers(change *audit.Change) []sig.PublicKey {
 }
 
 // needsRecords reports whether a change will be tried, and is to a record.
-func (t *trial) needsRecords(change *audit.Change) bool {
+func (t *trial) needsRecords(change *findings.Change) bool {
 	code := entry.CodeOf(change.Unsigned)
 	return code >= entry.CodeCreateRecord && code <= entry.CodeDeleteRecord && t.signers(change) != nil
 }
 
-func (t *trial) remedy(change *audit.Change) Remedy {
+func (t *trial) remedy(change *findings.Change) Remedy {
 	keys := t.signers(change)
 	if keys == nil {
 		return NoRemedy

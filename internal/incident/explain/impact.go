@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -30,9 +30,9 @@ type Impact struct {
 	// GivesUp says that entries or branches are gone too. No count and no group of holders covers those.
 	GivesUp bool `json:"gives_up,omitempty"`
 	// First and Last are root causes, and LastUndone is any change that falls.
-	First      *audit.Change `json:"-"`
-	Last       *audit.Change `json:"-"`
-	LastUndone *audit.Change `json:"-"`
+	First      *findings.Change `json:"-"`
+	Last       *findings.Change `json:"-"`
+	LastUndone *findings.Change `json:"-"`
 
 	// Returned is what undone transfers took from its rightful holders. Resold is the
 	// part that was passed on, and Edited is where records or evidence fall.
@@ -60,7 +60,7 @@ const maxRanges = 1 << 20
 // Touched is what the findings mean for one holder.
 type Touched struct {
 	ID entry.HolderID `json:"holder"`
-	audit.Holder
+	findings.Holder
 	// Regains is what was taken from it, and Loses what it received by transfers that fall.
 	Regains Amount `json:"regains"`
 	Loses   Amount `json:"loses"`
@@ -75,13 +75,13 @@ type Touched struct {
 	forged, gained, robbed bool
 }
 
-func isRootCause(c *audit.Change) bool {
+func isRootCause(c *findings.Change) bool {
 	return c.Class == verdict.Unauthorized || c.Class == verdict.Voided
 }
 
 // Impact works it out.
 func (c Case) Impact() *Impact {
-	im := &Impact{Partial: c.Unlisted > 0, GivesUp: len(c.Missing) > 0 || c.Basis == audit.Ruled}
+	im := &Impact{Partial: c.Unlisted > 0, GivesUp: len(c.Missing) > 0 || c.Basis == findings.Ruled}
 	touched := map[entry.HolderID]*Touched{}
 	party := func(id entry.HolderID) *Touched {
 		if touched[id] == nil {
@@ -137,7 +137,7 @@ func (c Case) Impact() *Impact {
 // addHarms adds the victims whose changes are not listed, or came after maxRanges.
 func (c Case) addHarms(party func(entry.HolderID) *Touched) {
 	for _, harm := range c.Harms {
-		if c.Told(&audit.Change{Index: harm.Last, Earlier: harm.Earlier}) {
+		if c.Told(&findings.Change{Index: harm.Last, Earlier: harm.Earlier}) {
 			continue
 		}
 		t := party(harm.Holder)
@@ -148,7 +148,7 @@ func (c Case) addHarms(party func(entry.HolderID) *Touched) {
 	}
 }
 
-func (im *Impact) count(change *audit.Change, inDoubt bool) {
+func (im *Impact) count(change *findings.Change, inDoubt bool) {
 	switch {
 	case inDoubt:
 		im.InDoubt++
@@ -167,7 +167,7 @@ func (im *Impact) count(change *audit.Change, inDoubt bool) {
 }
 
 // countUnlisted raises the counts to those of all the verdicts that no earlier recovery gave.
-func (im *Impact) countUnlisted(f *audit.Findings) {
+func (im *Impact) countUnlisted(f *findings.Findings) {
 	told := f.EarlierClasses
 	if f.UntoldFrom != nil && *f.UntoldFrom == 0 {
 		told = nil
@@ -186,7 +186,7 @@ func (im *Impact) countUnlisted(f *audit.Findings) {
 	im.Dependent = max(im.Dependent, fresh(verdict.Dependent))
 }
 
-func (im *Impact) add(change *audit.Change, party func(entry.HolderID) *Touched) {
+func (im *Impact) add(change *findings.Change, party func(entry.HolderID) *Touched) {
 	for _, id := range change.Parties {
 		party(id).Undone++
 	}
@@ -210,7 +210,7 @@ func (im *Impact) add(change *audit.Change, party func(entry.HolderID) *Touched)
 	}
 }
 
-func (im *Impact) addTransfer(change *audit.Change, numbers Amount, from, to *Touched) {
+func (im *Impact) addTransfer(change *findings.Change, numbers Amount, from, to *Touched) {
 	// A seller is robbed only of numbers that are its own, and not of those that it had
 	// from another transfer that falls. Once a thief's key is ruled stolen, the fault alone does not tell.
 	var own Amount

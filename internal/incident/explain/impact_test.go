@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )
@@ -15,9 +15,9 @@ func TestWideSalesOverScatteredForgeriesTakeBoundedWork(t *testing.T) {
 	members := []entry.HolderID{{1}, {2}}
 	c, _ := caseOf(nil)
 	c.Quarantine = nil
-	c.Holders = map[entry.HolderID]audit.Holder{entry.Pool: {Exists: true}, members[0]: {Exists: true}, members[1]: {Exists: true}}
+	c.Holders = map[entry.HolderID]findings.Holder{entry.Pool: {Exists: true}, members[0]: {Exists: true}, members[1]: {Exists: true}}
 	transfer := func(class verdict.Class, from, to entry.HolderID, first, last uint64) {
-		c.Quarantine = append(c.Quarantine, audit.Change{Index: uint64(len(c.Quarantine)), Class: class, Parties: []entry.HolderID{from, to}})
+		c.Quarantine = append(c.Quarantine, findings.Change{Index: uint64(len(c.Quarantine)), Class: class, Parties: []entry.HolderID{from, to}})
 		change := &c.Quarantine[len(c.Quarantine)-1]
 		change.Op = entry.CodeTransfer.String()
 		change.Range = &number.Range{Family: number.IPv4, First: number.Number{Lo: first}, Last: number.Number{Lo: last}}

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/signers"
@@ -66,7 +67,7 @@ func ParseTime(text string, endOfDay bool) (time.Time, error) {
 type Act struct {
 	Index   uint64           `json:"index"`
 	ID      entry.ID         `json:"id"`
-	When    audit.Period     `json:"when,omitzero"`
+	When    dating.Period    `json:"when,omitzero"`
 	Op      string           `json:"op"`
 	Says    string           `json:"says"`
 	Parties []entry.HolderID `json:"parties"`
@@ -134,7 +135,7 @@ func (c Case) Signed(ctx context.Context, s *state.State, log Log, selection Sel
 
 func (c Case) spanOf(selection Selection) (stitch.Span, error) {
 	timed := !selection.Since.IsZero() || !selection.Until.IsZero()
-	if timed && !slices.ContainsFunc(c.Calendar, func(s audit.Stretch) bool { return s.Period != audit.Period{} }) {
+	if timed && !slices.ContainsFunc(c.Calendar, func(s dating.Stretch) bool { return s.Period != dating.Period{} }) {
 		return stitch.Span{}, fmt.Errorf("these findings have no dates: run the audit again with more witnesses online, or select by --from and --to")
 	}
 	first, end := c.Calendar.Between(selection.Since, selection.Until)
@@ -243,8 +244,8 @@ type NamedKey struct {
 	Key  sig.PublicKey `json:"key"`
 	Role string        `json:"role"`
 	// Causes counts the new root causes that it signed, of which First is the earliest.
-	Causes int           `json:"causes"`
-	First  *audit.Change `json:"-"`
+	Causes int              `json:"causes"`
+	First  *findings.Change `json:"-"`
 	// InDoubt counts, apart from those, its changes that may have rested on a false seal.
 	InDoubt int `json:"in_doubt,omitempty"`
 	// Stolen is set if the audit's ruling names it.

@@ -11,7 +11,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -27,7 +28,7 @@ type Printer struct {
 
 func (p Printer) printf(format string, args ...any) { fmt.Fprintf(p.W, format, args...) }
 
-func (p Printer) change(c *audit.Change) {
+func (p Printer) change(c *findings.Change) {
 	class := "applied"
 	if c.Class != 0 && find(p.Revived, c.Index) != c {
 		class = c.Class.String()
@@ -109,7 +110,7 @@ func (p Printer) Account(a *Account) {
 	if !a.Exists {
 		p.printf("It does not exist in the legitimate registry, and would have to enrol again.\n")
 	}
-	groups := map[string][]*audit.Change{}
+	groups := map[string][]*findings.Change{}
 	for _, u := range a.Undone {
 		groups[u.heading()] = append(groups[u.heading()], u.Change)
 	}
@@ -145,8 +146,8 @@ func (u Undone) heading() string {
 }
 
 // Brief prints changes, each on one line.
-func (p Printer) Brief(changes []*audit.Change) {
-	list(p, changes, func(c *audit.Change) { p.printf("  entry %d: %s\n", c.Index, p.Says(c)) })
+func (p Printer) Brief(changes []*findings.Change) {
+	list(p, changes, func(c *findings.Change) { p.printf("  entry %d: %s\n", c.Index, p.Says(c)) })
 }
 
 func (p Printer) party(party Party) string {
@@ -209,7 +210,7 @@ func (p Printer) Answer(a *Answer) {
 }
 
 // During puts a period in words, or is "" if nothing is known of it.
-func During(p audit.Period) string {
+func During(p dating.Period) string {
 	after, before := p.After.UTC().Format(time.DateTime), p.Before.UTC().Format(time.DateTime)
 	switch {
 	case p.After.IsZero() && p.Before.IsZero():

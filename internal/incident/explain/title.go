@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/spill"
@@ -25,7 +25,7 @@ type Title struct {
 	// Holders is who holds the numbers in the legitimate state.
 	Holders []Party `json:"holders"`
 	// Undone is the other changes at these numbers that did not stand.
-	Undone []*audit.Change `json:"undone"`
+	Undone []*findings.Change `json:"undone"`
 	// More is set if Undone was cut short.
 	More bool `json:"more,omitempty"`
 }
@@ -36,7 +36,7 @@ type Chain struct {
 	links *spill.List
 	judge func(*Link)
 	// questioned is the first link that is in question, if any is.
-	questioned *audit.Change
+	questioned *findings.Change
 }
 
 // Len is the number of links.
@@ -66,9 +66,9 @@ type Link struct {
 	// Stands is the numbers asked about that it really moved.
 	Stands []number.Range `json:"stands"`
 	// Verdict is set unless it was applied in full.
-	Verdict *audit.Change `json:"verdict,omitempty"`
+	Verdict *findings.Change `json:"verdict,omitempty"`
 	// Questioned is set if it stands, and is irregular or has a stolen key's approval.
-	Questioned *audit.Change `json:"questioned,omitempty"`
+	Questioned *findings.Change `json:"questioned,omitempty"`
 }
 
 // Party is a holder and the numbers that concern it.
@@ -87,7 +87,7 @@ func (c Case) Title(ctx context.Context, s *state.State, log Log, r number.Range
 		return Party{id, holder.Handle(), numbers}
 	}
 	pick := func(links []Link, index uint64, b []byte) []Link { return appendLinks(links, index, b, r, party) }
-	t.Undone, t.More = matching(c.Where, verdict.MaxListed, func(change *audit.Change) bool { return change.Range != nil && change.Range.Overlaps(r) }, c.Unwitnessed)
+	t.Undone, t.More = matching(c.Where, verdict.MaxListed, func(change *findings.Change) bool { return change.Range != nil && change.Range.Overlaps(r) }, c.Unwitnessed)
 	inChain := map[uint64]bool{}
 	for _, change := range t.Undone {
 		inChain[change.Index] = false
@@ -116,7 +116,7 @@ func (c Case) Title(ctx context.Context, s *state.State, log Log, r number.Range
 	for _, h := range s.Holdings(r, nil) {
 		t.Holders = append(t.Holders, party(h.Holder, h.Range))
 	}
-	t.Undone = slices.DeleteFunc(t.Undone, func(change *audit.Change) bool {
+	t.Undone = slices.DeleteFunc(t.Undone, func(change *findings.Change) bool {
 		return inChain[change.Index] && change.Class != verdict.Unwitnessed
 	})
 	return t, nil

@@ -4,15 +4,15 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/verdict"
 )
 
 func TestVictimsOfAnOvertakenRecoveryAreListed(t *testing.T) {
 	told, untold := entry.HolderID{1}, entry.HolderID{2}
 	c, _ := caseOf(nil)
-	c.Holders = map[entry.HolderID]audit.Holder{told: {Exists: true}, untold: {Exists: true}}
-	c.Quarantine = []audit.Change{
+	c.Holders = map[entry.HolderID]findings.Holder{told: {Exists: true}, untold: {Exists: true}}
+	c.Quarantine = []findings.Change{
 		{Index: 5, Class: verdict.Unauthorized, Parties: []entry.HolderID{told}},
 		{Index: 9, Class: verdict.Unauthorized, Parties: []entry.HolderID{untold}},
 	}

@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -46,7 +47,7 @@ func (r *Recovery) addGivenUp(t *tally) {
 // the number of entries that each is of. They only choose what to prove, so none is checked.
 func (r *Recovery) eachEarlierState(closed *trust.Epoch, visit func(before *state.State, size uint64)) {
 	for _, home := range r.homes {
-		for _, dir := range []string{home, audit.ProgressBeforeLoss(home, closed.Number)} {
+		for _, dir := range []string{home, workdir.ProgressBeforeLoss(home, closed.Number)} {
 			if audit.ProgressSize(dir) == 0 {
 				continue
 			}

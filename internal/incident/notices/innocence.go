@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -22,7 +22,7 @@ type Innocence struct {
 
 // Forgers returns the keys that signed the proven forgeries that the findings list. A forgery
 // that a ruling names is only voided, so its class does not tell.
-func Forgers(f *audit.Findings) map[sig.PublicKey]bool {
+func Forgers(f *findings.Findings) map[sig.PublicKey]bool {
 	forgers := map[sig.PublicKey]bool{}
 	proves := proofOfForgery(f)
 	for i := range f.Quarantine {
@@ -38,7 +38,7 @@ func Forgers(f *audit.Findings) map[sig.PublicKey]bool {
 
 // proofOfForgery returns a function that reports whether the fault of an unauthorized change
 // proves it a forgery. It does not if its signers may have been shown a false state.
-func proofOfForgery(f *audit.Findings) func(index uint64, fault rules.Fault) bool {
+func proofOfForgery(f *findings.Findings) func(index uint64, fault rules.Fault) bool {
 	chain := f.Chain()
 	return func(index uint64, fault rules.Fault) bool {
 		_, misled := f.MayRestOnFalseSeal(chain, index, fault)

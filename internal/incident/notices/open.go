@@ -12,7 +12,8 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/state"
@@ -23,11 +24,11 @@ import (
 // Open reads the recovery whose certificate is c, from the directory that it was made
 // in. sources are further copies of the log.
 func Open(ctx context.Context, dir string, c *certificate.Certificate, sources []string) (*Recovery, error) {
-	findings, err := audit.ReadFindings(dir)
+	findings, err := findings.Read(dir)
 	if err != nil {
 		return nil, err
 	}
-	seed := filepath.Join(dir, audit.SeedDir)
+	seed := filepath.Join(dir, workdir.SeedDir)
 	records := archive.ReadRecords(seed)
 	if len(records) == 0 {
 		return nil, fmt.Errorf("%s is gone, and notices need its state: run the same cadastre recover again, which writes it anew", seed)
@@ -54,7 +55,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	}
 	if findings.Head != r.Record.Head {
 		return nil, fmt.Errorf("the findings in %s are of %d entries, and not those of the recovery, whose head has %d: without its own, "+
-			"old verdicts cannot be told from new, so put its %s back", dir, findings.Head.Size, r.Record.Head.Size, audit.FindingsFile)
+			"old verdicts cannot be told from new, so put its %s back", dir, findings.Head.Size, r.Record.Head.Size, workdir.FindingsFile)
 	}
 	r.toldBelow = notice.ToldBelow(r.Chain, r.Record.Epoch)
 	r.homes, r.seeds = homesOf(dir), slices.Concat(sources, findings.Locations)
@@ -64,7 +65,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	r.seeds = slices.DeleteFunc(r.seeds, archive.IsURL)
 	lost := provenlog.Lost(r.Chain.Records(0)...)
 	locations := slices.Concat(sources, findings.Locations, []string{seed}, nodesOf(findings, c))
-	given := audit.Sources{Locations: locations}
+	given := provenlog.Sources{Locations: locations}
 	for _, earlier := range r.seeds {
 		given.Verdicts = append(given.Verdicts, archive.QuarantinePath(earlier))
 	}
@@ -79,7 +80,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 
 // earlierVerdicts returns a wasEarlier. After a flood the findings list only some, so it goes by the
 // previous recovery's own list. If no copy has that, the others are told again, which does less harm than silence.
-func (r *Recovery) earlierVerdicts(ctx context.Context, findings *audit.Findings, copies *provenlog.Copies) func(*verdict.Verdict) bool {
+func (r *Recovery) earlierVerdicts(ctx context.Context, findings *findings.Findings, copies *provenlog.Copies) func(*verdict.Verdict) bool {
 	if findings.Unlisted > 0 {
 		if list := copies.HeldQuarantine(ctx, r.Chain.UpTo(r.Record.Epoch-1).Records(0), os.TempDir()); list != nil {
 			earlier := list.Finder()
@@ -110,13 +111,13 @@ func homesOf(dir string) []string {
 func keptSeeds(home string) (seeds []string) {
 	folders, _ := fs.Glob(os.DirFS(home), keptPattern) // the pattern is well formed
 	for _, folder := range folders {
-		seeds = append(seeds, filepath.Join(home, folder, audit.SeedDir))
+		seeds = append(seeds, filepath.Join(home, folder, workdir.SeedDir))
 	}
 	return seeds
 }
 
 // nodesOf returns the recovered registry's URLs, with those that the operators' trust file adds.
-func nodesOf(findings *audit.Findings, c *certificate.Certificate) []string {
+func nodesOf(findings *findings.Findings, c *certificate.Certificate) []string {
 	chain := findings.Chain()
 	if chain == nil {
 		return nil

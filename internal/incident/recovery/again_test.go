@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -131,7 +131,7 @@ func TestASecondRecoveryKeepsTheFirstsQuarantineAndNoErasedData(t *testing.T) {
 	next := must(archive.Open(t.TempDir(), archive.Options{Trust: s.chain, Seed: s.seed(), Key: s.options.LogKey}))
 	defer func() { s.check(next.Close()) }()
 	if _, err := next.Document(details[0]); !errors.Is(err, document.ErrNotHeld) ||
-		slices.ContainsFunc(outcome.Findings.Documents.Missing, func(d audit.Document) bool { return d.Key() == details[0] }) {
+		slices.ContainsFunc(outcome.Findings.Documents.Missing, func(d findings.Document) bool { return d.Key() == details[0] }) {
 		t.Errorf("erased data came back, or is missed: %v", err)
 	}
 	if _, err := next.Document(details[1]); err != nil {
@@ -141,12 +141,12 @@ func TestASecondRecoveryKeepsTheFirstsQuarantineAndNoErasedData(t *testing.T) {
 
 func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 	for kind, attack := range map[string]func(*scene, *intruder.Intruder) uint64{
-		audit.AlarmForgery: func(s *scene, in *intruder.Intruder) uint64 {
+		findings.AlarmForgery: func(s *scene, in *intruder.Intruder) uint64 {
 			planted := must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 			s.save(in)
 			return planted.Index
 		},
-		audit.AlarmWrongSeal: func(s *scene, in *intruder.Intruder) uint64 {
+		findings.AlarmWrongSeal: func(s *scene, in *intruder.Intruder) uint64 {
 			// The forgery is cut from the log, and stays in the state that is sealed.
 			planted := must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 			must(in.Seal())
@@ -154,13 +154,13 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 			s.save(in)
 			return in.Size() - 1
 		},
-		audit.AlarmWithheld: func(s *scene, in *intruder.Intruder) uint64 {
+		findings.AlarmWithheld: func(s *scene, in *intruder.Intruder) uint64 {
 			index := must(in.Log(s.rename("forged"), keys(s.Key("thief")))).Index
 			setDown(true, s.mirrors...)
 			s.cosignWithout(in, nil)
 			return index
 		},
-		audit.AlarmFork: func(s *scene, in *intruder.Intruder) uint64 {
+		findings.AlarmFork: func(s *scene, in *intruder.Intruder) uint64 {
 			// A long, harmless branch for 15 witnesses and the mirrors; a forgery for 25.
 			index, followed := in.Size(), s.whenEntriesAreRead()
 			must(in.Log(s.rename("decoy"), keys(s.Key(history.VictimKey))))
@@ -194,7 +194,7 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 			index := attack(s, in)
 			saved := time.Now()
 			err := <-stopped
-			if alarm, ok := errors.AsType[*audit.Alarm](err); !ok || alarm.Kind != kind || alarm.Index != index {
+			if alarm, ok := errors.AsType[*findings.Alarm](err); !ok || alarm.Kind != kind || alarm.Index != index {
 				t.Fatalf("want an alarm for entry %d, got: %v", index, err)
 			}
 			t.Logf("the alarm came %v after the checkpoint was cosigned", time.Since(saved))

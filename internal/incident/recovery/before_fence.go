@@ -12,7 +12,9 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -58,12 +60,12 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 		}
 		a.Draft = *r.Ruling
 	}
-	if mustDecide := a.Irregular != audit.Keep && a.KnowsOfIrregular(); r.FenceAnyway || !mustDecide && !a.MustTryRuling() {
+	if mustDecide := a.Irregular != findings.Keep && findings.KnowsOfIrregular(a.Dir, a.Chain); r.FenceAnyway || !mustDecide && !a.MustTryRuling() {
 		return nil
 	}
 	r.Log.Printf("checking, before the fence, that the ruling is usable and decides on every irregular change")
 	result, err := a.Run(ctx)
-	if refusal, refused := errors.AsType[*audit.Refusal](err); refused {
+	if refusal, refused := errors.AsType[*findings.Refusal](err); refused {
 		refusal.WayOn += " Nothing has been fenced. " + orFenceAnyway
 		return err
 	}
@@ -89,7 +91,7 @@ const leastRoom = 1 << 20
 // checkDisk wants room for a seed. Its state is about as large as the progress of an audit, if there has been one.
 func (r *recovery) checkDisk() error {
 	need := uint64(leastRoom)
-	if info, err := os.Stat(r.path(audit.ProgressFile)); err == nil {
+	if info, err := os.Stat(r.path(workdir.ProgressFile)); err == nil {
 		need += uint64(info.Size())
 	}
 	if free, err := durable.Free(r.Dir); err == nil && free < need && !r.FenceAnyway { // some file systems do not say
@@ -117,8 +119,8 @@ func (r *recovery) callRoll(ctx context.Context, next *trust.Config) error {
 		return err
 	}
 	if short != nil {
-		r.cannotOpen = &audit.Refusal{
-			Cause: audit.NoQuorum, Reason: "no record was drafted, since " + short.Error(),
+		r.cannotOpen = &findings.Refusal{
+			Cause: findings.NoQuorum, Reason: "no record was drafted, since " + short.Error(),
 			WayOn: "Start those that are down, or replace them with --roster, and run again.",
 		}
 		if !r.FenceAnyway && !writesAreStopped {

@@ -12,7 +12,9 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -52,7 +54,7 @@ func TestAnUnusableRulingFencesNothing(t *testing.T) {
 	_ = s.fencesNothing("never names this key")
 
 	s.options.FenceAnyway = true
-	if _, _ = s.refused(audit.UnmatchedRuling); s.fenced() == 0 {
+	if _, _ = s.refused(findings.UnmatchedRuling); s.fenced() == 0 {
 		t.Error("an intruder cannot be stopped until the ruling is right")
 	}
 }
@@ -81,7 +83,7 @@ func TestNoFenceOrRecordIsDraftedForAnEpochWhoseMirrorsCouldNotOpenIt(t *testing
 	// Once the fence is out, the trustees are still not bound to such a record.
 	setDown(false, s.mirrors[1:]...)
 	setDown(true, s.witnesses[24:]...)
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	setDown(false, s.witnesses[24:]...)
 	setDown(true, s.mirrors[1:]...)
 	if refusal := s.refusedForQuorum(); !strings.Contains(refusal.Reason, short) {
@@ -101,7 +103,7 @@ func TestFencingAnywayBindsTheTrusteesToNoRecordThatCouldNotOpen(t *testing.T) {
 	s := start(t, history.Standard)
 	setDown(true, s.mirrors[1:]...)
 	s.options.FenceAnyway = true
-	if refusal, _ := s.refused(audit.NoQuorum); !strings.Contains(refusal.Reason, "1 of the 2 cosigners") || s.fenced() == 0 {
+	if refusal, _ := s.refused(findings.NoQuorum); !strings.Contains(refusal.Reason, "1 of the 2 cosigners") || s.fenced() == 0 {
 		t.Fatalf("%d are fenced: %v", s.fenced(), refusal)
 	}
 	if _, err := os.Stat(s.file(recovery.RecordFile)); err == nil {
@@ -114,10 +116,10 @@ func TestFencingAnywayBindsTheTrusteesToNoRecordThatCouldNotOpen(t *testing.T) {
 func TestAnswersThatAddUpOverRunsDraftNoRecordForMirrorsThatAreGone(t *testing.T) {
 	s := start(t, history.Standard)
 	setDown(true, s.witnesses[20:]...)
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	setDown(false, s.witnesses[20:]...)
 	setDown(true, slices.Concat(s.witnesses[:20], s.mirrors[1:])...)
-	if refusal, _ := s.refused(audit.NoQuorum); !strings.Contains(refusal.Reason, "1 of the 2 cosigners") {
+	if refusal, _ := s.refused(findings.NoQuorum); !strings.Contains(refusal.Reason, "1 of the 2 cosigners") {
 		t.Fatal(refusal)
 	}
 	if _, err := os.Stat(s.file(recovery.RecordFile)); err == nil {
@@ -128,7 +130,7 @@ func TestAnswersThatAddUpOverRunsDraftNoRecordForMirrorsThatAreGone(t *testing.T
 func TestADiskWithNoRoomForTheSeedFencesNothing(t *testing.T) {
 	s := start(t, history.Standard)
 	// A sparse file stands for the progress of a registry that is too large for this disk.
-	progress := must(os.Create(s.file(audit.ProgressFile)))
+	progress := must(os.Create(s.file(workdir.ProgressFile)))
 	s.check(errors.Join(progress.Truncate(int64(2*must(durable.Free(s.options.Dir)))), progress.Close()))
 	if err := s.fencesNothing("make room"); !errors.Is(err, syscall.ENOSPC) {
 		t.Error(err)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/trust"
 )
@@ -22,7 +23,7 @@ func plain(r round) head.Cut  { return head.Cut{Tree: r.Tree} }
 func marked(r round) head.Cut { return head.Cut{Tree: r.Tree, Marked: true} }
 
 // offered wants a refusal that lists exactly these cuts, and offers no ruling.
-func (s *scene) offered(cause audit.Cause, want ...head.Cut) *audit.Refusal {
+func (s *scene) offered(cause findings.Cause, want ...head.Cut) *findings.Refusal {
 	s.Helper()
 	refusal, _ := s.refused(cause)
 	if !slices.Equal(refusal.Cuts, want) || refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, "No cut is safe") {
@@ -32,7 +33,7 @@ func (s *scene) offered(cause audit.Cause, want ...head.Cut) *audit.Refusal {
 }
 
 // announces wants a refusal to say that all from base to the end of a round may be lost.
-func (s *scene) announces(refusal *audit.Refusal, base, lost round) {
+func (s *scene) announces(refusal *findings.Refusal, base, lost round) {
 	s.Helper()
 	if risk := refusal.AtRisk; risk.First > base.Size || risk.End < lost.Size || !strings.Contains(refusal.WayOn, risk.String()+" may have been saved, and may be lost") {
 		s.Fatalf("entries %d to %d may be lost, and it says: %v", base.Size, lost.Size-1, refusal)
@@ -87,9 +88,9 @@ func TestALyingMirrorCannotChooseWhatACutKeeps(t *testing.T) {
 			s.grow(saved, "y", 2, s.witnesses[20:]...)
 			s.claim(claimed, s.mirrors[2])
 			s.options.Sources.Locations = []string{claimed.dir}
-			_ = s.offered(audit.Scattered, plain(saved)) // unmarked, since that mirror shows no note
+			_ = s.offered(findings.Scattered, plain(saved)) // unmarked, since that mirror shows no note
 			s.options.CutAt = &claimed.Tree
-			_, _ = s.refused(audit.BadCut)
+			_, _ = s.refused(findings.BadCut)
 			s.cutAt(saved)
 		})
 	}
@@ -104,25 +105,25 @@ func TestACutCanGiveUpOnlyTheLastBatch(t *testing.T) {
 	setDown(true, s.witnesses[28:]...)
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{kept.dir}
-	s.announces(s.offered(audit.MissingEntries, plain(base)), base, lost)
+	s.announces(s.offered(findings.MissingEntries, plain(base)), base, lost)
 
 	// A run that lacks the copy must not keep less under the same cut.
 	s.options.CutAt, s.options.Sources.Locations = &kept.Tree, []string{base.dir}
-	_, _ = s.refused(audit.BadCut)
+	_, _ = s.refused(findings.BadCut)
 	s.options.Sources.Locations = []string{kept.dir}
 	s.cutAt(kept)
 }
 
 func TestARoundThatAMirrorAnswersWithIsMarkedAndNotForced(t *testing.T) {
 	for name, test := range map[string]struct {
-		cause audit.Cause
+		cause findings.Cause
 		hide  func(s *scene, base, claimed round)
 	}{
-		"every witness is on a withheld round": {audit.MissingEntries, func(s *scene, base, _ round) {
+		"every witness is on a withheld round": {findings.MissingEntries, func(s *scene, base, _ round) {
 			s.grow(base, "withheld", 9, s.witnesses...)
 		}},
-		"the witnesses may have forgotten it": {audit.Scattered, (*scene).hideByFlood},
-		"nine show it, and its other signers are silent": {audit.Scattered, func(s *scene, base, _ round) {
+		"the witnesses may have forgotten it": {findings.Scattered, (*scene).hideByFlood},
+		"nine show it, and its other signers are silent": {findings.Scattered, func(s *scene, base, _ round) {
 			s.grow(s.grow(base, "claimed", 5, s.witnesses[:9]...), "withheld", 9, s.witnesses[:9]...)
 			s.grow(base, "other", 20, s.witnesses[9:33]...)
 			setDown(true, s.witnesses[33:]...)
@@ -170,7 +171,7 @@ func TestARoundThatOnlyACopyHasIsNeverLostUnannounced(t *testing.T) {
 			s.hideByFlood(base, saved)
 			s.lose(s.mirrors[2])
 			s.options.Sources.Locations = []string{source}
-			refusal, _ := s.refused(audit.Scattered)
+			refusal, _ := s.refused(findings.Scattered)
 			s.announces(refusal, base, saved)
 			if slices.ContainsFunc(refusal.Cuts, func(c head.Cut) bool { return c.Marked }) {
 				t.Errorf("a mirror is silent, and the cuts are %v", refusal.Cuts)
@@ -190,17 +191,17 @@ func TestACutAdoptsNoOtherHistory(t *testing.T) {
 	s.hideByFlood(base, saved)
 	s.lose(s.mirrors[2])
 	s.options.CutAt, s.options.Sources.Locations = &saved.Tree, []string{swapped.dir}
-	_, _ = s.refused(audit.BadCut)
+	_, _ = s.refused(findings.BadCut)
 	s.cutAt(base) // and not at the end of the copy
 }
 
 func TestTwoMirrorsForceNoRoundOnTheTrustees(t *testing.T) {
 	for name, test := range map[string]struct {
-		cause audit.Cause
+		cause findings.Cause
 		hide  func(s *scene, base round)
 	}{
-		"a withheld round": {audit.MissingEntries, func(s *scene, base round) { s.grow(base, "withheld", 9, s.witnesses...) }},
-		"a flood":          {audit.Scattered, func(s *scene, base round) { s.hideByFlood(base, s.grow(base, "other", 5)) }},
+		"a withheld round": {findings.MissingEntries, func(s *scene, base round) { s.grow(base, "withheld", 9, s.witnesses...) }},
+		"a flood":          {findings.Scattered, func(s *scene, base round) { s.hideByFlood(base, s.grow(base, "other", 5)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startOld(t, history.Standard)
@@ -230,7 +231,7 @@ func TestTheRoundThatASilentMirrorServesIsNeverLostUnannounced(t *testing.T) {
 		}
 		return !isLog
 	}, s.mirrors[2])
-	refusal := s.offered(audit.Scattered, plain(base))
+	refusal := s.offered(findings.Scattered, plain(base))
 	s.announces(refusal, base, saved)
 	if !strings.HasPrefix(refusal.WayOn, "Bring online those that did not answer, who may settle it: "+s.mirrors[2].name) {
 		t.Errorf("it does not ask for the mirror first: %s", refusal.WayOn)
@@ -248,13 +249,13 @@ func TestAMirrorWhoseExtentIsAbsentIsUnreadPastItsCheckpoint(t *testing.T) {
 		}
 		return r.URL.Path == "/log/extent"
 	}, s.mirrors[0])
-	if refusal, _ := s.refused(audit.MissingEntries); refusal.Cuts != nil || !strings.Contains(refusal.WayOn, s.mirrors[0].name) {
+	if refusal, _ := s.refused(findings.MissingEntries); refusal.Cuts != nil || !strings.Contains(refusal.WayOn, s.mirrors[0].name) {
 		t.Errorf("it offers %+v: %v", refusal.Cuts, refusal)
 	}
 }
 
 // keepAroundHole follows a cut at a head with a hole to the ruling that gives the hole up.
-func (s *scene) keepAroundHole(cause audit.Cause, long round) {
+func (s *scene) keepAroundHole(cause findings.Cause, long round) {
 	s.Helper()
 	s.options.CutAt = &long.Tree
 	holes, _ := s.refused(cause)
@@ -268,7 +269,7 @@ func TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees(t *testing.T) {
 	t.Cleanup(disk.Close)
 	s.options.Sources.Locations = []string{disk.URL}
 	s.offersBoth(short, long)
-	s.keepAroundHole(audit.MissingEntries, long)
+	s.keepAroundHole(findings.MissingEntries, long)
 	s.draftCut(long.Tree, disk.URL)
 	if record := s.recover().Record; record.Head != long.Tree || len(record.Lost) != 1 || !slices.Contains(record.Abandoned, short.Tree) {
 		t.Errorf("the head has %d of %d entries, and gives up %v and %v", record.Head.Size, long.Size, record.Lost, record.Abandoned)
@@ -278,7 +279,7 @@ func TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees(t *testing.T) {
 // offersBoth wants a refusal that offers no ruling on the longer history's hole, and a cut at either.
 func (s *scene) offersBoth(short, long round) {
 	s.Helper()
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	if refusal.GiveUp != nil || !slices.Contains(refusal.Cuts, plain(short)) || !strings.Contains(refusal.WayOn, audit.CutName(long.Tree)) {
 		s.Fatalf("it offers %+v and %v: %v", refusal.GiveUp, refusal.Cuts, refusal)
 	}
@@ -301,10 +302,10 @@ func TestACheckNamesEachCopyThatEndsInAHole(t *testing.T) {
 	const inHole = 8
 	junk := s.grow(s.grow(base, "saved", int(saved.Size-base.Size)-inHole), "junk", inHole)
 	s.options.Sources.Locations = []string{junk.dir}
-	if refusal, _ := s.refused(audit.Undecided); refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, junk.dir) {
+	if refusal, _ := s.refused(findings.Undecided); refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, junk.dir) {
 		t.Errorf("it offers %+v: %v", refusal.GiveUp, refusal)
 	}
-	s.keepAroundHole(audit.Undecided, long)
+	s.keepAroundHole(findings.Undecided, long)
 	for _, copied := range []round{junk, saved} {
 		if warnings := s.draftCut(long.Tree, copied.dir); !strings.Contains(warnings, "may hold saved ones: "+copied.dir) {
 			t.Errorf("a trustee with %s is told only: %s", copied.dir, warnings)
@@ -320,7 +321,7 @@ func TestATileThatTheReplicasLackDoesNotDiscardThoseThatTheyServe(t *testing.T) 
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
 	falsify(s.mirrors[0], saved.Size-2*segment.TileSize, saved.Size+2*segment.TileSize)
 	s.options.Sources.Locations = []string{s.withReplica(saved.dir)}
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	if offer := refusal.GiveUp; offer == nil || len(offer.Entries) != 1 || offer.Entries[0].First < saved.Size {
 		t.Fatalf("a replica serves %d entries, and it offers %+v", saved.Size, offer)
 	}

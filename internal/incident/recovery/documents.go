@@ -15,6 +15,8 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
@@ -119,7 +121,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		r.Findings = f
 	}
 	// Operations wait for these words, whether or not any document is left.
-	r.Log.Printf("replicas can start from %s now", r.path(audit.SeedDir))
+	r.Log.Printf("replicas can start from %s now", r.path(workdir.SeedDir))
 	if f.DocumentsPending {
 		r.Log.Printf("checking the remaining documents")
 		if result.DocumentsAreHeavy() {
@@ -162,15 +164,15 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 	if r.examined != nil && !dropped {
 		return r.examined, nil
 	}
-	f, err := audit.ReadFindings(r.Dir)
+	f, err := findings.Read(r.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.path(documentsOwed))
 	}
-	sources.Locations = append(slices.Clip(sources.Locations), r.path(audit.SeedDir))
+	sources.Locations = append(slices.Clip(sources.Locations), r.path(workdir.SeedDir))
 	return audit.ReopenDocuments(ctx, chain, f, sources)
 }
 
-func readsDocuments(config *trust.Config, sources audit.Sources) bool {
+func readsDocuments(config *trust.Config, sources provenlog.Sources) bool {
 	key := sources.Key.Public()
 	return key == config.LogKey || slices.ContainsFunc(config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
 }
@@ -178,7 +180,7 @@ func readsDocuments(config *trust.Config, sources audit.Sources) bool {
 // addToSeed stores documents in a seed that replicas may be reading. Its packs have no
 // sums meanwhile, so that a crash does not make the seed look damaged.
 func (r *recovery) addToSeed(docs []document.Document) error {
-	dir := r.path(audit.SeedDir)
+	dir := r.path(workdir.SeedDir)
 	held := document.NewDir(archive.DocumentDir(dir))
 	docs = slices.DeleteFunc(docs, func(doc document.Document) bool {
 		_, err := held.Get(doc.Key)

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/sleep"
 )
@@ -45,9 +46,9 @@ func (n *node) onDocuments(serve func(w http.ResponseWriter, r *http.Request, ho
 }
 
 // checkRestored fails unless the report on disk is final, and the seed has all it lists.
-func (s *scene) checkRestored(keys []document.Key) *audit.Findings {
+func (s *scene) checkRestored(keys []document.Key) *findings.Findings {
 	s.Helper()
-	f := must(audit.ReadFindings(s.options.Dir))
+	f := must(findings.Read(s.options.Dir))
 	if f.DocumentsPending || f.DocumentsMissing+f.DocumentsUnread > 0 || int(f.DocumentsRestored) != len(keys) || int(f.Documents.Checked) != len(keys) {
 		s.Fatalf("of %d documents, %d were checked and %d restored; %d missing, %d unread, pending: %t",
 			len(keys), f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, f.DocumentsUnread, f.DocumentsPending)
@@ -116,7 +117,7 @@ func TestARecoveryStoppedAfterItsSeedStillOwesTheReportOnDocuments(t *testing.T)
 		}
 	})
 	_, err := recovery.Run(ctx, s.options)
-	first := must(audit.ReadFindings(s.options.Dir))
+	first := must(findings.Read(s.options.Dir))
 	if err == nil || !first.DocumentsPending || !archive.Exists(s.seed()) {
 		t.Fatalf("the stopped run ended with %v, and its findings are pending: %t", err, first.DocumentsPending)
 	}
@@ -145,7 +146,7 @@ func TestDocumentsThatAWaitingRecoveryLeftAreCheckedByTheNextRun(t *testing.T) {
 	}
 	// A ruling that keeps the wrong entry is refused only after the replay.
 	s.options.Ruling, s.options.FenceAnyway = &audit.Draft{Keep: []uint64{s.Head.Size - 1}}, true
-	if _, f := s.refused(audit.UnmatchedRuling); !f.DocumentsPending || f.DocumentsMissing > 0 {
+	if _, f := s.refused(findings.UnmatchedRuling); !f.DocumentsPending || f.DocumentsMissing > 0 {
 		t.Fatalf("%d documents are called missing, and the findings are pending: %t", f.DocumentsMissing, f.DocumentsPending)
 	}
 	hang.Store(false)

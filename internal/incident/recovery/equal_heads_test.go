@@ -10,7 +10,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/sleep"
@@ -74,10 +74,10 @@ func getPastTwoOpenings(t *testing.T, silentSide bool) {
 		setDown(true, otherSide...)
 		_ = s.refusedForQuorum() // by the roll call
 		s.options.FenceAnyway = true
-		_, _ = s.refused(audit.NoQuorum)
+		_, _ = s.refused(findings.NoQuorum)
 		setDown(false, otherSide...)
 	}
-	refusal, _ := s.refused(audit.RivalOpening)
+	refusal, _ := s.refused(findings.RivalOpening)
 	s.options.CutAt = &refusal.Cuts[0].Tree
 	record := s.recover().Record
 	if record.Previous != chains[0].Current().Digest || !slices.Contains(record.Abandoned, rounds[1].Tree) {
@@ -95,7 +95,7 @@ func (s *scene) twoHeads() (rounds []round, cuts []*checkpoint.Tree) {
 	s.feed(rounds[0], s.mirrors[0])
 	s.feed(rounds[1], s.mirrors[1])
 	s.options.Sources.Locations = []string{rounds[0].dir, rounds[1].dir}
-	scattered, _ := s.refused(audit.Scattered)
+	scattered, _ := s.refused(findings.Scattered)
 	for _, r := range rounds {
 		at := slices.IndexFunc(scattered.Cuts, func(c head.Cut) bool { return c.Tree == r.Tree })
 		cuts = append(cuts, &scattered.Cuts[at].Tree)
@@ -119,7 +119,7 @@ func TestCosignersLeaveALosingRecordThatNamesOtherWitnesses(t *testing.T) {
 
 	s.options = s.attempt("third", filepath.Join(attempts[0].Dir, "seed"))
 	s.options.Chain = chains[0]
-	refusal, _ := s.refused(audit.RivalOpening)
+	refusal, _ := s.refused(findings.RivalOpening)
 	s.options.CutAt = &refusal.Cuts[0].Tree
 	record := s.recover().Record
 	if !slices.Contains(record.Abandoned, rounds[1].Tree) {

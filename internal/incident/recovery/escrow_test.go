@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -51,7 +51,7 @@ func (s *scene) cosign(from, escrowed round, witnesses ...*node) {
 // awaits wants a refusal that names the mirrors which signed, and offers to give nothing up.
 func (s *scene) awaits(mirrors ...*node) {
 	s.Helper()
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	if len(refusal.Mirrors) != len(mirrors) || slices.ContainsFunc(mirrors, func(m *node) bool { return !slices.Contains(refusal.Mirrors, m.name) }) ||
 		!strings.HasPrefix(refusal.WayOn, "The mirrors") || refusal.Cuts != nil || refusal.GiveUp != nil {
 		s.Fatalf("it waits for %v, and offers %v: %v", refusal.Mirrors, refusal.Cuts, refusal)
@@ -100,7 +100,7 @@ func TestLiarsAmongABareQuorumOnlyMakeARecoveryWaitForMoreAnswers(t *testing.T) 
 	s.claim(junk, s.witnesses[31:]...)
 	s.options.Sources.Locations = []string{junk.dir}
 	setDown(true, s.witnesses[:7]...)
-	if refusal, _ := s.refused(audit.NoQuorum); !strings.HasPrefix(refusal.WayOn, "Bring online") {
+	if refusal, _ := s.refused(findings.NoQuorum); !strings.HasPrefix(refusal.WayOn, "Bring online") {
 		t.Fatal(refusal)
 	}
 	setDown(false, s.witnesses[0])
@@ -140,7 +140,7 @@ func TestAMirrorThatHidesWhereTheSavedLogEndsOnlyMakesARecoveryWaitForTheOther(t
 	s.cosign(saved, long, s.witnesses...)
 	hideTile(s.mirrors[0], saved.Size)
 	setDown(true, s.mirrors[1])
-	if refusal, _ := s.refused(audit.MissingEntries); refusal.GiveUp != nil || refusal.Cuts != nil || !strings.Contains(refusal.WayOn, s.mirrors[1].name) {
+	if refusal, _ := s.refused(findings.MissingEntries); refusal.GiveUp != nil || refusal.Cuts != nil || !strings.Contains(refusal.WayOn, s.mirrors[1].name) {
 		t.Fatalf("it offers %+v and %v: %v", refusal.GiveUp, refusal.Cuts, refusal)
 	}
 	setDown(false, s.mirrors[1])
@@ -153,7 +153,7 @@ func TestOnlyACutGetsPastTheLossOfBothMirrorsThatSigned(t *testing.T) {
 	saved := s.escrow(s.grow(base, "saved", 5), s.mirrors[1:]...)
 	s.cosign(base, saved, s.witnesses...)
 	s.withoutHonestMirrors()
-	s.announces(s.offered(audit.MissingEntries, plain(base)), base, saved)
+	s.announces(s.offered(findings.MissingEntries, plain(base)), base, saved)
 	s.draftCut(base.Tree)
 	setDown(false, s.mirrors...) // to open the epoch; their copies stay skipped
 	if wrong := s.faultsOf(unedited).Wrong; len(wrong) != 1 || !strings.Contains(wrong[0], saved.Root.String()) {

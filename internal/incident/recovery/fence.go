@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/trust"
 )
 
@@ -192,8 +191,8 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 }
 
 // hear waits for the answers that settle the head, or for all, and saves them.
-func (a *answers) hear(all bool) audit.Heard {
-	var heard audit.Heard
+func (a *answers) hear(all bool) cosigners.Heard {
+	var heard cosigners.Heard
 	if all {
 		heard = a.fencing.Hear(true)
 	} else {
@@ -202,7 +201,7 @@ func (a *answers) hear(all bool) audit.Heard {
 	a.err = errors.Join(a.err, a.save(heard))
 	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
 	if rest := heard.Rest; rest != nil {
-		heard.Rest = sync.OnceValue(func() audit.Heard {
+		heard.Rest = sync.OnceValue(func() cosigners.Heard {
 			whole := rest()
 			if len(whole.Last) > len(heard.Last) {
 				_ = a.save(whole) // A quorum is saved already, and the next run asks the others again.
@@ -223,7 +222,7 @@ func (a *answers) awaitMirrors() bool {
 	return slices.ContainsFunc(a.r.Chain.Current().Config.Mirrors.Members, isSilent) && len(a.hear(true).Last) > len(given)
 }
 
-func (a *answers) save(heard audit.Heard) error {
+func (a *answers) save(heard cosigners.Heard) error {
 	form := answersForm{Version: 1}
 	for _, answer := range heard.Answers {
 		form.Answers = append(form.Answers, string(answer.Marshal()))

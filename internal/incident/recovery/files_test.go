@@ -13,7 +13,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -107,7 +109,7 @@ func TestADirectoryOfAClosedEpochSaysSoAndFencesNothing(t *testing.T) {
 	for name, stop := range map[string]func(*scene){
 		"no witness answered": func(s *scene) {
 			setDown(true, s.witnesses...)
-			_, _ = s.refused(audit.NoQuorum)
+			_, _ = s.refused(findings.NoQuorum)
 			setDown(false, s.witnesses...)
 		},
 		"its record awaits signatures": func(s *scene) {
@@ -197,7 +199,7 @@ func TestTheNextIncidentUsesTheSameDirectoryAndKeepsTheFirstsFiles(t *testing.T)
 	s := start(t, history.Standard)
 	s.recover()
 	first := map[string][]byte{}
-	for _, name := range []string{audit.FindingsFile, "report.html", recovery.CertificateFile, recovery.RecordFile, "seed/state"} {
+	for _, name := range []string{workdir.FindingsFile, "report.html", recovery.CertificateFile, recovery.RecordFile, "seed/state"} {
 		first[name] = must(os.ReadFile(s.file(name)))
 	}
 	for range 2 { // the monitor starts, and starts again

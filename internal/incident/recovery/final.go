@@ -14,7 +14,8 @@ import (
 	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -66,7 +67,7 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 		return err == nil && v.Number.Epoch == r.Record.Epoch && s.Tree == c.Checkpoint.Tree
 	}
 	for _, dir := range []string{r.Dir, keptDir(r.Dir, c)} {
-		if s, err := checkpoint.Parse(archive.ReadCheckpoint(filepath.Join(dir, audit.SeedDir))); err == nil && isOpening(s) {
+		if s, err := checkpoint.Parse(archive.ReadCheckpoint(filepath.Join(dir, workdir.SeedDir))); err == nil && isOpening(s) {
 			return s, nil
 		}
 	}
@@ -81,7 +82,7 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 	if err == nil && isOpening(published.Checkpoint) {
 		return published.Checkpoint, nil
 	}
-	if _, refused := errors.AsType[*audit.Refusal](failure); refused {
+	if _, refused := errors.AsType[*findings.Refusal](failure); refused {
 		if refusal := r.refuseIfMovedOn(ctx, chain, c.Checkpoint.Size); refusal != nil {
 			return nil, refusal
 		}
@@ -91,7 +92,7 @@ func (r *recovery) cosignOpening(ctx context.Context, chain *trust.Chain, c *cer
 
 // refuseIfMovedOn returns a refusal if so many witnesses have gone past the opening that
 // one of them is honest, and that the rest could not cosign it.
-func (r *recovery) refuseIfMovedOn(ctx context.Context, chain *trust.Chain, opening uint64) *audit.Refusal {
+func (r *recovery) refuseIfMovedOn(ctx context.Context, chain *trust.Chain, opening uint64) *findings.Refusal {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	witnesses := chain.Current().Config.Witnesses
@@ -105,12 +106,12 @@ func (r *recovery) refuseIfMovedOn(ctx context.Context, chain *trust.Chain, open
 	if past < witnesses.Credible() || len(witnesses.Members)-past >= witnesses.Quorum {
 		return nil
 	}
-	return &audit.Refusal{
-		Cause: audit.EpochOpen,
+	return &findings.Refusal{
+		Cause: findings.EpochOpen,
 		Reason: fmt.Sprintf("epoch %d is open already, and %d witnesses have cosigned entries after its opening, so they cannot cosign that again. "+
 			"No node that answers serves the certificate, and no seed here has the cosigned opening", r.Record.Epoch, past),
 		WayOn: fmt.Sprintf("Put a copy of the certificate at %s, or a copy of the seed at %s, and run again. Replicas need neither if they start from a backup of this epoch, "+
 			"which cadastre backup can take from a mirror. If every copy is lost and a certificate is needed, recover again with a new --dir and new keys.",
-			r.path(CertificateFile), r.path(audit.SeedDir)),
+			r.path(CertificateFile), r.path(workdir.SeedDir)),
 	}
 }

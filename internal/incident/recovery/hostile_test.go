@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -129,7 +129,7 @@ func TestACutGetsPastJunkThatOnlyASkippedMirrorServes(t *testing.T) {
 	branch := s.witnessJunk("mirror0", junk(2, 0))
 	s.startMirrors()
 	s.options.Sources.SkipMirrors = []string{"mirror0"}
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.recover()
 	if _, v := s.certified(); v.Record.Head != s.Head || v.Record.Abandoned[0] != branch {

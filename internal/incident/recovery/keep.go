@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 // keptPrefix, with the number of the epoch that a recovery opened, names the
@@ -22,7 +23,7 @@ const keptPrefix = "epoch-"
 
 // The files of an incident. In each list the last marks the others as present.
 var (
-	findingsFiles = []string{report.File, audit.VerdictsFile, audit.ReviewFile, audit.FindingsFile}
+	findingsFiles = []string{report.File, workdir.VerdictsFile, workdir.ReviewFile, workdir.FindingsFile}
 	recoveryFiles = []string{
 		documentsOwed, blindFile, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
@@ -52,7 +53,7 @@ func addKeptVerdicts(a *audit.Auditor) error {
 	files, err := os.ReadDir(a.Dir)
 	for _, f := range slices.Backward(files) {
 		if kept, _ := filepath.Match(keptPrefix+"*", f.Name()); kept {
-			a.Sources.Verdicts = append(a.Sources.Verdicts, archive.QuarantinePath(filepath.Join(a.Dir, f.Name(), audit.SeedDir)))
+			a.Sources.Verdicts = append(a.Sources.Verdicts, archive.QuarantinePath(filepath.Join(a.Dir, f.Name(), workdir.SeedDir)))
 		}
 	}
 	return err
@@ -70,7 +71,7 @@ func keep(dir string, c *certificate.Certificate) error {
 		return err
 	}
 	// Findings that are kept are never replaced: by now those in dir may be the monitor's.
-	if !exists(kept, audit.FindingsFile) {
+	if !exists(kept, workdir.FindingsFile) {
 		if err := linkPresent(dir, kept, findingsFiles); err != nil {
 			return err
 		}
@@ -86,11 +87,11 @@ func keepResults(dir, kept string) error {
 	if err := durable.Remove(filepath.Join(kept, CertificateFile)); err != nil {
 		return err
 	}
-	if exists(dir, audit.SeedDir) {
-		if err := os.RemoveAll(filepath.Join(kept, audit.SeedDir)); err != nil {
+	if exists(dir, workdir.SeedDir) {
+		if err := os.RemoveAll(filepath.Join(kept, workdir.SeedDir)); err != nil {
 			return err
 		}
-		if err := archive.Clone(filepath.Join(dir, audit.SeedDir), filepath.Join(kept, audit.SeedDir)); err != nil {
+		if err := archive.Clone(filepath.Join(dir, workdir.SeedDir), filepath.Join(kept, workdir.SeedDir)); err != nil {
 			return fmt.Errorf("keeping the seed in %s: %w", kept, err)
 		}
 	}
@@ -166,10 +167,10 @@ func (r *recovery) checkEarlierSeedUnused() error {
 	if kept == "" {
 		return err
 	}
-	seed, _ := os.Stat(r.path(audit.SeedDir)) // no source is the same as one that is gone
+	seed, _ := os.Stat(r.path(workdir.SeedDir)) // no source is the same as one that is gone
 	for _, location := range r.Sources.Locations {
 		if source, err := os.Stat(location); err == nil && os.SameFile(source, seed) {
-			return fmt.Errorf("the source %s will make way for the new seed: give %s instead", location, filepath.Join(kept, audit.SeedDir))
+			return fmt.Errorf("the source %s will make way for the new seed: give %s instead", location, filepath.Join(kept, workdir.SeedDir))
 		}
 	}
 	return nil
@@ -181,7 +182,7 @@ func (r *recovery) retireEarlierSeed() error {
 	if kept == "" {
 		return err
 	}
-	if err := r.moveSeed(audit.SeedDir, kept); err != nil {
+	if err := r.moveSeed(workdir.SeedDir, kept); err != nil {
 		return err
 	}
 	return durable.Remove(r.path(seedOwnerFile))
@@ -192,7 +193,7 @@ func (r *recovery) moveSeed(name, kept string) error {
 	if !r.has(name) {
 		return nil
 	}
-	to := filepath.Join(kept, audit.SeedDir)
+	to := filepath.Join(kept, workdir.SeedDir)
 	if err := os.RemoveAll(to); err != nil {
 		return err
 	}

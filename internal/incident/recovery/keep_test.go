@@ -10,9 +10,10 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/notices"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 // auditInDir audits in the recovery's directory, as the command does.
@@ -44,7 +45,7 @@ func TestAnAuditBeforeTheOpeningLeavesTheRecoveryItsFindings(t *testing.T) {
 				}
 			})
 			s.options.Patience = 1
-			_, _ = s.refused(audit.NoQuorum)
+			_, _ = s.refused(findings.NoQuorum)
 			setDown(false, s.mirrors...)
 			s.options.Log, s.options.Patience = nil, 0
 			s.auditInDir()
@@ -53,12 +54,12 @@ func TestAnAuditBeforeTheOpeningLeavesTheRecoveryItsFindings(t *testing.T) {
 
 			record := s.recover().Record
 			s.checkNotices("once it is complete")
-			for _, name := range []string{audit.FindingsFile, "report.html", recovery.CertificateFile, "seed/state"} {
+			for _, name := range []string{workdir.FindingsFile, "report.html", recovery.CertificateFile, "seed/state"} {
 				if kept, err := os.ReadFile(s.file(filepath.Join("epoch-2", name))); err != nil || !bytes.Equal(kept, must(os.ReadFile(s.file(name)))) {
 					t.Errorf("%s is not the same in both directories: %v", name, err)
 				}
 			}
-			if f := must(audit.ReadFindings(s.options.Dir)); f.Head != record.Head || f.DocumentsPending {
+			if f := must(findings.Read(s.options.Dir)); f.Head != record.Head || f.DocumentsPending {
 				t.Errorf("the findings are of %d entries, want %d; documents pending: %v", f.Head.Size, record.Head.Size, f.DocumentsPending)
 			}
 		})

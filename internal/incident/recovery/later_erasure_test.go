@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/trust"
 )
@@ -39,7 +39,7 @@ func TestOnlyAValidErasureDuringAnAuditExcusesAnAbsentDocument(t *testing.T) {
 				}
 			})
 			f := must(s.audit(t.Context())).Findings
-			blamed := slices.ContainsFunc(slices.Concat(f.Documents.Missing, f.Documents.Restored), func(d audit.Document) bool { return d.Index == set.Index })
+			blamed := slices.ContainsFunc(slices.Concat(f.Documents.Missing, f.Documents.Restored), func(d findings.Document) bool { return d.Index == set.Index })
 			if excused := len(f.Documents.ErasedLater) == 1; excused != valid || blamed && valid {
 				t.Errorf("erased later: %v; listed as lost: %t", f.Documents.ErasedLater, blamed)
 			}

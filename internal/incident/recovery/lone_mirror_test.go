@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -35,7 +35,7 @@ func dragTail(t *testing.T, anotherIsDown bool) {
 		return false
 	})
 	url := s.options.Chain.Current().Config.Mirrors.Members[0].URL
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	if refusal.GiveUp != nil || refusal.Cuts != nil || !strings.Contains(refusal.WayOn, "--source "+url) {
 		t.Fatalf("it offers to give up %v, and says: %s", refusal.GiveUp, refusal.WayOn)
 	}

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestTheMonitorLeavesHugeEntriesToAnAudit(t *testing.T) {
@@ -37,7 +37,7 @@ func TestTheMonitorLeavesHugeEntriesToAnAudit(t *testing.T) {
 	s.save(in)
 	flooded.Store(true)
 	deaf.Store(false)
-	s.wantAlarm(stopped, audit.AlarmForgery)
+	s.wantAlarm(stopped, findings.AlarmForgery)
 	if !audited.Load() {
 		t.Error("it took them all into memory in one turn")
 	}

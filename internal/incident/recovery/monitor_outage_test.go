@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 )
 
@@ -45,7 +45,7 @@ func (s *scene) wantStillWatching(in *intruder.Intruder, stopped <-chan error) {
 	}
 	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 	s.save(in)
-	s.wantAlarm(stopped, audit.AlarmForgery)
+	s.wantAlarm(stopped, findings.AlarmForgery)
 }
 
 func TestAnOutageDuringTheMonitorsReplayRaisesNoAlarm(t *testing.T) {
@@ -112,7 +112,7 @@ func TestMirrorsCannotHideAForgeryBehindEntriesThatTheyNeverSend(t *testing.T) {
 	s.save(in)
 	s.cutOldEntries().Store(true)
 	_, stopped := s.monitor()
-	s.wantAlarm(stopped, audit.AlarmWithheld)
+	s.wantAlarm(stopped, findings.AlarmWithheld)
 }
 
 func TestAnOutageDuringTheCheckOfSealsDoesNotStopTheMonitor(t *testing.T) {

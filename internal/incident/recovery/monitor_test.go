@@ -17,7 +17,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 )
@@ -51,7 +51,7 @@ func (s *scene) monitorSaying(said func(line string)) (following <-chan struct{}
 func (s *scene) wantAlarm(stopped <-chan error, kind string) {
 	s.Helper()
 	err := <-stopped
-	if alarm, ok := errors.AsType[*audit.Alarm](err); !ok || alarm.Kind != kind {
+	if alarm, ok := errors.AsType[*findings.Alarm](err); !ok || alarm.Kind != kind {
 		s.Fatalf("want the alarm %s, got: %v", kind, err)
 	}
 }
@@ -83,7 +83,7 @@ func TestOneMirrorDownDoesNotExcuseWithheldEntries(t *testing.T) {
 	s.showWitnesses(dir, s.witnesses, hidden)
 	setDown(true, s.mirrors[0])
 	_, stopped := s.monitor()
-	s.wantAlarm(stopped, audit.AlarmWithheld)
+	s.wantAlarm(stopped, findings.AlarmWithheld)
 }
 
 func TestDeadSourcesDoNotExcuseWithheldEntries(t *testing.T) {
@@ -110,7 +110,7 @@ func TestDeadSourcesDoNotExcuseWithheldEntries(t *testing.T) {
 	})
 	stopped := make(chan error, 1)
 	stopped <- s.options.Follow(ctx)
-	s.wantAlarm(stopped, audit.AlarmWithheld)
+	s.wantAlarm(stopped, findings.AlarmWithheld)
 }
 
 func TestMirrorsThatAreAlwaysARoundBehindRaiseNoAlarm(t *testing.T) {
@@ -140,7 +140,7 @@ func TestMirrorsThatAreAlwaysARoundBehindRaiseNoAlarm(t *testing.T) {
 	}
 	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 	s.save(in)
-	s.wantAlarm(stopped, audit.AlarmForgery)
+	s.wantAlarm(stopped, findings.AlarmForgery)
 }
 
 func TestWitnessesWithNoTreeInCommonDoNotBlindTheMonitor(t *testing.T) {
@@ -173,7 +173,7 @@ func TestWitnessesWithNoTreeInCommonDoNotBlindTheMonitor(t *testing.T) {
 		s.showWitnesses(dir, group, seals[i*gate.MaxRecent:][:gate.MaxRecent]...)
 	}
 	deaf.Store(false)
-	s.wantAlarm(stopped, audit.AlarmForgery)
+	s.wantAlarm(stopped, findings.AlarmForgery)
 }
 
 func TestWitnessesThatAlwaysAnswerSlowlyDoNotBlindTheMonitor(t *testing.T) {
@@ -196,5 +196,5 @@ func TestWitnessesThatAlwaysAnswerSlowlyDoNotBlindTheMonitor(t *testing.T) {
 	}
 	must(in.Log(s.rename("forged"), keys(s.Key("thief"))))
 	s.save(in)
-	s.wantAlarm(stopped, audit.AlarmForgery)
+	s.wantAlarm(stopped, findings.AlarmForgery)
 }

@@ -16,7 +16,9 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/notices"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
@@ -41,14 +43,14 @@ func giveUpSale(t *testing.T, audited bool) (s *scene, newcomer entry.HolderID) 
 	must(in.Log(&entry.Transfer{From: entry.Pool, To: newcomer, Range: sold}, keys(key, registrar)))
 	s.save(in)
 	s.options = s.attempt("second", append(s.options.Sources.Locations, backup)...)
-	s.options.Irregular = audit.Keep
+	s.options.Irregular = findings.Keep
 	if audited {
 		must(s.audit(t.Context()))
 	}
 	for _, m := range s.mirrors {
 		s.options.Sources.SkipMirrors = append(s.options.Sources.SkipMirrors, m.name)
 	}
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.recover()
 	return s, newcomer
@@ -72,14 +74,14 @@ func TestNoticesTellOfATransferThatWasGivenUp(t *testing.T) {
 	if parts := s.notices()[newcomer]; len(parts) != 1 || parts[0].Exists {
 		t.Error("the buyer is not told that its enrolment is gone")
 	}
-	if said := explain.NewCase(must(audit.ReadFindings(s.options.Dir))).Impact().Sentences(); !strings.Contains(strings.Join(said, " "), "given up") {
+	if said := explain.NewCase(must(findings.Read(s.options.Dir))).Impact().Sentences(); !strings.Contains(strings.Join(said, " "), "given up") {
 		t.Errorf("the operators are told only %q", said)
 	}
 }
 
 func TestEveryHolderIsToldOfEntriesThatLeftNoTrace(t *testing.T) {
 	s, _ := giveUpSale(t, false)
-	s.check(os.RemoveAll(filepath.Join(s.options.Dir, audit.ProgressFile)))
+	s.check(os.RemoveAll(filepath.Join(s.options.Dir, workdir.ProgressFile)))
 	all := s.notices()
 	for id := range s.recoveredState().Holders() {
 		if len(all[id]) == 0 || len(all[id][0].GivenUp) != 1 {
@@ -138,7 +140,7 @@ func TestNoticesTellOfATransferThatWasLostFromTheMiddleOfTheLog(t *testing.T) {
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{s.history.Copy("replica0")}
 	must(s.audit(t.Context())) // the runbook's first step
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 	s.recover()
 	for _, n := range s.notices()[bought.Holder] {

@@ -20,8 +20,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/delivery"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -73,8 +74,8 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate, saved f
 		return err
 	}
 	// After the loss of its certificate, this recovery has a seed already.
-	if delivery.Opened(r.path(audit.SeedDir), r.LogKey.Public()) {
-		if err := os.RemoveAll(r.path(audit.SeedDir)); err != nil {
+	if delivery.Opened(r.path(workdir.SeedDir), r.LogKey.Public()) {
+		if err := os.RemoveAll(r.path(workdir.SeedDir)); err != nil {
 			return err
 		}
 	}
@@ -133,13 +134,13 @@ func (r *recovery) collect(ctx context.Context, chain *trust.Chain, opening *che
 		return nil, fmt.Errorf("the trustees have since fenced epoch %d, so this recovery cannot be finished: start another in a new --dir, with %s among its sources", r.Record.Epoch, dir)
 	}
 	for name, lack := range unfed.Range {
-		return nil, &audit.Refusal{
-			Cause: audit.MissingEntries, Reason: fmt.Sprintf("%s cannot cosign until it is sent entries that no source gives: %v", name, lack),
+		return nil, &findings.Refusal{
+			Cause: findings.MissingEntries, Reason: fmt.Sprintf("%s cannot cosign until it is sent entries that no source gives: %v", name, lack),
 			WayOn: fmt.Sprintf("A source has been damaged or removed since it was read. Restore it and run again, or delete %s and run again with another --source.", r.path(unsignedFile)),
 		}
 	}
-	return nil, &audit.Refusal{
-		Cause: audit.NoQuorum, Reason: fmt.Sprintf("%v%s", err, failures(collector.Signers())),
+	return nil, &findings.Refusal{
+		Cause: findings.NoQuorum, Reason: fmt.Sprintf("%v%s", err, failures(collector.Signers())),
 		WayOn: "Bring more witnesses and mirrors online and run again: the same record is offered, and the audit is not repeated.",
 	}
 }
@@ -164,7 +165,7 @@ func (r *recovery) finish(c *certificate.Certificate, verified *certificate.Veri
 		return err
 	}
 	if _, err := os.Stat(r.path(partialSeed)); !errors.Is(err, fs.ErrNotExist) {
-		if err := durable.Rename(r.path(partialSeed), r.path(audit.SeedDir)); err != nil {
+		if err := durable.Rename(r.path(partialSeed), r.path(workdir.SeedDir)); err != nil {
 			return err
 		}
 	}

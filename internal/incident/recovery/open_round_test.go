@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/trust"
 )
@@ -95,11 +96,11 @@ func TestTheLogOfADraftOpensThoughItsEndIsAnOpenRound(t *testing.T) {
 	s := startOld(t, history.Standard)
 	witnessed := s.grow(s.planted(), "witnessed", 7, s.witnesses...)
 	setDown(true, s.witnesses[:16]...)
-	_, _ = s.refused(audit.NoQuorum) // which has the fence signed
+	_, _ = s.refused(findings.NoQuorum) // which has the fence signed
 	setDown(false, s.witnesses[:16]...)
 	s.bringReplica(witnessed.dir)
 	s.draft()
-	f := must(audit.ReadFindings(s.options.Dir))
+	f := must(findings.Read(s.options.Dir))
 	if _, err := audit.OpenLog(t.Context(), s.options.Dir, f); err != nil || f.Head != witnessed.Tree {
 		t.Errorf("head %v: %v", f.Head, err)
 	}

@@ -18,8 +18,8 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
@@ -48,7 +48,7 @@ func TestAFenceThatReachedNobodyIsDraftedAgainAfterAnUpkeep(t *testing.T) {
 	s.options.Chain = old
 	everyone := slices.Concat(s.witnesses, s.mirrors)
 	setDown(true, everyone...)
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	if order := must(trust.ParseFence(must(os.ReadFile(s.file(recovery.FenceFile))))); order.Epoch != 2 {
 		t.Fatalf("it learnt of epoch %d with no network", order.Epoch)
 	}
@@ -108,7 +108,7 @@ func (s *scene) runBlind() {
 	everyone := slices.Concat(s.witnesses, s.mirrors)
 	setDown(true, everyone...)
 	defer setDown(false, everyone...)
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	if order := must(trust.ParseFence(must(os.ReadFile(s.file(recovery.FenceFile))))); order.Epoch != 1 {
 		s.Fatalf("it learnt of epoch %d with no network", order.Epoch)
 	}

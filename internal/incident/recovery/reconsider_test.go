@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -37,7 +38,7 @@ func lacking(t *testing.T, what string) (s *scene, whole string) {
 
 // draftToGiveUp leaves an unsigned record under the ruling or cut on offer, with no trustee at hand.
 func (s *scene) draftToGiveUp() []byte {
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	if refusal.GiveUp != nil {
 		s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	} else {

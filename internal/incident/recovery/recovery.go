@@ -36,7 +36,9 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/delivery"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/provenlog"
@@ -58,7 +60,7 @@ const (
 
 	answersFile  = "answers"
 	rulingFile   = "record.ruling"
-	partialSeed  = audit.SeedDir + delivery.PartialSuffix
+	partialSeed  = workdir.SeedDir + delivery.PartialSuffix
 	unsignedFile = CertificateFile + ".partial"
 )
 
@@ -94,7 +96,7 @@ type Options struct {
 // Outcome is how far a recovery has come.
 type Outcome struct {
 	// Findings are nil if this run needed no audit.
-	Findings *audit.Findings
+	Findings *findings.Findings
 	// Record is nil until it is drafted, and Verified until the recovery is complete.
 	Record   *trust.Record
 	Verified *certificate.Verified
@@ -123,7 +125,7 @@ type recovery struct {
 	// hasTried says that this run has called tryAll, and v2 that it then chose a record of version 2.
 	hasTried, v2 bool
 	// cannotOpen is why the roll call allows no record, or nil.
-	cannotOpen *audit.Refusal
+	cannotOpen *findings.Refusal
 	// examined is this run's audit, if it has led to a seed.
 	examined *audit.Result
 }
@@ -163,7 +165,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	if err != nil {
 		return &r.Outcome, err
 	}
-	r.Undelivered = r.sender.Finish(ctx, r.path(audit.SeedDir), r.Record.StateRoot)
+	r.Undelivered = r.sender.Finish(ctx, r.path(workdir.SeedDir), r.Record.StateRoot)
 	r.shareCertificate(ctx)
 	if err := r.dismiss(ctx); err != nil {
 		return &r.Outcome, err
@@ -374,7 +376,7 @@ type examined struct {
 	rivalHeads []checkpoint.Tree
 }
 
-func (r *recovery) publish(f *audit.Findings) error {
+func (r *recovery) publish(f *findings.Findings) error {
 	var reported sync.WaitGroup
 	defer reported.Wait()
 	reported.Go(func() {

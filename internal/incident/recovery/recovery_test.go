@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 )
 
@@ -29,7 +30,7 @@ func TestARewriteOfEveryCopyIsFoundAtItsExactEntry(t *testing.T) {
 	s.options.Sources.Locations = nil // the seed alone must do
 	s.checkPlanted()
 	for _, planted := range s.Sources {
-		i := slices.IndexFunc(f.Sources, func(found audit.SourceFinding) bool { return filepath.Base(found.Name) == planted.Name })
+		i := slices.IndexFunc(f.Sources, func(found findings.Source) bool { return filepath.Base(found.Name) == planted.Name })
 		if i < 0 {
 			continue // a mirror, which goes by its URL
 		}
@@ -100,7 +101,7 @@ func TestAlteredEvidenceIsRestoredAndLostEvidenceIsReported(t *testing.T) {
 	}
 	seed := must(archive.OpenCopy(t.Context(), s.seed(), nil))
 	for _, index := range s.Altered {
-		i := slices.IndexFunc(docs.Restored, func(d audit.Document) bool { return d.Index == index })
+		i := slices.IndexFunc(docs.Restored, func(d findings.Document) bool { return d.Index == index })
 		if i < 0 {
 			t.Fatalf("the evidence of entry %d is not listed as restored", index)
 		}
@@ -117,7 +118,7 @@ func TestAnAuditShowsARulingsEffectAndSparesTheRecoveryItsWork(t *testing.T) {
 		t.Fatalf("without a ruling: %q", wrong)
 	}
 	for _, index := range s.Review {
-		if !slices.ContainsFunc(f.Review, func(c audit.Change) bool { return c.Index == index }) {
+		if !slices.ContainsFunc(f.Review, func(c findings.Change) bool { return c.Index == index }) {
 			t.Errorf("entry %d is not listed for review", index)
 		}
 	}

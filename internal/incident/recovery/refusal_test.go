@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -22,10 +23,10 @@ import (
 )
 
 // checkBisected fails unless a refusal still says where the rewritten backup departs.
-func (s *scene) checkBisected(f *audit.Findings) {
+func (s *scene) checkBisected(f *findings.Findings) {
 	s.Helper()
 	planted := s.Sources[slices.IndexFunc(s.Sources, func(p history.Source) bool { return p.Name == "backup1" })]
-	found := f.Sources[slices.IndexFunc(f.Sources, func(p audit.SourceFinding) bool { return strings.HasSuffix(p.Name, "backup1") })]
+	found := f.Sources[slices.IndexFunc(f.Sources, func(p findings.Source) bool { return strings.HasSuffix(p.Name, "backup1") })]
 	if found.LastAgreed == nil || found.Agreed > planted.Agreed || found.Agreed < planted.Agreed*3/4 ||
 		found.Tainted == nil || *found.Tainted != (stitch.Span{First: found.Agreed, End: found.Size}) {
 		s.Errorf("backup1 departs at %d, but got %+v", planted.Agreed, found)
@@ -36,7 +37,7 @@ func TestTwentyFourWitnessesAreRefusedUntilOneMoreAnswers(t *testing.T) {
 	s := startOld(t, history.Standard)
 	setDown(true, s.witnesses[24:]...)
 	s.options.CutAt = &s.Head // no cut helps
-	refusal, f := s.refused(audit.NoQuorum)
+	refusal, f := s.refused(findings.NoQuorum)
 	if !strings.Contains(refusal.Reason, "only 24") || len(f.Witnesses.Silent) != 16 {
 		t.Errorf("%v; %d silent", refusal, len(f.Witnesses.Silent))
 	}
@@ -46,7 +47,7 @@ func TestTwentyFourWitnessesAreRefusedUntilOneMoreAnswers(t *testing.T) {
 	setDown(true, s.witnesses[0])
 	setDown(false, s.witnesses[24])
 	s.options.Patience = time.Second
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	setDown(false, s.witnesses[0])
 	s.options.Patience = 0
 	if s.recover().Findings != nil {
@@ -69,7 +70,7 @@ func TestOnlyACutGetsPastAWitnessedTailInNoSource(t *testing.T) {
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{s.history.Copy("backup0"), s.history.Copy("backup1")}
 	held := must(checkpoint.Parse(archive.ReadCheckpoint(s.history.Copy("backup0")))).Tree
-	refusal, f := s.refused(audit.MissingEntries)
+	refusal, f := s.refused(findings.MissingEntries)
 	if missing := (stitch.Span{First: held.Size, End: s.Head.Size}); !strings.Contains(refusal.Reason, missing.String()) {
 		t.Errorf("%v does not name %v", refusal, missing)
 	}
@@ -100,12 +101,12 @@ func TestOnlyARulingGetsPastAHoleAndTheHoleStays(t *testing.T) {
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{s.history.Copy("replica0")}
 
-	refusal, f := s.refused(audit.MissingEntries)
+	refusal, f := s.refused(findings.MissingEntries)
 	if want := []stitch.Span{stitch.SpanOf(hole)}; !slices.Equal(f.Missing, want) || !slices.Equal(refusal.GiveUp.Entries, want) {
 		t.Fatalf("missing %v, want %v", f.Missing, want)
 	}
-	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Entries: []stitch.Span{{First: hole.First(), End: hole.End() - 1}}}}
-	_, _ = s.refused(audit.MissingEntries)
+	s.options.Ruling = &audit.Draft{GiveUp: findings.GiveUp{Entries: []stitch.Span{{First: hole.First(), End: hole.End() - 1}}}}
+	_, _ = s.refused(findings.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	if f = s.recover().Findings; f.Resumed != s.Head.Size {
 		t.Errorf("the replay was repeated from %d", f.Resumed)
@@ -148,10 +149,10 @@ func TestOnlyACutGetsPastWitnessesScatteredOverJunk(t *testing.T) {
 		signed, _ := s.branch(group[0].name, group)
 		branches = append(branches, signed.Tree)
 	}
-	_ = s.offered(audit.Scattered, head.Cut{Tree: s.Head, Marked: true})
-	s.checkBisected(must(audit.ReadFindings(s.options.Dir)))
+	_ = s.offered(findings.Scattered, head.Cut{Tree: s.Head, Marked: true})
+	s.checkBisected(must(findings.Read(s.options.Dir)))
 	s.options.CutAt = &branches[0]
-	_, _ = s.refused(audit.BadCut)
+	_, _ = s.refused(findings.BadCut)
 	s.options.CutAt = &s.Head
 	s.recover()
 	s.checkPlanted()
@@ -163,7 +164,7 @@ func TestOnlyACutGetsPastWitnessesScatteredOverJunk(t *testing.T) {
 func TestAReceiptSuppliesASavedEntryThatEveryCopyLost(t *testing.T) {
 	s := startOld(t, history.Standard)
 	_, r := s.branch("saved", s.witnesses[:25])
-	_, _ = s.refused(audit.MissingEntries)
+	_, _ = s.refused(findings.MissingEntries)
 	s.options.Sources.Receipts = []*receipt.Receipt{r}
 	if head := s.recover().Record.Head; head != r.Checkpoint.Tree {
 		t.Fatalf("the head is %v, and the receipt's checkpoint %v", head, r.Checkpoint.Tree)
@@ -181,7 +182,7 @@ func TestTenLiarsAreNamedWithEvidenceAndNoCutChooses(t *testing.T) {
 	s.check(archive.PutCheckpoint(s.history.Copy("replica0"), first.Bytes()))
 	s.check(archive.PutCheckpoint(s.history.Copy("replica1"), second.Bytes()))
 	s.options.CutAt = &s.Head
-	_, f := s.refused(audit.TooManyLiars)
+	_, f := s.refused(findings.TooManyLiars)
 	s.checkBisected(f)
 	conflict := f.Refusal.Conflict
 	if !slices.Equal(conflict.Liars, liars) || conflict.Shorter.Root == conflict.Longer.Root {

@@ -4,7 +4,8 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 // An audit may use the directory between any two runs of a recovery, and keeps the recovery's
@@ -13,7 +14,7 @@ import (
 // takeBackFindings puts this recovery's findings in the place of a later audit's.
 func (r *recovery) takeBackFindings() error {
 	kept := keptDir(r.Dir, r.certificate)
-	if !exists(kept, audit.FindingsFile) {
+	if !exists(kept, workdir.FindingsFile) {
 		return nil
 	}
 	return linkPresent(kept, r.Dir, findingsFiles)
@@ -25,7 +26,7 @@ func (r *recovery) keepFinalFindings() error {
 	if !exists(kept, "") {
 		return nil
 	}
-	if f, err := audit.ReadFindings(kept); err == nil && !f.DocumentsPending {
+	if f, err := findings.Read(kept); err == nil && !f.DocumentsPending {
 		return nil
 	}
 	return linkPresent(r.Dir, kept, findingsFiles)
@@ -40,7 +41,7 @@ func (r *recovery) keepFinalSeed() error {
 	if err := durable.Remove(filepath.Join(kept, documentsOwed)); err != nil {
 		return err
 	}
-	if exists(kept, CertificateFile) && r.checkCertifiedSeed(filepath.Join(kept, audit.SeedDir), r.certificate) == nil {
+	if exists(kept, CertificateFile) && r.checkCertifiedSeed(filepath.Join(kept, workdir.SeedDir), r.certificate) == nil {
 		return nil
 	}
 	return keepResults(r.Dir, kept)

@@ -13,7 +13,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/sig"
 )
@@ -41,7 +41,7 @@ func (s *scene) withReplica(dir string) string {
 func (s *scene) bringReplica(dir string) {
 	s.Helper()
 	replica := s.withReplica(dir)
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	advice, _, _ := strings.Cut(refusal.WayOn, "--cut-at")
 	advice, _, _ = strings.Cut(advice, "last resort")
 	if !strings.Contains(advice, replica) {
@@ -71,9 +71,9 @@ func TestARoundThatNobodyHoldsDoesNotDiscardTheSavedOneThatTheReplicasServe(t *t
 	saved := s.grow(base, "saved", 7, s.witnesses...)
 	s.grow(saved, "withheld", 9, s.witnesses...)
 	s.bringReplica(s.withNote(saved))
-	_ = s.offered(audit.MissingEntries, marked(saved))
+	_ = s.offered(findings.MissingEntries, marked(saved))
 	s.options.CutAt = &base.Tree
-	_, _ = s.refused(audit.BadCut)
+	_, _ = s.refused(findings.BadCut)
 	s.cutAt(saved)
 }
 
@@ -118,7 +118,7 @@ func TestNoReplicaIsReadUnbiddenAndNoneHidesAnothersRound(t *testing.T) {
 		}
 		return hangs
 	}))
-	refusal := s.offered(audit.MissingEntries, marked(base))
+	refusal := s.offered(findings.MissingEntries, marked(base))
 	s.announces(refusal, base, saved)
 	warnings := s.draftCut(base.Tree)
 	if !strings.Contains(warnings, honest) || !strings.Contains(warnings, refusal.AtRisk.String()+" may have been saved") || asked.Load() > 0 {

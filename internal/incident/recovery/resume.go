@@ -11,7 +11,8 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -61,7 +62,7 @@ func (r *recovery) resumeOpening(ctx context.Context, c *certificate.Certificate
 		return err
 	}
 	err := r.open(ctx, c, func() error { return nil })
-	if _, refused := errors.AsType[*audit.Refusal](err); refused {
+	if _, refused := errors.AsType[*findings.Refusal](err); refused {
 		r.Learn(ctx)
 		if rival := r.checkNoRival(r.Record.Epoch-1, r.Record); rival != nil {
 			return rival
@@ -129,7 +130,7 @@ func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificat
 			return err
 		}
 	}
-	if err := os.RemoveAll(r.path(audit.SeedDir)); err != nil {
+	if err := os.RemoveAll(r.path(workdir.SeedDir)); err != nil {
 		return err
 	}
 	return r.finish(c, verified)
@@ -137,9 +138,9 @@ func (r *recovery) resumeComplete(ctx context.Context, c *certificate.Certificat
 
 // checkComplete says what is wrong with the seed of a certified recovery.
 func (r *recovery) checkComplete(c *certificate.Certificate) error {
-	dir := r.path(audit.SeedDir)
+	dir := r.path(workdir.SeedDir)
 	if r.has(partialSeed) {
-		if r.has(audit.SeedDir) {
+		if r.has(workdir.SeedDir) {
 			return errors.New("an earlier run was writing it")
 		}
 		dir = r.path(partialSeed)

@@ -13,7 +13,9 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -54,7 +56,7 @@ func TestARecoveryThatCannotWriteEachOfItsFilesEndsTheSame(t *testing.T) {
 	// Each write fails once, as on a full disk, because a directory is in its way.
 	for _, obstacle := range []struct{ after, file string }{
 		{"", recovery.TrustFile}, {"fencing", "answers"}, {"replayed", "record.ruling"}, {"replayed", recovery.RecordFile},
-		{"replayed", audit.FindingsFile}, {"wrote the seed", "certificate.partial"}, {"opening epoch", recovery.CertificateFile}, {"opening epoch", audit.SeedDir},
+		{"replayed", workdir.FindingsFile}, {"wrote the seed", "certificate.partial"}, {"opening epoch", recovery.CertificateFile}, {"opening epoch", workdir.SeedDir},
 	} {
 		path := s.file(obstacle.file)
 		block := func(line string) {
@@ -69,11 +71,11 @@ func TestARecoveryThatCannotWriteEachOfItsFilesEndsTheSame(t *testing.T) {
 			t.Fatalf("with no way to write %s: %v", obstacle.file, err)
 		}
 		s.check(os.RemoveAll(path))
-		if obstacle.file != audit.FindingsFile {
+		if obstacle.file != workdir.FindingsFile {
 			continue
 		}
 		// The epoch is opened meanwhile, and a run that found any of these would do no audit.
-		for _, name := range []string{"certificate.partial", recovery.CertificateFile, audit.SeedDir} {
+		for _, name := range []string{"certificate.partial", recovery.CertificateFile, workdir.SeedDir} {
 			if _, err := os.Stat(s.file(name)); err == nil {
 				t.Fatalf("there is a %s, and no findings", name)
 			}
@@ -159,7 +161,7 @@ func TestADifferentRecordTakesTheNextEpoch(t *testing.T) {
 					setDown(true, s.witnesses[reached:]...)
 				}
 			})
-			_, _ = s.refused(audit.NoQuorum)
+			_, _ = s.refused(findings.NoQuorum)
 			setDown(false, s.witnesses...)
 
 			s.options = s.attempt("second", append(s.options.Sources.Locations, s.file("seed.partial"))...)

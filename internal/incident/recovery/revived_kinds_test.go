@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
@@ -118,14 +119,14 @@ func TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins(t *testing.T) {
 			ruling, want := plant(market{r, must(number.Parse("240.0.0.0/24")), s.Key("first registrar")})
 			s.save(in)
 			s.options = s.attempt("second")
-			s.options.Ruling, s.options.Irregular, s.options.NoSeals = &ruling, audit.Keep, true
+			s.options.Ruling, s.options.Irregular, s.options.NoSeals = &ruling, findings.Keep, true
 			for _, how := range []string{"in one pass", "from its own progress"} {
 				f := must(s.audit(t.Context())).Findings
 				var got []uint64
 				for _, c := range f.Revived {
 					got = append(got, c.Index)
 				}
-				if !slices.Equal(got, want) || f.RevivedUntried || f.Refusal == nil || f.Refusal.Cause != audit.RevivedForgeries {
+				if !slices.Equal(got, want) || f.RevivedUntried || f.Refusal == nil || f.Refusal.Cause != findings.RevivedForgeries {
 					t.Errorf("%s it lists %v and not %v, untried is %t, and the refusal is %v", how, got, want, f.RevivedUntried, f.Refusal)
 				}
 			}

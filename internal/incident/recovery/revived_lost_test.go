@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay"
@@ -67,13 +68,13 @@ func (l lostRemoval) lose() {
 	for _, m := range l.mirrors {
 		l.options.Sources.SkipMirrors = append(l.options.Sources.SkipMirrors, m.name)
 	}
-	refusal, _ := l.refused(audit.MissingEntries)
+	refusal, _ := l.refused(findings.MissingEntries)
 	l.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 }
 
 func (l lostRemoval) wantBothUntried() {
 	l.Helper()
-	_, f := l.refused(audit.RevivedForgeries)
+	_, f := l.refused(findings.RevivedForgeries)
 	if !f.RevivedUntried || len(f.Revived) != 2 || f.Revived[0].Index != l.forged || f.Revived[1].Index != l.honest {
 		l.Fatalf("want entries %d and %d untried, got %+v", l.forged, l.honest, f.Revived)
 	}

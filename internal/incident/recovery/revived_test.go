@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
@@ -104,7 +105,7 @@ func ruleOver(t *testing.T, name string) (_ *scene, forged uint64) {
 
 func (s *scene) wantRevived(forged uint64) {
 	s.Helper()
-	_, f := s.refused(audit.RevivedForgeries)
+	_, f := s.refused(findings.RevivedForgeries)
 	if len(f.Revived) != 1 || f.Revived[0].Index != forged {
 		s.Fatalf("want entry %d revived, got %+v", forged, f.Revived)
 	}
@@ -114,7 +115,7 @@ func TestARulingRevivesNoForgeryUnseen(t *testing.T) {
 	for name := range revivals {
 		t.Run(name, func(t *testing.T) {
 			s, forged := ruleOver(t, name)
-			s.options.Irregular = audit.Keep // which is no decision on a forgery
+			s.options.Irregular = findings.Keep // which is no decision on a forgery
 			s.wantRevived(forged)
 			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
 			s.recover()
@@ -129,7 +130,7 @@ func TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen(t *testing.T) {
 	for name := range revivals {
 		t.Run(name, func(t *testing.T) {
 			s, forged := ruleOver(t, name)
-			s.options.Irregular = audit.Keep
+			s.options.Irregular = findings.Keep
 			s.options.Allowance = new(replay.Cost)
 			s.wantRevived(forged)
 			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
@@ -156,7 +157,7 @@ func givenUp(t *testing.T, plant func(revival) (voided uint64)) *scene {
 	s.save(in)
 	s.options = s.attempt("second")
 	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &voided}}}
-	s.options.Irregular, s.options.Allowance = audit.Keep, new(replay.Cost)
+	s.options.Irregular, s.options.Allowance = findings.Keep, new(replay.Cost)
 	return s
 }
 
@@ -207,7 +208,7 @@ func TestASlowedReplayStillProvesAForgeryThatLackedAuthority(t *testing.T) {
 	})
 	s.options.Allowance, s.options.Ruling.ReviveUntried = noWideChange, true
 	s.wantRevived(forged)
-	if !must(audit.ReadFindings(s.options.Dir)).RevivedUntried {
+	if !must(findings.Read(s.options.Dir)).RevivedUntried {
 		t.Error("the replay was not given up")
 	}
 }
@@ -331,8 +332,8 @@ func TestASlowedReplayListsAForgeryThatRestsOnAListedChange(t *testing.T) {
 	s.save(in)
 	s.options = s.attempt("second")
 	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &theft}}, Revive: []uint64{sale}}
-	s.options.Irregular, s.options.Allowance = audit.Keep, new(replay.Cost)
-	if _, f := s.refused(audit.RevivedForgeries); len(f.Revived) != 2 || f.Revived[1].Index != forged {
+	s.options.Irregular, s.options.Allowance = findings.Keep, new(replay.Cost)
+	if _, f := s.refused(findings.RevivedForgeries); len(f.Revived) != 2 || f.Revived[1].Index != forged {
 		t.Errorf("want entries %d and %d listed, got %+v", sale, forged, f.Revived)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/trust"
 )
 
@@ -31,20 +32,20 @@ func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
 	next, _ := r.chosenKeys(fenced.Record)
 	switch {
 	case len(result.rivalHeads) > 0 && !result.IsCut:
-		f.Refusal = result.RefuseUncut(audit.RivalOpening,
+		f.Refusal = result.RefuseUncut(findings.RivalOpening,
 			fmt.Sprintf("some cosigners took another record for epoch %d, whose head %s is on another branch, and its opening may have saved the end of that head",
 				fenced.Number, audit.CutName(result.rivalHeads[0])),
 			"Members must send again any change that only that branch has.")
 	case !hasQuorumWithout(fenced.Config.Witnesses, silent):
-		f.Refusal = &audit.Refusal{
-			Cause:  audit.NoQuorum,
+		f.Refusal = &findings.Refusal{
+			Cause:  findings.NoQuorum,
 			Reason: fmt.Sprintf("too many that answered the fence have cosigned nothing in epoch %d, and do not say now which record they took for it", fenced.Number),
 			WayOn:  "Bring those witnesses online, and run again.",
 		}
 	// Silent mirrors may be all that took the other record, and the opening needs them.
 	case !hasServed(fenced.Record, result) && !hasQuorumWithout(next.Mirrors, silent):
-		f.Refusal = &audit.Refusal{
-			Cause:  audit.NoQuorum,
+		f.Refusal = &findings.Refusal{
+			Cause:  findings.NoQuorum,
 			Reason: fmt.Sprintf("epoch %d may never have opened, and too many mirrors do not say which record they took for it", fenced.Number),
 			WayOn:  "Bring those mirrors online, at the addresses that the trust file gives, or replace them with --roster, and run again.",
 		}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
@@ -17,7 +18,7 @@ import (
 )
 
 // underRuling examines a log whose last change is of numbers that its signer never had.
-func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *audit.Findings) (_ *audit.Findings, inDoubt bool) {
+func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *findings.Findings) (_ *findings.Findings, inDoubt bool) {
 	s, in, _ := breakIn(t)
 	_, first := s.certified()
 	victim := s.Key(history.VictimKey)
@@ -47,7 +48,7 @@ func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *audit.F
 	return f, inDoubt
 }
 
-func auditWithoutSeals(s *scene) *audit.Findings {
+func auditWithoutSeals(s *scene) *findings.Findings {
 	s.options.NoSeals = true
 	return must(s.audit(s.Context())).Findings
 }
@@ -56,13 +57,13 @@ func auditWithoutSeals(s *scene) *audit.Findings {
 func TestADraftRulingMakesNoSealTrueOrFalse(t *testing.T) {
 	for name, sealedFalsely := range map[string]bool{"true seal": false, "false seal": true} {
 		t.Run(name+", checked", func(t *testing.T) {
-			f, inDoubt := underRuling(t, sealedFalsely, func(s *scene) *audit.Findings { return must(s.audit(s.Context())).Findings })
+			f, inDoubt := underRuling(t, sealedFalsely, func(s *scene) *findings.Findings { return must(s.audit(s.Context())).Findings })
 			// The false seal comes after the change, so its signer cannot have relied on it.
 			if f.WrongSeal != sealedFalsely || inDoubt {
 				t.Errorf("wrong_seal is %t, and the forgery is in doubt: %t", f.WrongSeal, inDoubt)
 			}
 		})
-		for how, examine := range map[string]func(*scene) *audit.Findings{
+		for how, examine := range map[string]func(*scene) *findings.Findings{
 			"unchecked":              auditWithoutSeals,
 			"recovered":              recoverAndRead,
 			"recovered after a stop": recoverAfterAStop,
@@ -77,13 +78,13 @@ func TestADraftRulingMakesNoSealTrueOrFalse(t *testing.T) {
 	}
 }
 
-func recoverAndRead(s *scene) *audit.Findings {
+func recoverAndRead(s *scene) *findings.Findings {
 	s.recover()
-	return must(audit.ReadFindings(s.options.Dir))
+	return must(findings.Read(s.options.Dir))
 }
 
 // recoverAfterAStop stops the first run as soon as writes can resume.
-func recoverAfterAStop(s *scene) *audit.Findings {
+func recoverAfterAStop(s *scene) *findings.Findings {
 	ctx, stop := context.WithCancel(s.Context())
 	defer stop()
 	s.onLog(func(line string) {
@@ -98,7 +99,7 @@ func recoverAfterAStop(s *scene) *audit.Findings {
 }
 
 func TestAReplayWithoutTheRulingThatCostsTooMuchAccusesNobody(t *testing.T) {
-	f, inDoubt := underRuling(t, false, func(s *scene) *audit.Findings {
+	f, inDoubt := underRuling(t, false, func(s *scene) *findings.Findings {
 		s.options.Allowance = new(replay.Cost)
 		return auditWithoutSeals(s)
 	})

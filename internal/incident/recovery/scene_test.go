@@ -22,10 +22,13 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/rules"
@@ -154,7 +157,7 @@ func (s *scene) attempt(name string, sources ...string) recovery.Options {
 	client := cosign.NewClient(nil)
 	s.Cleanup(client.Close)
 	o := recovery.Options{
-		Auditor: audit.Auditor{Chain: s.chain, Dir: s.TempDir(), Client: client, Sources: audit.Sources{Locations: sources, Key: s.Key("trustee0")}},
+		Auditor: audit.Auditor{Chain: s.chain, Dir: s.TempDir(), Client: client, Sources: provenlog.Sources{Locations: sources, Key: s.Key("trustee0")}},
 		LogKey:  s.Key(name + " log"),
 		Pool:    entry.Setup{Contacts: []entry.Contact{{Key: s.Key(name + " registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
 	}
@@ -210,14 +213,14 @@ func (s *scene) recover() *recovery.Outcome {
 }
 
 // refused runs it, and fails unless it is refused for this cause.
-func (s *scene) refused(cause audit.Cause) (*audit.Refusal, *audit.Findings) {
+func (s *scene) refused(cause findings.Cause) (*findings.Refusal, *findings.Findings) {
 	s.Helper()
 	_, err := recovery.Run(s.Context(), s.options)
-	refusal, ok := errors.AsType[*audit.Refusal](err)
+	refusal, ok := errors.AsType[*findings.Refusal](err)
 	if !ok || refusal.Cause != cause || refusal.WayOn == "" {
 		s.Fatalf("want a refusal for %s, got: %v", cause, err)
 	}
-	for _, name := range []string{recovery.CertificateFile, audit.SeedDir} {
+	for _, name := range []string{recovery.CertificateFile, workdir.SeedDir} {
 		if _, err := os.Stat(filepath.Join(s.options.Dir, name)); err == nil {
 			s.Fatalf("a refused recovery left a %s", name)
 		}
@@ -225,10 +228,10 @@ func (s *scene) refused(cause audit.Cause) (*audit.Refusal, *audit.Findings) {
 	if _, err := os.Stat(filepath.Join(s.options.Dir, report.File)); err != nil {
 		s.Error(err)
 	}
-	return refusal, must(audit.ReadFindings(s.options.Dir))
+	return refusal, must(findings.Read(s.options.Dir))
 }
 
-func (s *scene) seed() string { return filepath.Join(s.options.Dir, audit.SeedDir) }
+func (s *scene) seed() string { return filepath.Join(s.options.Dir, workdir.SeedDir) }
 
 // certified checks the certificate on disk against the founding trust file, and
 // recomputes its roots from the seed and the sources.
@@ -237,7 +240,7 @@ func (s *scene) certified() (*certificate.Certificate, *certificate.Verified) {
 	c := must(certificate.Parse(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.CertificateFile)))))
 	v, err := c.Verify(s.chain)
 	s.check(err)
-	sources := audit.Sources{Locations: append([]string{s.seed()}, s.options.Sources.Locations...)}
+	sources := provenlog.Sources{Locations: append([]string{s.seed()}, s.options.Sources.Locations...)}
 	_, err = audit.Recompute(s.Context(), nil, v, sources, nil)
 	s.check(err)
 	return c, v

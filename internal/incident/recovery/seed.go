@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -52,7 +53,7 @@ func (r *recovery) writeSeed(ctx context.Context, chain *trust.Chain, result *au
 		return errors.Join(fmt.Errorf("writing the seed: %w", err), os.RemoveAll(dir))
 	}
 	r.Log.Printf("wrote the seed")
-	return os.RemoveAll(r.path(audit.RepairsDir))
+	return os.RemoveAll(r.path(workdir.RepairsDir))
 }
 
 // seedLog is headLog with the record appended. It writes to dir the chunks that no one copy

@@ -10,6 +10,8 @@ import (
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
@@ -58,7 +60,7 @@ func (r *recovery) rulingOf(record *trust.Record) audit.Draft {
 		r.Log.Printf("passing over %s, which is damaged or cannot be read", r.path(name))
 	}
 	ruling := audit.DraftOf(record.Ruling)
-	ruling.GiveUp = audit.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
+	ruling.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	ruling.AdoptQuarantine = record.Adopted
 	return ruling
 }
@@ -220,5 +222,5 @@ func (r *recovery) checkNoRival(fenced uint64, own *trust.Record) error {
 	return fmt.Errorf("the recovery in %s is of epoch %d, which is closed: another record has opened epoch %d, and the registry is in epoch %d. "+
 		"Or that record is only signed, and no quorum of witnesses says that it holds this one instead. "+
 		"This run has stopped nothing. If epoch %d needs a recovery too, give a new --dir; copy %s into it to keep the audit's progress",
-		r.Dir, fenced, next.Number, newest, newest, r.path(audit.ProgressFile))
+		r.Dir, fenced, next.Number, newest, newest, r.path(workdir.ProgressFile))
 }

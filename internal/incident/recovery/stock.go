@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -44,8 +44,8 @@ func (r *recovery) checkFenceCanBeAnswered(ctx context.Context) error {
 	if lacking <= 0 || cosigning < witnesses.Quorum {
 		return nil
 	}
-	return &audit.Refusal{
-		Cause: audit.NoQuorum,
+	return &findings.Refusal{
+		Cause: findings.NoQuorum,
 		Reason: fmt.Sprintf("nothing was fenced, since only %d witnesses that can answer a fence replied, and a recovery needs %d: the %d stock ones count for writes alone",
 			len(poll.Replies), witnesses.Quorum, stock),
 		WayOn: fmt.Sprintf("Bring %d more online, with disks that take writes, and run again. To stop an intruder's writes now, add --fence-anyway: all writes then stay stopped until those have answered.", lacking),

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 )
 
@@ -33,11 +33,11 @@ func withStockAndOffline(t *testing.T) (s *scene, offline []*node) {
 	return s, offline
 }
 
-func (s *scene) refusedForQuorum() *audit.Refusal {
+func (s *scene) refusedForQuorum() *findings.Refusal {
 	s.Helper()
 	_, err := recovery.Run(s.Context(), s.options)
-	refusal, ok := errors.AsType[*audit.Refusal](err)
-	if !ok || refusal.Cause != audit.NoQuorum {
+	refusal, ok := errors.AsType[*findings.Refusal](err)
+	if !ok || refusal.Cause != findings.NoQuorum {
 		s.Fatalf("got %v", err)
 	}
 	return refusal
@@ -107,7 +107,7 @@ func TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum(t *testing.T) {
 func TestKnownIssueStockWitnessesShrinkTheMarginForARecovery(t *testing.T) {
 	s, _ := withStockAndOffline(t)
 	_, err := recovery.Run(t.Context(), s.options)
-	if refusal, ok := errors.AsType[*audit.Refusal](err); ok && refusal.Cause == audit.NoQuorum {
+	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.NoQuorum {
 		t.Skipf("known issue: 28 of 40 witnesses are up: %v", err)
 	}
 	s.check(err)

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
@@ -40,7 +41,7 @@ func TestCheckRefusesToGiveUpASavedBranchThatItCanRead(t *testing.T) {
 	saved := s.grow(s.planted(), "saved", 7, s.witnesses...)
 	s.feed(saved, s.mirrors[1:]...)
 	s.options.Sources.SkipMirrors = []string{s.mirrors[1].name, s.mirrors[2].name}
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.draft()
 	if faults := s.faultsOf(unedited); len(faults.Wrong) != 1 || !strings.Contains(faults.Wrong[0], saved.Root.String()) {
@@ -65,7 +66,7 @@ func TestCheckLetsARoundGoOfWhichOneMirrorShowsOnlyTheEnd(t *testing.T) {
 		return false
 	}, s.mirrors[0])
 	s.options.Sources.SkipMirrors = []string{s.mirrors[0].name}
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.CutAt = &refusal.Cuts[0].Tree
 	s.draft()
 	if faults := s.faultsOf(unedited); len(faults.Wrong) > 0 {
@@ -79,7 +80,7 @@ func TestCheckHearsTheAnswersThatADraftLeavesOut(t *testing.T) {
 	s.claim(tail, slices.Concat(s.witnesses[31:], s.mirrors[2:])...)
 	s.options.Sources.Locations = []string{tail.dir}
 	setDown(true, s.witnesses[:16]...)
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	setDown(false, s.witnesses[7:16]...)
 	s.draft()
 	if faults := s.faultsOf(unedited, tail.dir); len(faults.Wrong) > 0 || faults.Weight.Credible != s.Head.Size {
@@ -112,7 +113,7 @@ func TestCheckReadsAllOfAHole(t *testing.T) {
 	s.startWitnesses()
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{operators}
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	s.draft()
 	if faults := s.faultsOf(unedited, operators); len(faults.Wrong)+len(faults.Warnings) > 0 {
@@ -138,7 +139,7 @@ func TestARulingCannotAdoptAListInPlaceOfOneThatIsHeld(t *testing.T) {
 	s.options = s.attempt("second", seed, made, s.history.Copy("mirror0"))
 	s.options.Ruling = &audit.Draft{AdoptQuarantine: madeUp.Root()}
 	_, err := s.audit(t.Context())
-	if refusal, ok := errors.AsType[*audit.Refusal](err); !ok || refusal.Cause != audit.FalseAdoption {
+	if refusal, ok := errors.AsType[*findings.Refusal](err); !ok || refusal.Cause != findings.FalseAdoption {
 		t.Fatalf("got %v", err)
 	}
 }

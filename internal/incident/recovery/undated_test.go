@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/witness/clock"
 	"meridian.example/cadastre/rules"
 )
@@ -31,9 +31,9 @@ func TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate(t *testing.T) {
 		}))
 	}
 	s.options = s.attempt("second")
-	_, _ = s.refused(audit.NoQuorum)
+	_, _ = s.refused(findings.NoQuorum)
 	mute.Store(false)
-	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
+	if _, f := s.refused(findings.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
 		t.Errorf("the irregular changes are %+v", f.Irregulars)
 	}
 }
@@ -50,10 +50,10 @@ func TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint(t 
 	s.save(in)
 	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
 	s.options = s.attempt("second")
-	if _, f := s.refused(audit.NoQuorum); f.Irregulars.Undated != 1 {
+	if _, f := s.refused(findings.NoQuorum); f.Irregulars.Undated != 1 {
 		t.Errorf("the irregular changes are %+v", f.Irregulars)
 	}
-	s.options.Irregular = audit.Keep
+	s.options.Irregular = findings.Keep
 	s.recover()
 }
 
@@ -74,7 +74,7 @@ func TestASaleIsDatedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
 		return false
 	}, s.witnesses[:credible]...)
 	s.options = s.attempt("second")
-	if _, f := s.refused(audit.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
+	if _, f := s.refused(findings.UndecidedIrregular); f.Irregulars.Kinds[rules.Lapsed] != 1 {
 		t.Errorf("the irregular changes are %+v", f.Irregulars)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -25,7 +25,7 @@ func TestASourceLostBeforeTheMirrorsAreFedIsNotCalledTooFewCosigners(t *testing.
 			s.check(os.RemoveAll(archive.LogDir(only)))
 		}
 	})
-	_, _ = s.refused(audit.MissingEntries)
+	_, _ = s.refused(findings.MissingEntries)
 }
 
 func TestFeedingEmptyMirrorsMayOutlastThePatience(t *testing.T) {

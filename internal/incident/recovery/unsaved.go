@@ -11,8 +11,10 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -107,7 +109,7 @@ func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
 	if dirs, _ := r.unsavedCopies(); len(dirs) > 0 || d != nil && d.SearchedLoss {
 		return
 	}
-	s, err := r.Pin(ctx, audit.Heard{}, r.Record)
+	s, err := r.Pin(ctx, cosigners.Heard{}, r.Record)
 	if err == nil {
 		err = r.keepUnsaved(ctx, &audit.Result{Standing: s, Log: new(provenlog.Log)}, r.Record)
 	}
@@ -120,8 +122,8 @@ func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
 // otherwise, since they have no documents and would be reported for lacking them.
 func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*examined, error) {
 	result, err := r.audit(ctx, order)
-	refusal, _ := errors.AsType[*audit.Refusal](err)
-	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == audit.MissingEntries || refusal.Cause == audit.Scattered || refusal.Cause == audit.BadCut)
+	refusal, _ := errors.AsType[*findings.Refusal](err)
+	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == findings.MissingEntries || refusal.Cause == findings.Scattered || refusal.Cause == findings.BadCut)
 	lacksEntries := err == nil && len(result.Findings.Missing) > 0
 	dirs, _ := r.unsavedCopies()
 	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {

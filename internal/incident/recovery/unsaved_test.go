@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
@@ -62,7 +63,7 @@ func TestAnOpeningOutlivesTheOneMirrorThatHadItsLastWholeChunk(t *testing.T) {
 	failAfterRollCall(s.mirrors[1:]...)
 	patience := s.options.Patience
 	s.options.Patience = 3 * time.Second
-	_, _ = s.refused(audit.NoQuorum) // once the witnesses have been shown the record
+	_, _ = s.refused(findings.NoQuorum) // once the witnesses have been shown the record
 	setDown(true, s.mirrors[0])
 	setDown(false, s.mirrors[1:]...)
 	s.options.Patience = patience
@@ -139,7 +140,7 @@ func TestAMirrorThatHidesWhereTheSavedLogEndsIsMadeGoodByAReplica(t *testing.T) 
 func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) {
 	s, _, _ := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
 	s.draft()
 	setDown(false, s.mirrors[1:]...)
@@ -151,7 +152,7 @@ func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) 
 func TestHonestMirrorsThatAreLedDownLongerBranchesCostNoSavedEntry(t *testing.T) {
 	s, saved, _ := hidingSavedEntries(t, true)
 	s.feed(s.grow(saved, "elsewhere", 800), s.mirrors[1:]...)
-	_ = s.offered(audit.MissingEntries, plain(saved))
+	_ = s.offered(findings.MissingEntries, plain(saved))
 	s.keepsWhole(saved)
 }
 
@@ -181,7 +182,7 @@ func TestASavedRoundThatOnlyADiskHasIsKept(t *testing.T) {
 	s, saved, _ := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
 	s.options.Sources.Locations = append(s.options.Sources.Locations, saved.dir)
-	if refusal, _ := s.refused(audit.MissingEntries); refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, saved.dir) {
+	if refusal, _ := s.refused(findings.MissingEntries); refusal.GiveUp != nil || !strings.Contains(refusal.WayOn, saved.dir) {
 		t.Errorf("it offers %+v: %v", refusal.GiveUp, refusal)
 	}
 	s.keepsWhole(saved)
@@ -190,7 +191,7 @@ func TestASavedRoundThatOnlyADiskHasIsKept(t *testing.T) {
 func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.T) {
 	s, saved, open := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
-	refusal, _ := s.refused(audit.MissingEntries)
+	refusal, _ := s.refused(findings.MissingEntries)
 	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	trustees := s.options.Signatures.AtHand
 	s.draft()
@@ -218,12 +219,12 @@ func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *tes
 	s.teach(s.chain, s.witnesses...)
 	s.options = s.attempt("recovery")
 	s.options.Sources.Locations = nil
-	refusal, f := s.refused(audit.MissingEntries)
+	refusal, f := s.refused(findings.MissingEntries)
 	if refusal.GiveUp != nil {
 		t.Errorf("it offers %+v", refusal.GiveUp)
 	}
-	s.options.Ruling = &audit.Draft{GiveUp: audit.GiveUp{Entries: f.Missing}, ReviveUntried: true}
-	refusal, _ = s.refused(audit.MissingEntries) // A ruling is not enough.
+	s.options.Ruling = &audit.Draft{GiveUp: findings.GiveUp{Entries: f.Missing}, ReviveUntried: true}
+	refusal, _ = s.refused(findings.MissingEntries) // A ruling is not enough.
 	if advice := "cut at " + audit.CutName(open.Tree); !strings.Contains(refusal.WayOn, advice) {
 		t.Errorf("it does not advise %s: %s", advice, refusal.WayOn)
 	}

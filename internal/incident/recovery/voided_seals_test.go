@@ -11,8 +11,8 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -57,8 +57,8 @@ func honestlyWide(r revival) {
 	}
 }
 
-func doubtOf(f *audit.Findings, index uint64) *explain.Doubt {
-	at := slices.IndexFunc(f.Quarantine, func(c audit.Change) bool { return c.Index == index })
+func doubtOf(f *findings.Findings, index uint64) *explain.Doubt {
+	at := slices.IndexFunc(f.Quarantine, func(c findings.Change) bool { return c.Index == index })
 	return explain.NewCase(f).Doubt(&f.Quarantine[at])
 }
 
@@ -66,12 +66,12 @@ func TestWorkAfterAVoidedChangeHidesNoFalseSealFromAScan(t *testing.T) {
 	s, seal, misled := afterAFalseSeal(t, honestlyWide, func(revival) {})
 	s.options.Allowance = noWideChange
 	f := must(s.audit(t.Context())).Findings
-	if d := doubtOf(f, misled); f.Seals.Stopped != audit.SealsLeft || f.Seals.Checked.Size > seal || d == nil || *d != (explain.Doubt{}) {
+	if d := doubtOf(f, misled); f.Seals.Stopped != findings.SealsLeft || f.Seals.Checked.Size > seal || d == nil || *d != (explain.Doubt{}) {
 		t.Fatalf("a plain audit stops (%q) with the seals %+v, and the doubt is %v", f.Seals.Stopped, f.Seals, d)
 	}
 	// A recovery checks no seal, but knows from its directory where the check stopped.
 	s.options.NoSeals = true
-	if f := must(s.audit(t.Context())).Findings; f.Seals.Stopped != audit.SealsLeft {
+	if f := must(s.audit(t.Context())).Findings; f.Seals.Stopped != findings.SealsLeft {
 		t.Errorf("the next run recalls %+v", f.Seals)
 	}
 	s.options.NoSeals, s.options.Scan = false, true
@@ -82,8 +82,8 @@ func TestWorkAfterAVoidedChangeHidesNoFalseSealFromAScan(t *testing.T) {
 }
 
 func TestNobodyIsAccusedAfterTheCheckOfSealsHasStopped(t *testing.T) {
-	f := new(audit.Findings)
-	f.Seals.Stopped, f.Seals.Checked.Size = audit.SealsLeft, 10
+	f := new(findings.Findings)
+	f.Seals.Stopped, f.Seals.Checked.Size = findings.SealsLeft, 10
 	for index, want := range map[uint64]bool{10: false, 11: true} {
 		if _, inDoubt := f.MayRestOnFalseSeal(nil, index, rules.NotHeld); inDoubt != want {
 			t.Errorf("the last seal is true, and entry %d is in doubt: %t", index, inDoubt)
@@ -103,7 +103,7 @@ var floodAllowance = &replay.Cost{Reads: 1 << 20, Bytes: 4 << 10}
 func TestALaterFloodLeavesNoEarlierSealUnchecked(t *testing.T) {
 	s, seal, _ := afterAFalseSeal(t, func(revival) {}, flood)
 	s.options.Allowance, s.options.Scan = floodAllowance, true
-	if f := must(s.audit(t.Context())).Findings; f.FirstFalseSeal(seal) != seal || f.Seals.Stopped != audit.SealsTooLarge {
+	if f := must(s.audit(t.Context())).Findings; f.FirstFalseSeal(seal) != seal || f.Seals.Stopped != findings.SealsTooLarge {
 		t.Errorf("entry %d is a false seal; the scan stops (%q) with the seals %+v", seal, f.Seals.Stopped, f.Seals)
 	}
 }
@@ -166,7 +166,7 @@ func TestCostlyVoidedChangesLeaveOnlyTheSealsOfTheirOwnEpochUnchecked(t *testing
 			t.Errorf("%s: only the last of %d entries is a false seal, and the seals are %+v", how, f.Head.Size, f.Seals)
 		}
 	}
-	if f := must(audit.ReadFindings(s.options.Dir)); len(f.Seals.TooCostly) != 1 {
+	if f := must(findings.Read(s.options.Dir)); len(f.Seals.TooCostly) != 1 {
 		t.Errorf("the written findings have %+v", f.Seals)
 	}
 }

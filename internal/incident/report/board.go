@@ -7,8 +7,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -72,7 +73,7 @@ func newBoard(c explain.Case) *board {
 }
 
 func headline(c explain.Case, im *explain.Impact) string {
-	sourceAltered := slices.ContainsFunc(c.Sources, func(s audit.SourceFinding) bool { return s.Rewritten || len(s.Damaged) > 0 })
+	sourceAltered := slices.ContainsFunc(c.Sources, func(s findings.Source) bool { return s.Rewritten || len(s.Damaged) > 0 })
 	switch {
 	// Until the trustees give those entries up, they may turn up, and change every later verdict.
 	case len(c.Missing) > 0 && c.Refusal != nil && (im.First == nil || im.First.Index > c.FirstMissing()):
@@ -111,7 +112,7 @@ func (b *board) addGroup(heading, advice string, holders []*explain.Touched) {
 
 // addTimeline goes by the order of the log, which is exact where the witnesses' times are not.
 func (b *board) addTimeline(c explain.Case) {
-	add := func(index uint64, when audit.Period, format string, args ...any) {
+	add := func(index uint64, when dating.Period, format string, args ...any) {
 		b.Timeline = append(b.Timeline, event{index, cmp.Or(explain.During(when), "undated"), longDigits.ReplaceAllString(fmt.Sprintf(format, args...), "$1…")})
 	}
 	for _, theft := range c.Ruling.Stolen {
@@ -133,16 +134,16 @@ func (b *board) addTimeline(c explain.Case) {
 	slices.SortStableFunc(b.Timeline, func(x, y event) int { return cmp.Compare(x.index, y.index) })
 	for _, alarm := range c.Alarms {
 		if b.First != nil && alarm.Index >= b.First.Index && !alarm.Time.IsZero() {
-			add(0, audit.Period{After: alarm.Time, Before: alarm.Time}, "The monitor raised its alarm.")
+			add(0, dating.Period{After: alarm.Time, Before: alarm.Time}, "The monitor raised its alarm.")
 			break
 		}
 	}
 	if len(b.Timeline) > 0 {
 		what := "This audit. Writes were not stopped for it."
-		if c.Basis == audit.Fenced || c.Basis == audit.Ruled {
+		if c.Basis == findings.Fenced || c.Basis == findings.Ruled {
 			what = "This audit, with writes stopped by the trustees."
 		}
-		add(0, audit.Period{After: c.Time, Before: c.Time}, "%s", what)
+		add(0, dating.Period{After: c.Time, Before: c.Time}, "%s", what)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
@@ -41,7 +41,7 @@ func page(c explain.Case) *template.Template {
 }
 
 // Write saves the report in dir.
-func Write(dir string, f *audit.Findings) error {
+func Write(dir string, f *findings.Findings) error {
 	var b bytes.Buffer
 	v := newView(f)
 	if err := page(v.Case).Execute(&b, v); err != nil {
@@ -61,8 +61,8 @@ type view struct {
 	Unsaved                   table
 	ToReview                  table
 	IrregularRows, StolenRows table
-	Restored                  capped[audit.Document]
-	Lost                      capped[audit.Document]
+	Restored                  capped[findings.Document]
+	Lost                      capped[findings.Document]
 }
 
 type cause struct {
@@ -71,7 +71,7 @@ type cause struct {
 }
 
 type row struct {
-	*audit.Change
+	*findings.Change
 	Words  string
 	Logged string
 }
@@ -94,7 +94,7 @@ func (c *capped[T]) add(limit int, item func() T) {
 // More is how many rows are left out.
 func (c capped[T]) More() int { return c.Total - len(c.Rows) }
 
-func newView(f *audit.Findings) *view {
+func newView(f *findings.Findings) *view {
 	v := &view{Case: explain.NewCase(f), Longest: f.Head.Size}
 	for _, s := range f.Sources {
 		v.Longest = max(v.Longest, s.Size)
@@ -117,21 +117,21 @@ func newView(f *audit.Findings) *view {
 	}
 	v.IrregularRows.Total, v.StolenRows.Total = f.Irregulars.Found, f.StolenApprovals
 	v.ToReview.Total = max(v.ToReview.Total, int(f.Reviewable))
-	v.Restored = capped[audit.Document]{f.Documents.Restored[:min(maxRows, len(f.Documents.Restored))], int(f.DocumentsRestored)}
-	v.Lost = capped[audit.Document]{f.Documents.Missing[:min(maxRows, len(f.Documents.Missing))], f.DocumentsMissing}
+	v.Restored = capped[findings.Document]{f.Documents.Restored[:min(maxRows, len(f.Documents.Restored))], int(f.DocumentsRestored)}
+	v.Lost = capped[findings.Document]{f.Documents.Missing[:min(maxRows, len(f.Documents.Missing))], f.DocumentsMissing}
 	return v
 }
 
-func (v *view) list(t *table, c *audit.Change, limit int) {
+func (v *view) list(t *table, c *findings.Change, limit int) {
 	t.add(limit, func() row { return v.row(c) })
 }
 
-func (v *view) row(c *audit.Change) row { return row{c, v.Says(c), explain.During(v.When(c))} }
+func (v *view) row(c *findings.Change) row { return row{c, v.Says(c), explain.During(v.When(c))} }
 
 // groupByCause lists each dependent change under every root cause that it has.
 func (v *view) groupByCause() {
-	dependents := map[uint64][]*audit.Change{}
-	var roots []*audit.Change
+	dependents := map[uint64][]*findings.Change{}
+	var roots []*findings.Change
 	for i := range v.Quarantine {
 		c := &v.Quarantine[i]
 		for _, index := range c.Causes {
@@ -146,7 +146,7 @@ func (v *view) groupByCause() {
 			roots = append(roots, c)
 		}
 	}
-	slices.SortStableFunc(roots, func(a, b *audit.Change) int { return len(dependents[b.Index]) - len(dependents[a.Index]) })
+	slices.SortStableFunc(roots, func(a, b *findings.Change) int { return len(dependents[b.Index]) - len(dependents[a.Index]) })
 	v.MoreCauses = max(0, len(roots)-maxCauses)
 	room := maxDependents
 	for _, root := range roots[:len(roots)-v.MoreCauses] {

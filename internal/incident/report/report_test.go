@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
-func render(t *testing.T, f *audit.Findings) string {
+func render(t *testing.T, f *findings.Findings) string {
 	t.Helper()
 	dir := t.TempDir()
 	if err := Write(dir, f); err != nil {
@@ -29,12 +29,12 @@ func render(t *testing.T, f *audit.Findings) string {
 func TestUsersTextStaysTextAmongThousandsOfDependents(t *testing.T) {
 	const markup = `<script>alert(1)</script><img src=x onerror="alert(2)">`
 	victim := entry.HolderID{1}
-	f := &audit.Findings{Holders: map[entry.HolderID]audit.Holder{victim: {Exists: true, Handle: markup, Name: markup}}}
+	f := &findings.Findings{Holders: map[entry.HolderID]findings.Holder{victim: {Exists: true, Handle: markup, Name: markup}}}
 	f.Registry, f.Replayed, f.Head.Size = markup, true, 9000
-	f.Sources = []audit.SourceFinding{{Name: markup, Size: 9000, Agreed: 4321, Exact: true, Rewritten: true, Damaged: []stitch.Span{{}}}}
-	f.Quarantine = []audit.Change{{Index: 7, Class: verdict.Unauthorized, Fault: rules.NoAuthority, Says: markup}}
+	f.Sources = []findings.Source{{Name: markup, Size: 9000, Agreed: 4321, Exact: true, Rewritten: true, Damaged: []stitch.Span{{}}}}
+	f.Quarantine = []findings.Change{{Index: 7, Class: verdict.Unauthorized, Fault: rules.NoAuthority, Says: markup}}
 	for i := range uint64(5000) {
-		f.Quarantine = append(f.Quarantine, audit.Change{
+		f.Quarantine = append(f.Quarantine, findings.Change{
 			Index: 100 + i, Class: verdict.Dependent, Fault: rules.NoAuthority, ReliedOn: []uint64{7}, Causes: []uint64{7},
 			Op: "transfer", Says: "transfer from " + victim.Short(), Parties: []entry.HolderID{victim, {2}},
 		})
@@ -51,8 +51,8 @@ func TestUsersTextStaysTextAmongThousandsOfDependents(t *testing.T) {
 }
 
 func TestARefusalShowsTheWayOnAndClaimsNoCleanLog(t *testing.T) {
-	f := new(audit.Findings)
-	f.Refusal = &audit.Refusal{Reason: "24 witnesses answered", WayOn: "bring one more back"}
+	f := new(findings.Findings)
+	f.Refusal = &findings.Refusal{Reason: "24 witnesses answered", WayOn: "bring one more back"}
 	html := render(t, f)
 	if !strings.Contains(html, "bring one more back") || strings.Contains(html, "properly authorized") {
 		t.Errorf("the page of a refused audit is:\n%s", html)
@@ -61,8 +61,8 @@ func TestARefusalShowsTheWayOnAndClaimsNoCleanLog(t *testing.T) {
 
 func TestAnUnreadSourceIsNotDrawnAsTainted(t *testing.T) {
 	for unread, want := range map[string]bool{"": true, "the server answered 503": false} {
-		f := new(audit.Findings)
-		f.Sources = []audit.SourceFinding{{Name: "mirror", Size: 600, Unread: unread}}
+		f := new(findings.Findings)
+		f.Sources = []findings.Source{{Name: "mirror", Size: 600, Unread: unread}}
 		if drawn := strings.Contains(render(t, f), `<rect class="tainted"`); drawn != want {
 			t.Errorf("with unread %q, it is drawn as tainted: %t", unread, drawn)
 		}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -25,7 +26,7 @@ const (
 // auditor returns what settles the head. It reads the mirrors by itself.
 func (j *Job) auditor(client *cosign.Client, chain *trust.Chain, next *trust.Config) *audit.Auditor {
 	locations := slices.Concat(j.Sources, chain.Current().Config.Replicas, next.Replicas)
-	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: audit.Sources{Locations: locations}}
+	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: provenlog.Sources{Locations: locations}}
 }
 
 // continueFrom delivers the fence order, and drafts a record with the head that

@@ -10,8 +10,10 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
@@ -47,11 +49,11 @@ func TestGivingUpEntriesFreesNothingThatAnEarlierRecoveryQuarantined(t *testing.
 		s.log(filler)
 		holed, lost := s.lose(1)
 
-		second := audit.Auditor{Chain: s.chain, Client: s.client, Sources: audit.Sources{Locations: []string{holed}}, Dir: t.TempDir(), Workers: 2}
+		second := audit.Auditor{Chain: s.chain, Client: s.client, Sources: provenlog.Sources{Locations: []string{holed}}, Dir: t.TempDir(), Workers: 2}
 		o := s.options(second, ledgers)
 		o.Ruling.GiveUp.Entries = []stitch.Span{lost}
 		_, err := recovery.Run(t.Context(), o)
-		if refusal, ok := errors.AsType[*audit.Refusal](err); !ok || refusal.Cause != audit.MissingEntries || !strings.Contains(refusal.WayOn, "--certificate") {
+		if refusal, ok := errors.AsType[*findings.Refusal](err); !ok || refusal.Cause != findings.MissingEntries || !strings.Contains(refusal.WayOn, "--certificate") {
 			t.Fatalf("without the earlier quarantine, want a refusal that asks for it, got: %v", err)
 		}
 

@@ -14,7 +14,10 @@ import (
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay/worker/workertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -91,14 +94,14 @@ func (s *site) store(log [][]byte, witnessed bool) string {
 
 // sources returns the true log, a stale one, a rewritten one and one with an
 // unwitnessed tail, in any order.
-func (s *site) sources() audit.Sources {
+func (s *site) sources() provenlog.Sources {
 	log := s.whole()
 	extra, _ := s.draft()
 	rewritten := slices.Clone(log)
 	rewritten[pick(s.dice, s.logged)] = extra
 	dirs := []string{s.store(log, true), s.store(log[:1+s.IntN(len(log))], false), s.store(rewritten, false), s.store(append(log, extra), false)}
 	s.Shuffle(len(dirs), func(i, j int) { dirs[i], dirs[j] = dirs[j], dirs[i] })
-	return audit.Sources{Locations: dirs}
+	return provenlog.Sources{Locations: dirs}
 }
 
 func (s *site) same(what string, want, got facts) {
@@ -115,7 +118,7 @@ func (s *site) audit(a audit.Auditor) {
 	if lines := disagreement(want, q, found.Replay); len(lines) > 0 {
 		s.Fatalf("the audit of epoch %d:\n%s", len(s.Epochs), lines)
 	}
-	findings := must(audit.ReadFindings(a.Dir))
+	findings := must(findings.Read(a.Dir))
 	s.same("the findings", modelVerdictFacts(q), verdictFacts(findings.Verdicts()))
 	causes := q.Causes()
 	for _, c := range findings.Quarantine {
@@ -138,7 +141,7 @@ func (s *site) acceptableRuling() *audit.Draft {
 		})
 	}
 	draft := audit.DraftOf(r)
-	draft.Irregular = audit.Keep
+	draft.Irregular = findings.Keep
 	return &draft
 }
 
@@ -165,7 +168,7 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 	want, q := s.expected()
 	s.same("the certificate", modelVerdictFacts(q), verdictFacts(c.Quarantine))
 	s.checkRevived(listed, afterLoss, want.Atoms, unruled, q)
-	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, audit.SeedDir))))
+	file := must(os.Open(archive.StatePath(filepath.Join(o.Dir, workdir.SeedDir))))
 	defer file.Close()
 	got := must(state.ReadSnapshot(file))
 	s.same("the seed's state", modelFacts(want), stateFacts(got, want.Atoms))

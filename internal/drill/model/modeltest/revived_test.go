@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/drill/model"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/verdict"
 )
@@ -32,7 +32,7 @@ func (s *site) runReviving(o recovery.Options) (listed revival) {
 		s.check(err)
 		return listed
 	}
-	findings := must(audit.ReadFindings(o.Dir))
+	findings := must(findings.Read(o.Dir))
 	var proven []uint64
 	for _, c := range findings.Revived {
 		if c.Class == 0 {
@@ -68,8 +68,8 @@ func (s *site) runReviving(o recovery.Options) (listed revival) {
 }
 
 func refusedAsRevived(err error) bool {
-	refusal, ok := errors.AsType[*audit.Refusal](err)
-	return ok && refusal.Cause == audit.RevivedForgeries
+	refusal, ok := errors.AsType[*findings.Refusal](err)
+	return ok && refusal.Cause == findings.RevivedForgeries
 }
 
 // afterLoss returns the changes that follow both a lost entry and the latest recovery.

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"meridian.example/cadastre/entry"

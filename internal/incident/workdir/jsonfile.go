@@ -1,4 +1,4 @@
-package audit
+package workdir
 
 import (
 	"encoding/json"
@@ -12,8 +12,8 @@ import (
 	"meridian.example/cadastre/internal/durable"
 )
 
-// readJSON reads a small JSON file of an audit's directory. An absent one leaves value as it is.
-func readJSON(dir, name string, value any) error {
+// ReadJSON reads a small JSON file of an audit's directory. An absent one leaves value as it is.
+func ReadJSON(dir, name string, value any) error {
 	path := filepath.Join(dir, name)
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -31,13 +31,13 @@ func readJSON(dir, name string, value any) error {
 // updating orders the writers within a monitor. The directory's lock keeps other processes out.
 var updating sync.Mutex
 
-// updateJSON rewrites such a file. One that is damaged is begun again, and kept
+// UpdateJSON rewrites such a file. One that is damaged is begun again, and kept
 // under another name, since a person can still read it.
-func updateJSON[T any](dir, name string, update func(*T)) error {
+func UpdateJSON[T any](dir, name string, update func(*T)) error {
 	updating.Lock()
 	defer updating.Unlock()
 	value := new(T)
-	err := readJSON(dir, name, value)
+	err := ReadJSON(dir, name, value)
 	if _, unread := errors.AsType[*fs.PathError](err); unread {
 		return err
 	}

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"bytes"
@@ -9,6 +9,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/parallel"
 )
 
 // The findings' two long lists can take seconds to decode, and most questions need
@@ -55,7 +58,7 @@ func (l foldedList) find(index uint64) *Change {
 func (l foldedList) unfold() ([]Change, error) {
 	parts := make([][]Change, runtime.GOMAXPROCS(0))
 	errs := make([]error, len(parts))
-	inParts(len(l), len(parts), func(n, from, to int) {
+	parallel.InParts(len(l), len(parts), func(n, from, to int) {
 		part := bytes.TrimSuffix(l[l.next(from):l.next(to)], []byte(","))
 		errs[n] = json.Unmarshal(slices.Concat([]byte("["), part, []byte("]")), &parts[n])
 	})
@@ -82,10 +85,10 @@ func (f *Findings) fold(file []byte) []byte {
 	return file
 }
 
-// SkimFindings is ReadFindings for those who ask about a few changes, through
+// Skim is Read for those who ask about a few changes, through
 // Skipped, Where, All and Reviewed. Quarantine and Review may be nil until Unfold.
-func SkimFindings(dir string) (*Findings, error) {
-	path := filepath.Join(dir, FindingsFile)
+func Skim(dir string) (*Findings, error) {
+	path := filepath.Join(dir, workdir.FindingsFile)
 	b, err := readLong(path)
 	if err != nil {
 		return nil, fmt.Errorf("no findings: run cadastre audit with --dir %s first: %w", dir, err)
@@ -94,11 +97,11 @@ func SkimFindings(dir string) (*Findings, error) {
 	if err := json.Unmarshal(f.fold(b), f); err != nil {
 		return nil, fmt.Errorf("%s is damaged, so run the audit again: %w", path, err)
 	}
-	if f.Version != findingsVersion {
-		return nil, fmt.Errorf("%s is of version %d, and this release reads %d: run the audit again", path, f.Version, findingsVersion)
+	if f.Version != Version {
+		return nil, fmt.Errorf("%s is of version %d, and this release reads %d: run the audit again", path, f.Version, Version)
 	}
 	if f.UnlistedReview > 0 {
-		f.reviewPath = filepath.Join(dir, ReviewFile)
+		f.reviewPath = filepath.Join(dir, workdir.ReviewFile)
 	}
 	if err := f.readLedger(dir); err != nil || f.lines != nil {
 		return f, err
@@ -106,16 +109,16 @@ func SkimFindings(dir string) (*Findings, error) {
 	return f, f.Unfold()
 }
 
-// ReadFindings reads what the last audit or recovery in dir found.
-func ReadFindings(dir string) (*Findings, error) {
-	f, err := SkimFindings(dir)
+// Read reads what the last audit or recovery in dir found.
+func Read(dir string) (*Findings, error) {
+	f, err := Skim(dir)
 	if err != nil {
 		return nil, err
 	}
 	return f, f.Unfold()
 }
 
-// Unfold decodes what SkimFindings left.
+// Unfold decodes what Skim left.
 func (f *Findings) Unfold() error {
 	if f.lines != nil && f.foldedQuarantine != nil {
 		// If the two files disagree, the JSON alone decides, or says what is wrong with it.
@@ -135,14 +138,14 @@ func unfoldInto(list *[]Change, folded *foldedList) error {
 	}
 	changes, err := folded.unfold()
 	if err != nil {
-		return fmt.Errorf("%s is damaged, so run the audit again: %w", FindingsFile, err)
+		return fmt.Errorf("%s is damaged, so run the audit again: %w", workdir.FindingsFile, err)
 	}
 	*list, *folded = changes, nil
 	return nil
 }
 
 func findIn(list []Change, folded foldedList, index uint64) *Change {
-	if i, found := slices.BinarySearchFunc(list, Change{Index: index}, byIndex); found {
+	if i, found := slices.BinarySearchFunc(list, Change{Index: index}, ByIndex); found {
 		return &list[i]
 	}
 	if folded == nil {

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"bufio"
@@ -14,12 +14,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 )
-
-// ReviewFile, in an audit's directory, has every change to review if the findings leave
-// some out. Each line is the JSON of a Change, in order of index.
-const ReviewFile = "review.jsonl"
 
 // The findings list about so many of the registrar's actions, within so many bytes, and
 // as much again of what a stolen key approved.
@@ -39,7 +36,7 @@ func (i reviewItem) weight() int { return max(i.Size(), maxReviewBytes/maxReview
 
 func (i reviewItem) describe() Change {
 	a := i.Action()
-	c := describe(a.Index, a.Change, a.Signers)
+	c := Describe(a.Index, a.Change, a.Signers)
 	c.Unsigned, c.StolenApproval = nil, i.stolen
 	return c
 }
@@ -111,7 +108,7 @@ func (f *Findings) listReview(r *replay.Result) {
 }
 
 func (f *Findings) writeReview(dir string) error {
-	path := filepath.Join(dir, ReviewFile)
+	path := filepath.Join(dir, workdir.ReviewFile)
 	if f.UnlistedReview == 0 {
 		return durable.Remove(path)
 	}

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"fmt"
@@ -8,12 +8,15 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
 // Describe says in a line how far the source can be believed.
-func (s SourceFinding) Describe() string {
+func (s Source) Describe() string {
 	var text string
 	switch {
 	case s.Error != "":
@@ -52,7 +55,7 @@ func (s SourceFinding) Describe() string {
 	return s.Name + ": " + text
 }
 
-func describePeriod(p Period) string {
+func describePeriod(p dating.Period) string {
 	var parts []string
 	if !p.After.IsZero() {
 		parts = append(parts, "after "+p.After.Format(time.RFC3339))
@@ -91,7 +94,7 @@ func (f *Findings) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Witnesses:   %d within the head, quorum %d; %d other checkpoints reported; %d cosigners silent\n",
 		len(f.Witnesses.Within), f.Witnesses.Quorum, len(f.Witnesses.Outside), len(f.Witnesses.Silent))
 	if f.AtRisk != nil {
-		fmt.Fprintf(w, "CUT:         %s\n", describeRisk(*f.AtRisk))
+		fmt.Fprintf(w, "CUT:         %s\n", DescribeRisk(*f.AtRisk))
 	}
 	if f.Unproven > 0 {
 		fmt.Fprintf(w, "Tail:        the last %d entries are kept, but UNPROVEN: so few witnesses report them that all of those may be lying\n", f.Unproven)
@@ -189,6 +192,30 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	}
 	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.Reviewable)
 	if f.UnlistedReview > 0 {
-		fmt.Fprintf(w, "             the findings leave out %d of them; the file %s has them all\n", f.UnlistedReview, ReviewFile)
+		fmt.Fprintf(w, "             the findings leave out %d of them; the file %s has them all\n", f.UnlistedReview, workdir.ReviewFile)
 	}
+}
+
+// FirstFew lists the first few of many things.
+func FirstFew(all []string) string {
+	const shown = 8
+	if len(all) <= shown {
+		return strings.Join(all, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(all[:shown], ", "), len(all)-shown)
+}
+
+func FirstFewSpans(spans []stitch.Span) string {
+	var all []string
+	for _, s := range spans {
+		all = append(all, s.String())
+	}
+	return FirstFew(all)
+}
+
+func DescribeRisk(risk stitch.Span) string {
+	if risk.Len() == 0 {
+		return fmt.Sprintf("whatever lies outside it is given up, though the witnesses' answers show nothing saved from entry %d on", risk.First)
+	}
+	return fmt.Sprintf("%s may have been saved, and may be lost", risk)
 }

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"bufio"
@@ -10,13 +10,11 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 )
 
-// VerdictsFile, in an audit's directory, has every verdict if there are more than
-// fewVerdicts, or the findings leave some out. Its header ends with the quarantine root.
 const (
-	VerdictsFile   = "verdicts"
 	verdictsHeader = "cadastre audit verdicts 2 %s\n"
 	fewVerdicts    = 10_000
 	// rootlessHeader is that of release 0.3.0.
@@ -24,7 +22,7 @@ const (
 )
 
 func (f *Findings) writeLedger(dir string) error {
-	path := filepath.Join(dir, VerdictsFile)
+	path := filepath.Join(dir, workdir.VerdictsFile)
 	if f.ledger == nil && f.lines != nil {
 		return nil // these findings were read from dir, and its file is theirs
 	}
@@ -41,12 +39,12 @@ func (f *Findings) writeLedger(dir string) error {
 
 // readLedger opens VerdictsFile. Findings that list every verdict can do without it.
 func (f *Findings) readLedger(dir string) error {
-	file, err := os.Open(filepath.Join(dir, VerdictsFile))
+	file, err := os.Open(filepath.Join(dir, workdir.VerdictsFile))
 	if err == nil {
 		f.lines, err = openLedger(file, f.QuarantineRoot, dir)
 	}
 	if err != nil && f.Unlisted > 0 {
-		return fmt.Errorf("the findings in %s need its file %q, so run the audit again: %w", dir, VerdictsFile, err)
+		return fmt.Errorf("the findings in %s need its file %q, so run the audit again: %w", dir, workdir.VerdictsFile, err)
 	}
 	return nil
 }

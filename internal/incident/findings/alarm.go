@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -33,7 +34,7 @@ type Alarm struct {
 	Change *Change `json:"change,omitempty"`
 }
 
-func newAlarm(kind string, index uint64, reason string) *Alarm {
+func NewAlarm(kind string, index uint64, reason string) *Alarm {
 	return &Alarm{Kind: kind, Index: index, Reason: reason, Time: time.Now().UTC()}
 }
 
@@ -47,13 +48,10 @@ func (*Alarm) ExitCode() int { return FoundStatus }
 // FoundStatus is the exit status of a monitor or an audit that found something wrong.
 const FoundStatus = 4
 
-// AlarmsFile, in an audit's directory, lists every alarm raised there, as JSON.
-const AlarmsFile = "alarms.json"
-
-// record adds the alarm to those in dir, unless it was raised before.
-func (a *Alarm) record(dir string, chain *trust.Chain) error {
+// Record adds the alarm to those in dir, unless it was raised before.
+func (a *Alarm) Record(dir string, chain *trust.Chain) error {
 	a.Epoch = max(a.Epoch, chain.Current().Number)
-	return updateJSON(dir, AlarmsFile, func(all *[]Alarm) {
+	return workdir.UpdateJSON(dir, workdir.AlarmsFile, func(all *[]Alarm) {
 		if !slices.ContainsFunc(*all, func(old Alarm) bool {
 			return old.Kind == a.Kind && old.Index == a.Index && !old.precedesRecovery(chain)
 		}) {
@@ -67,10 +65,10 @@ func (a *Alarm) precedesRecovery(chain *trust.Chain) bool {
 	return a.Epoch != 0 && latest != nil && a.Epoch < latest.Epoch
 }
 
-// readAlarms returns those raised in dir.
-func readAlarms(dir string, chain *trust.Chain) ([]Alarm, error) {
+// ReadAlarms returns those raised in dir.
+func ReadAlarms(dir string, chain *trust.Chain) ([]Alarm, error) {
 	var all []Alarm
-	err := readJSON(dir, AlarmsFile, &all)
+	err := workdir.ReadJSON(dir, workdir.AlarmsFile, &all)
 	for i := range all {
 		all[i].DealtWith = all[i].precedesRecovery(chain)
 	}
@@ -88,7 +86,7 @@ func (*Found) ExitCode() int { return FoundStatus }
 // Found returns the worst thing wrong that no recovery has dealt with, or nil.
 // Finding nothing in a closed epoch clears no registry, so that is an error too, though not a *Found.
 func (f *Findings) Found(chain *trust.Chain) error {
-	if alarm := f.alarmAmong(latestRecoverySize(chain), math.MaxUint64); alarm != nil {
+	if alarm := f.alarmAmong(LatestRecoverySize(chain), math.MaxUint64); alarm != nil {
 		return &Found{alarm.Reason}
 	}
 	for _, s := range f.Sources {
@@ -103,62 +101,46 @@ func (f *Findings) Found(chain *trust.Chain) error {
 	return nil
 }
 
-func forgeryAlarm(c Change) *Alarm {
-	alarm := newAlarm(AlarmForgery, c.Index, "the witnessed log holds "+c.Describe())
+func ForgeryAlarm(c Change) *Alarm {
+	alarm := NewAlarm(AlarmForgery, c.Index, "the witnessed log holds "+c.Describe())
 	alarm.Change = &c
 	return alarm
 }
 
-func irregularAlarm(c Change) *Alarm {
-	alarm := newAlarm(AlarmIrregular, c.Index, "the witnessed log holds an irregular change, "+c.describeIrregular())
+func IrregularAlarm(c Change) *Alarm {
+	alarm := NewAlarm(AlarmIrregular, c.Index, "the witnessed log holds an irregular change, "+c.describeIrregular())
 	alarm.Change = &c
 	return alarm
 }
 
-func wrongSealAlarm(index uint64) *Alarm {
+func WrongSealAlarm(index uint64) *Alarm {
 	reason := fmt.Sprintf("the seal at entry %d holds a state root that the log does not lead to, so lookups may be false", index)
-	return newAlarm(AlarmWrongSeal, index, reason)
+	return NewAlarm(AlarmWrongSeal, index, reason)
 }
 
-// latestRecoverySize is the size of the latest recovery's head, or 0.
-func latestRecoverySize(chain *trust.Chain) uint64 {
-	if r := history.LatestRecovery(chain, chain.Current().Number); r != nil {
-		return r.Head.Size
-	}
-	return 0
-}
-
-// alarm returns the first thing wrong that no recovery has dealt with, or nil. It goes by no change
+// FirstAlarm returns the first thing wrong that no recovery has dealt with, or nil. It goes by no change
 // after the first missing entry, since an honest one fails too without those that it relied on.
-func (f *Findings) alarm(chain *trust.Chain) *Alarm {
-	alarm := f.alarmAmong(latestRecoverySize(chain), f.FirstMissing())
+func (f *Findings) FirstAlarm(chain *trust.Chain) *Alarm {
+	alarm := f.alarmAmong(LatestRecoverySize(chain), f.FirstMissing())
 	if alarm != nil {
 		alarm.Epoch = chain.Current().Number
 	}
 	return alarm
 }
 
-// FirstMissing is the index of the first of the Missing entries. It is beyond any index if there is none.
-func (f *Findings) FirstMissing() uint64 {
-	if len(f.Missing) == 0 {
-		return math.MaxUint64
-	}
-	return f.Missing[0].First
-}
-
 // alarmAmong looks at the changes from index dealtWith up to end, and at the seals from dealtWith on.
 func (f *Findings) alarmAmong(dealtWith, end uint64) *Alarm {
 	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith && c.Index < end }); i >= 0 {
-		return forgeryAlarm(f.Quarantine[i])
+		return ForgeryAlarm(f.Quarantine[i])
 	}
 	if len(f.Irregular) > 0 && f.Irregular[0].Index < end {
-		return irregularAlarm(f.Irregular[0])
+		return IrregularAlarm(f.Irregular[0])
 	}
 	if index := f.FirstFalseSeal(dealtWith); index != 0 {
-		return wrongSealAlarm(index)
+		return WrongSealAlarm(index)
 	}
 	if f.WrongSeal {
-		return wrongSealAlarm(f.Head.Size - 1)
+		return WrongSealAlarm(f.Head.Size - 1)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"sort"
 	"strconv"
 
+	"meridian.example/cadastre/internal/parallel"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -41,7 +42,7 @@ func (l foldedList) seek(index uint64) int {
 // indexes lists those of all its changes.
 func (l foldedList) indexes() []uint64 {
 	parts := make([][]uint64, runtime.GOMAXPROCS(0))
-	inParts(len(l), len(parts), func(n, from, to int) {
+	parallel.InParts(len(l), len(parts), func(n, from, to int) {
 		for at := l.next(from); at < to; at = l.next(at + 1) {
 			parts[n] = append(parts[n], l.indexAt(at))
 		}
@@ -66,7 +67,7 @@ func addKeys(c *Change, object []byte) error {
 // describeAll is Skipped, on all cores, for ascending indexes that the lines have.
 func (f *Findings) describeAll(indexes []uint64) ([]Change, error) {
 	changes, errs := make([]Change, len(indexes)), make([]error, runtime.GOMAXPROCS(0))
-	inParts(len(indexes), len(errs), func(n, from, to int) {
+	parallel.InParts(len(indexes), len(errs), func(n, from, to int) {
 		find := f.lines.LineFinder()
 		list := f.foldedQuarantine
 		at := 0
@@ -76,11 +77,11 @@ func (f *Findings) describeAll(indexes []uint64) ([]Change, error) {
 				errs[n] = errors.New("it lists a change that has no verdict")
 				return
 			}
-			if place, listed := slices.BinarySearchFunc(f.Quarantine, Change{Index: line.Index}, byIndex); listed {
+			if place, listed := slices.BinarySearchFunc(f.Quarantine, Change{Index: line.Index}, ByIndex); listed {
 				changes[i] = f.Quarantine[place]
 				continue
 			}
-			changes[i] = describeLine(line)
+			changes[i] = DescribeLine(line)
 			if list.indexAt(at) < line.Index {
 				at += list[at:].seek(line.Index)
 			}
@@ -130,6 +131,6 @@ func readLong(path string) ([]byte, error) {
 		return nil, err
 	}
 	b, errs := make([]byte, size), make([]error, runtime.GOMAXPROCS(0))
-	inParts(len(b), len(errs), func(n, from, to int) { _, errs[n] = file.ReadAt(b[from:to], int64(from)) })
+	parallel.InParts(len(b), len(errs), func(n, from, to int) { _, errs[n] = file.ReadAt(b[from:to], int64(from)) })
 	return b, errors.Join(errs...)
 }

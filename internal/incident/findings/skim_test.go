@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"bytes"
@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/workdir"
 )
 
 func TestUsersTextCannotPassForTheMarksThatFindingsAreSkimmedBy(t *testing.T) {
 	hostile := quarantineMark + `1},` + reviewMark + afterReview[0] + afterReview[1] + "}]}\n}],"
 	f := &Findings{Holders: map[entry.HolderID]Holder{{1}: {Name: hostile}}}
-	f.Version, f.Registry = findingsVersion, hostile
+	f.Version, f.Registry = Version, hostile
 	for i := range uint64(100) {
 		f.Quarantine, f.Review = append(f.Quarantine, Change{Index: 3 * i, Says: hostile}), append(f.Review, Change{Index: 3*i + 1, Says: hostile})
 	}
@@ -23,7 +24,7 @@ func TestUsersTextCannotPassForTheMarksThatFindingsAreSkimmedBy(t *testing.T) {
 		if err := f.Write(dir); err != nil {
 			t.Fatal(err)
 		}
-		path := filepath.Join(dir, FindingsFile)
+		path := filepath.Join(dir, workdir.FindingsFile)
 		file, _ := os.ReadFile(path)
 		skimmed := new(Findings)
 		skimmed.fold(file)
@@ -40,7 +41,7 @@ func TestUsersTextCannotPassForTheMarksThatFindingsAreSkimmedBy(t *testing.T) {
 			if err := os.WriteFile(path, form, 0o644); err != nil {
 				t.Fatal(err)
 			}
-			if read, err := ReadFindings(dir); err != nil || !reflect.DeepEqual(read, f) {
+			if read, err := Read(dir); err != nil || !reflect.DeepEqual(read, f) {
 				t.Errorf("the findings read back differently: %v", err)
 			}
 		}

@@ -1,13 +1,13 @@
-package audit
+package findings
 
 import (
 	"maps"
 	"math"
 	"runtime"
 	"slices"
-	"sync"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/parallel"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -35,7 +35,7 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 	}
 	// Each core weighs a part of the ledger, and then chooses from it what the parts before leave room for.
 	parts := make([]partCounts, runtime.GOMAXPROCS(0))
-	inParts(ledger.Len(), len(parts), func(n, from, to int) {
+	parallel.InParts(ledger.Len(), len(parts), func(n, from, to int) {
 		p := partCounts{weights: map[verdictKind]int{}, classes: map[verdict.Class]int{}}
 		for line := range ledger.Between(from, to) {
 			p.weights[kindOf(line)] += weight(line)
@@ -55,7 +55,7 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 	}
 	limit := fairLimit(slices.Collect(maps.Values(weights)), verdict.MaxListed)
 	chosen := make([][]uint64, len(parts))
-	inParts(ledger.Len(), len(parts), func(n, from, to int) {
+	parallel.InParts(ledger.Len(), len(parts), func(n, from, to int) {
 		before := parts[n].weights
 		for line := range ledger.Between(from, to) {
 			k := kindOf(line)
@@ -71,10 +71,10 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 		f.ledger, f.lines = ledger, ledger
 	}
 	f.Quarantine = make([]Change, len(listed))
-	inParts(len(listed), len(parts), func(_, from, to int) {
+	parallel.InParts(len(listed), len(parts), func(_, from, to int) {
 		find := ledger.LineFinder()
 		for i := from; i < to; i++ {
-			f.Quarantine[i] = describeLine(find(listed[i]))
+			f.Quarantine[i] = DescribeLine(find(listed[i]))
 		}
 	})
 }
@@ -83,15 +83,6 @@ func (f *Findings) list(ledger *replay.Ledger, recovered uint64) {
 type partCounts struct {
 	weights map[verdictKind]int
 	classes map[verdict.Class]int
-}
-
-// inParts cuts count things into parts, and does them all at once.
-func inParts(count, parts int, do func(part, from, to int)) {
-	var wait sync.WaitGroup
-	for n := range parts {
-		wait.Go(func() { do(n, n*count/parts, (n+1)*count/parts) })
-	}
-	wait.Wait()
 }
 
 // fairLimit is the most that each of some demands may take, if they are to fit in room.

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"cmp"
@@ -11,8 +11,8 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// describe lays out a change, which is nil for an entry that is not one.
-func describe(index uint64, change *entry.Change, signers []sig.PublicKey) Change {
+// Describe lays out a change, which is nil for an entry that is not one.
+func Describe(index uint64, change *entry.Change, signers []sig.PublicKey) Change {
 	c := Change{Index: index, Signers: signers}
 	if change == nil {
 		return c
@@ -32,9 +32,9 @@ func (c *Change) place(change *entry.Change) {
 	}
 }
 
-func describeLine(line *replay.Line) Change {
+func DescribeLine(line *replay.Line) Change {
 	a := line.Action()
-	c := describe(a.Index, a.Change, a.Signers)
+	c := Describe(a.Index, a.Change, a.Signers)
 	c.ID = line.ID
 	c.Class = line.Class
 	c.Fault = line.Fault
@@ -44,9 +44,9 @@ func describeLine(line *replay.Line) Change {
 	return c
 }
 
-// addReplay fills in what the replay found. Unwitnessed must be set already.
+// AddReplay fills in what the replay found. Unwitnessed must be set already.
 // recovered is the size of the latest recovery's head.
-func (f *Findings) addReplay(r *replay.Result, recovered uint64) {
+func (f *Findings) AddReplay(r *replay.Result, recovered uint64) {
 	f.Replayed = true
 	f.Changes = r.Changes
 	f.HeadStateRoot = r.State.Root()
@@ -90,3 +90,5 @@ func (f *Findings) RootCauses() ([]*Change, map[uint64]int) {
 		return cmp.Or(cmp.Compare(dependents[b.Index], dependents[a.Index]), cmp.Compare(a.Index, b.Index))
 	}), dependents
 }
+
+func ByIndex(a, b Change) int { return cmp.Compare(a.Index, b.Index) }

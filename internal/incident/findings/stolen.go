@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"fmt"
@@ -20,7 +20,7 @@ func (f *Findings) addForged(r *replay.Result) {
 			continue
 		}
 		f.Forged++
-		if i, listed := slices.BinarySearchFunc(f.Quarantine, Change{Index: remark.Index}, byIndex); listed {
+		if i, listed := slices.BinarySearchFunc(f.Quarantine, Change{Index: remark.Index}, ByIndex); listed {
 			f.Quarantine[i].Forged = remark.Forged
 		}
 	}

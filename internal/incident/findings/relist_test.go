@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"context"
@@ -32,8 +32,8 @@ func TestChangesDescribedFromTheirLinesAreThoseThatWereWritten(t *testing.T) {
 		t.Fatal(err)
 	}
 	f := new(Findings)
-	f.Version, f.Classes = findingsVersion, map[verdict.Class]int{}
-	f.addReplay(result, 0)
+	f.Version, f.Classes = Version, map[verdict.Class]int{}
+	f.AddReplay(result, 0)
 	all := slices.Clone(f.Quarantine)
 	f.Quarantine, f.ledger, f.lines = nil, result.Ledger, result.Ledger
 	for i := range all {
@@ -53,7 +53,7 @@ func TestChangesDescribedFromTheirLinesAreThoseThatWereWritten(t *testing.T) {
 	}
 	dir := t.TempDir()
 	err = f.Write(dir)
-	skimmed, errSkimmed := SkimFindings(dir)
+	skimmed, errSkimmed := Skim(dir)
 	if err := errors.Join(err, errSkimmed); err != nil || skimmed.foldedQuarantine == nil {
 		t.Fatalf("the findings were not skimmed: %v", err)
 	}

@@ -1,8 +1,7 @@
-package audit
+package findings
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -11,58 +10,18 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
-// A testLog is changes that follow a founding.
-type testLog struct {
-	entries [][]byte
-	ruling  rules.Ruling
-}
-
-var registrarsKey = sig.KeyFromSeed([32]byte{1})
-
-func setupOf(key *sig.PrivateKey) entry.Setup {
-	return entry.Setup{TransferThreshold: 1, ManageThreshold: 1, Contacts: []entry.Contact{{Key: key.Public(), Roles: entry.AllRoles}}}
-}
-
-func (l *testLog) add(op entry.Op, keys ...*sig.PrivateKey) (index uint64, id entry.ID) {
-	index = uint64(len(l.entries))
-	change := &entry.Change{Stamp: entry.Stamp{Seen: index, Seq: 1}, Op: op}
-	for _, key := range keys {
-		change.Sign(key)
-	}
-	l.entries = append(l.entries, change.Bytes())
-	return index, change.ID()
-}
-
-func (l *testLog) enrol(handle string, key *sig.PrivateKey) entry.HolderID {
-	_, id := l.add(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, handle), Setup: setupOf(key)}, key, registrarsKey)
-	return id
-}
-
-func (l *testLog) replay(t *testing.T) *replay.Result {
-	t.Helper()
-	read := func(_ context.Context, first, count uint64) ([][]byte, error) { return l.entries[first:][:count], nil }
-	result, err := replay.Run(t.Context(), replay.Job{
-		Size: uint64(len(l.entries)), Epochs: []rules.Epoch{{Version: rules.Version, Pool: new(setupOf(registrarsKey))}},
-		NewReader: func() replay.Reader { return read }, Scratch: t.TempDir(), Pending: l.ruling,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return result
-}
-
 func findingsOf(result *replay.Result) *Findings {
 	f := new(Findings)
-	f.Version, f.Classes, f.Head.Size = findingsVersion, map[verdict.Class]int{}, result.Size
-	f.addReplay(result, 0)
+	f.Version, f.Classes, f.Head.Size = Version, map[verdict.Class]int{}, result.Size
+	f.AddReplay(result, 0)
 	return f
 }
 
@@ -70,19 +29,19 @@ func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
 	testenv.Slow(t)
 	const room = 32 << 20
 	thief, block := sig.KeyFromSeed([32]byte{2}), number.Single(number.ASN, number.From64(64500))
-	var l testLog
-	l.add(&entry.AddNumbers{Range: block}, registrarsKey)
-	theft, _ := l.add(&entry.Transfer{From: entry.Pool, To: l.enrol("THIEF", thief), Range: block}, registrarsKey, thief)
+	var l incidenttest.Log
+	l.Add(&entry.AddNumbers{Range: block}, incidenttest.RegistrarsKey)
+	theft, _ := l.Add(&entry.Transfer{From: entry.Pool, To: l.Enrol("THIEF", thief), Range: block}, incidenttest.RegistrarsKey, thief)
 	padding := entry.Fields{}.With("remarks", strings.Repeat("x", entry.MaxFieldValue))
 	for range 2 {
 		for range room/entry.MaxFieldValue + 100 {
-			l.add(&entry.SetFields{Holder: entry.Pool, Fields: padding}, registrarsKey)
+			l.Add(&entry.SetFields{Holder: entry.Pool, Fields: padding}, incidenttest.RegistrarsKey)
 		}
-		dir, last := t.TempDir(), uint64(len(l.entries)-1)
-		if err := findingsOf(l.replay(t)).Write(dir); err != nil {
+		dir, last := t.TempDir(), uint64(len(l.Entries)-1)
+		if err := findingsOf(l.Replay(t)).Write(dir); err != nil {
 			t.Fatal(err)
 		}
-		f, err := ReadFindings(dir)
+		f, err := Read(dir)
 		if err != nil {
 			t.Fatal(err)
 		}

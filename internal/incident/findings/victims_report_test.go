@@ -1,20 +1,20 @@
-package audit_test
+package findings_test
 
 import (
 	"slices"
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestAFloodOfLikeForgeriesHidesNoVictim(t *testing.T) {
 	dir := t.TempDir()
-	if err := audit.FloodedFindings(t).Write(dir); err != nil {
+	if err := findings.FloodedFindings(t).Write(dir); err != nil {
 		t.Fatal(err)
 	}
-	f, err := audit.ReadFindings(dir)
+	f, err := findings.Read(dir)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,8 @@
-package audit
+// Package findings is the result of an audit as data: its types, its files and its text.
+//
+// The other packages of an audit each fill in their part of one Findings. Those who only ask
+// about an incident need nothing but Read or Skim. docs/findings.md describes each key.
+package findings
 
 import (
 	"cmp"
@@ -9,11 +13,15 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -21,10 +29,7 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// FindingsFile is the name of the findings in an audit's directory.
-const FindingsFile = "findings.json"
-
-const findingsVersion = 1
+const Version = 1
 
 // Findings are all that an audit learned. docs/findings.md describes each key.
 type Findings struct {
@@ -62,8 +67,8 @@ type Findings struct {
 	// verdicts from that entry on may be theirs, of which no holder has been told.
 	UntoldFrom *uint64 `json:"untold_from,omitempty"`
 	// Calendar dates the head's entries. Trust is the trust file that the audit went by.
-	Calendar Calendar `json:"calendar,omitempty"`
-	Trust    string   `json:"trust,omitempty"`
+	Calendar dating.Calendar `json:"calendar,omitempty"`
+	Trust    string          `json:"trust,omitempty"`
 
 	// Locations are the sources again, by absolute path or URL, and Lost is what
 	// earlier recoveries gave up. OpenLog needs both.
@@ -106,9 +111,9 @@ type Summary struct {
 	// InDoubt is how many of the head's last entries no quorum of witnesses is shown to have signed.
 	InDoubt uint64 `json:"in_doubt,omitempty"`
 	// Unproven is how many of the head's last entries only liars may have reported.
-	Unproven  uint64          `json:"unproven,omitempty"`
-	Witnesses Witnesses       `json:"witnesses"`
-	Sources   []SourceFinding `json:"sources"`
+	Unproven  uint64    `json:"unproven,omitempty"`
+	Witnesses Witnesses `json:"witnesses"`
+	Sources   []Source  `json:"sources"`
 	// AtRisk is set if the head is a cut. Entries at these indexes may have been saved, and may be lost.
 	AtRisk *stitch.Span `json:"at_risk,omitempty"`
 	// Missing is the witnessed entries that are in no source, other than those
@@ -188,8 +193,8 @@ type Witnesses struct {
 	Silent map[string]string `json:"silent,omitempty"`
 }
 
-// A SourceFinding says how far one source can be believed.
-type SourceFinding struct {
+// A Source says how far one source can be believed.
+type Source struct {
 	Name string `json:"name"`
 	// Error is why it could not be opened.
 	Error string `json:"error,omitempty"`
@@ -211,7 +216,7 @@ type SourceFinding struct {
 	// LastAgreed is the newest checkpoint that witnesses retain and it shares.
 	LastAgreed *checkpoint.Tree `json:"last_agreed,omitempty"`
 	// When is when the witnesses' history passed Agreed.
-	When Period `json:"when,omitzero"`
+	When dating.Period `json:"when,omitzero"`
 	// Damaged lists the chunks, among those read, that were not as its hashes claim.
 	Damaged []stitch.Span `json:"damaged,omitempty"`
 	// Unread is why some of it could not be read. Nothing is said of that part.
@@ -258,7 +263,7 @@ type Change struct {
 	// Earlier says that an earlier recovery has set it aside already.
 	Earlier bool `json:"earlier,omitempty"`
 	// When is given for the first and last new root causes, and those with the most dependents.
-	When Period `json:"when,omitzero"`
+	When dating.Period `json:"when,omitzero"`
 	// Sources are those that hold an unwitnessed change.
 	Sources []string `json:"sources,omitempty"`
 
@@ -320,8 +325,30 @@ func (f *Findings) Write(dir string) error {
 		*Findings
 		Quarantine any `json:"quarantine,omitempty"`
 	}{Findings: f}
-	err := durable.StreamUncached(filepath.Join(dir, FindingsFile), 0o644, func(w io.Writer) error {
+	err := durable.StreamUncached(filepath.Join(dir, workdir.FindingsFile), 0o644, func(w io.Writer) error {
 		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), lists())
 	})
 	return cmp.Or(lists(), err, f.noteIrregular(dir))
 }
+
+// NoteUntold sets UntoldFrom as the notices of the recovery that follows chain will have it.
+// Its record needs only the epoch, the head and the answers.
+func (f *Findings) NoteUntold(chain *trust.Chain, record *trust.Record) {
+	if end, overtakes := notice.Overtakes(chain, record); overtakes {
+		f.UntoldFrom = &end
+	}
+}
+
+// Inputs are what an audit was given besides its sources, its trust file and its ruling.
+// The findings keep them, so that another ruling is tried on the same evidence.
+type Inputs struct {
+	SkipMirrors []string `json:"skip_mirrors,omitempty"`
+	// Receipts are whole, since they can change the head.
+	Receipts []string `json:"receipts,omitempty"`
+	// Certificates are absolute paths.
+	Certificates []string `json:"certificates,omitempty"`
+	Irregular    Decision `json:"irregular,omitempty"`
+}
+
+// Key names the document to a store.
+func (doc Document) Key() document.Key { return document.Key{Index: doc.Index, Hash: doc.Hash} }

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"math"
@@ -48,9 +48,9 @@ type sale struct {
 // not take long, so past that the seller is taken to have held the numbers.
 const mostRead = 64
 
-// addHarms finds the victims in the whole ledger, since a flood can crowd any verdict out of Quarantine.
+// AddHarms finds the victims in the whole ledger, since a flood can crowd any verdict out of Quarantine.
 // certified is the earlier quarantine, or nil, and recovered is the size of its head. read gives the log's entries.
-func (f *Findings) addHarms(r *replay.Result, certified *verdict.Store, recovered uint64, read func(uint64) []byte) {
+func (f *Findings) AddHarms(r *replay.Result, certified *verdict.Store, recovered uint64, read func(uint64) []byte) {
 	h := harms{state: r.State, place: map[entry.HolderID]int{}, received: map[entry.HolderID]bool{}, moved: map[entry.HolderID][]sale{}}
 	earlier := certified.Finder()
 	var decoder entry.Decoder

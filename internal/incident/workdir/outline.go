@@ -1,4 +1,4 @@
-package audit
+package workdir
 
 import (
 	"bufio"
@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/state"
 )
 
@@ -19,9 +20,9 @@ const (
 	outlineHeader = "cadastre audit outline 1 %s\n"
 )
 
-// writeOutline only logs a failure, since the progress can stand in.
-func (a *Auditor) writeOutline(whole *state.State) {
-	err := durable.Stream(filepath.Join(a.Dir, outlineFile), 0o644, func(w io.Writer) error {
+// WriteOutline only logs a failure, since the progress can stand in.
+func WriteOutline(dir string, whole *state.State, log *progress.Log) {
+	err := durable.Stream(filepath.Join(dir, outlineFile), 0o644, func(w io.Writer) error {
 		outline, err := whole.WithoutRecords()
 		if err != nil {
 			return err
@@ -32,7 +33,7 @@ func (a *Auditor) writeOutline(whole *state.State) {
 		return outline.WriteSnapshot(w)
 	})
 	if err != nil {
-		a.Log.Printf("explain will take longer, since %s could not be kept: %v", outlineFile, err)
+		log.Printf("explain will take longer, since %s could not be kept: %v", outlineFile, err)
 	}
 }
 

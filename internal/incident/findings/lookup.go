@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"iter"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/parallel"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -18,7 +19,7 @@ func (f *Findings) Skipped(index uint64) *Change {
 		return c
 	}
 	if line := f.lines.LineFinder()(index); line != nil {
-		return new(describeLine(line))
+		return new(DescribeLine(line))
 	}
 	return nil
 }
@@ -54,7 +55,7 @@ func (f *Findings) where(match func(*Change) bool, parse bool) iter.Seq[*Change]
 
 func (f *Findings) indexesWhere(match func(*Change) bool, parse bool) []uint64 {
 	parts := make([][]uint64, runtime.GOMAXPROCS(0))
-	inParts(f.Quarantined, len(parts), func(n, from, to int) {
+	parallel.InParts(f.Quarantined, len(parts), func(n, from, to int) {
 		var c Change
 		var decoder entry.Decoder
 		var change entry.Change

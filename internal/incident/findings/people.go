@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"slices"
@@ -23,9 +23,9 @@ func (f *Findings) Chain() *trust.Chain {
 	return chain
 }
 
-// addPeople adds what people ask first: which verdicts are new, whose the keys
+// AddPeople adds what people ask first: which verdicts are new, whose the keys
 // are, and who is left without one. certified is the earlier quarantine, or nil.
-func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verdict.Store) {
+func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verdict.Store) {
 	f.Owners = map[sig.PublicKey]entry.HolderID{}
 	for _, e := range chain.Epochs() {
 		for _, c := range e.Record.Pool.Contacts {
@@ -43,7 +43,7 @@ func (f *Findings) addPeople(chain *trust.Chain, s *state.State, certified *verd
 	}
 	concerned := map[entry.HolderID]bool{}
 	earlier := certified.Finder()
-	recovered := latestRecoverySize(chain)
+	recovered := LatestRecoverySize(chain)
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
 		if c.Index < recovered {

@@ -1,0 +1,108 @@
+package findings
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+)
+
+// A Decision is what the trustees do with irregular changes. The empty one is none.
+type Decision string
+
+// The decisions. Void, for all at once, takes only those that no honest leader could have logged.
+const (
+	Keep Decision = "keep"
+	Void Decision = "void"
+)
+
+// Check refuses any other word.
+func (d Decision) Check() error {
+	if d != "" && d != Keep && d != Void {
+		return fmt.Errorf("%.40q is no decision on irregular changes: say keep or void", string(d))
+	}
+	return nil
+}
+
+// An irregular change is valid, so a replay applies it, but the leader should have
+// refused it (rules/irregular.go). This file lists those since the latest recovery,
+// and decide.go carries out what the trustees decide about them.
+
+// Irregulars counts the irregular changes since the latest recovery.
+type Irregulars struct {
+	Found int                        `json:"found"`
+	Kinds map[rules.Irregularity]int `json:"kinds,omitempty"`
+	// Each one found is voided, kept or undecided.
+	Voided    int `json:"voided"`
+	Kept      int `json:"kept"`
+	Undecided int `json:"undecided"`
+	// Doubtful counts the undecided ones that an honest leader may have logged.
+	Doubtful int `json:"doubtful"`
+	// Undated counts the transfers that may have lapsed, and that too few witnesses dated.
+	Undated int `json:"undated,omitempty"`
+}
+
+// DescribeRemark lays out the change that a remark is about.
+func DescribeRemark(remark *replay.Remark) Change {
+	a := remark.Action()
+	c := Describe(a.Index, a.Change, a.Signers)
+	c.Unsigned = nil
+	return c
+}
+
+// describeIrregular says in a line what an irregular change is.
+func (c *Change) describeIrregular() string {
+	return fmt.Sprintf("entry %d, %s: %s: %s", c.Index, c.Irregular, c.Says, c.Irregular.Meaning())
+}
+
+func (f *Findings) writeIrregular(w io.Writer) {
+	n := f.Irregulars
+	if n.Undated > 0 {
+		fmt.Fprintf(w, "WARNING:     too few witnesses answered to tell whether %d transfers had lapsed\n", n.Undated)
+	}
+	if n.Found == 0 {
+		return
+	}
+	fmt.Fprintf(w, "IRREGULAR:   %d valid changes that the leader should have refused", n.Found)
+	for _, kind := range slices.Sorted(maps.Keys(n.Kinds)) {
+		fmt.Fprintf(w, "; %d %s", n.Kinds[kind], kind)
+	}
+	fmt.Fprintf(w, "\n             %d voided, %d kept, %d undecided\n", n.Voided, n.Kept, n.Undecided)
+	const shown = 5
+	for i := range f.Irregular[:min(len(f.Irregular), shown)] {
+		fmt.Fprintf(w, "             %s\n", f.Irregular[i].describeIrregular())
+	}
+	if n.Undecided > 0 {
+		fmt.Fprintln(w, "             a recovery needs --irregular keep or --irregular void, or a ruling on each")
+	}
+}
+
+type lastIrregular struct {
+	Index uint64 `json:"index"`
+}
+
+func (f *Findings) noteIrregular(dir string) error {
+	if len(f.Irregular) == 0 {
+		return nil
+	}
+	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) { last.Index = f.Irregular[len(f.Irregular)-1].Index })
+}
+
+// KnowsOfIrregular reports whether an audit or a monitor in dir has met an irregular
+// change that no recovery has dealt with.
+func KnowsOfIrregular(dir string, chain *trust.Chain) bool {
+	var last lastIrregular
+	alarms, err := ReadAlarms(dir, chain)
+	if workdir.ReadJSON(dir, workdir.IrregularFile, &last) != nil || err != nil {
+		return true // an audit finds out
+	}
+	since := max(LatestRecoverySize(chain), 1) // index 0 means that none was found
+	return last.Index >= since || slices.ContainsFunc(alarms, func(alarm Alarm) bool {
+		return alarm.Kind == AlarmIrregular && alarm.Index >= since && !alarm.DealtWith
+	})
+}

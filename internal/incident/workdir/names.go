@@ -1,0 +1,53 @@
+// Package workdir names the files in an audit's directory, and reads and writes the small ones.
+// What only a recovery adds there, such as its record and its certificate, is named in package recovery.
+package workdir
+
+import (
+	"fmt"
+	"path/filepath"
+)
+
+// FindingsFile is the name of the findings in an audit's directory.
+const FindingsFile = "findings.json"
+
+// VerdictsFile, in an audit's directory, has every verdict if there are
+// many, or the findings leave some out. Its header ends with the quarantine root.
+const VerdictsFile = "verdicts"
+
+// ReviewFile, in an audit's directory, has every change to review if the findings leave
+// some out. Each line is the JSON of a change, in order of index.
+const ReviewFile = "review.jsonl"
+
+// AlarmsFile, in an audit's directory, lists every alarm raised there, as JSON.
+const AlarmsFile = "alarms.json"
+
+// IrregularFile, in an audit's directory, has the index of the last irregular change
+// that an audit there found. A recovery reads it sooner than it could the findings.
+const IrregularFile = "irregular.json"
+
+// SealsFile, in an audit's directory, holds what is known of the seals, as JSON.
+const SealsFile = "seals.json"
+
+// TriedFile names the last ruling that an audit found usable, so that a recovery need not try it again before its fence.
+const TriedFile = "ruling-tried.json"
+
+// ProgressFile, in an audit's directory, is a header line, a line of JSON with its
+// checksum, and a saved replay. It is believed, so an audit's directory must be on a clean machine.
+const ProgressFile = "progress"
+
+// ProgressBeforeLoss is the folder of dir that keeps an epoch's progress, before one is saved that lacks some entries.
+func ProgressBeforeLoss(dir string, epoch uint64) string {
+	return filepath.Join(dir, fmt.Sprint("before-loss-", epoch))
+}
+
+// DatesDir is where, in its directory, an audit keeps the witnesses' snapshots and the dates of rulings.
+const DatesDir = "dates"
+
+// RepairsDir is where, in its directory, an audit keeps the chunks that it had to stitch.
+const RepairsDir = "stitched"
+
+// SeedDir is where a recovery leaves its seed, within its directory.
+const SeedDir = "seed"
+
+// OpenRoundDir is where a recovery of a release up to 0.7.0 kept the entries that only replicas had.
+const OpenRoundDir = "open-round"
