@@ -23,6 +23,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
@@ -99,10 +100,11 @@ type Result struct {
 	// Log is what the replay read.
 	Log *provenlog.Log
 
+	// Documents is nil if the audit was refused before its replay.
+	Documents *documents.Check
 	// job is what gave Replay.
 	job       replay.Job
 	saved     *saved
-	documents *documentCheck
 	witnesses *snapshots.Set
 	// undecided is Replay as it was before any irregular change was voided.
 	undecided *replay.Result

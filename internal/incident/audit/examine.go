@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -88,8 +89,8 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		adopted = drafted.Adopted
 	}
 	read := provenlog.NewLog(tree, provenlog.Lost(records...))
-	docs := newDocumentCheck(s.Copies, agreed, tree.Size())
-	defer docs.wait()
+	docs := documents.NewCheck(s.Copies, agreed, tree.Size())
+	defer docs.Wait()
 	if a.Scan {
 		read.ScanTo = agreed()
 	}
@@ -133,8 +134,8 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if err != nil {
 		return nil, err
 	}
-	docs.flush()
-	erased := erasedBy(tree, r.Replay.Erasures)
+	docs.Flush()
+	erased := documents.ErasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
 	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
@@ -183,10 +184,10 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 	return a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
 }
 
-func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documentCheck) (err error) {
+func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documents.Check) (err error) {
 	job.Stored = read.Stored()
 	job.NewReader = read.NewReader
-	job.Documents = docs.chunk
+	job.Documents = docs.Chunk
 	job.Workers = a.Workers
 	job.Building = a.Building
 	if earlier != nil {
@@ -194,10 +195,10 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 		r.Findings.Trial = a.isTrial(earlier)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
-		if (a.sealsBehind != nil || a.NoSeals || r.Findings.Trial) && earlier.Tally.covers(docs.tally.Directories) {
-			docs.resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
+		if (a.sealsBehind != nil || a.NoSeals || r.Findings.Trial) && docs.CanResume(earlier.Tally) {
+			docs.Resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
 		} else {
-			docs.checkAgain(earlier.Tree.Size)
+			docs.CheckAgain(earlier.Tree.Size)
 		}
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
@@ -269,13 +270,13 @@ func (a *Auditor) resume(tree *stitch.Tree) *saved {
 }
 
 // conclude gathers what the replay and the checks beside it found.
-func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documentCheck, erased []findings.Document, found knownUnwitnessed) {
+func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documents.Check, erased []findings.Document, found knownUnwitnessed) {
 	f := r.Findings
 	r.Holes = read.NewHoles()
 	r.Repaired = read.Repaired()
 	f.Missing = provenlog.SpansOf(r.Holes)
 	f.AddReplay(r.Replay, findings.LatestRecoverySize(chain))
-	docs.report(f, erased)
+	docs.Report(f, erased)
 	for i := range f.Sources {
 		src := &f.Sources[i]
 		src.Used = read.Used(i)
@@ -287,8 +288,8 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
 	}
 	f.Sources = append(f.Sources, unusable(r.Copies)...)
-	checked, tally := docs.progress()
-	r.documents = docs
+	checked, tally := docs.Progress()
+	r.Documents = docs
 	r.saved = &saved{
 		Registry:    chain.ID(),
 		Tree:        f.Head,

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -26,7 +27,7 @@ type saved struct {
 	Registry    entry.Hash         `json:"registry"`
 	Tree        checkpoint.Tree    `json:"tree"`
 	Documents   findings.Documents `json:"documents"`
-	Tally       documentTally      `json:"tally"`
+	Tally       documents.Tally    `json:"tally"`
 	Unwitnessed knownUnwitnessed   `json:"strays"`
 	// Draft is the digest of the draft ruling.
 	Draft entry.Hash `json:"draft,omitzero"`

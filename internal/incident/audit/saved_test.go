@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
@@ -40,5 +42,12 @@ func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
 		if _, err := readHeader(bufio.NewReader(bytes.NewReader(damaged))); err == nil {
 			t.Fatalf("it believed %s", damaged)
 		}
+	}
+}
+
+func TestProgressThatForgotAMissingDocumentIsSetAside(t *testing.T) {
+	forgetful := saved{Registry: entry.Hash{1}, Tally: documents.Tally{MoreMissing: 1}}
+	if err := forgetful.fits(entry.Hash{2}, nil); err == nil || !strings.Contains(err.Error(), "documents") {
+		t.Errorf("progress of release 0.3.0 that forgot a missing document is not set aside for that: %v", err)
 	}
 }

@@ -54,7 +54,7 @@ func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result)
 	}
 	ctx, cancel := context.WithTimeout(ctx, hastyTime)
 	defer cancel()
-	seed.Documents = result.FetchRestored(ctx, hastyDocuments, true)
+	seed.Documents = result.Documents.FetchRestored(ctx, result.Findings, hastyDocuments, true)
 }
 
 // unsavedDocuments fetches those of the head's last entries, if a node that was given as a source has entries which no
@@ -124,7 +124,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	r.Log.Printf("replicas can start from %s now", r.path(workdir.SeedDir))
 	if f.DocumentsPending {
 		r.Log.Printf("checking the remaining documents")
-		if result.DocumentsAreHeavy() {
+		if result.Documents.IsHeavy() {
 			yieldToReplicas(ctx, r.Record.Config.Replicas)
 		}
 		if err := result.FinishDocuments(ctx); err != nil {
@@ -138,7 +138,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 			return err
 		}
 	}
-	restored := result.FetchRestored(ctx, maxSeedDocuments, false)
+	restored := result.Documents.FetchRestored(ctx, result.Findings, maxSeedDocuments, false)
 	if err := errors.Join(ctx.Err(), r.addToSeed(restored)); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package audit
+package documents
 
 import (
 	"cmp"
@@ -13,8 +13,8 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// progress returns what to save, so that the next run does what this one has not.
-func (d *documentCheck) progress() (findings.Documents, documentTally) {
+// Progress returns what to save, so that the next run does what this one has not.
+func (d *Check) Progress() (findings.Documents, Tally) {
 	docs, tally := d.found, d.tally
 	docs.Missing, tally.Again = slices.Clip(docs.Missing), slices.Clip(tally.Again)
 	for _, w := range d.putOff {
@@ -32,7 +32,7 @@ func (d *documentCheck) progress() (findings.Documents, documentTally) {
 
 // settle returns the results less what was validly erased, which nobody should
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
-func (d *documentCheck) settle(erased []findings.Document) (findings.Documents, documentTally) {
+func (d *Check) settle(erased []findings.Document) (findings.Documents, Tally) {
 	docs, tally := d.found, d.tally
 	docs.Checked += d.overflowChecked
 	tally.Restored += d.overflow.Restored
@@ -72,9 +72,9 @@ func (d *documentCheck) settle(erased []findings.Document) (findings.Documents, 
 	return docs, tally
 }
 
-// report puts the results so far in the findings.
-func (d *documentCheck) report(f *findings.Findings, erased []findings.Document) {
-	var tally documentTally
+// Report puts the results so far in the findings.
+func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
+	var tally Tally
 	f.Documents, tally = d.settle(erased)
 	f.DocumentsRestored = tally.Restored
 	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
@@ -89,9 +89,9 @@ func (d *documentCheck) report(f *findings.Findings, erased []findings.Document)
 
 func byKey(a, b findings.Document) int { return document.Compare(a.Key(), b.Key()) }
 
-// erasedBy returns the documents that valid erasures remove. Whether one may
+// ErasedBy returns the documents that valid erasures remove. Whether one may
 // depends on the change that brought the document, so that is read again.
-func erasedBy(tree *stitch.Tree, marks []rules.Mark) []findings.Document {
+func ErasedBy(tree *stitch.Tree, marks []rules.Mark) []findings.Document {
 	marks = slices.SortedFunc(slices.Values(marks), func(a, b rules.Mark) int { return cmp.Compare(a.Index, b.Index) })
 	var mu sync.Mutex
 	var erased []findings.Document

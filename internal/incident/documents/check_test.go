@@ -1,12 +1,10 @@
-package audit
+package documents
 
 import (
 	"context"
 	"slices"
-	"strings"
 	"testing"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
@@ -14,12 +12,12 @@ import (
 )
 
 // lacking is a check that found none of n documents, those of changes 0 to n-1.
-func lacking(n int) *documentCheck {
+func lacking(n int) *Check {
 	keys := make([]document.Key, n)
 	for i := range keys {
 		keys[i].Index = uint64(i)
 	}
-	d := newDocumentCheck(new(provenlog.Copies), nil, uint64(n))
+	d := NewCheck(new(provenlog.Copies), nil, uint64(n))
 	d.check(context.Background(), &wanted{span: d.fresh, keys: keys}, false)
 	return d
 }
@@ -39,34 +37,30 @@ func TestErasedDocumentsAreNotMissingHoweverLongTheList(t *testing.T) {
 }
 
 func TestADocumentOnceMissedIsAlwaysLookedForAgain(t *testing.T) {
-	docs, tally := lacking(maxDocuments + 1).progress()
+	docs, tally := lacking(maxDocuments + 1).Progress()
 	// The second run stops before it has looked, and the third must still do so.
 	for run := 2; run <= 3; run++ {
-		d := newDocumentCheck(new(provenlog.Copies), nil, maxDocuments+1)
-		d.resume(docs, tally, maxDocuments+1)
+		d := NewCheck(new(provenlog.Copies), nil, maxDocuments+1)
+		d.Resume(docs, tally, maxDocuments+1)
 		if len(d.putOff) != 1 || len(d.putOff[0].keys) != maxDocuments+1 || d.found.Checked != 0 {
 			t.Fatalf("run %d does not look for all %d again", run, maxDocuments+1)
 		}
-		docs, tally = d.progress()
-	}
-	forgetful := saved{Registry: entry.Hash{1}, Tally: documentTally{MoreMissing: 1}}
-	if err := forgetful.fits(entry.Hash{2}, nil); err == nil || !strings.Contains(err.Error(), "documents") {
-		t.Errorf("progress of release 0.3.0 that forgot a missing document is not set aside for that: %v", err)
+		docs, tally = d.Progress()
 	}
 }
 
 func TestAnAuditResumesWithMoreMissingDocumentsThanItRemembers(t *testing.T) {
 	const count = maxMissing + 1
 	first, f := lacking(count), new(findings.Findings)
-	if first.report(f, nil); f.DocumentsMissing != count || f.Documents.Checked != count || f.DocumentsPending {
+	if first.Report(f, nil); f.DocumentsMissing != count || f.Documents.Checked != count || f.DocumentsPending {
 		t.Errorf("%d of %d are missing (pending: %t), want all %d", f.DocumentsMissing, f.Documents.Checked, f.DocumentsPending, count)
 	}
-	docs, tally := first.progress()
+	docs, tally := first.Progress()
 	if tally.MoreMissing != 0 || docs.Checked != 0 || !slices.Equal(tally.Again, []stitch.Span{{End: count}}) {
 		t.Fatalf("the progress counts %d checked, with %+v", docs.Checked, tally)
 	}
-	second := newDocumentCheck(new(provenlog.Copies), nil, count)
-	if second.resume(docs, tally, count); len(second.putOff) != 1 || second.putOff[0].span != tally.Again[0] {
+	second := NewCheck(new(provenlog.Copies), nil, count)
+	if second.Resume(docs, tally, count); len(second.putOff) != 1 || second.putOff[0].span != tally.Again[0] {
 		t.Errorf("the next run does not check those entries again")
 	}
 }
@@ -77,12 +71,12 @@ func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
 	for i := range keys {
 		keys[i].Index = uint64(i)
 	}
-	d := newDocumentCheck(new(provenlog.Copies), nil, count)
+	d := NewCheck(new(provenlog.Copies), nil, count)
 	d.start(&wanted{span: d.fresh, keys: keys}) // beside the replay, when no erasure is known yet
-	d.wait()
-	r := &Result{Findings: new(findings.Findings), documents: d, saved: new(saved), Log: provenlog.NewLog(new(stitch.Tree), nil)}
-	d.report(r.Findings, []findings.Document{{Index: 3}, {Index: 5}})
-	if err := r.FinishDocuments(t.Context()); err != nil || r.Findings.DocumentsMissing != count-2 {
-		t.Errorf("%d are missing, want %d: %v", r.Findings.DocumentsMissing, count-2, err)
+	d.Wait()
+	f := new(findings.Findings)
+	d.Report(f, []findings.Document{{Index: 3}, {Index: 5}})
+	if err := d.Finish(t.Context(), f, provenlog.NewLog(new(stitch.Tree), nil)); err != nil || f.DocumentsMissing != count-2 {
+		t.Errorf("%d are missing, want %d: %v", f.DocumentsMissing, count-2, err)
 	}
 }

@@ -1,4 +1,4 @@
-package audit
+package documents
 
 import (
 	"context"
@@ -21,12 +21,9 @@ import (
 
 // ExcuseLaterErasures takes out of the findings the absent documents that a valid change,
 // saved after the head, has erased.
-// chain must end with the epoch that now takes writes. Call it after FinishDocuments.
-func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
-	f, d := r.Findings, r.documents
-	if d == nil {
-		return
-	}
+// chain must end with the epoch that now takes writes. Call it after Finish.
+// job has only what a replay of the later entries may go on from, and its scratch and workers.
+func (d *Check) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain, f *findings.Findings, job replay.Job) {
 	absent := map[document.Key]bool{}
 	for _, doc := range slices.Concat(d.found.Missing, d.found.Restored) {
 		absent[doc.Key()] = true
@@ -46,10 +43,7 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 		return
 	}
 	// The log key can have any entry saved, so only a replay tells which erasures are valid.
-	job := replay.Job{Size: tree.Size(), Scratch: r.job.Scratch, Workers: r.job.Workers}
-	if r.Replay != nil && r.Replay.State != nil { // a recovery frees the state once it has a seed
-		job.From = r.Replay
-	}
+	job.Size = tree.Size()
 	if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
 		job.Pending = f.Ruling
 	}
@@ -60,8 +54,8 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 	marks := slices.DeleteFunc(slices.Clone(later.Erasures), func(m rules.Mark) bool {
 		return !absent[document.Key{Index: m.Index, Hash: m.Hash}]
 	})
-	d.erasedLater = erasedBy(tree, marks)
-	d.report(f, f.Documents.Erased)
+	d.erasedLater = ErasedBy(tree, marks)
+	d.Report(f, f.Documents.Erased)
 }
 
 // asksToErase reports whether any entry from index first on, valid or not, asks to erase one of these documents.

@@ -1,0 +1,77 @@
+package documents
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/trust"
+)
+
+// Reopen takes up the documents of findings that another run wrote. It opens
+// their sources and any more. If they are pending, it also returns the log, with which Finish checks them all.
+func Reopen(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources) (*Check, *provenlog.Log, error) {
+	skipped := skippedURLs(chain, more.SkipMirrors)
+	more.Locations = slices.Concat(locationsBut(f, skipped), more.Locations)
+	more.Patient = true
+	copies := more.Open(ctx, chain)
+	sources := findingsOn(f, copies)
+	var agreed []uint64
+	for _, src := range sources {
+		agreed = append(agreed, src.Agreed)
+	}
+	d := NewCheck(copies, func() []uint64 { return agreed }, f.Head.Size)
+	if !f.DocumentsPending {
+		return d, nil, nil
+	}
+	log := copies.Prove(f.Head, provenlog.Lost(chain.Records(0)...))
+	if log == nil {
+		return nil, nil, errors.Join(ctx.Err(), fmt.Errorf("the sources no longer hold the %d entries whose documents are to be checked: name a copy with --source", f.Head.Size))
+	}
+	d.CheckAgain(f.Head.Size)
+	return d, log, nil
+}
+
+// findingsOn returns what the findings say of each of the copies, which are opened anew.
+// Their sources that are not among those are noted as unopened, since they may hold anything.
+func findingsOn(f *findings.Findings, copies *provenlog.Copies) []findings.Source {
+	sources := make([]findings.Source, len(copies.Opened))
+	for i, src := range copies.Opened {
+		sources[i].Name = src.Name()
+	}
+	for i, found := range f.Sources {
+		name := found.Name
+		if i < len(f.Locations) && !archive.IsURL(f.Locations[i]) { // directories come first in both
+			name = f.Locations[i]
+		}
+		at := slices.IndexFunc(copies.Opened, func(src *provenlog.Source) bool { return src.Name() == name })
+		if at >= 0 {
+			sources[at] = found
+		} else if found.Error == "" {
+			copies.Unopened = append(copies.Unopened, provenlog.Failure{Name: name, Reason: "it could not be opened again"})
+		}
+	}
+	return sources
+}
+
+// skippedURLs returns where the mirrors with these names are, or were in any earlier epoch.
+func skippedURLs(chain *trust.Chain, names []string) (urls []string) {
+	for _, e := range chain.Epochs() {
+		for _, m := range e.Config.Mirrors.Members {
+			if slices.Contains(names, m.Name) {
+				urls = append(urls, m.URL)
+			}
+		}
+	}
+	return urls
+}
+
+// locationsBut returns the findings' sources without some. The run that wrote them may
+// have read a mirror which this one skips.
+func locationsBut(f *findings.Findings, skipped []string) []string {
+	return slices.DeleteFunc(slices.Clone(f.Locations), func(location string) bool { return slices.Contains(skipped, location) })
+}
