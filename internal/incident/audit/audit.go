@@ -25,6 +25,7 @@ import (
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
@@ -232,8 +233,8 @@ func noteStanding(f *findings.Findings, e *trust.Epoch, s *Standing) {
 // Survey only bisects the sources. It is what can still be said after a refusal.
 func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
 	r := a.begin(s)
-	r.Findings.Sources = bisect(s.Copies, s.proven(), a.Scan)
-	dateDepartures(ctx, s.Copies, r.witnesses, s.proven(), false, r.Findings.Sources)
-	r.Findings.Sources = append(r.Findings.Sources, unusable(s.Copies)...)
+	r.Findings.Sources = sources.Bisect(s.Copies, s.proven(), a.Scan)
+	sources.DateDepartures(ctx, s.Copies, r.witnesses, s.proven(), false, r.Findings.Sources)
+	r.Findings.Sources = append(r.Findings.Sources, sources.Unusable(s.Copies)...)
 	return r
 }

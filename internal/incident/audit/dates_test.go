@@ -196,7 +196,7 @@ func TestARulingsDatesAskEachWitnessOnceAndStayAsTheyWere(t *testing.T) {
 	// Witnesses that know better would move the second date.
 	wellKept.Store(true)
 	for _, w := range a.Chain.Current().Config.Witnesses.Members {
-		check(t, os.Remove(filepath.Join(dir, w.Key.String())))
+		incidenttest.Check(t, os.Remove(filepath.Join(dir, w.Key.String())))
 	}
 	for dir, want := range map[string]uint64{dir: every + 4, t.TempDir(): every + 5} {
 		if again, err := d.dates(t.Context(), a.snapshotsIn(dir, keys*every), keys*every); err != nil || again[1].From != want {
@@ -230,7 +230,7 @@ func TestADirectoryKeepsItsDatesAndAsksOnlyForNewOnes(t *testing.T) {
 	// The witnesses thin their history, and one file is damaged.
 	seen.Store(&[]sighting{{1, 10, 0}, {1, 40, 30}})
 	damaged := filepath.Join(dir, a.Chain.Current().Config.Witnesses.Members[0].Key.String())
-	check(t, os.Truncate(damaged, 150))
+	incidenttest.Check(t, os.Truncate(damaged, 150))
 	if later := calendar(40, 7, 1); len(later) != 4 || !slices.Equal(later[:3], first) {
 		t.Errorf("%v, and then %v", first, later)
 	}
@@ -241,17 +241,17 @@ func TestADenseBranchThatWasGivenUpCrowdsOutNoCheckpoint(t *testing.T) {
 	founding := trusttest.Found(t, trusttest.Founding(1, 1, 0))
 	branch, log := trusttest.NewLog(dead, 1), trusttest.NewLog(dead, dead)
 	store, err := witness.OpenSimulated(t.TempDir(), trusttest.Key("witness-0"), founding)
-	check(t, err)
+	incidenttest.Check(t, err)
 	defer store.Close()
 	grow := func(e *trust.Epoch, l trusttest.Log, old, size uint64) {
 		_, err := store.Add(gate.Request{Old: old, Proof: l.Proof(old, size), Signed: trusttest.Sign(e, l.Tree(size))}, dawn)
-		check(t, err)
+		incidenttest.Check(t, err)
 	}
 	for size := range uint64(dead) {
 		grow(founding.Current(), branch, size, size+1)
 	}
 	chain := trusttest.Extend(t, founding, trusttest.Recovery(founding.Current(), log.Tree(1)))
-	check(t, store.Learn(trust.Bundle{Records: chain.Records(1)}))
+	incidenttest.Check(t, store.Learn(trust.Bundle{Records: chain.Records(1)}))
 	for n := range uint64(live) {
 		grow(chain.Current(), log, 1+n*apart, 1+(n+1)*apart)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -21,7 +22,7 @@ var (
 
 func TestARulingSavedOnWindowsIsTheSameRuling(t *testing.T) {
 	clean, err := ParseDraft([]byte(sampleDraft))
-	check(t, err)
+	incidenttest.Check(t, err)
 	saved, err := ParseDraft([]byte("\uFEFF" + strings.ReplaceAll(sampleDraft, "\n", " \r\n")))
 	if err != nil || !reflect.DeepEqual(clean, saved) || len(clean.Stolen) != 1 {
 		t.Fatalf("got %+v, %v", saved, err)

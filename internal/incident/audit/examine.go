@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
+	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -61,7 +62,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	beside.Go(func() { seen <- seenBy(ctx, r.witnesses, tree) })
 	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
 	agreed := sync.OnceValue(func() (agreed []uint64) {
-		f.Sources = bisect(s.Copies, tree, a.Scan)
+		f.Sources = sources.Bisect(s.Copies, tree, a.Scan)
 		for _, src := range f.Sources {
 			agreed = append(agreed, src.Agreed)
 			a.Log.Printf("source %s", src.Describe())
@@ -70,7 +71,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	})
 	beside.Go(func() {
 		agreed()
-		dateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
+		sources.DateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
 	})
 	var err error
 	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, r.witnesses, tree); err != nil {
@@ -110,9 +111,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	}
 	kept.early, a.expected = a.expected, nil
 	earlier := a.resume(tree)
-	var found knownUnwitnessed
+	var found sources.Known
 	beside.Go(func() {
-		f.Unwitnessed, f.MoreUnwitnessed, found = unwitnessedSince(ctx, s.Copies, a.Chain, tree, agreed(), earlier)
+		then := cmp.Or(earlier, new(saved))
+		f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
 	job.SeenBy = <-seen
@@ -270,24 +272,14 @@ func (a *Auditor) resume(tree *stitch.Tree) *saved {
 }
 
 // conclude gathers what the replay and the checks beside it found.
-func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documents.Check, erased []findings.Document, found knownUnwitnessed) {
+func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documents.Check, erased []findings.Document, found sources.Known) {
 	f := r.Findings
 	r.Holes = read.NewHoles()
 	r.Repaired = read.Repaired()
 	f.Missing = provenlog.SpansOf(r.Holes)
 	f.AddReplay(r.Replay, findings.LatestRecoverySize(chain))
 	docs.Report(f, erased)
-	for i := range f.Sources {
-		src := &f.Sources[i]
-		src.Used = read.Used(i)
-		// Past its departure a source is different, which is not damage.
-		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
-		src.Damaged = slices.Concat(src.Damaged, damaged)
-		noteUnread(r.Copies.Opened[i], src)
-		src.Damaged = stitch.Join(src.Damaged)
-		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
-	}
-	f.Sources = append(f.Sources, unusable(r.Copies)...)
+	f.Sources = sources.AddReads(r.Copies, read, f.Sources)
 	checked, tally := docs.Progress()
 	r.Documents = docs
 	r.saved = &saved{

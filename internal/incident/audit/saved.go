@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -28,7 +29,7 @@ type saved struct {
 	Tree        checkpoint.Tree    `json:"tree"`
 	Documents   findings.Documents `json:"documents"`
 	Tally       documents.Tally    `json:"tally"`
-	Unwitnessed knownUnwitnessed   `json:"strays"`
+	Unwitnessed sources.Known      `json:"strays"`
 	// Draft is the digest of the draft ruling.
 	Draft entry.Hash `json:"draft,omitzero"`
 

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
@@ -134,7 +135,7 @@ func (a *Auditor) checkToRecovery(ctx context.Context, r *Result, first uint64, 
 	found, end, err := a.checkStretch(ctx, r, job, since, first, ruling)
 	if err != nil {
 		for i, src := range r.Copies.Opened {
-			noteUnread(src, &r.Findings.Sources[i])
+			sources.NoteUnread(src, &r.Findings.Sources[i])
 		}
 		return first, fmt.Errorf("checking the seals from entry %d: %w", first, missingOrUnread(r.Copies, err))
 	}

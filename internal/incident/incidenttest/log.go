@@ -57,3 +57,11 @@ func (l *Log) Replay(t *testing.T) *replay.Result {
 	}
 	return result
 }
+
+// Check ends the test at an error.
+func Check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,4 +1,7 @@
-package audit
+// Package sources says how far each copy of the log can be believed: where it departs from the
+// head and when (bisect.go), and which changes it holds that the head does not (unwitnessed.go).
+// Only a hash that came can accuse a source, so what rests on a failed read is called unread.
+package sources
 
 import (
 	"cmp"
@@ -16,10 +19,10 @@ import (
 	"meridian.example/cadastre/internal/witness/clock"
 )
 
-// bisect finds the entry at which each source parts from the true tree, which
+// Bisect finds the entry at which each source parts from the true tree, which
 // may be nil. It asks nobody: the tree's hashes are already proven.
 // For a scan it reads without haste where it must, since the scan goes only as far as a source agrees.
-func bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source {
+func Bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source {
 	found := make([]findings.Source, len(c.Opened))
 	var wg sync.WaitGroup
 	for i, src := range c.Opened {
@@ -55,8 +58,8 @@ func bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source
 	return found
 }
 
-// unusable returns a finding for each source that did not open.
-func unusable(c *provenlog.Copies) (found []findings.Source) {
+// Unusable returns a finding for each source that did not open.
+func Unusable(c *provenlog.Copies) (found []findings.Source) {
 	for _, f := range c.Failed {
 		found = append(found, findings.Source{Name: f.Name, Error: f.Reason})
 	}
@@ -71,11 +74,11 @@ func excuseUnread(s *provenlog.Source, f *findings.Source, failed func() ([]stit
 		f.Unread = reason
 	}
 	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool { return slices.ContainsFunc(unread, d.Overlaps) })
-	noteUnread(s, f)
+	NoteUnread(s, f)
 }
 
-// noteUnread says why a source is unread by now. What a seed leaves to other copies is no damage.
-func noteUnread(s *provenlog.Source, f *findings.Source) {
+// NoteUnread says why a source is unread by now. What a seed leaves to other copies is no damage.
+func NoteUnread(s *provenlog.Source, f *findings.Source) {
 	_, reason := s.Unread()
 	if f.Exact || f.Unread == "" {
 		f.Unread = reason
@@ -83,10 +86,10 @@ func noteUnread(s *provenlog.Source, f *findings.Source) {
 	f.Damaged = slices.DeleteFunc(f.Damaged, func(d stitch.Span) bool { return s.Defers(d.First / stitch.ChunkSize) })
 }
 
-// dateDepartures finds each departure among the witnesses' retained checkpoints. Where
+// DateDepartures finds each departure among the witnesses' retained checkpoints. Where
 // the tree gives no exact answer, or is not final and may end too soon, the
 // source is bisected against those checkpoints instead.
-func dateDepartures(ctx context.Context, c *provenlog.Copies, witnesses *snapshots.Set, tree *stitch.Tree, final bool, found []findings.Source) {
+func DateDepartures(ctx context.Context, c *provenlog.Copies, witnesses *snapshots.Set, tree *stitch.Tree, final bool, found []findings.Source) {
 	var wg sync.WaitGroup
 	for i := range found {
 		f := &found[i]
@@ -160,4 +163,19 @@ func dateByWitnesses(ctx context.Context, c *provenlog.Copies, witnesses *snapsh
 		f.LastAgreed, f.Agreed = &last, max(f.Agreed, last.Size)
 	}
 	return differs
+}
+
+// AddReads completes the findings on the sources with what a replay met in them, and adds those that did not open.
+func AddReads(c *provenlog.Copies, read *provenlog.Log, found []findings.Source) []findings.Source {
+	for i := range found {
+		src := &found[i]
+		src.Used = read.Used(i)
+		// Past its departure a source is different, which is not damage.
+		damaged := slices.DeleteFunc(read.Failed(i), func(s stitch.Span) bool { return s.End > src.Agreed })
+		src.Damaged = slices.Concat(src.Damaged, damaged)
+		NoteUnread(c.Opened[i], src)
+		src.Damaged = stitch.Join(src.Damaged)
+		src.Unchecked = read.ScanTo == nil && src.Used < src.Agreed
+	}
+	return append(found, Unusable(c)...)
 }

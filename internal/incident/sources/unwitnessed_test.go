@@ -1,4 +1,4 @@
-package audit
+package sources
 
 import (
 	"testing"
@@ -21,8 +21,10 @@ type invented struct {
 	entry func(index uint64) []byte
 }
 
-func (l invented) Size() uint64                                 { return l.size }
-func (invented) Hash(int, uint64) (merkle.Hash, error)          { return merkle.Hash{}, nil }
+func (l invented) Size() uint64 { return l.size }
+
+func (invented) Hash(int, uint64) (merkle.Hash, error) { return merkle.Hash{}, nil }
+
 func (invented) Hashes(int, uint64, int) ([]merkle.Hash, error) { return nil, nil }
 
 func (l invented) Read(first uint64, count int, _ *segment.Buffer) ([][]byte, error) {

@@ -1,4 +1,4 @@
-package audit
+package sources
 
 import (
 	"cmp"
@@ -12,16 +12,16 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// knownUnwitnessed remembers the unwitnessed changes of copies that no longer grow. A
+// Known remembers the unwitnessed changes of copies that no longer grow. A
 // backup that was rewritten months back takes many seconds to compare.
-type knownUnwitnessed struct {
+type Known struct {
 	// Copies gives the tree that each claimed, by name.
 	Copies  map[string]checkpoint.Tree `json:"copies,omitempty"`
 	Changes []findings.Change          `json:"changes,omitempty"`
 }
 
 // within returns those of changes that the copies hold, with only those as sources.
-func (s knownUnwitnessed) within(changes []findings.Change) (held []findings.Change) {
+func (s Known) within(changes []findings.Change) (held []findings.Change) {
 	for _, c := range changes {
 		c.Sources = slices.DeleteFunc(slices.Clone(c.Sources), func(name string) bool { return s.Copies[name].Size == 0 })
 		if len(c.Sources) > 0 {
@@ -31,10 +31,10 @@ func (s knownUnwitnessed) within(changes []findings.Change) (held []findings.Cha
 	return held
 }
 
-// unwitnessedSince is unwitnessed, but takes an earlier audit's word for the
-// copies that claim the same tree as then. earlier may be nil.
-func unwitnessedSince(ctx context.Context, c *provenlog.Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier *saved) (changes []findings.Change, more bool, now knownUnwitnessed) {
-	same := knownUnwitnessed{Copies: map[string]checkpoint.Tree{}}
+// Unwitnessed is unwitnessed, but takes an earlier audit's word for the
+// copies that claim the same tree as then. earlier is what the audit of a head of earlierSize entries returned, or zero.
+func Unwitnessed(ctx context.Context, c *provenlog.Copies, chain *trust.Chain, tree *stitch.Tree, agreed []uint64, earlier Known, earlierSize uint64) (changes []findings.Change, more bool, now Known) {
+	same := Known{Copies: map[string]checkpoint.Tree{}}
 	now.Copies = map[string]checkpoint.Tree{}
 	agreed = slices.Clone(agreed)
 	for i, src := range c.Opened {
@@ -45,7 +45,7 @@ func unwitnessedSince(ctx context.Context, c *provenlog.Copies, chain *trust.Cha
 		if root, ok := c.Pool.ClaimedRoot(i, src.Size()); ok {
 			claim := checkpoint.Tree{Size: src.Size(), Root: root}
 			now.Copies[src.Name()] = claim
-			if earlier != nil && earlier.Unwitnessed.Copies[src.Name()] == claim {
+			if earlier.Copies[src.Name()] == claim {
 				same.Copies[src.Name()] = claim
 				agreed[i] = src.Size()
 			}
@@ -53,10 +53,10 @@ func unwitnessedSince(ctx context.Context, c *provenlog.Copies, chain *trust.Cha
 	}
 	changes, more = unwitnessed(ctx, c, chain, tree, agreed)
 	if len(same.Copies) > 0 {
-		changes = mergeUnwitnessed(changes, stillUnwitnessed(ctx, c, chain, tree, earlier.Tree.Size, same.within(earlier.Unwitnessed.Changes)))
+		changes = mergeUnwitnessed(changes, stillUnwitnessed(ctx, c, chain, tree, earlierSize, same.within(earlier.Changes)))
 	}
 	if more {
-		return changes, true, knownUnwitnessed{}
+		return changes, true, Known{}
 	}
 	now.Changes = now.within(changes)
 	return changes, false, now
