@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -53,7 +54,7 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := audit.CheckDir(f.dir, chain.ID()); err != nil {
+	if err := saved.CheckDir(f.dir, chain.ID()); err != nil {
 		return nil, nil, err
 	}
 	a := &audit.Auditor{

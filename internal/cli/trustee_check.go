@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
@@ -148,7 +149,7 @@ func reviewOnline(cmd *cobra.Command, a *audit.Auditor, path string) (*ceremony.
 	if a.Chain, err = readTrust(trustFile); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(a.Sources.Check(), audit.CheckDir(a.Dir, a.Chain.ID())); err != nil {
+	if err := errors.Join(a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID())); err != nil {
 		return nil, err
 	}
 	a.Client = cosign.NewClient(nil)

@@ -25,9 +25,9 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/importer"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/sig"
@@ -104,7 +104,7 @@ func openNewerFiles(t *testing.T, binary string) {
 	}
 	var seals findings.Seals
 	check(t, json.Unmarshal(must(os.ReadFile(filepath.Join("audit", workdir.SealsFile))), &seals))
-	if head := must(audit.ReadReplay("audit")).Size; seals.Checked.Size != head {
+	if head := must(saved.ReadReplay("audit")).Size; seals.Checked.Size != head {
 		t.Errorf("the seals of %d entries were checked, of %d", seals.Checked.Size, head)
 	}
 	if hints := segment.ReadHints("sealed", 0)[0]; len(hints.Bytes) == 0 {
@@ -158,7 +158,7 @@ func openArchive(t *testing.T, chain *trust.Chain) {
 }
 
 func openProgress(t *testing.T, chain *trust.Chain) {
-	findings, replayed := must(findings.Read("audit")), must(audit.ReadReplay("audit"))
+	findings, replayed := must(findings.Read("audit")), must(saved.ReadReplay("audit"))
 	if want := chain.Current().Record.QuarantineRoot; findings.Verdicts().Root() != want || replayed.Quarantine.Root() != want {
 		t.Errorf("the findings have %v, and the progress %v", findings.Verdicts(), replayed.Quarantine)
 	}

@@ -27,6 +27,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
@@ -72,9 +73,9 @@ type Auditor struct {
 	// closed says that Learn found Chain's newest epoch fenced.
 	closed bool
 	// progress yields what Dir holds. It starts loading early, since it is large.
-	progress func() (*saved, error)
+	progress func() (*saved.Progress, error)
 	// expected, unless nil, is the same for a waypoint.
-	expected *earlyWaypoint
+	expected *saved.EarlyWaypoint
 	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
 	NoSeals bool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
@@ -105,7 +106,7 @@ type Result struct {
 	Documents *documents.Check
 	// job is what gave Replay.
 	job       replay.Job
-	saved     *saved
+	saved     *saved.Progress
 	witnesses *snapshots.Set
 	// undecided is Replay as it was before any irregular change was voided.
 	undecided *replay.Result
@@ -132,7 +133,7 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
 		loader := a.prepareTrial()
-		load := sync.OnceValues(func() (*saved, error) { return readSavedBy(loader, a.Dir, workdir.ProgressFile) })
+		load := sync.OnceValues(func() (*saved.Progress, error) { return saved.ReadBy(loader, a.Dir, workdir.ProgressFile) })
 		a.progress = load
 		go load() //nolint:errcheck // resume gets the error
 	}
@@ -180,6 +181,14 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.noteTried(r.Findings))
 }
 
+// KeepProgressBeforeLoss keeps the progress in dir if this audit lacks entries that it had. Call it before Save.
+func (r *Result) KeepProgressBeforeLoss(dir string) error {
+	if r.saved == nil {
+		return nil
+	}
+	return r.saved.KeepBeforeLoss(dir, r.Findings, r.Head.Tree)
+}
+
 // Save keeps the replay, so that a later audit or recovery in dir starts from it.
 func (r *Result) Save(dir string) error {
 	if r.saved == nil {
@@ -191,7 +200,7 @@ func (r *Result) Save(dir string) error {
 			return err
 		}
 	}
-	return r.saved.write(dir, workdir.ProgressFile)
+	return r.saved.Write(dir, workdir.ProgressFile)
 }
 
 func (a *Auditor) begin(s *Standing) *Result {

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
@@ -41,5 +42,5 @@ func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findin
 	if err != nil {
 		return nil, err
 	}
-	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved)}, nil
+	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved.Progress)}, nil
 }

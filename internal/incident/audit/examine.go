@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -38,7 +39,7 @@ func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	if errors.Is(err, errOtherHoles) {
-		a.progress = func() (*saved, error) { return nil, errOtherHoles }
+		a.progress = func() (*saved.Progress, error) { return nil, errOtherHoles }
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	return r, missingOrUnread(s.Copies, err)
@@ -105,15 +106,15 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		return nil, err
 	}
 	r.certified = certified
-	kept := &waypoints{Auditor: a, log: read}
+	kept := &saved.Waypoints{Dir: a.Dir, Registry: a.Chain.ID(), Tree: tree, Log: a.Log}
 	if keepWaypoints && !a.Scan && f.Ruling.Reach() < tree.Size() && a.expected == nil {
-		a.expected = expectWaypoint(a.Dir, f.Ruling.Reach())
+		a.expected = saved.ExpectWaypoint(a.Dir, f.Ruling.Reach())
 	}
-	kept.early, a.expected = a.expected, nil
+	kept.Early, a.expected = a.expected, nil
 	earlier := a.resume(tree)
 	var found sources.Known
 	beside.Go(func() {
-		then := cmp.Or(earlier, new(saved))
+		then := cmp.Or(earlier, new(saved.Progress))
 		f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
@@ -121,10 +122,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}
-	defer kept.writing.Wait()
+	defer kept.Wait()
 	job.Waypoints = kept
 	if keepWaypoints {
-		job.KeepWaypoint = kept.keep
+		job.KeepWaypoint = kept.Keep
 		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
 		job.Scanned = notes.Add
 		defer a.warnOfNotes(notes)
@@ -186,14 +187,14 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 	return a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
 }
 
-func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved, read *provenlog.Log, docs *documents.Check) (err error) {
+func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {
 	job.Stored = read.Stored()
 	job.NewReader = read.NewReader
 	job.Documents = docs.Chunk
 	job.Workers = a.Workers
 	job.Building = a.Building
 	if earlier != nil {
-		job.From, r.Findings.Resumed = earlier.replay, earlier.Tree.Size
+		job.From, r.Findings.Resumed = earlier.Replay, earlier.Tree.Size
 		r.Findings.Trial = a.isTrial(earlier)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
@@ -227,14 +228,14 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 
 // confirmHoles checks that the holes which a record would give up are the very ones that
 // the replay went without. For that it reads whatever saved progress spared the replay.
-func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved, result *replay.Result, isTrial bool) (err error) {
+func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved.Progress, result *replay.Result, isTrial bool) (err error) {
 	if earlier == nil {
 		if !read.Lacks(result.Gaps) {
 			return errSourceChanged
 		}
 		return nil
 	}
-	size, gaps := earlier.Tree.Size, earlier.replay.Gaps
+	size, gaps := earlier.Tree.Size, earlier.Replay.Gaps
 	if isMonitor := a.sealsBehind != nil; isMonitor || isTrial {
 		err = read.Probe(ctx, size, gaps)
 	} else {
@@ -252,7 +253,7 @@ func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier
 }
 
 // resume returns the saved progress, if there is any that can be built on.
-func (a *Auditor) resume(tree *stitch.Tree) *saved {
+func (a *Auditor) resume(tree *stitch.Tree) *saved.Progress {
 	if a.Scan { // which is to read every entry again
 		return nil
 	}
@@ -260,7 +261,7 @@ func (a *Auditor) resume(tree *stitch.Tree) *saved {
 	s, err := a.progress()
 	a.progress = nil // a later audit must read what this one saves
 	if err == nil {
-		err = s.fits(a.Chain.ID(), tree)
+		err = s.Fits(a.Chain.ID(), tree)
 	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -282,12 +283,12 @@ func (r *Result) conclude(chain *trust.Chain, read *provenlog.Log, docs *documen
 	f.Sources = sources.AddReads(r.Copies, read, f.Sources)
 	checked, tally := docs.Progress()
 	r.Documents = docs
-	r.saved = &saved{
+	r.saved = &saved.Progress{
 		Registry:    chain.ID(),
 		Tree:        f.Head,
 		Documents:   checked,
 		Tally:       tally,
 		Unwitnessed: found,
-		replay:      r.Replay,
+		Replay:      r.Replay,
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
 )
 
@@ -35,14 +34,4 @@ func tailsAmong(locations []string) (tails []string) {
 		}
 	}
 	return tails
-}
-
-// ReadReplay returns the replay saved in dir. A recovery that runs straight
-// through saves none: its state is in its seed.
-func ReadReplay(dir string) (*replay.Result, error) {
-	s, err := readSaved(dir, workdir.ProgressFile)
-	if err != nil {
-		return nil, err
-	}
-	return s.replay, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -44,15 +45,15 @@ func (a *Auditor) withLostEntries(ctx context.Context, r *Result) (verdicts *rep
 		return nil, 0
 	}
 	for _, dir := range []string{workdir.ProgressBeforeLoss(a.Dir, f.Audited), a.Dir} {
-		earlier, err := readSaved(dir, workdir.ProgressFile)
+		earlier, err := saved.Read(dir, workdir.ProgressFile)
 		if err == nil {
-			err = earlier.fits(a.Chain.ID(), r.Head.Tree)
+			err = earlier.Fits(a.Chain.ID(), r.Head.Tree)
 		}
-		if errors.Is(err, fs.ErrNotExist) || err == nil && wholeUntil(earlier.replay, f) <= lost {
+		if errors.Is(err, fs.ErrNotExist) || err == nil && wholeUntil(earlier.Replay, f) <= lost {
 			continue
 		}
 		if err == nil {
-			verdicts, complete, err = a.goOnUnruled(ctx, r, earlier.replay)
+			verdicts, complete, err = a.goOnUnruled(ctx, r, earlier.Replay)
 		}
 		if err == nil {
 			a.Log.Printf("the progress in %s shows which changes the lost entries kept out. A trustee who has none from before the loss "+

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -16,22 +17,22 @@ import (
 const quickRehash = 1 << 18
 
 // isTrial reports whether the draft is another than that of a long earlier audit.
-func (a *Auditor) isTrial(earlier *saved) bool {
+func (a *Auditor) isTrial(earlier *saved.Progress) bool {
 	return a.MayTry && earlier.Tree.Size > quickRehash && earlier.Draft != a.Draft.digest()
 }
 
 // prepareTrial returns how to read the saved replay. A trial that reaches into that has no use for its
 // state, which takes longest to read, and starts to read the waypoint that it needs instead.
-func (a *Auditor) prepareTrial() replayLoader {
+func (a *Auditor) prepareTrial() saved.ReplayLoader {
 	if !a.MayTry || a.Scan {
 		return replay.LoadInto
 	}
-	earlier, err := peekSaved(a.Dir)
+	earlier, err := saved.Peek(a.Dir)
 	reach := a.Draft.knownReach()
 	if err != nil || !a.isTrial(earlier) || reach >= earlier.Tree.Size {
 		return replay.LoadInto
 	}
-	a.expected = expectWaypoint(a.Dir, reach)
+	a.expected = saved.ExpectWaypoint(a.Dir, reach)
 	return replay.LoadWithoutState
 }
 

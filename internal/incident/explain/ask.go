@@ -17,9 +17,9 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -146,8 +146,8 @@ func (c Case) outlineOr(dir string, whole func() (*state.State, error)) (*state.
 // State is the legitimate state: the audit's, or else that of the recovery's seed.
 func (c Case) State(dir string) (*state.State, error) {
 	var errSaved error
-	if audit.ProgressSize(dir) == c.Head.Size {
-		saved, err := audit.ReadReplay(dir)
+	if saved.Size(dir) == c.Head.Size {
+		saved, err := saved.ReadReplay(dir)
 		if err == nil && saved.State.Root() == c.HeadStateRoot {
 			return saved.State, nil
 		}

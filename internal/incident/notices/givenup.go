@@ -5,8 +5,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -48,10 +48,10 @@ func (r *Recovery) addGivenUp(t *tally) {
 func (r *Recovery) eachEarlierState(closed *trust.Epoch, visit func(before *state.State, size uint64)) {
 	for _, home := range r.homes {
 		for _, dir := range []string{home, workdir.ProgressBeforeLoss(home, closed.Number)} {
-			if audit.ProgressSize(dir) == 0 {
+			if saved.Size(dir) == 0 {
 				continue
 			}
-			if saved, err := audit.ReadReplay(dir); err == nil && saved.State.Meta().Context == closed.Context {
+			if saved, err := saved.ReadReplay(dir); err == nil && saved.State.Meta().Context == closed.Context {
 				visit(saved.State, saved.Size)
 			}
 		}

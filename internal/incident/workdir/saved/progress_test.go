@@ -1,4 +1,4 @@
-package audit
+package saved
 
 import (
 	"bufio"
@@ -21,7 +21,7 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 	if err := CheckDir(dir, ours); err != nil {
 		t.Fatalf("a new directory: %v", err)
 	}
-	line, _ := json.Marshal(saved{Registry: ours})
+	line, _ := json.Marshal(Progress{Registry: ours})
 	if err := os.WriteFile(filepath.Join(dir, workdir.ProgressFile), []byte(progressHeader+string(line)+"\n"), 0o644); err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestTheWrongTrustFileReplacesNoAudit(t *testing.T) {
 }
 
 func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
-	line, _ := json.Marshal(saved{Registry: entry.Hash{1}, Documents: findings.Documents{Checked: 7}})
+	line, _ := json.Marshal(Progress{Registry: entry.Hash{1}, Documents: findings.Documents{Checked: 7}})
 	whole := []byte(progressHeader + durable.Stamp(string(line)))
 	if _, err := readHeader(bufio.NewReader(bytes.NewReader(whole))); err != nil {
 		t.Fatal(err)
@@ -46,8 +46,8 @@ func TestNoFlippedBitInTheProgressIsBelieved(t *testing.T) {
 }
 
 func TestProgressThatForgotAMissingDocumentIsSetAside(t *testing.T) {
-	forgetful := saved{Registry: entry.Hash{1}, Tally: documents.Tally{MoreMissing: 1}}
-	if err := forgetful.fits(entry.Hash{2}, nil); err == nil || !strings.Contains(err.Error(), "documents") {
+	forgetful := Progress{Registry: entry.Hash{1}, Tally: documents.Tally{MoreMissing: 1}}
+	if err := forgetful.Fits(entry.Hash{2}, nil); err == nil || !strings.Contains(err.Error(), "documents") {
 		t.Errorf("progress of release 0.3.0 that forgot a missing document is not set aside for that: %v", err)
 	}
 }

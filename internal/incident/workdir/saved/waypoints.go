@@ -1,4 +1,4 @@
-package audit
+package saved
 
 import (
 	"math"
@@ -10,8 +10,10 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -21,26 +23,30 @@ const waypointPrefix = workdir.ProgressFile + "-"
 // mostWaypoints bounds the disk that they take, which is a state's each.
 const mostWaypoints = 4
 
-// waypoints are the replay.Waypoints in an audit's directory. They only save time, so a
+// Waypoints are the replay.Waypoints in an audit's directory. They only save time, so a
 // failure to read or write one is logged and no more.
-type waypoints struct {
-	*Auditor
-	log *provenlog.Log
+type Waypoints struct {
+	Dir      string
+	Registry entry.Hash
+	// Tree is the head that is being replayed.
+	Tree *stitch.Tree
+	Log  *progress.Log
 	// writing runs beside the rest of the replay.
 	writing sync.WaitGroup
-	// early may be nil.
-	early *earlyWaypoint
+	// Early may be nil.
+	Early *EarlyWaypoint
 }
 
-// An earlyWaypoint is being read before it is asked for.
-type earlyWaypoint struct {
+// An EarlyWaypoint is being read before it is asked for.
+type EarlyWaypoint struct {
 	size uint64
-	read func() (*saved, error)
+	read func() (*Progress, error)
 }
 
 func waypointName(size uint64) string { return waypointPrefix + strconv.FormatUint(size, 10) }
 
-func (w *waypoints) Sizes() []uint64 { return waypointSizes(w.Dir) }
+// Sizes implements replay.Waypoints.
+func (w *Waypoints) Sizes() []uint64 { return waypointSizes(w.Dir) }
 
 func waypointSizes(dir string) (sizes []uint64) {
 	files, _ := os.ReadDir(dir) // then there are none
@@ -55,57 +61,61 @@ func waypointSizes(dir string) (sizes []uint64) {
 	return sizes
 }
 
-// expectWaypoint starts to read the one that a ruling which reaches back this far will need, if there is
+// ExpectWaypoint starts to read the one that a ruling which reaches back this far will need, if there is
 // any, since the progress must be known before one is asked for.
-func expectWaypoint(dir string, reach uint64) *earlyWaypoint {
+func ExpectWaypoint(dir string, reach uint64) *EarlyWaypoint {
 	sizes := waypointSizes(dir)
 	after, _ := slices.BinarySearch(sizes, reach+1)
 	if after == 0 {
 		return nil
 	}
 	size := sizes[after-1]
-	early := &earlyWaypoint{size, sync.OnceValues(func() (*saved, error) { return readSaved(dir, waypointName(size)) })}
+	early := &EarlyWaypoint{size, sync.OnceValues(func() (*Progress, error) { return Read(dir, waypointName(size)) })}
 	go early.read() //nolint:errcheck // Load gets the error
 	return early
 }
 
-func (w *waypoints) read(size uint64) (*saved, error) {
-	if early := w.early; early != nil && early.size == size {
-		w.early = nil
+func (w *Waypoints) read(size uint64) (*Progress, error) {
+	if early := w.Early; early != nil && early.size == size {
+		w.Early = nil
 		return early.read()
 	}
-	return readSaved(w.Dir, waypointName(size))
+	return Read(w.Dir, waypointName(size))
 }
 
 // Load implements replay.Waypoints.
-func (w *waypoints) Load(size uint64) *replay.Result {
+func (w *Waypoints) Load(size uint64) *replay.Result {
 	s, err := w.read(size)
 	if err != nil {
 		w.Log.Printf("%s is of no use: %v", waypointName(size), err)
 		return nil
 	}
-	sameLog := s.Registry == w.Chain.ID() && s.Tree.Size == size && w.log.Tree.Contains(size, s.Tree.Root)
+	sameLog := s.Registry == w.Registry && s.Tree.Size == size && w.Tree.Contains(size, s.Tree.Root)
 	if !sameLog {
 		return nil
 	}
-	return s.replay
+	return s.Replay
 }
 
-func (w *waypoints) keep(r *replay.Result) {
-	root, proven := w.log.Tree.RootAt(r.Size)
+// Wait waits until those that were kept are written.
+func (w *Waypoints) Wait() { w.writing.Wait() }
+
+// Keep is replay.Job.KeepWaypoint.
+func (w *Waypoints) Keep(r *replay.Result) {
+	root, proven := w.Tree.RootAt(r.Size)
 	if !proven {
 		return
 	}
-	s := &saved{
-		Registry: w.Chain.ID(),
+	s := &Progress{
+		Registry: w.Registry,
 		Tree:     checkpoint.Tree{Size: r.Size, Root: root},
-		replay:   r,
+		Replay:   r,
 	}
 	w.writing.Wait()
 	w.writing.Go(func() {
-		err := s.write(w.Dir, waypointName(r.Size))
+		err := s.Write(w.Dir, waypointName(r.Size))
 		for sizes := w.Sizes(); err == nil && len(sizes) > mostWaypoints; sizes = w.Sizes() {
-			err = os.Remove(filepath.Join(w.Dir, waypointName(leastMissed(sizes, r.Size, w.log.Tree.Size()))))
+			err = os.Remove(filepath.Join(w.Dir, waypointName(leastMissed(sizes, r.Size, w.Tree.Size()))))
 		}
 		if err != nil {
 			w.Log.Printf("trying a ruling will take longer, since %s could not be kept: %v", waypointName(r.Size), err)

@@ -1,4 +1,6 @@
-package audit
+// Package saved keeps an audit's progress in its directory, so that the next audit or a recovery
+// pays only for what is new. Waypoints are earlier progress, from which a ruling can be tried.
+package saved
 
 import (
 	"bufio"
@@ -23,8 +25,8 @@ import (
 
 const progressHeader = "cadastre audit progress 1\n"
 
-// saved is what an audit keeps so that the next pays only for what is new.
-type saved struct {
+// Progress is what an audit keeps so that the next pays only for what is new.
+type Progress struct {
 	Registry    entry.Hash         `json:"registry"`
 	Tree        checkpoint.Tree    `json:"tree"`
 	Documents   findings.Documents `json:"documents"`
@@ -33,22 +35,23 @@ type saved struct {
 	// Draft is the digest of the draft ruling.
 	Draft entry.Hash `json:"draft,omitzero"`
 
-	replay *replay.Result
+	Replay *replay.Result `json:"-"`
 }
 
-func (s *saved) write(dir, name string) error {
+// Write keeps it in dir.
+func (s *Progress) Write(dir, name string) error {
 	line, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
 	return durable.Stream(filepath.Join(dir, name), 0o644, func(w io.Writer) error {
 		_, err := io.WriteString(w, progressHeader+durable.Stamp(string(line)))
-		return errors.Join(err, s.replay.Save(w))
+		return errors.Join(err, s.Replay.Save(w))
 	})
 }
 
 // readHeader reads what comes before the replay.
-func readHeader(r *bufio.Reader) (*saved, error) {
+func readHeader(r *bufio.Reader) (*Progress, error) {
 	if header, _ := r.ReadSlice('\n'); string(header) != progressHeader {
 		return nil, fmt.Errorf("it does not begin with %q", progressHeader)
 	}
@@ -61,7 +64,7 @@ func readHeader(r *bufio.Reader) (*saved, error) {
 	if line != durable.Stamp(object) && line != object+"\n" {
 		return nil, errors.New("it is damaged")
 	}
-	s := new(saved)
+	s := new(Progress)
 	return s, json.Unmarshal([]byte(object), s)
 }
 
@@ -69,24 +72,24 @@ func readHeader(r *bufio.Reader) (*saved, error) {
 // findings a run with the wrong trust file would otherwise replace.
 func CheckDir(dir string, registry entry.Hash) error {
 	// Without progress that can be read, a run starts afresh.
-	s, err := peekSaved(dir)
+	s, err := Peek(dir)
 	if err == nil && s.Registry != registry {
 		return fmt.Errorf("%s holds the audit of another registry than the trust file's: check --trust, or name a new --dir", dir)
 	}
 	return nil
 }
 
-// ProgressSize is how many entries the progress in dir is of, or 0. It is quick.
-func ProgressSize(dir string) uint64 {
-	s, err := peekSaved(dir)
+// Size is how many entries the progress in dir is of, or 0. It is quick.
+func Size(dir string) uint64 {
+	s, err := Peek(dir)
 	if err != nil {
 		return 0
 	}
 	return s.Tree.Size
 }
 
-// peekSaved reads the progress but for its replay.
-func peekSaved(dir string) (*saved, error) {
+// Peek reads the progress but for its replay.
+func Peek(dir string) (*Progress, error) {
 	f, err := os.Open(filepath.Join(dir, workdir.ProgressFile))
 	if err != nil {
 		return nil, err
@@ -95,12 +98,14 @@ func peekSaved(dir string) (*saved, error) {
 	return readHeader(bufio.NewReader(f))
 }
 
-func readSaved(dir, name string) (*saved, error) { return readSavedBy(replay.LoadInto, dir, name) }
+// Read reads the progress, or a waypoint.
+func Read(dir, name string) (*Progress, error) { return ReadBy(replay.LoadInto, dir, name) }
 
-// A replayLoader is replay.LoadInto or replay.LoadWithoutState.
-type replayLoader func(in io.Reader, scratch string) (*replay.Result, error)
+// A ReplayLoader is replay.LoadInto or replay.LoadWithoutState.
+type ReplayLoader func(in io.Reader, scratch string) (*replay.Result, error)
 
-func readSavedBy(load replayLoader, dir, name string) (*saved, error) {
+// ReadBy is Read with a choice of how much of the replay to load.
+func ReadBy(load ReplayLoader, dir, name string) (*Progress, error) {
 	f, err := os.Open(filepath.Join(dir, name))
 	if err != nil {
 		return nil, err
@@ -111,25 +116,35 @@ func readSavedBy(load replayLoader, dir, name string) (*saved, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.replay, err = load(r, dir); err != nil {
+	if s.Replay, err = load(r, dir); err != nil {
 		return nil, err
 	}
-	if s.replay.Size != s.Tree.Size || s.Documents.Checked < uint64(len(s.Documents.Missing)) {
+	if s.Replay.Size != s.Tree.Size || s.Documents.Checked < uint64(len(s.Documents.Missing)) {
 		return nil, errors.New("its parts disagree")
 	}
 	return s, nil
 }
 
-// fits says why the saved replay is not one of a prefix of a tree.
-func (s *saved) fits(registry entry.Hash, tree *stitch.Tree) error {
+// Fits says why the saved replay is not one of a prefix of a tree.
+func (s *Progress) Fits(registry entry.Hash, tree *stitch.Tree) error {
 	if s.Tally.MoreMissing > 0 {
 		return errors.New("too many documents were missing to remember them, and they must be looked for again")
 	}
-	if s.replay.Outdated() {
+	if s.Replay.Outdated() {
 		return errors.New("a release up to 0.4.0 saved it, and may have missed a forgery")
 	}
 	if s.Registry != registry || !tree.Contains(s.Tree.Size, s.Tree.Root) {
 		return errors.New("it is of a history that the head does not contain")
 	}
 	return nil
+}
+
+// ReadReplay returns the replay saved in dir. A recovery that runs straight
+// through saves none: its state is in its seed.
+func ReadReplay(dir string) (*replay.Result, error) {
+	s, err := Read(dir, workdir.ProgressFile)
+	if err != nil {
+		return nil, err
+	}
+	return s.Replay, nil
 }
