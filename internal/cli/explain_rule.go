@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -34,7 +35,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if c.Chain() == nil {
 		return fmt.Errorf("the findings in %s are of an earlier release: run the audit again first", f.dir)
 	}
-	ruling, err := readText(f.ruling, maxEvidence, audit.ParseDraft)
+	ruling, err := readText(f.ruling, maxEvidence, ruling.ParseDraft)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -105,7 +106,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 }
 
 // auditAgain repeats the audit of c under a draft ruling, on the same evidence and any new sources.
-func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling audit.Draft) (*findings.Findings, error) {
+func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling ruling.Draft) (*findings.Findings, error) {
 	a, err := audit.Again(c.Findings, ruling, f.sources...)
 	if err != nil {
 		return nil, err

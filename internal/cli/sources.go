@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
@@ -49,7 +50,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 }
 
 // auditor reads the files that the flags name. The ruling is nil if none is.
-func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, error) {
+func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *ruling.Draft, error) {
 	chain, err := readTrust(f.trust)
 	if err != nil {
 		return nil, nil, err
@@ -97,7 +98,7 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *audit.Draft, 
 	if f.ruling == "" {
 		return a, nil, nil
 	}
-	a.Draft, err = readText(f.ruling, maxEvidence, audit.ParseDraft)
+	a.Draft, err = readText(f.ruling, maxEvidence, ruling.ParseDraft)
 	return a, &a.Draft, err
 }
 

@@ -24,6 +24,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/testenv"
@@ -43,7 +44,7 @@ func (g *registry) recoverWithout(c savedChange) string {
 	defer cosigners.Close()
 	o := recovery.Options{
 		Auditor: audit.Auditor{Chain: g.chain, Dir: g.t.TempDir(), Client: cosigners, Sources: provenlog.Sources{Locations: []string{g.data(0)}, Key: trusteeKey}},
-		Ruling:  new(audit.DraftOf(rules.Ruling{Void: []rules.Void{{Index: uint64(c.index), ID: c.Change.ID()}}})),
+		Ruling:  new(ruling.DraftOf(rules.Ruling{Void: []rules.Void{{Index: uint64(c.index), ID: c.Change.ID()}}})),
 		LogKey:  next,
 		Pool:    entry.Setup{Contacts: []entry.Contact{{Key: testKey("next registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
 

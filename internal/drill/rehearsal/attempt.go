@@ -19,8 +19,8 @@ import (
 	exit "meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/receipt"
@@ -67,8 +67,8 @@ func (r *run) newAttempt(ruling rules.Ruling, sources []string) (*attempt, error
 }
 
 // rule writes down the attempt's ruling.
-func (a *attempt) rule(path string, ruling rules.Ruling) error {
-	file, err := json.MarshalIndent(audit.DraftOf(ruling), "", "  ")
+func (a *attempt) rule(path string, draft rules.Ruling) error {
+	file, err := json.MarshalIndent(ruling.DraftOf(draft), "", "  ")
 	if err != nil {
 		return err
 	}

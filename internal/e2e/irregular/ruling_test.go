@@ -13,9 +13,9 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
@@ -25,12 +25,12 @@ func (s *scene) explainArgs(question string, more ...string) []string {
 }
 
 // rule has explain add to the ruling in a file, and returns the ruling.
-func (s *scene) rule(file, rule, question string, more ...string) audit.Draft {
+func (s *scene) rule(file, rule, question string, more ...string) ruling.Draft {
 	s.Helper()
 	if text, status := s.Text(s.explainArgs(question, append(more, "--rule", rule, "--ruling", file)...)...); status != 0 {
 		s.Fatalf("--rule %s of %s exits %d:\n%s", rule, question, status, text)
 	}
-	return site.Must(audit.ParseDraft(site.Must(os.ReadFile(file))))
+	return site.Must(ruling.ParseDraft(site.Must(os.ReadFile(file))))
 }
 
 // plant logs op with a false signature in the name of each of named, and then the signers' true ones.

@@ -13,8 +13,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -117,7 +117,7 @@ func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 	// The sale falls in the findings now, but only under that other ruling.
 	s.says(0, s.explain(fmt.Sprint(s.sale), "--rule", "void", "--ruling", mistyped), "rightful holders: 256 IPv4 addresses")
 
-	ruling := site.Must(audit.ParseDraft(site.Must(os.ReadFile(s.rule()))))
+	ruling := site.Must(ruling.ParseDraft(site.Must(os.ReadFile(s.rule()))))
 	if got := ruling.Stolen; len(got) != 1 || got[0].Key != s.key.Public() || *got[0].From != s.sale || !slices.Equal(got[0].Except, []uint64{s.genuine}) {
 		t.Errorf("the ruling is %+v", got)
 	}

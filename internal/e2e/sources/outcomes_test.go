@@ -14,8 +14,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -94,7 +94,7 @@ func TestAScanReadsAChunkThatIsTooLargeForHaste(t *testing.T) {
 func (r *registry) giveUp(hole merkle.Subtree) {
 	hole.Hash = merkle.RootOf(r.log[hole.First():hole.End()], hole.First(), nil)
 	r.holes = merkle.Holes{hole}
-	_, _, err := r.recover(from(r.copy()), audit.Draft{GiveUp: findings.GiveUp{Entries: provenlog.SpansOf(r.holes)}})
+	_, _, err := r.recover(from(r.copy()), ruling.Draft{GiveUp: findings.GiveUp{Entries: provenlog.SpansOf(r.holes)}})
 	ok(err)
 }
 

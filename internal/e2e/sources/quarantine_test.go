@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -40,11 +41,11 @@ func TestAThirdRecoveryDoesNotReleaseAQuarantinedTheft(t *testing.T) {
 	_ = refusalOf(t, err)
 
 	r.dir = a.Dir // the runbook has the recovery reuse the monitor's directory
-	_, _, err = r.recover(from(doctored), audit.Draft{})
+	_, _, err = r.recover(from(doctored), ruling.Draft{})
 	_ = refusalOf(t, err)
 	sources := from(doctored)
 	sources.Certificates = []*certificate.Certificate{second}
-	third, holder, err := r.recover(sources, audit.Draft{})
+	third, holder, err := r.recover(sources, ruling.Draft{})
 	ok(err)
 	wantVictim(t, holder)
 
@@ -90,11 +91,11 @@ func TestAnExportKeepsWhatARecoveryQuarantined(t *testing.T) {
 }
 
 // adoption returns the ruling that the refusal of an audit of dir offers.
-func (r *registry) adoption(dir string) audit.Draft {
+func (r *registry) adoption(dir string) ruling.Draft {
 	a := r.auditor(from(dir))
 	_, err := a.Run(r.Context())
 	line := regexp.MustCompile(`"adopt_quarantine": "\w+"`).FindString(refusalOf(r.T, err).WayOn)
-	return must(audit.ParseDraft([]byte("{" + line + "}")))
+	return must(ruling.ParseDraft([]byte("{" + line + "}")))
 }
 
 func TestTrusteesAdoptARecomputedListOnlyInPublic(t *testing.T) {
@@ -123,7 +124,7 @@ func TestProgressMadeWithAnotherQuarantineIsNotExtended(t *testing.T) {
 	if holder := holderOf(must(a.Run(t.Context())).Replay.State); holder != "THIEF" {
 		t.Fatalf("the adopted list gives the block to %s, so this proves nothing", holder)
 	}
-	a.Draft, a.Sources.Certificates = audit.Draft{}, []*certificate.Certificate{second}
+	a.Draft, a.Sources.Certificates = ruling.Draft{}, []*certificate.Certificate{second}
 	result := must(a.Run(t.Context()))
 	wantVictim(t, holderOf(result.Replay.State))
 	if result.Findings.Resumed == 0 {

@@ -5,21 +5,21 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 )
 
 func TestAnUnsignedDraftAdoptsNoListOnceTheTrueOneTurnsUp(t *testing.T) {
 	t.Parallel()
 	r, _, second := twoRecoveries(t)
 	sources := from(r.copy())
-	ruling := r.adoption(sources.Locations[0])
+	draft := r.adoption(sources.Locations[0])
 	r.dir = t.TempDir()
-	if _, _, err := r.recover(sources, audit.Draft{}); err == nil { // which leaves the signed fence order
+	if _, _, err := r.recover(sources, ruling.Draft{}); err == nil { // which leaves the signed fence order
 		t.Fatal("it recovered without the verdicts")
 	}
-	o := recovery.Options{Auditor: r.auditor(sources), Ruling: &ruling, LogKey: key("log-4"), Pool: setup("registrar-4")}
+	o := recovery.Options{Auditor: r.auditor(sources), Ruling: &draft, LogKey: key("log-4"), Pool: setup("registrar-4")}
 	for _, adopts := range []bool{true, false} {
 		outcome, err := recovery.Run(t.Context(), o)
 		if _, waits := errors.AsType[*ceremony.Waiting](err); !waits || outcome.Record.Adopted.IsZero() == adopts {

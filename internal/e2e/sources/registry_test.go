@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
@@ -124,7 +125,7 @@ func (r *registry) auditor(sources provenlog.Sources) audit.Auditor {
 }
 
 // recover runs a whole recovery, and says who holds the block in its seed.
-func (r *registry) recover(sources provenlog.Sources, ruling audit.Draft) (*certificate.Certificate, string, error) {
+func (r *registry) recover(sources provenlog.Sources, ruling ruling.Draft) (*certificate.Certificate, string, error) {
 	next := strconv.Itoa(int(r.chain.Current().Number) + 1)
 	o := recovery.Options{Auditor: r.auditor(sources), Ruling: &ruling, LogKey: key("log-" + next), Pool: setup("registrar-" + next)}
 	for i := range 3 {
@@ -160,14 +161,14 @@ func twoRecoveries(t *testing.T) (r *registry, first, second *certificate.Certif
 	r.do(&entry.Transfer{From: victim, To: thief, Range: block}, "ex-employee", "THIEF") // the theft
 	r.sealUpTo(602)
 
-	first, holder, err := r.recover(provenlog.Sources{Locations: []string{r.copy()}}, audit.Draft{})
+	first, holder, err := r.recover(provenlog.Sources{Locations: []string{r.copy()}}, ruling.Draft{})
 	ok(err)
 	wantVictim(t, holder)
 
 	hole := merkle.Subtree{Level: segment.TileLevel, N: 1}
 	hole.Hash = segment.HashTiles(r.log[hole.First():hole.End()], hole.First(), nil)[0]
 	r.holes = merkle.Holes{hole}
-	giveUp := audit.Draft{GiveUp: findings.GiveUp{Entries: []stitch.Span{stitch.SpanOf(hole)}}}
+	giveUp := ruling.Draft{GiveUp: findings.GiveUp{Entries: []stitch.Span{stitch.SpanOf(hole)}}}
 	second, holder, err = r.recover(provenlog.Sources{Locations: []string{r.copy()}, Certificates: []*certificate.Certificate{first}}, giveUp)
 	ok(err)
 	wantVictim(t, holder)

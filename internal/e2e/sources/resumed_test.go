@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
@@ -120,7 +121,7 @@ func (r *registry) wantFreshRoots(result *audit.Result) {
 
 func (r *registry) auditUnder(l *liar, decision findings.Decision, void ...rules.Void) (*audit.Result, error) {
 	a := r.auditor(from(l.url))
-	a.Irregular, a.Draft, a.NoSeals = decision, audit.DraftOf(rules.Ruling{Void: void}), true
+	a.Irregular, a.Draft, a.NoSeals = decision, ruling.DraftOf(rules.Ruling{Void: void}), true
 	return a.Run(r.Context())
 }
 

@@ -14,8 +14,8 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
@@ -146,7 +146,7 @@ func TestDocumentsThatMayNotBeReadAreNotCalledMissing(t *testing.T) {
 func TestWhatASeedLeavesToOtherCopiesIsNotCalledRestored(t *testing.T) {
 	r, dir := withDocument(t)
 	r.dir = t.TempDir()
-	_, _, err := r.recover(from(dir), audit.Draft{})
+	_, _, err := r.recover(from(dir), ruling.Draft{})
 	ok(err)
 	seed := filepath.Join(r.dir, workdir.SeedDir)
 	r.dir = ""

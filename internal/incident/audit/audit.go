@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
@@ -44,7 +44,7 @@ type Auditor struct {
 	Chain   *trust.Chain
 	Sources provenlog.Sources
 	// Draft is a ruling whose effect to show.
-	Draft Draft
+	Draft ruling.Draft
 	// CutAt, if set, is the head that the trustees name where the answers settle none.
 	CutAt *checkpoint.Tree
 	// Irregular, if set, overrides the Draft's decision on irregular changes.
@@ -52,7 +52,7 @@ type Auditor struct {
 	// MayTry lets Run be a trial (trial.go), if the ruling has changed since the last audit in Dir.
 	MayTry bool
 	// Unruled, if set, is an earlier Result's.
-	Unruled *Unruled
+	Unruled *ruling.Unruled
 	// Dir holds the progress and the findings.
 	Dir    string
 	Client *cosign.Client
@@ -98,7 +98,7 @@ type Result struct {
 	// Repaired lists the chunks that were pieced together from several sources.
 	Repaired []uint64
 	// Unruled is nil if there was no replay without the ruling.
-	Unruled *Unruled
+	Unruled *ruling.Unruled
 	// Log is what the replay read.
 	Log *provenlog.Log
 
@@ -108,10 +108,6 @@ type Result struct {
 	job       replay.Job
 	saved     *saved.Progress
 	witnesses *snapshots.Set
-	// undecided is Replay as it was before any irregular change was voided.
-	undecided *replay.Result
-	// unruledRoot is that of the head's state without the draft ruling, or zero if no replay has given it.
-	unruledRoot entry.Hash
 	// certified is the earlier recovery's quarantine, or nil.
 	certified *verdict.Store
 }
@@ -178,7 +174,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		err = a.checkSeals(ctx, r)
 	}
 	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.SealsAreSettled()
-	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.noteTried(r.Findings))
+	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
 }
 
 // KeepProgressBeforeLoss keeps the progress in dir if this audit lacks entries that it had. Call it before Save.

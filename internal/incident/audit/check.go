@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -32,7 +33,7 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Result, error) {
 	a.Prepare()
 	agreed := a.Draft
-	a.Draft = DraftOf(record.Ruling)
+	a.Draft = ruling.DraftOf(record.Ruling)
 	a.Draft.Revive, a.Draft.ReviveUntried = agreed.Revive, agreed.ReviveUntried
 	a.Draft.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	// A head in doubt is worth waiting for every cosigner that could exclude it.

@@ -3,22 +3,17 @@ package audit
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/trust"
 )
-
-const sinceFile = "since.json"
 
 // snapshots returns what dates a head, which may be nil.
 func (a *Auditor) snapshots(heard cosigners.Heard, head *stitch.Tree) *snapshots.Set {
@@ -44,80 +39,10 @@ func seenBy(ctx context.Context, witnesses *snapshots.Set, head *stitch.Tree) []
 	return seen
 }
 
-// fixedDates are the times that were turned into indexes during one epoch. More witnesses
-// could move an index, and a ruling must mean the same when it is tried and when it is signed.
-type fixedDates struct {
-	Version int             `json:"version"`
-	Epoch   trust.Hash      `json:"epoch_record"`
-	Dates   []findings.Date `json:"dates"`
-}
-
-// readFixedDates takes a damaged file, or one of another epoch, as empty.
-func readFixedDates(dir string, e *trust.Epoch) *fixedDates {
-	if dir != "" {
-		fixed, err := durable.Load(filepath.Join(dir, sinceFile), func(file []byte) (*fixedDates, error) {
-			fixed := new(fixedDates)
-			return fixed, json.Unmarshal(file, fixed)
-		})
-		if err == nil && fixed != nil && fixed.Version == 1 && fixed.Epoch == e.Digest {
-			return fixed
-		}
-	}
-	return &fixedDates{Version: 1, Epoch: e.Digest}
-}
-
-func (f *fixedDates) find(since time.Time) (findings.Date, bool) {
-	i := slices.IndexFunc(f.Dates, func(d findings.Date) bool { return d.Since.Equal(since) })
-	if i < 0 {
-		return findings.Date{}, false
-	}
-	return f.Dates[i], true
-}
-
-func (f *fixedDates) write(dir string) error {
-	file, err := json.Marshal(f)
-	if err != nil || dir == "" {
-		return err
-	}
-	return cmp.Or(durable.MkdirAll(dir, 0o755), durable.WriteFile(filepath.Join(dir, sinceFile), file, 0o644))
-}
-
-// dates turns each of the draft's times into an index of a head of size entries.
-func (d *Draft) dates(ctx context.Context, witnesses *snapshots.Set, size uint64) (dates []findings.Date, err error) {
-	fixed := readFixedDates(witnesses.Dir, witnesses.Chain.Current())
-	known := len(fixed.Dates)
-	for _, theft := range d.Stolen {
-		if theft.From != nil {
-			continue
-		}
-		date, found := fixed.find(*theft.Since)
-		if !found {
-			date = findings.Date{Key: theft.Key, Since: *theft.Since}
-			date.From, date.Until, err = witnesses.All(ctx).IndexAt(date.Since, size)
-			if err = cmp.Or(ctx.Err(), err); err != nil {
-				return nil, err
-			}
-			fixed.Dates = append(fixed.Dates, date)
-		}
-		dates = append(dates, findings.Date{Key: theft.Key, Since: *theft.Since, From: min(date.From, size), Until: min(date.Until, size)})
-	}
-	if len(fixed.Dates) > known {
-		err = fixed.write(witnesses.Dir)
-	}
-	return dates, err
-}
-
 // FixDates turns a draft's times into indexes while the registry still runs, and keeps them in Dir.
 // A recovery calls it before its fence, so that no date can refuse or hold it up once writes have stopped.
-func (a *Auditor) FixDates(ctx context.Context, draft *Draft) error {
-	fixed := readFixedDates(filepath.Join(a.Dir, workdir.DatesDir), a.Chain.Current())
-	if !slices.ContainsFunc(draft.Stolen, func(theft DraftTheft) bool {
-		if theft.From != nil {
-			return false
-		}
-		_, found := fixed.find(*theft.Since)
-		return !found
-	}) {
+func (a *Auditor) FixDates(ctx context.Context, draft *ruling.Draft) error {
+	if draft.IsDated(a.Dir, a.Chain.Current()) {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -126,7 +51,7 @@ func (a *Auditor) FixDates(ctx context.Context, draft *Draft) error {
 	if err != nil || !s.hasHistory() { // with no history there is nothing to date, and the audit will say so
 		return err
 	}
-	_, err = draft.dates(ctx, a.snapshots(s.heard, s.Head.Tree), s.Head.Tree.Size())
+	_, err = draft.Dates(ctx, a.snapshots(s.heard, s.Head.Tree), s.Head.Tree.Size())
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
@@ -48,9 +49,6 @@ func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust
 // errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
 var errOtherHoles = errors.New("the entries that are in no source are not the same as then")
 
-// errSourceChanged ends one that read some entries twice, and got them only once.
-var errSourceChanged = errors.New("a source changed while the log was replayed: run again")
-
 func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beside sync.WaitGroup
@@ -75,11 +73,11 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		sources.DateDepartures(ctx, s.Copies, r.witnesses, tree, s.Refusal == nil, f.Sources)
 	})
 	var err error
-	if f.Ruling, f.Dates, err = a.Draft.resolve(ctx, r.witnesses, tree); err != nil {
+	if f.Ruling, f.Dates, err = a.Draft.Resolve(ctx, r.witnesses, tree); err != nil {
 		return nil, err
 	}
 	if drafted == nil { // a record's ruling is past correcting
-		if err := a.Draft.checkIndexes(tree); err != nil {
+		if err := a.Draft.CheckIndexes(tree); err != nil {
 			return nil, err
 		}
 	}
@@ -133,27 +131,33 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
-	undecided, err := a.decide(ctx, r, drafted != nil)
+	hearing := &ruling.Hearing{
+		Chain: a.Chain, Draft: a.Draft, Irregular: a.Irregular, Findings: f, Witnesses: r.witnesses,
+		Job: r.job, Entries: read, Replay: r.Replay, Earlier: a.Unruled, Allowance: a.Allowance, Dir: a.Dir, Pool: a.Pool, Log: a.Log,
+	}
+	undecided, err := hearing.Decide(ctx, drafted != nil)
 	if err != nil {
 		return nil, err
 	}
+	r.Replay = hearing.Replay
 	docs.Flush()
 	erased := documents.ErasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
 	a.hearRest(r)
 	r.conclude(a.Chain, read, docs, erased, found)
-	r.saved.Draft = a.Draft.digest()
-	if err := a.findRevived(ctx, r); err != nil {
+	r.saved.Draft = a.Draft.Digest()
+	if err := hearing.FindRevived(ctx); err != nil {
 		return nil, err
 	}
+	r.Unruled = hearing.Unruled
 	a.recallSeals(r)
-	a.checkLastSeal(r)
+	a.checkLastSeal(r, hearing)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
 	}
 	if f.Refusal == nil && drafted == nil { // each trustee's check decides on a record's
-		f.Refusal = refuseRevived(f)
+		f.Refusal = ruling.RefuseRevived(f)
 	}
 	return r, ctx.Err()
 }
@@ -184,7 +188,7 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 	if drafted != nil {
 		return nil
 	}
-	return a.Draft.refuseUnknownKeys(a.Chain, r.Replay)
+	return a.Draft.RefuseUnknownKeys(a.Chain, r.Replay)
 }
 
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {
@@ -210,7 +214,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Progress = meter.Set
 	r.job = job
 	r.job.KeepWaypoint, r.job.Scanned = nil, nil // they are for this replay alone
-	job.Second = new(a.allowance(job.Size))
+	job.Second = new(ruling.Allowance(a.Allowance, job.Size))
 	r.Replay, err = replay.Run(ctx, job)
 	meter.Stop()
 	if errors.Is(err, replay.ErrFilled) {
@@ -231,7 +235,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier *saved.Progress, result *replay.Result, isTrial bool) (err error) {
 	if earlier == nil {
 		if !read.Lacks(result.Gaps) {
-			return errSourceChanged
+			return provenlog.ErrSourceChanged
 		}
 		return nil
 	}

@@ -49,7 +49,7 @@ func wentWithout(r *Result, err error) (index uint64, reason string) {
 		return 0, refusal.Reason
 	}
 	switch {
-	case errors.Is(err, errSourceChanged):
+	case errors.Is(err, provenlog.ErrSourceChanged):
 		return 0, err.Error()
 	case err == nil && len(r.Findings.Missing) > 0:
 		return r.Findings.FirstMissing(), "no source gave " + findings.FirstFewSpans(r.Findings.Missing)

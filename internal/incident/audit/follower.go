@@ -10,7 +10,9 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/provenlog"
@@ -262,16 +264,12 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 // firstIrregular returns the alarm for the first irregular change that the follower
 // has just replayed, from index first on, or nil.
 func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *findings.Alarm {
-	lapsed, undated := findLapsed(ctx, f.snapshotsFrom(first), next, first, f.Dir)
-	if undated.all > 0 {
-		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated.all)
+	c, undated := ruling.FirstIrregular(ctx, snapshots.From(f.Client, f.Chain, first), next, first, f.Dir)
+	if undated > 0 {
+		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
 	}
-	for found := range findIrregular(next, first, findings.FirstNewGap(next.Gaps, nil), lapsed, f.Dir) {
-		for remark := range next.Remarks(found.index) {
-			c := findings.DescribeRemark(remark)
-			c.Irregular, c.Doubtful = found.kind, found.doubtful
-			return findings.IrregularAlarm(c)
-		}
+	if c == nil {
+		return nil
 	}
-	return nil
+	return findings.IrregularAlarm(*c)
 }

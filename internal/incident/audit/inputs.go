@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/receipt"
@@ -28,7 +29,7 @@ func (a *Auditor) inputs() findings.Inputs {
 
 // Again returns an auditor with the evidence of the one that came to f, but for Inputs.Certificates,
 // and with another draft. It reads any further sources first, and leaves out those that have moved.
-func Again(f *findings.Findings, draft Draft, further ...string) (*Auditor, error) {
+func Again(f *findings.Findings, draft ruling.Draft, further ...string) (*Auditor, error) {
 	a := &Auditor{Chain: f.Chain(), Draft: draft, Sources: provenlog.Sources{Locations: further, SkipMirrors: f.Inputs.SkipMirrors}}
 	if draft.Irregular == "" { // the draft's own decision is the later one
 		a.Irregular = f.Inputs.Irregular

@@ -109,7 +109,7 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	} else if root, known := r.Head.Tree.RootAt(next); known {
 		f.Seals.Checked = checkpoint.Tree{Size: next, Root: root}
 	} else {
-		return errSourceChanged
+		return provenlog.ErrSourceChanged
 	}
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(findings.LatestRecoverySize(a.Chain)) != 0
 	return workdir.UpdateJSON(a.Dir, workdir.SealsFile, func(saved *savedSeals) {

@@ -5,11 +5,12 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 )
 
 // checkLastSeal compares the head's last seal with the state that honest replicas would have
-// had. They had every entry, and knew of no draft ruling. Call it after findRevived and recallSeals.
-func (a *Auditor) checkLastSeal(r *Result) {
+// had. They had every entry, and knew of no draft ruling. Call it after FindRevived and recallSeals.
+func (a *Auditor) checkLastSeal(r *Result, h *ruling.Hearing) {
 	f := r.Findings
 	// What a drafted record gives up is not among the holes, but the replay went without it too.
 	lacksEntries := len(r.Holes) > 0 || findings.FirstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
@@ -23,9 +24,9 @@ func (a *Auditor) checkLastSeal(r *Result) {
 	}
 	switch {
 	case r.job.Pending.Reach() >= f.Head.Size:
-		f.WrongSeal = sealed != r.undecided.State.Root()
-	case !r.unruledRoot.IsZero():
-		f.WrongSeal = sealed != r.unruledRoot
+		f.WrongSeal = sealed != h.Undecided.State.Root()
+	case !h.UnruledRoot.IsZero():
+		f.WrongSeal = sealed != h.UnruledRoot
 	default:
 		// An intruder gains nothing by this: nobody is accused, and it could have hidden its false seals behind a true one.
 		f.LastSealSkipped = !f.SealsAreSettled()

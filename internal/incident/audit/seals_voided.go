@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
@@ -21,7 +22,7 @@ func (a *Auditor) checksAllSeals() bool { return a.Scan || a.allSeals }
 
 // sealsAllowance may depend on the machine, unlike that of a replay without the ruling, since no record depends on it.
 func (a *Auditor) sealsAllowance(size uint64) replay.Cost {
-	most := a.allowance(size)
+	most := ruling.Allowance(a.Allowance, size)
 	if a.Allowance == nil {
 		most.Reads = quickReads
 	}

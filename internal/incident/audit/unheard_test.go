@@ -1,53 +1,20 @@
 package audit
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/clock"
 	"meridian.example/cadastre/rules"
 )
-
-func TestATimeIsResolvedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {
-	t.Parallel()
-	const size = 4 * segment.ChunkSize
-	witnesses := incidenttest.SlowWitnesses(t, incidenttest.NewSketch(size, size, size/2), 0)
-	for i, w := range witnesses.Witnesses[:18] {
-		name := w.Name
-		honest, err := url.Parse(w.URL)
-		incidenttest.Check(t, err)
-		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if i < 9 {
-				q, _ := clock.ParseQuery(r.URL.Query())
-				_, _ = w.Write(q.Sign(witnesses.Chain.ID(), nil, trusttest.Key(name)))
-				return
-			}
-			time.Sleep(4 * cosigners.Grace)
-			httputil.NewSingleHostReverseProxy(honest).ServeHTTP(w, r)
-		}))
-		t.Cleanup(front.Close)
-		witnesses.Witnesses[i].URL = front.URL
-	}
-	d := Draft{Stolen: []DraftTheft{{Since: new(time.Unix(1e9, 0).Add(6 * time.Hour))}}}
-	if dates, err := d.dates(t.Context(), witnesses.Dating(t, nil), size); err != nil || dates[0].From != size/2 {
-		t.Errorf("it resolves to %+v, and not %d: %v", dates, size/2, err)
-	}
-}
 
 func TestACopyThatDiesBeforeTheCheckOfSealsIsCalledUnread(t *testing.T) {
 	t.Parallel()

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -28,7 +28,7 @@ func (d *Drafter) SpareCopies(before, after Case) int {
 	}
 	named := len(d.ruling.Void)
 	earlier = before.VerdictFinder()
-	d.ruling.Void = slices.DeleteFunc(d.ruling.Void, func(void audit.DraftVoid) bool {
+	d.ruling.Void = slices.DeleteFunc(d.ruling.Void, func(void ruling.DraftVoid) bool {
 		old := earlier(*void.Index)
 		return selected[*void.Index] && old != nil && !old.Partly() && stood[old.ID]
 	})

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/sig"
 )
 
@@ -28,7 +28,7 @@ const mostNamed = 10_000
 // A Drafter adds what a rule says of some changes to a ruling.
 type Drafter struct {
 	rule   Rule
-	ruling *audit.Draft
+	ruling *ruling.Draft
 	size   uint64
 	// final reports whether no ruling can make the change at an index stand again.
 	final func(index uint64) bool
@@ -36,7 +36,7 @@ type Drafter struct {
 }
 
 // NewDrafter returns one that amends ruling.
-func (c Case) NewDrafter(rule Rule, ruling *audit.Draft) *Drafter {
+func (c Case) NewDrafter(rule Rule, ruling *ruling.Draft) *Drafter {
 	return &Drafter{rule: rule, ruling: ruling, size: c.Head.Size, final: c.setAsideEarlier}
 }
 
@@ -45,7 +45,7 @@ func (c Case) setAsideEarlier(index uint64) bool {
 	return change != nil && change.Earlier
 }
 
-func voided(ruling *audit.Draft) map[uint64]bool {
+func voided(ruling *ruling.Draft) map[uint64]bool {
 	named := map[uint64]bool{}
 	for _, void := range ruling.Void {
 		named[*void.Index] = true
@@ -76,35 +76,35 @@ func (d *Drafter) Add(act *Act) error {
 
 // Amend changes the ruling, and says in words how.
 func (d *Drafter) Amend(key sig.PublicKey) (string, error) {
-	ruling := d.ruling
+	draft := d.ruling
 	if d.rule == Void {
-		return d.void(ruling)
+		return d.void(draft)
 	}
-	i := slices.IndexFunc(ruling.Stolen, func(t audit.DraftTheft) bool { return t.Key == key })
+	i := slices.IndexFunc(draft.Stolen, func(t ruling.DraftTheft) bool { return t.Key == key })
 	if d.rule == Except {
 		if i < 0 {
 			return "", errors.New("the ruling does not have this key as stolen, so there is nothing to except: use --rule stolen first")
 		}
-		return d.except(&ruling.Stolen[i])
+		return d.except(&draft.Stolen[i])
 	}
 	if i >= 0 && len(d.acts) == 0 {
 		return "", errors.New("no change is selected, and the ruling has this key as stolen already, so it is unchanged: select the first change that the thief signed")
 	}
 	if i < 0 {
-		i, ruling.Stolen = len(ruling.Stolen), append(ruling.Stolen, audit.DraftTheft{Key: key})
+		i, draft.Stolen = len(draft.Stolen), append(draft.Stolen, ruling.DraftTheft{Key: key})
 	}
 	// A key that has signed nothing since the theft is barred from now on.
 	from := d.size
 	if len(d.acts) > 0 {
 		from = d.acts[0].Index
 	}
-	theft := &ruling.Stolen[i]
+	theft := &draft.Stolen[i]
 	theft.From, theft.Since = &from, nil
 	theft.Except = slices.DeleteFunc(theft.Except, func(index uint64) bool { return index < from })
 	return fmt.Sprintf("The key is stolen from entry %d on. That takes all that it signed from there, selected or not, but for %d exception(s).", from, len(theft.Except)), nil
 }
 
-func (d *Drafter) except(theft *audit.DraftTheft) (string, error) {
+func (d *Drafter) except(theft *ruling.DraftTheft) (string, error) {
 	if theft.From == nil {
 		return "", errors.New("the ruling dates this key's theft by a time: use --rule stolen with --since to turn that into an entry first")
 	}
@@ -122,15 +122,15 @@ func (d *Drafter) except(theft *audit.DraftTheft) (string, error) {
 	return fmt.Sprintf("The stolen key's signature still counts in %d change(s).", len(theft.Except)), nil
 }
 
-func (d *Drafter) void(ruling *audit.Draft) (string, error) {
+func (d *Drafter) void(draft *ruling.Draft) (string, error) {
 	if len(d.acts) == 0 {
 		return "", errors.New("no change is selected that an earlier recovery has not set aside, so the ruling is unchanged")
 	}
-	named := voided(ruling)
+	named := voided(draft)
 	for _, act := range d.acts {
 		if !named[act.Index] {
-			ruling.Void = append(ruling.Void, audit.DraftVoid{Index: &act.Index, ID: act.ID})
+			draft.Void = append(draft.Void, ruling.DraftVoid{Index: &act.Index, ID: act.ID})
 		}
 	}
-	return fmt.Sprintf("The ruling voids %d change(s) by name.", len(ruling.Void)), nil
+	return fmt.Sprintf("The ruling voids %d change(s) by name.", len(draft.Void)), nil
 }

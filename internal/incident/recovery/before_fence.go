@@ -11,9 +11,9 @@ import (
 
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
@@ -53,14 +53,14 @@ const orFenceAnyway = "To stop an intruder's writes first, add --fence-anyway."
 // decision on irregular changes while writes still go on, if an audit has met some. The recovery goes on from its progress.
 func (r *recovery) tryRuling(ctx context.Context) error {
 	a := r.Auditor
-	a.Draft, a.NoSeals = audit.Draft{}, true
+	a.Draft, a.NoSeals = ruling.Draft{}, true
 	if r.Ruling != nil {
 		if err := r.FixDates(ctx, r.Ruling); err != nil {
 			return fmt.Errorf("nothing was fenced, since %w", err)
 		}
 		a.Draft = *r.Ruling
 	}
-	if mustDecide := a.Irregular != findings.Keep && findings.KnowsOfIrregular(a.Dir, a.Chain); r.FenceAnyway || !mustDecide && !a.MustTryRuling() {
+	if mustDecide := a.Irregular != findings.Keep && findings.KnowsOfIrregular(a.Dir, a.Chain); r.FenceAnyway || !mustDecide && !a.Draft.MustBeTried(a.Dir, a.Chain) {
 		return nil
 	}
 	r.Log.Printf("checking, before the fence, that the ruling is usable and decides on every irregular change")

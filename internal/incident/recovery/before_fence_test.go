@@ -11,9 +11,9 @@ import (
 
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
@@ -43,10 +43,10 @@ func (s *scene) signFenceInPlace() {
 func TestAnUnusableRulingFencesNothing(t *testing.T) {
 	s := start(t, history.Standard)
 	first, beyond := uint64(1), s.Head.Size+9
-	mistyped := &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("typo").Public(), From: &first}}}
+	mistyped := &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("typo").Public(), From: &first}}}
 	s.options.Ruling = mistyped
 	_ = s.fencesNothing("never names this key")
-	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &beyond}}}
+	s.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &beyond}}}
 	_ = s.fencesNothing("no change there")
 	s.options.Ruling = nil
 	s.signFenceInPlace()
@@ -61,7 +61,7 @@ func TestAnUnusableRulingFencesNothing(t *testing.T) {
 
 func TestARulingThatAnAuditFoundUsableIsNotTriedAgain(t *testing.T) {
 	s := start(t, history.Standard)
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), From: &s.Head.Size, Unused: true}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("any").Public(), From: &s.Head.Size, Unused: true}}}
 	must(s.audit(t.Context()))
 	var tried atomic.Bool
 	s.onLog(func(line string) { tried.CompareAndSwap(false, strings.Contains(line, "before the fence")) })

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/trust"
 )
 
@@ -259,7 +260,7 @@ func (s *scene) keepAroundHole(cause findings.Cause, long round) {
 	s.Helper()
 	s.options.CutAt = &long.Tree
 	holes, _ := s.refused(cause)
-	s.options.Ruling = &audit.Draft{GiveUp: *holes.GiveUp, ReviveUntried: true}
+	s.options.Ruling = &ruling.Draft{GiveUp: *holes.GiveUp, ReviveUntried: true}
 }
 
 func TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -145,7 +145,7 @@ func TestDocumentsThatAWaitingRecoveryLeftAreCheckedByTheNextRun(t *testing.T) {
 		})
 	}
 	// A ruling that keeps the wrong entry is refused only after the replay.
-	s.options.Ruling, s.options.FenceAnyway = &audit.Draft{Keep: []uint64{s.Head.Size - 1}}, true
+	s.options.Ruling, s.options.FenceAnyway = &ruling.Draft{Keep: []uint64{s.Head.Size - 1}}, true
 	if _, f := s.refused(findings.UnmatchedRuling); !f.DocumentsPending || f.DocumentsMissing > 0 {
 		t.Fatalf("%d documents are called missing, and the findings are pending: %t", f.DocumentsMissing, f.DocumentsPending)
 	}

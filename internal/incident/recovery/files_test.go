@@ -12,9 +12,9 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
@@ -172,13 +172,13 @@ func TestARecordWithAQuorumOfSignaturesCompletes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := start(t, history.StolenKeys)
-			a := new(audit.DraftOf(s.Ruling))
+			a := new(ruling.DraftOf(s.Ruling))
 			s.options.Signatures.AtHand, s.options.Ruling = nil, a
 			setDown(true, s.witnesses[0])
 			s.signApart(s.waiting(recovery.FenceFile, 0), 0, 1, 2)
 			signed := s.waiting(recovery.RecordFile, 0)
 			setDown(false, s.witnesses[0])
-			s.options.Ruling = new(audit.Draft)
+			s.options.Ruling = new(ruling.Draft)
 			s.waiting(recovery.RecordFile, 0)
 
 			s.signApart(signed, 0, 1, 2)

@@ -14,10 +14,10 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/notices"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/notice"
@@ -141,7 +141,7 @@ func TestNoticesTellOfATransferThatWasLostFromTheMiddleOfTheLog(t *testing.T) {
 	s.options.Sources.Locations = []string{s.history.Copy("replica0")}
 	must(s.audit(t.Context())) // the runbook's first step
 	refusal, _ := s.refused(findings.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp}
 	s.recover()
 	for _, n := range s.notices()[bought.Holder] {
 		if slices.ContainsFunc(n.Moved, func(m notice.Moved) bool { return m.Range.Overlaps(bought.Range) }) {

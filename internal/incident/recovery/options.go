@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -123,7 +124,7 @@ func (r *recovery) checkRoom(size int) error {
 }
 
 // leastBytes is a lower bound on the lines of a record that has this ruling.
-func leastBytes(ruling *audit.Draft) int {
+func leastBytes(ruling *ruling.Draft) int {
 	if ruling == nil {
 		return 0
 	}

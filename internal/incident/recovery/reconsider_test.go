@@ -10,9 +10,9 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 )
 
@@ -40,7 +40,7 @@ func lacking(t *testing.T, what string) (s *scene, whole string) {
 func (s *scene) draftToGiveUp() []byte {
 	refusal, _ := s.refused(findings.MissingEntries)
 	if refusal.GiveUp != nil {
-		s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+		s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	} else {
 		s.options.CutAt = &refusal.Cuts[0].Tree
 	}

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -55,7 +56,7 @@ func (r *recovery) redraft(record *trust.Record, why string) {
 
 // takeRuling gives the audit the ruling that the next draft is to have, and checks its keys.
 func (r *recovery) takeRuling() error {
-	r.Draft = audit.Draft{}
+	r.Draft = ruling.Draft{}
 	if r.Ruling != nil {
 		r.Draft = *r.Ruling
 	}

@@ -38,6 +38,7 @@ import (
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
@@ -68,7 +69,7 @@ const (
 type Options struct {
 	// Auditor has the chain, the sources and the directory. Its Draft is ignored.
 	audit.Auditor
-	Ruling *audit.Draft
+	Ruling *ruling.Draft
 	// Reason goes in the fence order.
 	Reason string
 	// FenceAnyway stops writes at once, though the recovery may be unable to finish: see tryAll.
@@ -350,7 +351,7 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.Result, err error) {
 	var s *audit.Standing
 	if r.Record != nil {
-		r.Draft = audit.DraftOf(r.Record.Ruling)
+		r.Draft = ruling.DraftOf(r.Record.Ruling)
 		r.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
 		s, err = r.Pin(ctx, answers.hear(false), r.Record)
 	} else {

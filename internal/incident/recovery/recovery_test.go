@@ -15,10 +15,10 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/liar"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 )
 
 func TestARewriteOfEveryCopyIsFoundAtItsExactEntry(t *testing.T) {
@@ -122,7 +122,7 @@ func TestAnAuditShowsARulingsEffectAndSparesTheRecoveryItsWork(t *testing.T) {
 			t.Errorf("entry %d is not listed for review", index)
 		}
 	}
-	s.options.Ruling = new(audit.DraftOf(s.Ruling))
+	s.options.Ruling = new(ruling.DraftOf(s.Ruling))
 	f = must(s.audit(t.Context())).Findings
 	if wrong := history.CompareVerdicts(s.Verdicts, f.Verdicts()); len(wrong) > 0 || f.Resumed != s.Head.Size {
 		t.Fatalf("with the draft, resuming at %d: %q", f.Resumed, wrong)
@@ -144,7 +144,7 @@ func TestLiarsCannotMoveTheDateOfATheft(t *testing.T) {
 		mode := []liar.Mode{liar.Stale, liar.Phantom, liar.Forked}[i%3]
 		w.serve(must(liar.Handler(w.witness, liar.Config{Mode: mode, Key: s.Key(w.name), LogKey: s.Key("log"), After: 10})))
 	}
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), Since: new(at.Time.Add(time.Second))}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("any").Public(), Since: new(at.Time.Add(time.Second))}}}
 	f := must(s.audit(t.Context())).Findings
 	if d := f.Dates[0]; d.From != at.Tree.Size || d.Until <= d.From || f.Ruling.Stolen[0].From != d.From {
 		t.Fatalf("the log had %d entries just before, but got %+v", at.Tree.Size, d)

@@ -12,9 +12,9 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -105,9 +105,9 @@ func TestOnlyARulingGetsPastAHoleAndTheHoleStays(t *testing.T) {
 	if want := []stitch.Span{stitch.SpanOf(hole)}; !slices.Equal(f.Missing, want) || !slices.Equal(refusal.GiveUp.Entries, want) {
 		t.Fatalf("missing %v, want %v", f.Missing, want)
 	}
-	s.options.Ruling = &audit.Draft{GiveUp: findings.GiveUp{Entries: []stitch.Span{{First: hole.First(), End: hole.End() - 1}}}}
+	s.options.Ruling = &ruling.Draft{GiveUp: findings.GiveUp{Entries: []stitch.Span{{First: hole.First(), End: hole.End() - 1}}}}
 	_, _ = s.refused(findings.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+	s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	if f = s.recover().Findings; f.Resumed != s.Head.Size {
 		t.Errorf("the replay was repeated from %d", f.Resumed)
 	}

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
@@ -117,7 +117,7 @@ func TestTrusteesSignApartAndOnlyWhatTheyWereShown(t *testing.T) {
 	unruled := s.waiting(recovery.RecordFile, 0)
 
 	// Having read the findings, they rule. Nobody has signed, so it is drafted anew.
-	s.options.Ruling = new(audit.DraftOf(s.Ruling))
+	s.options.Ruling = new(ruling.DraftOf(s.Ruling))
 	ruled := s.waiting(recovery.RecordFile, 0)
 	s.options.Ruling = nil
 	s.signApart(unruled, 0, 1)
@@ -126,7 +126,7 @@ func TestTrusteesSignApartAndOnlyWhatTheyWereShown(t *testing.T) {
 	}
 	s.signApart(ruled, 0)
 	s.waiting(recovery.RecordFile, 1)
-	s.options.Ruling, s.options.Signatures.Copies = new(audit.Draft), nil
+	s.options.Ruling, s.options.Signatures.Copies = new(ruling.Draft), nil
 	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "different ruling") {
 		t.Fatalf("another ruling, after a signature: %v", err)
 	}
@@ -169,7 +169,7 @@ func TestADifferentRecordTakesTheNextEpoch(t *testing.T) {
 			if f := must(s.audit(t.Context())).Findings; f.Audited != 2 || f.WrongSeal {
 				t.Errorf("an audit meanwhile: %+v", f.Summary)
 			}
-			s.options.Ruling = new(audit.DraftOf(s.Ruling))
+			s.options.Ruling = new(ruling.DraftOf(s.Ruling))
 			record := s.recover().Record
 			c, _ := s.certified()
 			if wrong := history.CompareVerdicts(s.Verdicts, c.Quarantine); record.Epoch != 3 || len(wrong) > 0 {

@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
@@ -60,11 +60,13 @@ func (m market) ordered(by ...*sig.PrivateKey) []*sig.PrivateKey {
 	return by
 }
 
-func voiding(index uint64) audit.Draft { return audit.Draft{Void: []audit.DraftVoid{{Index: &index}}} }
+func voiding(index uint64) ruling.Draft {
+	return ruling.Draft{Void: []ruling.DraftVoid{{Index: &index}}}
+}
 
 // Each revived change has authority as logged, or seems to under the ruling, so only a whole replay without the ruling shows it.
-var hiddenRevivals = map[string]func(market) (ruling audit.Draft, revived []uint64){
-	"false evidence that is logged twice": func(m market) (audit.Draft, []uint64) {
+var hiddenRevivals = map[string]func(market) (ruling ruling.Draft, revived []uint64){
+	"false evidence that is logged twice": func(m market) (ruling.Draft, []uint64) {
 		deed := entry.NewDocument([]byte("a false deed"))
 		evidence := &entry.AddEvidence{Holder: m.owner(), Range: m.block, Document: deed.Hash()}
 		first, second := m.log(evidence, m.Key("owner")), m.log(evidence, m.Key("owner"))
@@ -72,7 +74,7 @@ var hiddenRevivals = map[string]func(market) (ruling audit.Draft, revived []uint
 		m.in.Attach(second, deed)
 		return voiding(first), []uint64{second}
 	},
-	"a record's edit with a twin of a lower stamp": func(m market) (audit.Draft, []uint64) {
+	"a record's edit with a twin of a lower stamp": func(m market) (ruling.Draft, []uint64) {
 		owner := m.owner()
 		write := func(action entry.Code, value string) entry.Op {
 			name := entry.Name{Kind: entry.KindAssignment, Range: m.block}
@@ -82,13 +84,13 @@ var hiddenRevivals = map[string]func(market) (ruling audit.Draft, revived []uint
 		twin := m.heldBack(write(entry.CodeEditRecord, "false"), m.Key("owner"))
 		return voiding(m.log(write(entry.CodeEditRecord, "false"), m.Key("owner"))), []uint64{m.forge(twin)}
 	},
-	"new numbers with a twin, and an allocation behind it": func(m market) (audit.Draft, []uint64) {
+	"new numbers with a twin, and an allocation behind it": func(m market) (ruling.Draft, []uint64) {
 		thief, _ := m.enrol("taker")
 		twin := m.heldBack(&entry.AddNumbers{Range: m.block}, m.registrar)
 		allocation := m.heldBack(&entry.Transfer{From: entry.Pool, To: thief, Range: m.block}, m.registrar, m.Key("taker"))
 		return voiding(m.log(&entry.AddNumbers{Range: m.block}, m.registrar)), []uint64{m.forge(twin), m.forge(allocation)}
 	},
-	"a sale by a key that an order removed, which also names a voided holder": func(m market) (audit.Draft, []uint64) {
+	"a sale by a key that an order removed, which also names a voided holder": func(m market) (ruling.Draft, []uint64) {
 		owner := m.owner()
 		other, enrolment := m.enrol("other")
 		buyer, _ := m.enrol("buyer")
@@ -97,14 +99,14 @@ var hiddenRevivals = map[string]func(market) (ruling audit.Draft, revived []uint
 		m.log(&entry.BindKeys{Bindings: bindings}, m.ordered()...)
 		return voiding(enrolment), []uint64{m.log(&entry.Transfer{From: owner, To: buyer, Range: m.block}, m.Key("stale"), m.Key("buyer"), m.registrar)}
 	},
-	"a resale behind a sale that is an order no more": func(m market) (audit.Draft, []uint64) {
+	"a resale behind a sale that is an order no more": func(m market) (ruling.Draft, []uint64) {
 		owner := m.owner()
 		buyer, _ := m.enrol("buyer")
 		thief, _ := m.enrol("taker")
 		sale := m.heldBack(&entry.Transfer{From: owner, To: buyer, Range: m.block}, m.ordered(m.Key("owner"), m.Key("buyer"), m.registrar)...)
 		resale := m.heldBack(&entry.Transfer{From: buyer, To: thief, Range: m.block}, m.Key("buyer"), m.Key("taker"), m.registrar)
-		theft := audit.DraftTheft{Key: m.Key("trustee0").Public(), From: new(m.forge(sale))}
-		return audit.Draft{Stolen: []audit.DraftTheft{theft}}, []uint64{m.forge(resale)}
+		theft := ruling.DraftTheft{Key: m.Key("trustee0").Public(), From: new(m.forge(sale))}
+		return ruling.Draft{Stolen: []ruling.DraftTheft{theft}}, []uint64{m.forge(resale)}
 	},
 }
 

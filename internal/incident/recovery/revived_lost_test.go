@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
@@ -69,7 +70,7 @@ func (l lostRemoval) lose() {
 		l.options.Sources.SkipMirrors = append(l.options.Sources.SkipMirrors, m.name)
 	}
 	refusal, _ := l.refused(findings.MissingEntries)
-	l.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	l.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp}
 }
 
 func (l lostRemoval) wantBothUntried() {
@@ -84,7 +85,7 @@ func TestGivingUpAKeysRemovalRevivesNoForgeryUnseen(t *testing.T) {
 	l := plantLostRemoval(t)
 	l.lose()
 	l.wantBothUntried()
-	l.options.Ruling.Void = []audit.DraftVoid{{Index: &l.forged}}
+	l.options.Ruling.Void = []ruling.DraftVoid{{Index: &l.forged}}
 	l.options.Ruling.Revive = []uint64{l.honest}
 	l.recover()
 	if c, _ := l.certified(); c.Quarantine.Find(l.forged) == nil || c.Quarantine.Find(l.honest) != nil {
@@ -99,13 +100,13 @@ func TestProgressFromBeforeALossTellsTheForgeryFromHonestChanges(t *testing.T) {
 	l.options.Ruling.ReviveUntried = true // which covers no proven forgery
 	l.wantRevived(l.forged)
 	l.options.Ruling.ReviveUntried = false
-	l.options.Ruling.Void = []audit.DraftVoid{{Index: &l.forged}}
+	l.options.Ruling.Void = []ruling.DraftVoid{{Index: &l.forged}}
 	l.recover()
 }
 
 func TestProgressUnderARulingClearsNoChangeAfterALoss(t *testing.T) {
 	l := plantLostRemoval(t)
-	l.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &l.removal}}}
+	l.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &l.removal}}}
 	must(l.audit(t.Context()))
 	l.options.Ruling = nil
 	l.lose()
@@ -149,7 +150,7 @@ func TestProgressFromBeforeALossClearsNoChangeAfterAStolenKey(t *testing.T) {
 	l := plantLostRemoval(t)
 	must(l.audit(t.Context()))
 	l.lose()
-	l.options.Ruling.Stolen = []audit.DraftTheft{{Key: l.Key("any").Public(), From: &l.forged, Unused: true}}
+	l.options.Ruling.Stolen = []ruling.DraftTheft{{Key: l.Key("any").Public(), From: &l.forged, Unused: true}}
 	l.wantBothUntried()
 }
 
@@ -161,7 +162,7 @@ func TestACostlyTailDoesNotDiscardWhatProgressProves(t *testing.T) {
 			wide := l.later.wide()
 			l.save(l.later.in)
 			l.lose()
-			l.options.Ruling.Void = []audit.DraftVoid{{Index: &wide}}
+			l.options.Ruling.Void = []ruling.DraftVoid{{Index: &wide}}
 			l.options.Allowance, l.options.Ruling.ReviveUntried = allowance, true
 			l.wantRevived(l.forged)
 		})
@@ -176,7 +177,7 @@ func TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver(t *testing.T) {
 	l.lose()
 	var warned atomic.Bool
 	l.onLog(func(line string) { warned.CompareAndSwap(false, strings.Contains(line, "--revive-untried")) })
-	l.options.Ruling.Void = []audit.DraftVoid{{Index: &l.forged}}
+	l.options.Ruling.Void = []ruling.DraftVoid{{Index: &l.forged}}
 	l.draft()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(l.options.Dir, recovery.RecordFile)))))
 	wrong := func(a audit.Auditor) string {

@@ -12,10 +12,10 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -99,7 +99,7 @@ func ruleOver(t *testing.T, name string) (_ *scene, forged uint64) {
 	honest, forged := revivals[name](r)
 	s.save(in)
 	s.options = s.attempt("second")
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key(history.VictimKey).Public(), From: &honest}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key(history.VictimKey).Public(), From: &honest}}}
 	return s, forged
 }
 
@@ -117,7 +117,7 @@ func TestARulingRevivesNoForgeryUnseen(t *testing.T) {
 			s, forged := ruleOver(t, name)
 			s.options.Irregular = findings.Keep // which is no decision on a forgery
 			s.wantRevived(forged)
-			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
+			s.options.Ruling.Void = []ruling.DraftVoid{{Index: &forged}}
 			s.recover()
 			if c, _ := s.certified(); c.Quarantine.Find(forged) == nil {
 				t.Error("the forgery stands")
@@ -133,7 +133,7 @@ func TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen(t *testing.T) {
 			s.options.Irregular = findings.Keep
 			s.options.Allowance = new(replay.Cost)
 			s.wantRevived(forged)
-			s.options.Ruling.Void = []audit.DraftVoid{{Index: &forged}}
+			s.options.Ruling.Void = []ruling.DraftVoid{{Index: &forged}}
 			s.recover()
 		})
 	}
@@ -156,7 +156,7 @@ func givenUp(t *testing.T, plant func(revival) (voided uint64)) *scene {
 	voided := plant(r)
 	s.save(in)
 	s.options = s.attempt("second")
-	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &voided}}}
+	s.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &voided}}}
 	s.options.Irregular, s.options.Allowance = findings.Keep, new(replay.Cost)
 	return s
 }
@@ -331,7 +331,7 @@ func TestASlowedReplayListsAForgeryThatRestsOnAListedChange(t *testing.T) {
 	forged := move(holders[1], holders[2])
 	s.save(in)
 	s.options = s.attempt("second")
-	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &theft}}, Revive: []uint64{sale}}
+	s.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &theft}}, Revive: []uint64{sale}}
 	s.options.Irregular, s.options.Allowance = findings.Keep, new(replay.Cost)
 	if _, f := s.refused(findings.RevivedForgeries); len(f.Revived) != 2 || f.Revived[1].Index != forged {
 		t.Errorf("want entries %d and %d listed, got %+v", sale, forged, f.Revived)

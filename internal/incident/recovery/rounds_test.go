@@ -18,7 +18,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -115,7 +115,7 @@ func TestADeadBranchDatesNoTheft(t *testing.T) {
 	time.Sleep(time.Until(since))
 	stolen := s.grow(base, "stolen", 100, s.witnesses[:30]...)
 	s.options.Sources.Locations = []string{stolen.dir}
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), Since: &since, Unused: true}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("any").Public(), Since: &since, Unused: true}}}
 	if d := s.recover().Findings.Dates[0]; d.From != base.Size || d.Until != stolen.Size {
 		t.Fatalf("the theft lies between entries %d and %d, but got %+v", base.Size, stolen.Size, d)
 	}

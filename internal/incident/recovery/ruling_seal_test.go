@@ -9,9 +9,9 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -39,7 +39,7 @@ func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *finding
 	s.save(in)
 
 	s.options = s.attempt("trial")
-	s.options.Ruling = &audit.Draft{Void: []audit.DraftVoid{{Index: &voided.Index}}}
+	s.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &voided.Index}}}
 	f := examine(s)
 	if last := f.Quarantine[len(f.Quarantine)-1]; last.Index != notHeld || last.Fault != rules.NotHeld {
 		t.Fatalf("the last verdict is %+v", last)

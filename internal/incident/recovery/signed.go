@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
@@ -25,7 +25,7 @@ func draftFile(record *trust.Record) string {
 }
 
 // noteDraft saves the ruling that a record was drafted from.
-func (r *recovery) noteDraft(record *trust.Record, ruling audit.Draft) error {
+func (r *recovery) noteDraft(record *trust.Record, ruling ruling.Draft) error {
 	file, err := json.Marshal(ruling)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (r *recovery) has(name string) bool { return exists(r.Dir, name) }
 
 // rulingOf returns the ruling that a record was drafted from. For a record that was drafted
 // elsewhere, or if both copies are damaged, that is the ruling as the record itself has it.
-func (r *recovery) rulingOf(record *trust.Record) audit.Draft {
+func (r *recovery) rulingOf(record *trust.Record) ruling.Draft {
 	copies := []string{draftFile(record)}
 	own, _ := durable.Load(r.path(RecordFile), trust.ParseRecord) // readDraft reports its damage
 	if own != nil && own.Digest() == record.Digest() {
@@ -53,13 +53,13 @@ func (r *recovery) rulingOf(record *trust.Record) audit.Draft {
 		if !r.has(name) {
 			continue
 		}
-		ruling, err := durable.Load(r.path(name), audit.ParseDraft)
+		ruling, err := durable.Load(r.path(name), ruling.ParseDraft)
 		if err == nil {
 			return ruling
 		}
 		r.Log.Printf("passing over %s, which is damaged or cannot be read", r.path(name))
 	}
-	ruling := audit.DraftOf(record.Ruling)
+	ruling := ruling.DraftOf(record.Ruling)
 	ruling.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	ruling.AdoptQuarantine = record.Adopted
 	return ruling

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/witness/clock"
 )
 
@@ -28,7 +28,7 @@ func dateWithNewcomers(t *testing.T, newDisks int) {
 	s.showOnly(func(r clock.Row) bool { return r.Tree.Size > s.Head.Size }, s.witnesses[old+newDisks:]...)
 	s.options = s.attempt("second")
 	since := points[len(points)/2].Time.Add(time.Second)
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key(history.VictimKey).Public(), Since: &since}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key(history.VictimKey).Public(), Since: &since}}}
 	r, err := s.audit(t.Context())
 	if err == nil {
 		t.Fatalf("it is dated %+v", r.Findings.Dates)
@@ -42,7 +42,7 @@ func TestADateThatCannotBeResolvedFencesNothing(t *testing.T) {
 	s, _, _ := breakIn(t)
 	s.showOnly(func(clock.Row) bool { return false }, s.witnesses...)
 	s.options = s.attempt("second")
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key(history.VictimKey).Public(), Since: new(time.Now())}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key(history.VictimKey).Public(), Since: new(time.Now())}}}
 	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), `give "from"`) {
 		t.Fatal(err)
 	}

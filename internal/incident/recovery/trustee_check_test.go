@@ -13,10 +13,10 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
 )
@@ -114,7 +114,7 @@ func TestCheckReadsAllOfAHole(t *testing.T) {
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{operators}
 	refusal, _ := s.refused(findings.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+	s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	s.draft()
 	if faults := s.faultsOf(unedited, operators); len(faults.Wrong)+len(faults.Warnings) > 0 {
 		t.Errorf("with the operator's copy: %+v", faults)
@@ -137,7 +137,7 @@ func TestARulingCannotAdoptAListInPlaceOfOneThatIsHeld(t *testing.T) {
 	madeUp := c.Quarantine[1:].Store()
 	s.check(archive.KeepQuarantine(made, madeUp))
 	s.options = s.attempt("second", seed, made, s.history.Copy("mirror0"))
-	s.options.Ruling = &audit.Draft{AdoptQuarantine: madeUp.Root()}
+	s.options.Ruling = &ruling.Draft{AdoptQuarantine: madeUp.Root()}
 	_, err := s.audit(t.Context())
 	if refusal, ok := errors.AsType[*findings.Refusal](err); !ok || refusal.Cause != findings.FalseAdoption {
 		t.Fatalf("got %v", err)

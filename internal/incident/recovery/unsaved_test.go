@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
@@ -141,7 +142,7 @@ func TestCheckRefusesToGiveUpEntriesThatASilentMirrorMayHaveSaved(t *testing.T) 
 	s, _, _ := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
 	refusal, _ := s.refused(findings.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp}
+	s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp}
 	s.draft()
 	setDown(false, s.mirrors[1:]...)
 	if faults := s.faultsOf(unedited); len(faults.Wrong) != 1 || !strings.Contains(faults.Wrong[0], "may lose saved updates") {
@@ -192,7 +193,7 @@ func TestADraftThatGivesUpSavedEntriesIsDroppedOnceTheirMirrorIsBack(t *testing.
 	s, saved, open := hidingSavedEntries(t, false)
 	s.withoutHonestMirrors()
 	refusal, _ := s.refused(findings.MissingEntries)
-	s.options.Ruling = &audit.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+	s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
 	trustees := s.options.Signatures.AtHand
 	s.draft()
 	setDown(false, s.mirrors[1:]...)
@@ -223,7 +224,7 @@ func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *tes
 	if refusal.GiveUp != nil {
 		t.Errorf("it offers %+v", refusal.GiveUp)
 	}
-	s.options.Ruling = &audit.Draft{GiveUp: findings.GiveUp{Entries: f.Missing}, ReviveUntried: true}
+	s.options.Ruling = &ruling.Draft{GiveUp: findings.GiveUp{Entries: f.Missing}, ReviveUntried: true}
 	refusal, _ = s.refused(findings.MissingEntries) // A ruling is not enough.
 	if advice := "cut at " + audit.CutName(open.Tree); !strings.Contains(refusal.WayOn, advice) {
 		t.Errorf("it does not advise %s: %s", advice, refusal.WayOn)
@@ -262,7 +263,7 @@ func TestACopyOfAHeadsEndOutlivesLaterDrafts(t *testing.T) {
 	s.draftApart()
 	setDown(true, s.mirrors[0])
 	s.options.Sources.SkipMirrors = []string{s.mirrors[0].name}
-	s.options.Ruling = &audit.Draft{Stolen: []audit.DraftTheft{{Key: s.Key("any").Public(), From: &open.Size, Unused: true}}}
+	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("any").Public(), From: &open.Size, Unused: true}}}
 	s.options.Signatures.AtHand = trustees
 	s.wantHead(open)
 }

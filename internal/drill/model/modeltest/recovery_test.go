@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay/worker/workertest"
@@ -129,7 +130,7 @@ func (s *site) audit(a audit.Auditor) {
 }
 
 // acceptableRuling returns a random ruling, without the slips for which a recovery refuses one.
-func (s *site) acceptableRuling() *audit.Draft {
+func (s *site) acceptableRuling() *ruling.Draft {
 	r := s.ruling()
 	r.Stolen = slices.DeleteFunc(r.Stolen, func(t rules.Theft) bool {
 		named := slices.ContainsFunc(s.logged, func(index uint64) bool { return bytes.Contains(s.Entries[index], t.Key[:]) })
@@ -140,7 +141,7 @@ func (s *site) acceptableRuling() *audit.Draft {
 			return !slices.Contains(model.ParseChange(s.Entries[index]).Signers(), model.Key(t.Key))
 		})
 	}
-	draft := audit.DraftOf(r)
+	draft := ruling.DraftOf(r)
 	draft.Irregular = findings.Keep
 	return &draft
 }

@@ -286,3 +286,8 @@ func (s *Set) Rows() iter.Seq[[]clock.Row] {
 		}
 	}
 }
+
+// From is New for a follower, which has no head, and dates only the entries from first on.
+func From(client *cosign.Client, chain *trust.Chain, first uint64) *Set {
+	return New(Options{Client: client, Chain: chain, From: first, Up: len(chain.Current().Config.Witnesses.Members)})
+}

@@ -1,4 +1,4 @@
-package audit
+package ruling
 
 import (
 	"cmp"
@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
@@ -26,26 +25,26 @@ const (
 	maxPasses = 8
 )
 
-// decide lists the irregular changes in r.Replay, and carries out the decision on
+// Decide lists the irregular changes in h.Replay, and carries out the decision on
 // them, which may add to the ruling and replay again. It returns a refusal if any
 // is left undecided. Once a record is drafted, its ruling is the decision.
-func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*findings.Refusal, error) {
-	f := r.Findings
-	since := findings.LatestRecoverySize(a.Chain)
-	decision := cmp.Or(a.Irregular, a.Draft.Irregular)
+func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, error) {
+	f := h.Findings
+	since := findings.LatestRecoverySize(h.Chain)
+	decision := cmp.Or(h.Irregular, h.Draft.Irregular)
 	if drafted {
 		decision = findings.Keep
 	}
 	var left undated
 	find := func() iter.Seq[irregular] {
 		var lapsed *spill.Array[bool]
-		lapsed, left = findLapsed(ctx, r.witnesses, r.Replay, since, a.Dir)
+		lapsed, left = findLapsed(ctx, h.Witnesses, h.Replay, since, h.Dir)
 		f.Irregulars.Undated = left.all
-		return findIrregular(r.Replay, since, findings.FirstNewGap(r.Replay.Gaps, f.Lost), lapsed, a.Dir)
+		return findIrregular(h.Replay, since, findings.FirstNewGap(h.Replay.Gaps, f.Lost), lapsed, h.Dir)
 	}
-	r.undecided = r.Replay
+	h.Undecided = h.Replay
 	all, named := find(), map[uint64]bool{}
-	for _, index := range a.Draft.Keep {
+	for _, index := range h.Draft.Keep {
 		named[index] = true
 	}
 	// What the ruling's own stretch excepts is kept too, whatever the flag says.
@@ -57,12 +56,12 @@ func (a *Auditor) decide(ctx context.Context, r *Result, drafted bool) (*finding
 	}
 	if decision == findings.Void {
 		var err error
-		all, err = a.void(ctx, r, all, kept, find)
+		all, err = h.void(ctx, all, kept, find)
 		if err != nil {
 			return nil, err
 		}
 	}
-	listIrregular(f, all, decisionOn(kept, decision), r.Replay, r.undecided)
+	listIrregular(f, all, decisionOn(kept, decision), h.Replay, h.Undecided)
 	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision), refuseUndated(left, decision)), nil
 }
 
@@ -94,8 +93,8 @@ func decisionOn(kept map[uint64]bool, all findings.Decision) func(irregular) fin
 // void adds to the ruling those of all that no honest leader could have logged, and
 // returns the irregular changes as they are then. Which to take is settled here, once:
 // a change that looks irregular only when they are gone may be an honest one.
-func (a *Auditor) void(ctx context.Context, r *Result, all iter.Seq[irregular], kept map[uint64]bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
-	ruling := &r.Findings.Ruling
+func (h *Hearing) void(ctx context.Context, all iter.Seq[irregular], kept map[uint64]bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
+	ruling := &h.Findings.Ruling
 	isCertain := func(c irregular) bool { return !c.voided && !c.doubtful && !kept[c.index] }
 	var certain []irregular
 	var last uint64
@@ -112,13 +111,13 @@ func (a *Auditor) void(ctx context.Context, r *Result, all iter.Seq[irregular], 
 		return all, nil
 	}
 	if len(certain) > maxNamed || ruling.VoidIrregular != nil {
-		return a.voidStretch(ctx, r, rules.Stretch{First: certain[0].index, End: last + 1}, all, isCertain, find)
+		return h.voidStretch(ctx, rules.Stretch{First: certain[0].index, End: last + 1}, all, isCertain, find)
 	}
 	for i, c := range certain {
 		ruling.Void = append(ruling.Void, rules.Void{Index: c.index, ID: c.id})
 		certain[i].voided = true
 	}
-	if err := a.replayAgain(ctx, r); err != nil {
+	if err := h.replayAgain(ctx); err != nil {
 		return nil, err
 	}
 	left := find()
@@ -134,9 +133,9 @@ func (a *Auditor) void(ctx context.Context, r *Result, all iter.Seq[irregular], 
 
 // voidStretch is void for a flood. The ruling names the stretch of the log that holds
 // it, and excepts every other change there that is irregular, or becomes so.
-func (a *Auditor) voidStretch(ctx context.Context, r *Result, stretch rules.Stretch, all iter.Seq[irregular], isCertain func(irregular) bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
-	ruling := &r.Findings.Ruling
-	taken, excepted := spill.NewArray[bool](a.Dir), map[uint64]bool{}
+func (h *Hearing) voidStretch(ctx context.Context, stretch rules.Stretch, all iter.Seq[irregular], isCertain func(irregular) bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
+	ruling := &h.Findings.Ruling
+	taken, excepted := spill.NewArray[bool](h.Dir), map[uint64]bool{}
 	except := func(index uint64) {
 		if len(excepted) <= maxExcepted {
 			excepted[index] = true
@@ -159,7 +158,7 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, stretch rules.Stre
 	// Voiding some changes can make others in the stretch irregular, so it replays until none is new.
 	for pass := 0; pass < maxPasses && len(excepted) <= maxExcepted; pass++ {
 		ruling.VoidIrregular = &rules.Stretch{First: stretch.First, End: stretch.End, Except: slices.Sorted(maps.Keys(excepted))}
-		if err := a.replayAgain(ctx, r); err != nil {
+		if err := h.replayAgain(ctx); err != nil {
 			return nil, err
 		}
 		all = find()
@@ -178,27 +177,27 @@ func (a *Auditor) voidStretch(ctx context.Context, r *Result, stretch rules.Stre
 }
 
 // jobAgain is the job of a second replay, which reuses the signature checks.
-func (r *Result) jobAgain(pool *worker.Pool) replay.Job {
-	job := r.job
+func (h *Hearing) jobAgain() replay.Job {
+	job := h.Job
 	job.Documents = nil
 	// The decision was made on the entries of the first replay, so each pass must have just those.
-	log := r.Log.Again()
-	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, pool.For(log)
+	log := h.Entries.Again()
+	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, h.Pool.For(log)
 	// Recent progress may be of an audit that voided the same changes, and then only needs extending.
 	if job.From == nil || job.Size-job.From.Size > replay.ChunkSize {
-		job.From = r.undecided
+		job.From = h.Undecided
 	}
 	return job
 }
 
 // replayAgain applies the findings' ruling.
-func (a *Auditor) replayAgain(ctx context.Context, r *Result) (err error) {
-	job := r.jobAgain(a.Pool)
-	job.Pending = r.Findings.Ruling
-	meter := a.Log.Meter("replay without the irregular changes", job.Size)
+func (h *Hearing) replayAgain(ctx context.Context) (err error) {
+	job := h.jobAgain()
+	job.Pending = h.Findings.Ruling
+	meter := h.Log.Meter("replay without the irregular changes", job.Size)
 	defer meter.Stop()
 	job.Progress = meter.Set
-	if r.Replay, err = replay.Run(ctx, job); err != nil {
+	if h.Replay, err = replay.Run(ctx, job); err != nil {
 		return fmt.Errorf("replaying the log without its irregular changes: %w", err)
 	}
 	return nil

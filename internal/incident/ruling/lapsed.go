@@ -1,4 +1,4 @@
-package audit
+package ruling
 
 import (
 	"context"
@@ -11,11 +11,6 @@ import (
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
-
-// snapshotsFrom is for a follower, which has no head, and dates only the entries from first on.
-func (a *Auditor) snapshotsFrom(first uint64) *snapshots.Set {
-	return snapshots.New(snapshots.Options{Client: a.Client, Chain: a.Chain, From: first, Up: len(a.Chain.Current().Config.Witnesses.Members)})
-}
 
 // undated counts the transfers that too few witnesses date, and among them those
 // that more answers could date.

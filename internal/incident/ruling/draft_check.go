@@ -1,4 +1,4 @@
-package audit
+package ruling
 
 import (
 	"bytes"
@@ -34,8 +34,8 @@ func refuseOpenRanges(file []byte) error {
 	return nil
 }
 
-// checkIndexes refuses an index that cannot be what the ruling's author meant.
-func (d *Draft) checkIndexes(tree *stitch.Tree) error {
+// CheckIndexes refuses an index that cannot be what the ruling's author meant.
+func (d *Draft) CheckIndexes(tree *stitch.Tree) error {
 	for _, theft := range d.Stolen {
 		if err := checkTheft(theft, tree); err != nil {
 			return err
@@ -72,9 +72,9 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 	return nil
 }
 
-// refuseUnknownKeys refuses a ruling on a key that the log never names. It is most
+// RefuseUnknownKeys refuses a ruling on a key that the log never names. It is most
 // likely mistyped, and the key that was stolen would go on writing.
-func (d *Draft) refuseUnknownKeys(chain *trust.Chain, r *replay.Result) *findings.Refusal {
+func (d *Draft) RefuseUnknownKeys(chain *trust.Chain, r *replay.Result) *findings.Refusal {
 	for _, theft := range d.Stolen {
 		if !theft.Unused && !heldARole(chain, r, theft.Key) && !namedInRemarksOrVerdicts(r, theft.Key) {
 			return &findings.Refusal{

@@ -1,4 +1,4 @@
-package audit
+package ruling
 
 import (
 	"context"
@@ -17,24 +17,24 @@ import (
 // withdrawal of an offer. Without them the forgery is valid. It may instead be an honest change that
 // only the thief's own had made fail, so neither outcome is safe by default, and the trustees decide.
 
-// findRevived lists the changes that take effect only under the findings' ruling. Call it after conclude.
+// FindRevived lists the changes that take effect only under the findings' ruling. The findings must have the verdicts already.
 // Their verdicts without it excuse none: an intruder can make a forgery dependent with a decoy, and superseded with a twin.
-func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
-	f := r.Findings
+func (h *Hearing) FindRevived(ctx context.Context) error {
+	f := h.Findings
 	var unruled *replay.Ledger
 	lost := f.Head.Size
-	if a.Draft.GiveUp.Covers(f.Missing) { // otherwise no recovery goes on without them
+	if h.Draft.GiveUp.Covers(f.Missing) { // otherwise no recovery goes on without them
 		var complete uint64
-		unruled, complete = a.withLostEntries(ctx, r)
-		lost = min(lost, max(complete, a.untriedFrom(f, r.Replay.Gaps)))
+		unruled, complete = h.withLostEntries(ctx)
+		lost = min(lost, max(complete, h.untriedFrom(f, h.Replay.Gaps)))
 	}
 	var doubts *replay.Doubts
 	if unruled != nil {
 		// What fails only with both the ruling and the lost entries stands in both of these replays.
-		lost = min(lost, max(a.untriedFrom(f, r.Replay.Gaps), firstEffect(f.Ruling, unruled)))
+		lost = min(lost, max(h.untriedFrom(f, h.Replay.Gaps), firstEffect(f.Ruling, unruled)))
 	} else if f.Ruling.Reach() < f.Head.Size {
 		var err error
-		unruled, doubts, err = a.withoutRuling(ctx, r)
+		unruled, doubts, err = h.withoutRuling(ctx)
 		if err != nil {
 			return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
 		}
@@ -43,15 +43,15 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 	if doubts != nil {
 		from = min(lost, f.Ruling.Reach())
 	}
-	list := &revivals{f: f, agreed: slices.Sorted(slices.Values(a.Draft.Revive)), agreedToUntried: a.Draft.ReviveUntried}
+	list := &revivals{f: f, agreed: slices.Sorted(slices.Values(h.Draft.Revive)), agreedToUntried: h.Draft.ReviveUntried}
 	// The proven ones go in first, so that no number of untried ones crowds them out.
 	defer func() { slices.SortFunc(f.Revived, findings.ByIndex) }()
 	isProven := func(uint64, *verdict.Verdict) bool { return false }
 	if unruled != nil {
 		markProven(f, unruled)
-		ruled := r.Replay.Ledger.Finder()
+		ruled := h.Replay.Ledger.Finder()
 		for line := range unruled.Lines(0) {
-			isLost := r.Replay.Gaps.Cover(replay.Gap{First: line.Index, End: line.Index + 1}) // so it has no verdict, and no effect
+			isLost := h.Replay.Gaps.Cover(replay.Gap{First: line.Index, End: line.Index + 1}) // so it has no verdict, and no effect
 			if !isLost && takesMoreEffect(&line.Verdict, ruled.Find(line.Index)) {
 				list.add(line.Index, false, func() findings.Change { return findings.DescribeLine(line) })
 			}
@@ -66,7 +66,7 @@ func (a *Auditor) findRevived(ctx context.Context, r *Result) error {
 		}
 	}
 	f.RevivedUntried = from < lost
-	return list.addUntried(ctx, r, from, lost, doubts, isProven)
+	return list.addUntried(ctx, h, from, lost, doubts, isProven)
 }
 
 // revivals fills in Findings.Revived, with the decisions of a draft.
@@ -134,23 +134,24 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 
 // withoutRuling returns the verdicts that the head has without the draft ruling. If those cost too much,
 // it returns the verdicts on authority, or none, and the doubts that stand in for the rest.
-func (a *Auditor) withoutRuling(ctx context.Context, r *Result) (*replay.Ledger, *replay.Doubts, error) {
-	r.Unruled = a.Unruled
-	if !r.Unruled.isOf(r) {
+func (h *Hearing) withoutRuling(ctx context.Context) (*replay.Ledger, *replay.Doubts, error) {
+	h.Unruled = h.Earlier
+	if !h.Unruled.isOf(h) {
 		var err error
-		if r.Unruled, err = a.findUnruled(ctx, r); err != nil {
+		if h.Unruled, err = h.findUnruled(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
-	u := r.Unruled
-	r.unruledRoot = u.root
+	u := h.Unruled
+	h.UnruledRoot = u.root
 	if u.givenUp {
-		return u.verdicts, replay.NewDoubts(r.job.Epochs, r.Findings.Ruling, r.Replay, u.verdicts), nil
+		return u.verdicts, replay.NewDoubts(h.Job.Epochs, h.Findings.Ruling, h.Replay, u.verdicts), nil
 	}
 	return u.verdicts, nil, nil
 }
 
-func refuseRevived(f *findings.Findings) *findings.Refusal {
+// RefuseRevived returns the refusal of revived forgeries that nobody has agreed to, or nil.
+func RefuseRevived(f *findings.Findings) *findings.Refusal {
 	reason := f.UndecidedRevivals()
 	if reason == "" {
 		return nil

@@ -1,10 +1,11 @@
-package audit
+package ruling
 
 import (
 	"context"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/verdict"
@@ -13,21 +14,21 @@ import (
 // addUntried lists, from index from on, every change that takes effect and is in doubt, and from index lost on,
 // every change that takes effect. Every change that the ruling makes valid is among these, or is proven.
 // It reads the log once. doubts may be nil if from is lost.
-func (l *revivals) addUntried(ctx context.Context, r *Result, from, lost uint64, doubts *replay.Doubts, isProven func(uint64, *verdict.Verdict) bool) error {
-	f := r.Findings
-	reader, verdicts := r.Head.Tree.NewReader(), r.Replay.Ledger.Finder()
+func (l *revivals) addUntried(ctx context.Context, h *Hearing, from, lost uint64, doubts *replay.Doubts, isProven func(uint64, *verdict.Verdict) bool) error {
+	f := h.Findings
+	reader, verdicts := h.Entries.Tree.NewReader(), h.Replay.Ledger.Finder()
 	var decoder entry.Decoder
 	var change entry.Change
 	for index := from; index < f.Head.Size && ctx.Err() == nil; index++ {
 		if len(f.Revived) == verdict.MaxListed && f.RevivedUntried && (l.agreedToUntried || len(l.decided) == 0) {
 			break // no later change can be shown, or alter the outcome
 		}
-		if r.Replay.Gaps.Cover(stage.Gap{First: index, End: index + 1}) {
+		if h.Replay.Gaps.Cover(stage.Gap{First: index, End: index + 1}) {
 			continue
 		}
 		b := reader.Entry(index)
 		if b == nil {
-			return errSourceChanged
+			return provenlog.ErrSourceChanged
 		}
 		fell := verdicts.Find(index)
 		if _, err := decoder.Decode(b, &change); err != nil {

@@ -1,4 +1,4 @@
-package audit
+package ruling
 
 import (
 	"context"
@@ -28,7 +28,7 @@ func TestASlowLinkDoesNotEndTheReplayWithoutTheRuling(t *testing.T) {
 		job := replay.Job{Size: 100, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: func() replay.Reader { return read }}
 		ruled, err := replay.Run(t.Context(), job)
 		if err == nil {
-			_, err = new(Auditor).replayUnruled(t.Context(), &Result{Findings: new(findings.Findings), Replay: ruled}, job)
+			_, err = (&Hearing{Findings: new(findings.Findings), Replay: ruled}).replayUnruled(t.Context(), job)
 		}
 		if err != nil {
 			t.Error(err)

@@ -1,10 +1,12 @@
-package audit
+package ruling
 
 import (
+	"context"
 	"iter"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/spill"
@@ -137,4 +139,18 @@ func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decis
 			n.Doubtful++
 		}
 	}
+}
+
+// FirstIrregular returns the first irregular change of a replay from index first on, or nil. It also
+// counts the transfers there that may have lapsed, and that too few witnesses date.
+func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (_ *findings.Change, undated int) {
+	lapsed, left := findLapsed(ctx, witnesses, r, first, scratch)
+	for found := range findIrregular(r, first, findings.FirstNewGap(r.Gaps, nil), lapsed, scratch) {
+		for remark := range r.Remarks(found.index) {
+			c := findings.DescribeRemark(remark)
+			c.Irregular, c.Doubtful = found.kind, found.doubtful
+			return &c, left.all
+		}
+	}
+	return nil, left.all
 }

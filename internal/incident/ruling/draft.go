@@ -1,12 +1,14 @@
-package audit
+package ruling
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -131,9 +133,9 @@ func DraftOf(r rules.Ruling) Draft {
 	return d
 }
 
-// resolve turns times into indexes, and looks up the changes to void.
-func (d *Draft) resolve(ctx context.Context, witnesses *snapshots.Set, tree *stitch.Tree) (r rules.Ruling, dates []findings.Date, err error) {
-	if dates, err = d.dates(ctx, witnesses, tree.Size()); err != nil {
+// Resolve turns times into indexes, and looks up the changes to void.
+func (d *Draft) Resolve(ctx context.Context, witnesses *snapshots.Set, tree *stitch.Tree) (r rules.Ruling, dates []findings.Date, err error) {
+	if dates, err = d.Dates(ctx, witnesses, tree.Size()); err != nil {
 		return r, nil, err
 	}
 	next := dates
@@ -160,4 +162,27 @@ func (d *Draft) resolve(ctx context.Context, witnesses *snapshots.Set, tree *sti
 		r.Void = append(r.Void, rules.Void{Index: *void.Index, ID: change.ID()})
 	}
 	return r, dates, nil
+}
+
+// Digest is zero for an empty draft, which progress that names none is taken to have had.
+func (d *Draft) Digest() entry.Hash {
+	b, _ := json.Marshal(d) // a time that does not encode only makes two drafts look alike
+	if string(b) == "{}" {
+		return entry.Hash{}
+	}
+	return sha256.Sum256(b)
+}
+
+// KnownReach is the lowest index that the draft names. One of its dates may reach further.
+func (d *Draft) KnownReach() uint64 {
+	reach := uint64(math.MaxUint64)
+	for _, theft := range d.Stolen {
+		if theft.From != nil {
+			reach = min(reach, *theft.From)
+		}
+	}
+	for _, void := range d.Void {
+		reach = min(reach, *void.Index)
+	}
+	return reach
 }

@@ -1,4 +1,4 @@
-package audit
+package ruling
 
 import (
 	"cmp"
@@ -22,10 +22,10 @@ const (
 	leastBytes, bytesEach = 256 << 20, 4
 )
 
-// allowance is what a replay without the ruling may cost.
-func (a *Auditor) allowance(size uint64) replay.Cost {
-	if a.Allowance != nil {
-		return *a.Allowance
+// Allowance is what a replay of size entries without the ruling may cost, unless another is given.
+func Allowance(given *replay.Cost, size uint64) replay.Cost {
+	if given != nil {
+		return *given
 	}
 	return replay.Cost{Reads: leastReads + readsEach*int64(size), Bytes: leastBytes + bytesEach*int64(size)}
 }
@@ -49,30 +49,30 @@ type unruledInput struct {
 	ruled, certified entry.Hash
 }
 
-func (r *Result) unruledInput() unruledInput {
+func (h *Hearing) unruledInput() unruledInput {
 	in := unruledInput{
-		head: r.Findings.Head, epochs: len(r.job.Epochs), rules: cmp.Or(r.job.Rules, rules.Version),
-		reach: r.Findings.Ruling.Reach(), ruled: r.Findings.QuarantineRoot,
+		head: h.Findings.Head, epochs: len(h.Job.Epochs), rules: cmp.Or(h.Job.Rules, rules.Version),
+		reach: h.Findings.Ruling.Reach(), ruled: h.Findings.QuarantineRoot,
 	}
-	if r.certified != nil {
-		in.certified = r.certified.Root()
+	if h.Job.Certified != nil {
+		in.certified = h.Job.Certified.Root()
 	}
 	return in
 }
 
-func (u *Unruled) isOf(r *Result) bool {
-	return u != nil && u.of == r.unruledInput() && slices.Equal(u.gaps, r.Replay.Gaps)
+func (u *Unruled) isOf(h *Hearing) bool {
+	return u != nil && u.of == h.unruledInput() && slices.Equal(u.gaps, h.Replay.Gaps)
 }
 
-func (a *Auditor) findUnruled(ctx context.Context, r *Result) (*Unruled, error) {
-	a.Log.Printf("looking for forgeries that the ruling makes valid")
-	u, job := &Unruled{of: r.unruledInput(), gaps: r.Replay.Gaps}, a.unruledJob(r)
-	job.Fork = r.undecided.TakeFork()
-	result, err := a.replayUnruled(ctx, r, job)
+func (h *Hearing) findUnruled(ctx context.Context) (*Unruled, error) {
+	h.Log.Printf("looking for forgeries that the ruling makes valid")
+	u, job := &Unruled{of: h.unruledInput(), gaps: h.Replay.Gaps}, h.unruledJob()
+	job.Fork = h.Undecided.TakeFork()
+	result, err := h.replayUnruled(ctx, job)
 	if errors.Is(err, replay.ErrTooWide) {
-		a.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
+		h.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
 		u.givenUp = true
-		u.verdicts, err = a.authorityUnruled(ctx, r, job)
+		u.verdicts, err = h.authorityUnruled(ctx, job)
 		return u, err
 	}
 	if err != nil {
@@ -84,19 +84,19 @@ func (a *Auditor) findUnruled(ctx context.Context, r *Result) (*Unruled, error) 
 	return u, nil
 }
 
-// unruledJob is the job of r's replay without the draft ruling. It goes on from no saved progress
+// unruledJob is the job of the replay without the draft ruling. It goes on from no saved progress
 // past the ruling's first chunk, since whoever had some would not count the cost of the entries in it.
-func (a *Auditor) unruledJob(r *Result) replay.Job {
-	job := r.jobAgain(a.Pool)
-	job.From = r.undecided.OnlySignatures()
-	job.CountFrom = r.Findings.Ruling.Reach() // the ruled replay has shown that the entries before can be paid for
+func (h *Hearing) unruledJob() replay.Job {
+	job := h.jobAgain()
+	job.From = h.Undecided.OnlySignatures()
+	job.CountFrom = h.Findings.Ruling.Reach() // the ruled replay has shown that the entries before can be paid for
 	job.Pending, job.Building, job.Progress = rules.Ruling{}, nil, nil
 	return job
 }
 
 // replayUnruled runs such a job, or fails with replay.ErrTooWide. The result may have no state.
-func (a *Auditor) replayUnruled(ctx context.Context, r *Result, job replay.Job) (*replay.Result, error) {
-	left, err := r.Replay.Ledger.AllowanceLeft(r.Findings.Ruling.Reach(), a.allowance(job.Size))
+func (h *Hearing) replayUnruled(ctx context.Context, job replay.Job) (*replay.Result, error) {
+	left, err := h.Replay.Ledger.AllowanceLeft(h.Findings.Ruling.Reach(), Allowance(h.Allowance, job.Size))
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +104,8 @@ func (a *Auditor) replayUnruled(ctx context.Context, r *Result, job replay.Job) 
 }
 
 // authorityUnruled is replay.JudgeAuthority for such a job. It is nil if even that costs too much.
-func (a *Auditor) authorityUnruled(ctx context.Context, r *Result, job replay.Job) (verdicts *replay.Ledger, err error) {
-	left, err := r.Replay.Ledger.AuthorityLeft(r.Findings.Ruling.Reach(), a.allowance(job.Size))
+func (h *Hearing) authorityUnruled(ctx context.Context, job replay.Job) (verdicts *replay.Ledger, err error) {
+	left, err := h.Replay.Ledger.AuthorityLeft(h.Findings.Ruling.Reach(), Allowance(h.Allowance, job.Size))
 	if err == nil {
 		verdicts, err = replay.JudgeAuthority(ctx, job, left)
 	}
