@@ -171,7 +171,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	}
 	beside.Wait()
 	if r.Replay != nil && !a.NoSeals {
-		err = a.checkSeals(ctx, r)
+		err = a.sealsOf(r).Run(ctx)
 	}
 	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.SealsAreSettled()
 	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/seals"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
@@ -43,7 +44,7 @@ func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust
 		a.progress = func() (*saved.Progress, error) { return nil, errOtherHoles }
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
-	return r, missingOrUnread(s.Copies, err)
+	return r, s.Copies.MissingOrUnread(err)
 }
 
 // errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
@@ -150,8 +151,10 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		return nil, err
 	}
 	r.Unruled = hearing.Unruled
-	a.recallSeals(r)
-	a.checkLastSeal(r, hearing)
+	sealed := a.sealsOf(r)
+	sealed.Recall()
+	a.allSeals = sealed.Overdue
+	sealed.CompareLast(hearing)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
@@ -160,6 +163,14 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 		f.Refusal = ruling.RefuseRevived(f)
 	}
 	return r, ctx.Err()
+}
+
+// sealsOf returns the check of a replayed head's seals.
+func (a *Auditor) sealsOf(r *Result) *seals.Check {
+	return &seals.Check{
+		Chain: a.Chain, Findings: r.Findings, Job: r.job, Replay: r.Replay, Entries: r.Log, Copies: r.Copies, Holes: r.Holes,
+		Scan: a.Scan, Overdue: a.allSeals, Allowance: a.Allowance, Dir: a.Dir, Log: a.Log,
+	}
 }
 
 func (a *Auditor) warnOfNotes(notes *mentions.Writer) {

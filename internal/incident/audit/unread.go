@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -30,14 +29,6 @@ func readFirst(unread []provenlog.Failure) string {
 	}
 	return fmt.Sprintf("Give nothing up yet, since these sources were not read and may hold it: %s. "+
 		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", findings.FirstFew(all))
-}
-
-// missingOrUnread names the unread sources in the error of a second reading that could not get an entry.
-func missingOrUnread(c *provenlog.Copies, err error) error {
-	if _, missing := errors.AsType[*provenlog.MissingEntry](err); missing {
-		return c.OrUnread(err)
-	}
-	return err
 }
 
 // openCopies opens the sources, with the mirrors as the last of them. It comes

@@ -1,4 +1,4 @@
-package audit
+package seals
 
 import (
 	"strings"
@@ -23,17 +23,16 @@ func TestACopyThatDiesBeforeTheCheckOfSealsIsCalledUnread(t *testing.T) {
 	mortal := &struct{ logstore.Source }{truth}
 	c := &provenlog.Copies{Opened: []*provenlog.Source{provenlog.NewSource(t.Context(), &archive.Copy{Name: "http://mortal.example", Log: mortal})}}
 	c.Pool = stitch.NewPool(t.Context(), c.Opened[0])
-	r := &Result{Standing: &Standing{Copies: c}, Findings: &findings.Findings{}}
-	r.Log = provenlog.NewLog(c.Pool.Prove(size, truth.Head().Root, stitch.Quick), nil)
+	r := &Check{Chain: trusttest.Found(t, trusttest.Founding(4, 3, 0)), Copies: c, Findings: &findings.Findings{}}
+	r.Entries = provenlog.NewLog(c.Pool.Prove(size, truth.Head().Root, stitch.Quick), nil)
 	r.Findings.Head, r.Findings.Sources = truth.Head(), make([]findings.Source, 1)
-	r.job = replay.Job{Size: size, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: r.Log.NewReader}
+	r.Job = replay.Job{Size: size, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: r.Entries.NewReader}
 	var err error
-	r.Replay, err = replay.Run(t.Context(), r.job)
+	r.Replay, err = replay.Run(t.Context(), r.Job)
 	incidenttest.Check(t, err)
 
 	mortal.Source = incidenttest.DeadCopy{Sketch: truth}
-	a := &Auditor{Chain: trusttest.Found(t, trusttest.Founding(4, 3, 0))}
-	err = a.checkSeals(t.Context(), r)
+	err = r.Run(t.Context())
 	if err == nil || !strings.Contains(err.Error(), "was not read") || r.Findings.Sources[0].Unread == "" {
 		t.Errorf("the check ends with %v, and the source is %+v", err, r.Findings.Sources[0])
 	}

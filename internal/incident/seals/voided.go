@@ -1,4 +1,4 @@
-package audit
+package seals
 
 import (
 	"context"
@@ -17,19 +17,19 @@ const (
 	memoryShare = 8
 )
 
-// checksAllSeals reports whether the check goes on however long it takes.
-func (a *Auditor) checksAllSeals() bool { return a.Scan || a.allSeals }
+// checksAll reports whether the check goes on however long it takes.
+func (c *Check) checksAll() bool { return c.Scan || c.Overdue }
 
-// sealsAllowance may depend on the machine, unlike that of a replay without the ruling, since no record depends on it.
-func (a *Auditor) sealsAllowance(size uint64) replay.Cost {
-	most := ruling.Allowance(a.Allowance, size)
-	if a.Allowance == nil {
+// allowance may depend on the machine, unlike that of a replay without the ruling, since no record depends on it.
+func (c *Check) allowance(size uint64) replay.Cost {
+	most := ruling.Allowance(c.Allowance, size)
+	if c.Allowance == nil {
 		most.Reads = quickReads
 	}
-	if a.checksAllSeals() {
+	if c.checksAll() {
 		most.Reads = math.MaxInt64
 	}
-	if a.checksAllSeals() && a.Allowance == nil {
+	if c.checksAll() && c.Allowance == nil {
 		most.Bytes = max(most.Bytes, int64(memory.Allowed()/memoryShare))
 	}
 	return most
@@ -37,8 +37,8 @@ func (a *Auditor) sealsAllowance(size uint64) replay.Cost {
 
 // rulingAfter returns, of the recoveries' rulings that the stretch's replicas did not know, the one that
 // reaches furthest back. If none reaches into the stretch, it returns the draft.
-func (r *Result) rulingAfter(stretch replay.Job) (ruling rules.Ruling, isCertified bool) {
-	for _, e := range r.job.Epochs[len(stretch.Epochs):] {
+func (c *Check) rulingAfter(stretch replay.Job) (ruling rules.Ruling, isCertified bool) {
+	for _, e := range c.Job.Epochs[len(stretch.Epochs):] {
 		if e.Ruling.Reach() < ruling.Reach() {
 			ruling = e.Ruling
 		}
@@ -46,45 +46,45 @@ func (r *Result) rulingAfter(stretch replay.Job) (ruling rules.Ruling, isCertifi
 	if ruling.Reach() < stretch.Size {
 		return ruling, true
 	}
-	return r.Findings.Ruling, false
+	return c.Findings.Ruling, false
 }
 
 // isRuledOn reports whether a later recovery's ruling, or the draft, reaches into a stretch between recoveries.
-func (r *Result) isRuledOn(s rules.Stretch) bool {
-	job, _ := r.stretchAt(s.First)
-	ruling, _ := r.rulingAfter(job)
+func (c *Check) isRuledOn(s rules.Stretch) bool {
+	job, _ := c.stretchAt(s.First)
+	ruling, _ := c.rulingAfter(job)
 	return ruling.Reach() < s.End
 }
 
 // checkStretch checks the seals from entry first on, in the stretch that began at since. It returns the index
 // up to which it did, which is less than job.Size if what the ruling voids costs too much.
-func (a *Auditor) checkStretch(ctx context.Context, r *Result, job replay.Job, since, first uint64, ruling rules.Ruling) (found replay.FalseSeals, end uint64, err error) {
-	job.CountFrom = r.firstFallen(max(since, ruling.Reach()), job.Size)
+func (c *Check) checkStretch(ctx context.Context, job replay.Job, since, first uint64, ruling rules.Ruling) (found replay.FalseSeals, end uint64, err error) {
+	job.CountFrom = c.firstFallen(max(since, ruling.Reach()), job.Size)
 	end = max(first, job.CountFrom)
 	if first < end {
-		found, err = replay.CheckSeals(ctx, job.EndingAt(end), first, r.job.From)
+		found, err = replay.CheckSeals(ctx, job.EndingAt(end), first, c.Job.From)
 	}
 	if err != nil || end == job.Size {
 		return found, end, err
 	}
-	allowance := a.sealsAllowance(r.Findings.Head.Size)
+	allowance := c.allowance(c.Findings.Head.Size)
 	// The trie counts only wide changes and cuts, and a flood of other changes fills memory too.
-	flooded, err := r.Replay.Ledger.FloodedAt(job.CountFrom, job.Size, allowance.Bytes)
+	flooded, err := c.Replay.Ledger.FloodedAt(job.CountFrom, job.Size, allowance.Bytes)
 	if err != nil || flooded <= end {
 		return found, end, err
 	}
 	report, done := job.Progress, end-first
 	job.Progress = func(more uint64) { report(done + more) }
-	later, end, err := replay.CheckSealsWithin(ctx, job.EndingAt(flooded), end, r.job.From, allowance)
+	later, end, err := replay.CheckSealsWithin(ctx, job.EndingAt(flooded), end, c.Job.From, allowance)
 	found.Join(later)
 	return found, end, err
 }
 
 // firstFallen is the index of the first verdict from one index up to end, or else end. Until then the rulings change nothing.
-func (r *Result) firstFallen(from, end uint64) uint64 {
+func (c *Check) firstFallen(from, end uint64) uint64 {
 	if from < end {
-		_, first := r.Replay.Ledger.Finder().From(from)
-		for line := range r.Replay.Ledger.Lines(first) {
+		_, first := c.Replay.Ledger.Finder().From(from)
+		for line := range c.Replay.Ledger.Lines(first) {
 			return min(line.Index, end)
 		}
 	}

@@ -1,4 +1,9 @@
-package audit
+// Package seals checks that the states which the replicas sealed were the true ones.
+//
+// An intruder needs no forged change: one false seal, cosigned, proves any lookup.
+// Checking every seal takes far longer than a replay, so it is paid for once, and
+// the directory records how far that has got.
+package seals
 
 import (
 	"context"
@@ -11,14 +16,34 @@ import (
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 )
 
-// An intruder needs no forged change: one false seal, cosigned, proves any lookup.
-// Checking every seal takes far longer than a replay, so it is paid for once, and
-// the directory records how far that has got.
+// A Check compares the seals of a log that an audit has replayed with its states, and adds the outcome to the findings.
+type Check struct {
+	Chain    *trust.Chain
+	Findings *findings.Findings
+	// Job gave Replay, by reading Entries from Copies. Holes are what none of those had.
+	Job     replay.Job
+	Replay  *replay.Result
+	Entries *provenlog.Log
+	Copies  *provenlog.Copies
+	Holes   merkle.Holes
+
+	// Scan and Overdue each have Run check the seals however many there are. Overdue is for those that
+	// earlier audits left, or that another release called false, in which case Recall sets it.
+	Scan, Overdue bool
+	// Allowance, unless nil, replaces that of a replay without the ruling.
+	Allowance *replay.Cost
+
+	// Dir is the audit's directory.
+	Dir string
+	Log *progress.Log
+}
 
 // quickSeals is how many entries' seals any audit checks: a few seconds' work.
 const quickSeals = 1 << 18
@@ -45,49 +70,49 @@ func versionOf(s findings.Seals) int {
 
 func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion || s.Version == sealsVersion+1 }
 
-// recallSeals gives the findings what earlier runs found. It checks nothing, so
+// Recall gives the findings what earlier runs found. It checks nothing, so
 // that a recovery never waits for it.
-func (a *Auditor) recallSeals(r *Result) {
-	f := r.Findings
+func (c *Check) Recall() {
+	f := c.Findings
 	var known savedSeals
-	if err := workdir.ReadJSON(a.Dir, workdir.SealsFile, &known); err != nil {
-		a.Log.Printf("the seals will be checked afresh: %v", err)
+	if err := workdir.ReadJSON(c.Dir, workdir.SealsFile, &known); err != nil {
+		c.Log.Printf("the seals will be checked afresh: %v", err)
 	} else if known.Checked.Size > 0 && !known.isTrusted() {
-		a.Log.Printf("the seals will be checked afresh, since another release checked them")
-		a.allSeals = a.allSeals || len(known.False) > 0 // an accusation is settled, and not just dropped
-	} else if known.Checked.Size > 0 && r.Head.Tree.Contains(known.Checked.Size, known.Checked.Root) {
+		c.Log.Printf("the seals will be checked afresh, since another release checked them")
+		c.Overdue = c.Overdue || len(known.False) > 0 // an accusation is settled, and not just dropped
+	} else if known.Checked.Size > 0 && c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		f.Seals = known.Seals
 	}
 	var err error
-	if f.Alarms, err = findings.ReadAlarms(a.Dir, a.Chain); err != nil {
-		a.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
+	if f.Alarms, err = findings.ReadAlarms(c.Dir, c.Chain); err != nil {
+		c.Log.Printf("WARNING: the monitor's earlier alarms are unknown: %v", err)
 	}
-	f.WrongSeal = f.FirstFalseSeal(findings.LatestRecoverySize(a.Chain)) != 0
+	f.WrongSeal = f.FirstFalseSeal(findings.LatestRecoverySize(c.Chain)) != 0
 }
 
-// checkSeals checks the seals that no earlier run did, unless there are many and
+// Run checks the seals that no earlier run did, unless there are many and
 // nobody asked for all.
-func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
-	f := r.Findings
+func (c *Check) Run(ctx context.Context) error {
+	f := c.Findings
 	next := f.Seals.Checked.Size
 	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
 	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
 	slow := f.Head.Size-next > quickSeals || crowding > quickCrowding
 	left := slices.Clone(f.Seals.Left)
-	if !a.checksAllSeals() {
+	if !c.checksAll() {
 		// A draft that has since been withdrawn may be all that held an earlier audit up.
-		left = slices.DeleteFunc(left, func(s rules.Stretch) bool { return r.isRuledOn(s) || s.End-s.First > quickSeals })
+		left = slices.DeleteFunc(left, func(s rules.Stretch) bool { return c.isRuledOn(s) || s.End-s.First > quickSeals })
 	}
 	todo := f.Head.Size - next + findings.EntriesIn(left)
-	if todo == 0 || slow && !a.checksAllSeals() || len(r.Holes) > 0 {
+	if todo == 0 || slow && !c.checksAll() || len(c.Holes) > 0 {
 		return nil
 	}
-	meter := a.Log.Meter("seals", todo)
+	meter := c.Log.Meter("seals", todo)
 	defer meter.Stop()
 	var done uint64
 	report := func(more uint64) { meter.Set(done + more) }
 	for _, stretch := range left {
-		if _, err := a.checkToRecovery(ctx, r, stretch.First, report); err != nil {
+		if _, err := c.checkToRecovery(ctx, stretch.First, report); err != nil {
 			return err
 		}
 		// What is still left of it has been put last.
@@ -98,7 +123,7 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	}
 	f.Seals.Stopped = ""
 	for next < f.Head.Size && f.Seals.Stopped == "" {
-		end, err := a.checkToRecovery(ctx, r, next, report)
+		end, err := c.checkToRecovery(ctx, next, report)
 		if err != nil {
 			return err
 		}
@@ -106,15 +131,15 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 	}
 	if next == f.Head.Size {
 		f.Seals.Checked = f.Head
-	} else if root, known := r.Head.Tree.RootAt(next); known {
+	} else if root, known := c.Entries.Tree.RootAt(next); known {
 		f.Seals.Checked = checkpoint.Tree{Size: next, Root: root}
 	} else {
 		return provenlog.ErrSourceChanged
 	}
-	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(findings.LatestRecoverySize(a.Chain)) != 0
-	return workdir.UpdateJSON(a.Dir, workdir.SealsFile, func(saved *savedSeals) {
+	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(findings.LatestRecoverySize(c.Chain)) != 0
+	return workdir.UpdateJSON(c.Dir, workdir.SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
-		if !saved.isTrusted() || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !a.allSeals {
+		if !saved.isTrusted() || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !c.Overdue {
 			*saved = savedSeals{versionOf(f.Seals), f.Seals}
 		}
 	})
@@ -122,49 +147,49 @@ func (a *Auditor) checkSeals(ctx context.Context, r *Result) error {
 
 // checkToRecovery checks the seals from entry first up to the next recovery, or the head, and adds
 // the outcome to the findings. It returns the entry from which to go on.
-func (a *Auditor) checkToRecovery(ctx context.Context, r *Result, first uint64, report func(uint64)) (uint64, error) {
-	seals := &r.Findings.Seals
-	job, since := r.stretchAt(first)
-	isClosed := len(job.Epochs) < len(r.job.Epochs)
-	if !statesKnowable(provenlog.Lost(a.Chain.Records(0)...), since, job.Size, isClosed) {
-		seals.Unknowable += job.Size - first
+func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(uint64)) (uint64, error) {
+	known := &c.Findings.Seals
+	job, since := c.stretchAt(first)
+	isClosed := len(job.Epochs) < len(c.Job.Epochs)
+	if !statesKnowable(provenlog.Lost(c.Chain.Records(0)...), since, job.Size, isClosed) {
+		known.Unknowable += job.Size - first
 		return job.Size, nil
 	}
 	job.Progress = report
-	ruling, isCertified := r.rulingAfter(job)
-	found, end, err := a.checkStretch(ctx, r, job, since, first, ruling)
+	ruling, isCertified := c.rulingAfter(job)
+	found, end, err := c.checkStretch(ctx, job, since, first, ruling)
 	if err != nil {
-		for i, src := range r.Copies.Opened {
-			sources.NoteUnread(src, &r.Findings.Sources[i])
+		for i, src := range c.Copies.Opened {
+			sources.NoteUnread(src, &c.Findings.Sources[i])
 		}
-		return first, fmt.Errorf("checking the seals from entry %d: %w", first, missingOrUnread(r.Copies, err))
+		return first, fmt.Errorf("checking the seals from entry %d: %w", first, c.Copies.MissingOrUnread(err))
 	}
-	addFalse(seals, rules.Stretch{First: since, End: job.Size}, found)
+	addFalse(known, rules.Stretch{First: since, End: job.Size}, found)
 	rest := rules.Stretch{First: end, End: job.Size}
 	switch {
 	case end == job.Size:
-	case a.checksAllSeals() && isCertified:
-		seals.TooCostly = append(seals.TooCostly, rest)
+	case c.checksAll() && isCertified:
+		known.TooCostly = append(known.TooCostly, rest)
 	case isClosed: // the seals after the recovery owe these nothing
-		seals.Left = append(seals.Left, rest)
-	case a.checksAllSeals():
-		seals.Stopped = findings.SealsTooLarge // the draft may never be signed, so the rest is left to a later audit
+		known.Left = append(known.Left, rest)
+	case c.checksAll():
+		known.Stopped = findings.SealsTooLarge // the draft may never be signed, so the rest is left to a later audit
 		return end, nil
 	default:
-		seals.Stopped = findings.SealsLeft
+		known.Stopped = findings.SealsLeft
 		return end, nil
 	}
-	seals.Unknowable += job.Size - end
+	known.Unknowable += job.Size - end
 	return job.Size, nil
 }
 
 // stretchAt returns the replay that ends at the first recovery after index, as
 // replicas then saw it, and where the recovery before that begins.
-func (r *Result) stretchAt(index uint64) (job replay.Job, since uint64) {
-	job = r.job
-	job.From = r.Replay
+func (c *Check) stretchAt(index uint64) (job replay.Job, since uint64) {
+	job = c.Job
+	job.From = c.Replay
 	// The replay's own log may compare every copy of each chunk, which has been done.
-	log := r.Log.Again()
+	log := c.Entries.Again()
 	job.Stored = log.Stored()
 	job.NewReader = log.NewWholeReader
 	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {

@@ -1,4 +1,4 @@
-package audit
+package seals
 
 import (
 	"math"
@@ -8,22 +8,22 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 )
 
-// checkLastSeal compares the head's last seal with the state that honest replicas would have
-// had. They had every entry, and knew of no draft ruling. Call it after FindRevived and recallSeals.
-func (a *Auditor) checkLastSeal(r *Result, h *ruling.Hearing) {
-	f := r.Findings
+// CompareLast compares the head's last seal with the state that honest replicas would have
+// had. They had every entry, and knew of no draft ruling. Call it after FindRevived and Recall.
+func (c *Check) CompareLast(h *ruling.Hearing) {
+	f := c.Findings
 	// What a drafted record gives up is not among the holes, but the replay went without it too.
-	lacksEntries := len(r.Holes) > 0 || findings.FirstNewGap(r.Replay.Gaps, f.Lost) != math.MaxUint64
+	lacksEntries := len(c.Holes) > 0 || findings.FirstNewGap(c.Replay.Gaps, f.Lost) != math.MaxUint64
 	// An epoch that has yet to log anything has sealed nothing.
-	if f.WrongSeal || lacksEntries || f.Head == a.Chain.Current().Record.Head {
+	if f.WrongSeal || lacksEntries || f.Head == c.Chain.Current().Record.Head {
 		return
 	}
-	sealed, isSeal := entry.ParseSeal(r.Log.Tree.NewReader().Entry(f.Head.Size - 1))
+	sealed, isSeal := entry.ParseSeal(c.Entries.Tree.NewReader().Entry(f.Head.Size - 1))
 	if !isSeal {
 		return
 	}
 	switch {
-	case r.job.Pending.Reach() >= f.Head.Size:
+	case c.Job.Pending.Reach() >= f.Head.Size:
 		f.WrongSeal = sealed != h.Undecided.State.Root()
 	case !h.UnruledRoot.IsZero():
 		f.WrongSeal = sealed != h.UnruledRoot
