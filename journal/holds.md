@@ -44,6 +44,16 @@ It fails if a leader confirms at m+1, and if it goes straight to m+2.
 The worst three are unexplained. In 14 more runs, of a build that logged it, a new leader waited at most 1 ms for the list after its first quorum, and the slowest
 updates took 1,450 to 2,023 ms. So there is no further trip, but the tail wants measuring on a quiet machine.
 
+## The read must stop no write that a round would save
+
+A second look found three ways in which it did. Each has a test, and none was released.
+
+| Cause | Fix |
+|---|---|
+| A proxy that passes only the calls of 0.7.0 answers 403 or 405, and only 404 counted as "keeps nothing". Upgrading the replicas then stopped all writes. | Under a record of version 1, 401, 403, 405 and 501 count too. A 502 or 503 cannot: it is also what a witness that is down gives, and that one may have the list. |
+| The read gave a witness 20 s, and a round gives it for ever | The read is as patient |
+| A thief of the log key leaves a list that fits as signed, and not once the leader has encoded it again. The leader tried for ever to commit it, also after the upkeep that retired the key. | It is passed over, like one that does not parse |
+
 ## Raft keeps a copy
 
 An edit is in force as soon as Raft has it, so an operator can pause during an outage of the witnesses, and no transfer slips through when they return. Followers answer from the copy.

@@ -44,8 +44,9 @@ func TestPauseOfAnEarlierReleaseOutlastsAnUpkeepButIsNotRevived(t *testing.T) {
 	if p := g.at(0).paused(2); p == nil || p.Reason != "an alarm" {
 		t.Fatalf("after the upkeep the pause is %v", p)
 	}
-	check(t, g.at(0).applyHolds(earlierPause(1))) // as when a Raft log from before an upkeep of 0.7.0 is read again
-	if p := g.at(0).paused(2); p != nil {
+	restarted := new(Replica)                       // which no keeper's next edition can reach meanwhile
+	check(t, restarted.applyHolds(earlierPause(1))) // as when a Raft log from before an upkeep of 0.7.0 is read again
+	if p := restarted.paused(2); p != nil {
 		t.Fatalf("a pause that had ended is back: %v", p)
 	}
 }

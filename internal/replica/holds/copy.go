@@ -2,6 +2,7 @@ package holds
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -58,6 +59,14 @@ func (c *Copy) edition() gate.Edition {
 		return gate.Edition{}
 	}
 	return c.Edition
+}
+
+// checkSize fails unless a witness would store the list. The room to spare is for a pause, and for the digits of later epochs.
+func (l List) checkSize() error {
+	if size := len(l.marshal()); size > gate.MaxHoldList || len(List{Holds: l.Holds}.marshal()) > gate.MaxHoldList-8*MaxReason {
+		return fmt.Errorf("the holds would take %d bytes, which is over the limit: release some, or give shorter reasons", size)
+	}
+	return nil
 }
 
 func (l List) marshal() []byte {

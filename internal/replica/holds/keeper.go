@@ -150,7 +150,7 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 	select {
 	case t := <-stored:
 		if t.outdated > 0 {
-			warning = fmt.Sprintf("At least %d witnesses are of release 0.7.0, and cannot keep this: it could be lost with three replicas until they are upgraded", t.outdated)
+			warning = fmt.Sprintf("At least %d witnesses cannot keep this, so it could be lost with three replicas: they are of release 0.7.0, or their proxies refuse POST /holds", t.outdated)
 		}
 		return warning, nil
 	case <-k.ctx.Done():
@@ -207,11 +207,10 @@ func (k *Keeper) commit(edit Edit, edition gate.Edition) (*Copy, error) {
 	if edition == (gate.Edition{}) {
 		edition = old.edition()
 	}
-	c := newCopy(list, k.epoch.Number, edition)
-	// The room to spare is for a pause, and for the digits of later epochs.
-	if size := len(List{Holds: list.Holds}.marshal()); size > gate.MaxHoldList-8*MaxReason {
-		return nil, fmt.Errorf("the holds would take %d bytes, which is over the limit: release some, or give shorter reasons", size)
+	if err := list.checkSize(); err != nil {
+		return nil, err
 	}
+	c := newCopy(list, k.epoch.Number, edition)
 	return c, k.Commit(c)
 }
 
@@ -234,8 +233,8 @@ func (k *Keeper) hear() bool {
 		return false
 	}
 	var list List
-	// Only a thief of the log key signs a body that does not parse, and that must stop no write.
-	if later != nil && json.Unmarshal(later.Body, &list) != nil {
+	// Only a thief of the log key signs a body that does not parse or fit, and that must stop no write.
+	if later != nil && (json.Unmarshal(later.Body, &list) != nil || list.checkSize() != nil) {
 		list = k.Copy().In(k.epoch.Number)
 	}
 	if later != nil && k.insist(func(List) (List, error) { return list, nil }, later.Edition) == nil {

@@ -29,13 +29,14 @@ type world struct {
 	down     []string
 	liars    []string // they acknowledge every offer, and show nothing
 	outdated []string
+	status   int // with which the outdated refuse
 	oldPeer  bool
 }
 
 func newWorld(t *testing.T, v2 bool) *world {
 	founding := tt.Founding(7, 5, 3)
 	founding.V2 = v2
-	return &world{t: t, chain: tt.Found(t, founding), kept: map[string]*gate.HoldList{}}
+	return &world{t: t, chain: tt.Found(t, founding), kept: map[string]*gate.HoldList{}, status: http.StatusNotFound}
 }
 
 func (w *world) names(places ...int) (names []string) {
@@ -93,7 +94,7 @@ func (w *world) answer(name string, req gate.HoldsRequest) (later *gate.HoldList
 	case slices.Contains(w.down, name):
 		return nil, errors.New("down")
 	case slices.Contains(w.outdated, name):
-		return nil, gate.Refuse(http.StatusNotFound, "no such call")
+		return nil, gate.Refuse(w.status, "no such call")
 	case slices.Contains(w.liars, name):
 	case req.Offer != nil && (kept == nil || kept.Less(req.Offer.Edition)):
 		w.kept[name] = req.Offer
@@ -204,6 +205,48 @@ func TestWitnessesOfTheLastReleaseStopNoPauseAndGetItOnceUpgraded(t *testing.T) 
 			t.Fatalf("after the upgrade and the loss of Raft's log, the pause is %q", next.reason())
 		}
 	})
+}
+
+// Release 0.7.0 saved writes through a proxy that passes only the calls which that release makes.
+func TestProxyThatKnowsOnlyTheLastReleasesCallsStopsNoWrite(t *testing.T) {
+	for status, isAnswer := range map[int]bool{401: true, 403: true, 405: true, 501: true, 429: false, 500: false, 502: false, 503: false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, false)
+			w.outdated, w.status = w.names(0, 1, 2), status
+			r := w.lead(nil)
+			if r.hears() != isAnswer {
+				t.Fatalf("status %d counts as an answer: %t", status, !isAnswer)
+			}
+			w.change(func() { w.down = w.names(3, 4) })
+			if warning, err := r.apply(Pause("an alarm", time.Now())); warning == "" && err == nil {
+				t.Errorf("with status %d, a pause that two witnesses keep is confirmed with no warning", status)
+			}
+		})
+	}
+}
+
+// Only a thief of the log key signs such a list, which outlasts the upkeep that retires the key.
+func TestListThatNoLeaderWouldSignStopsNoWriteAndNoPause(t *testing.T) {
+	long := strings.Repeat("<", gate.MaxHoldList/2) // JSON takes six bytes for each
+	for name, body := range map[string]string{
+		"no JSON": "?", "a long hold": `{"holds":[{"reason":"` + long + `"}]}`, "a long pause": `{"paused":{"reason":"` + long + `"}}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, true)
+				for _, name := range w.names(0, 1, 2, 3, 4, 5, 6) {
+					w.kept[name] = gate.NewHoldList(w.chain.Current(), 9, []byte(body), tt.Key("log-1"))
+				}
+				r := w.lead(nil)
+				if !r.hears() || !r.copy.Load().In(1).IsEmpty() {
+					t.Fatal("the leader admits nothing, or has taken the list")
+				}
+				if _, err := r.apply(Pause("an alarm", time.Now())); err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
 }
 
 func TestUnsignedNotFoundIsNoAnswerUnderARecordOfVersion2(t *testing.T) {

@@ -19,7 +19,7 @@ const (
 // A tally is what enough witnesses said to one request.
 type tally struct {
 	latest   *gate.HoldList // if any is later than the request's
-	outdated int            // witnesses of release 0.7.0, which keep nothing
+	outdated int            // witnesses that lack the call, and so keep nothing
 }
 
 // read returns the latest list that is later than have. It ends once no more witnesses are silent than a quorum
@@ -72,8 +72,8 @@ func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, req gate.Hold
 		// A call outlasts ctx, since ending it would close a connection that the rounds use.
 		list, err := k.Ask(k.ctx, w, k.Chain, req)
 		a := tally{latest: list}
-		// Under a record of version 2 a quorum has this call, so a 404, which nobody signed, need not be believed.
-		if gate.StatusOf(err) == http.StatusNotFound && !k.epoch.Record.V2 {
+		// Under a record of version 2 a quorum has this call, so a refusal, which nobody signed, need not be believed.
+		if lacksCall(err) && !k.epoch.Record.V2 {
 			a.outdated, err = 1, nil
 		}
 		if err == nil && !answered {
@@ -93,4 +93,13 @@ func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, req gate.Hold
 			return
 		}
 	}
+}
+
+// lacksCall reports whether err is what a witness of release 0.7.0 says, or a proxy that passes only that release's calls.
+func lacksCall(err error) bool {
+	switch gate.StatusOf(err) {
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented:
+		return true
+	}
+	return false
 }

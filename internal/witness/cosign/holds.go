@@ -15,7 +15,8 @@ import (
 func (c *Client) Holds(ctx context.Context, to trust.Cosigner, chain *trust.Chain, req gate.HoldsRequest) (*gate.HoldList, error) {
 	_, _ = rand.Read(req.Nonce[:]) // never fails
 	body, _ := json.Marshal(req)   // none of its types can fail
-	body, err := c.do(ctx, to, call{path: "/holds", body: body, limit: gate.MaxHoldMessage})
+	// Writes wait for a read, so it is as patient as a round. Offers are many, and would pile up at a silent witness.
+	body, err := c.do(ctx, to, call{path: "/holds", body: body, limit: gate.MaxHoldMessage, patient: req.Offer == nil})
 	if err != nil {
 		return nil, err
 	}
