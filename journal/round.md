@@ -25,6 +25,18 @@ The decisions are `cosign/tally`, with scenario files. These differ from the fir
 Rounds do not overlap. That would take one D off the slowest update, but a replica that starts infers what is saved from "a round is sealed only once the last is saved",
 and admission needs the witnesses' time. Stock witnesses that were needed once are not sent first from then on: under load they would stay exposed to lost rounds for good. So where they are needed, each round pays the 300 ms.
 
+## A round that has votes and no copy
+
+Two replicas are down, a third has lost its disk, and their round reached witnesses and no mirror. The outside check saw writes wait for one of the two.
+
+**Part of that wait was needless.** A starting replica took any vote beyond its log for a round that might be saved, and took part in no election. One vote among the
+quorum that it heard was enough, and with no leader only a recovery could end the wait. But a saved round shows among a quorum's cosignatures, so the survey now passes
+over trees that only votes show. That adds no new case, since the same votes could always arrive just after the survey. `TestOneVoteForALostRoundStopsNoWrite` timed out before.
+
+**The rest is the price of the vote.** With 16 of 40 votes bound, no rival gets 25. A witness may drop its vote only for an escrowed note that is at least as large:
+it cannot tell that no mirror will cosign the round. Two mirrors could promise that, but then two lying mirrors could have two branches saved, which today they cannot.
+An upkeep ends the wait with no ruling, because a fence's answers are cosignatures (`TestLostRoundWithAQuorumOfVotesWaitsForItsHolderOrAnUpkeep`).
+
 ## Under 2 s
 
 The slowest update, at 200 a second, with W = 250 and M = 100 through relays. Each row adds one change. The machine was shared, with a load average of 20 to 100 on 32 cores, so

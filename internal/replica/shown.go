@@ -52,6 +52,12 @@ func (s *shown) beyond(size uint64) []checkpoint.Tree {
 	return slices.DeleteFunc(trees, func(t checkpoint.Tree) bool { return t.Size <= size })
 }
 
+// onlyVoted reports whether witnesses show tree by their votes alone. Replicas need not hold such a round to
+// elect a leader: its first pass finds out whether the votes stand in the way, as it does for votes that come late.
+func (s *shown) onlyVoted(tree checkpoint.Tree) bool {
+	return s.witnesses[tree] > 0 && s.cosigned[tree] == 0
+}
+
 // surveyCosigners asks a quorum of witnesses, then those of the mirrors and of
 // also that are quick. No liar can add a tree, since each must bear the log's signature.
 func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
@@ -166,7 +172,7 @@ func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
 	return tree, err == nil && tree != epoch.Record.Head
 }
 
-// Witnessed returns the largest size that cosigners have seen and that no copy
+// Witnessed returns the largest size that cosigners have cosigned and that no copy
 // within reach can give back. A quorum's answers cover every saved update.
 // It also returns the term that the witnesses have reached.
 func (m machine) Witnessed(ctx context.Context) (size, term uint64, err error) {
@@ -175,7 +181,7 @@ func (m machine) Witnessed(ctx context.Context) (size, term uint64, err error) {
 		return 0, 0, err
 	}
 	held := m.Held()
-	trees, largest := s.beyond(held), held
+	trees, largest := slices.DeleteFunc(s.beyond(held), s.onlyVoted), held
 	if head := s.chain.Current().Record.Head; head.Size > held {
 		trees = append(trees, head)
 	}
