@@ -532,6 +532,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ruling-innocent-purchase-listed-as-forged](ruling-innocent-purchase-listed-as-forged.md) | A change that rested on a false seal was still listed as forged |
 | [ruling-new-witnesses-make-honest-sales-lapsed](ruling-new-witnesses-make-honest-sales-lapsed.md) | After most witnesses were replaced, honest sales were listed as lapsed |
 | [ruling-reads-null-as-entry-0](ruling-reads-null-as-entry-0.md) | A ruling read `null`, or a missing `first`, as entry 0 |
+| [ruling-repeated-key-undoes-an-exception](ruling-repeated-key-undoes-an-exception.md) | A key named twice in a ruling lost its exceptions |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
 | [running-watch-counts-an-undone-key](running-watch-counts-an-undone-key.md) | A running `watch` judges what follows a recovery with keys that it undid |

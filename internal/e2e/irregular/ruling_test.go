@@ -73,6 +73,18 @@ func TestARulingExceptsNoChangeThatOnlyNamesTheKey(t *testing.T) {
 	s.says(1, "signed no change there", s.auditArgs("--ruling", s.Ruling(theft(key, fmt.Sprintf(`"from": 0, "except": [%d]`, named))))...)
 }
 
+func TestNoExceptionIsUndoneByAnotherItemOnTheSameKey(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	genuine := s.forge(s.rename("Genuine"), s.acmeKey)
+	againFrom := func(index uint64) []string {
+		const items = `{"stolen": [{"key": %[1]q, "from": %[2]d, "except": [%[2]d]}, {"key": %[1]q, "from": %[3]d}]}`
+		return s.auditArgs("--ruling", s.Ruling(fmt.Sprintf(items, s.acmeKey.Public(), genuine, index)))
+	}
+	s.says(1, "names that key again", againFrom(genuine)...)
+	s.says(0, "0 quarantined", againFrom(genuine+1)...)
+}
+
 func TestAHandleStandsInNeitherForAKeysDigitsNorForAResource(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()

@@ -2,6 +2,7 @@ package ruling
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,13 +38,28 @@ func refuseOpenRanges(file []byte) error {
 // CheckIndexes refuses an index that cannot be what the ruling's author meant.
 func (d *Draft) CheckIndexes(tree *stitch.Tree) error {
 	for _, theft := range d.Stolen {
-		if err := checkTheft(theft, tree); err != nil {
+		if err := cmp.Or(checkTheft(theft, tree), d.checkRepeats(theft)); err != nil {
 			return err
 		}
 	}
 	if d.VoidIrregular != nil {
 		if err := d.VoidIrregular.Check(tree.Size()); err != nil {
 			return fmt.Errorf(`the ruling's "void_irregular": %w`, err)
+		}
+	}
+	return nil
+}
+
+// checkRepeats refuses an exception that another item on the same key undoes. The trustees would be told that it stands.
+func (d *Draft) checkRepeats(theft DraftTheft) error {
+	for _, other := range d.Stolen {
+		if other.Key != theft.Key || slices.Equal(other.Except, theft.Except) {
+			continue
+		}
+		for _, index := range theft.Except {
+			if (other.From == nil || index >= *other.From) && !slices.Contains(other.Except, index) {
+				return fmt.Errorf("the ruling excepts entry %d from the theft of %s, and names that key again without the exception: name it once", index, theft.Key)
+			}
 		}
 	}
 	return nil
