@@ -33,15 +33,15 @@ func read[T any](ctx context.Context, c *Client, ask question[T]) (T, error) {
 }
 
 // readShort is read. If short is set, it first leaves silent replicas early: see haste.go.
-func readShort[T any](ctx context.Context, c *Client, short bool, ask shortQuestion[T]) (T, error) {
+func readShort[T any](caller context.Context, c *Client, short bool, ask shortQuestion[T]) (T, error) {
 	err := c.catchUpWithMemory()
 	if err != nil {
 		var none T
 		return none, err
 	}
 	t := &failover{client: c, began: time.Now(), patient: !short}
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
+	ctx := withLazyTimeout(caller, c.options.Timeout)
+	defer ctx.cancel()
 	fence := c.fence.Load()
 	r := askReplicas(ctx, t, ask)
 	// An old checkpoint may be all there is, or all that this replica cares to show, and
@@ -65,9 +65,9 @@ func askReplicas[T any](ctx context.Context, t *failover, ask shortQuestion[T]) 
 		if patience == readAttempt {
 			break
 		}
-		turn, cancel := context.WithTimeout(ctx, readAttempt)
+		turn := withLazyTimeout(ctx, readAttempt)
 		value, head, err := ask(turn, e, t.client.Head(), patience)
-		cancel()
+		turn.cancel()
 		if err == nil {
 			t.succeed(e)
 			return reading[T]{e, value, head, nil}
