@@ -195,7 +195,7 @@ func TestFarClientFindsMovedReplicas(t *testing.T) {
 		time.Sleep(2500 * time.Millisecond)
 		return http.StatusOK, trust.Bundle{Records: r.View().Chain.Records(1)}.Marshal()
 	})
-	chain := r.Trust.WithAddresses(trust.Addresses{Replicas: []string{closedURL(t)}, Cosigners: map[string]string{"mirror-1": mirror}})
+	chain := r.Trust.WithAddresses(trust.Addresses{Replicas: []string{testenv.RefusingURL(t)}, Cosigners: map[string]string{"mirror-1": mirror}})
 	if holder := holderAt(t, patient(t, chain), "10.2.0.1"); holder != "BOB" {
 		t.Errorf("holder is %q", holder)
 	}

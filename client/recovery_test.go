@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -95,7 +96,7 @@ func TestMovedReplicasAreFoundThroughAMirror(t *testing.T) {
 	mirror := proxy(t, "", func(*http.Request, func() (int, []byte)) (int, []byte) {
 		return http.StatusOK, trust.Bundle{Records: r.View().Chain.Records(1)}.Marshal()
 	})
-	for _, old := range []string{fenced, closedURL(t)} {
+	for _, old := range []string{fenced, testenv.RefusingURL(t)} {
 		chain := r.Trust.WithAddresses(trust.Addresses{Replicas: []string{old}, Cosigners: map[string]string{"mirror-1": mirror}})
 		if holder := holderAt(t, open(t, chain, t.TempDir()), "10.1.0.1"); holder != "ALICE" {
 			t.Errorf("holder is %q", holder)

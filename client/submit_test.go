@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,16 +15,11 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
 // closedURL returns a loopback address at which nothing listens.
-func closedURL(*testing.T) string {
-	s := httptest.NewServer(nil)
-	s.Close()
-	return s.URL
-}
-
 // leader is a replica whose handling of writes a test decides.
 type leader struct {
 	*servertest.Registry
@@ -104,7 +98,7 @@ func TestRefusalIsNeverReportedAfterAnAttemptThatMayHaveLanded(t *testing.T) {
 
 func TestUnreachableRegistryIsARefusalUnlessTheFileWasSentBefore(t *testing.T) {
 	r, change := aliceWrites(t)
-	c := hasty(t, r.Trust, t.TempDir(), closedURL(t))
+	c := hasty(t, r.Trust, t.TempDir(), testenv.RefusingURL(t))
 	_, err := c.Submit(t.Context(), change)
 	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || !refusal.Temporary {
 		t.Errorf("got %v", err)
@@ -140,7 +134,7 @@ func TestOneBadChangeDoesNotSpoilItsBatch(t *testing.T) {
 		{Change: r.Change(&entry.SetFields{Holder: alice}, "ALICE")},
 	}
 	var got []api.Outcome
-	for _, result := range open(t, r.Trust, t.TempDir(), closedURL(t), r.URL()).SubmitMany(t.Context(), changes) {
+	for _, result := range open(t, r.Trust, t.TempDir(), testenv.RefusingURL(t), r.URL()).SubmitMany(t.Context(), changes) {
 		got = append(got, client.OutcomeOf(result.Err))
 	}
 	if want := []api.Outcome{api.Refused, api.Refused, api.Saved, api.Refused}; !slices.Equal(got, want) {
