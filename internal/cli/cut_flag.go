@@ -2,14 +2,14 @@ package cli
 
 import (
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 // cutFlag is --cut-at. It leaves the tree nil unless it is given.
 type cutFlag struct{ tree **checkpoint.Tree }
 
 func (f cutFlag) Set(text string) error {
-	tree, err := audit.ParseCut(text)
+	tree, err := settle.ParseCut(text)
 	*f.tree = &tree
 	return err
 }
@@ -18,7 +18,7 @@ func (f cutFlag) String() string {
 	if *f.tree == nil {
 		return ""
 	}
-	return audit.CutName(**f.tree)
+	return settle.CutName(**f.tree)
 }
 
 func (cutFlag) Type() string { return "SIZE:ROOT" }

@@ -11,10 +11,10 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
@@ -80,7 +80,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 		does = "recomputes it from the log and signs it"
 		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
 		if len(s.Abandoned) > 0 || f.cutAt != nil && *f.cutAt == s.Head {
-			words = append(words, "--cut-at", audit.CutName(s.Head))
+			words = append(words, "--cut-at", settle.CutName(s.Head))
 			g.Done += "\nIt CUTS the log, and may lose saved updates. Each trustee types the cut that they all chose."
 		}
 		if order != nil {

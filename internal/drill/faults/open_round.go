@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 func (r *run) recoveryMidRound() (activeFault, error) { return r.intrudeAndRecover(r.withARoundOpen) }
@@ -72,5 +72,5 @@ func (r *run) recoverOrCut(dir string, args []string) error {
 	}
 	r.say("the recovery was refused, and takes the marked cut at size %d", cut.Size)
 	r.recorder.With(func(record *promises.Record) { record.MarkedCuts = append(record.MarkedCuts, cut) })
-	return r.must(append(args, "--cut-at", audit.CutName(cut))...)
+	return r.must(append(args, "--cut-at", settle.CutName(cut))...)
 }

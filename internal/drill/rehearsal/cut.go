@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 // cutFlags runs a recovery that must be refused, and returns the flags for the cut that its refusal marks.
@@ -17,6 +17,6 @@ func (r *run) cutFlags(ctx context.Context, a *attempt, flags []string) ([]strin
 	if err != nil {
 		return nil, err
 	}
-	r.expect(cut == r.expected.Head, "the refusal marks the cut %s, and the last saved checkpoint is %s", audit.CutName(cut), audit.CutName(r.expected.Head))
-	return []string{"--cut-at", audit.CutName(cut)}, nil
+	r.expect(cut == r.expected.Head, "the refusal marks the cut %s, and the last saved checkpoint is %s", settle.CutName(cut), settle.CutName(r.expected.Head))
+	return []string{"--cut-at", settle.CutName(cut)}, nil
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/trust"
@@ -119,7 +119,7 @@ func (f *fence) draft(kind trust.Kind, found *head.Head) *trust.Record {
 	record := f.blank(kind, treeOf(found))
 	record.V2 = record.V2 || f.chance(50)
 	record.Escrow, record.Unsaved = found.Escrow, found.Unsaved
-	(&audit.Standing{Head: found}).Prove(f.Epoch, record)
+	(&settle.Standing{Head: found}).Prove(f.Epoch, record)
 	return record
 }
 

@@ -12,9 +12,9 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 // Only in an epoch of the old kind do witnesses cosign a round that no mirror has.
@@ -64,8 +64,8 @@ func TestACutOnOfferKeepsTheSavedRoundAndItsRivalIsNotMarked(t *testing.T) {
 	if cuts := s.Refused(findings.MissingEntries, nil, "--source", shown).Cuts; len(cuts) != 1 || cuts[0].Tree != saved.Tree {
 		t.Fatalf("with the saved round's note, the cuts are %v", cuts)
 	}
-	s.Refused(findings.BadCut, nil, "--source", shown, "--cut-at", audit.CutName(unwitnessed.Tree))
-	s.Recover(0, "--source", s.Disk, "--cut-at", audit.CutName(saved.Tree))
+	s.Refused(findings.BadCut, nil, "--source", shown, "--cut-at", settle.CutName(unwitnessed.Tree))
+	s.Recover(0, "--source", s.Disk, "--cut-at", settle.CutName(saved.Tree))
 	out, status := s.Text("verify", "--trust", s.Trust, filepath.Join(s.AuditDir, "certificate"), "--log", s.Seed())
 	t.Logf("verify --log: exit %d\n%s", status, out)
 	s.Serve()

@@ -13,8 +13,8 @@ import (
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
 )
@@ -47,7 +47,7 @@ func TestTooFewWitnessesAreRefusedAndALostTailNeedsACut(t *testing.T) {
 	if _, status := s.Text(s.RecoverArgs("--source", s.Disk, "--cut-at", fmt.Sprint(s.saved.Size))...); status != 1 {
 		t.Errorf("a cut by size alone ends with status %d", status)
 	}
-	s.Refused(findings.BadCut, nil, "--source", s.Disk, "--cut-at", audit.CutName(lost.Tree))
+	s.Refused(findings.BadCut, nil, "--source", s.Disk, "--cut-at", settle.CutName(lost.Tree))
 	s.finish(s.saved, "GAVE IT UP", "--source", s.Disk, cut)
 }
 
@@ -72,8 +72,8 @@ func TestSplitWitnessesAreNamedAsSuchAndOnlyACutGetsPastThem(t *testing.T) {
 	if len(r.Cuts) != 1 || r.Cuts[0].Marked || r.AtRisk.First != s.saved.Size || r.AtRisk.End < short.Size {
 		t.Fatalf("the silent mirror and a lying one may have saved %d entries, and it says: %v", short.Size, &r)
 	}
-	s.Refused(findings.BadCut, words("never saved"), append(sources, "--cut-at", audit.CutName(long.Tree))...)
-	s.finish(short.Tree, "GAVE IT UP", append(sources, "--cut-at", audit.CutName(short.Tree))...)
+	s.Refused(findings.BadCut, words("never saved"), append(sources, "--cut-at", settle.CutName(long.Tree))...)
+	s.finish(short.Tree, "GAVE IT UP", append(sources, "--cut-at", settle.CutName(short.Tree))...)
 }
 
 func TestASilentWitnessThatCouldSettleASplitIsAskedFor(t *testing.T) {
@@ -101,7 +101,7 @@ func TestTooManyLiarsAreNamedAndNoCutHelps(t *testing.T) {
 	}
 	s.Check(archive.PutCheckpoint(left, first.Bytes()))
 	s.Check(archive.PutCheckpoint(right, second.Bytes()))
-	r := s.Refused(findings.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--cut-at", audit.CutName(first.Tree))
+	r := s.Refused(findings.TooManyLiars, words("no ruling can choose"), "--source", left, "--source", right, "--cut-at", settle.CutName(first.Tree))
 	if !slices.Equal(r.Conflict.Liars, liars) || r.GiveUp != nil || r.Cuts != nil {
 		t.Fatalf("named %v, want %v", r.Conflict.Liars, liars)
 	}

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testing.T) {
@@ -28,7 +28,7 @@ func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testin
 		}
 	}
 	run("sign", 0, "", 1, "--cut-at", "--yes")
-	run("sign", 0, "", 1, "--cut-at", "--yes", "--cut-at", audit.CutName(lost.Tree))
+	run("sign", 0, "", 1, "--cut-at", "--yes", "--cut-at", settle.CutName(lost.Tree))
 	run("sign", 0, "yes", 1, "has not checked the record", cut)
 	run("sign", 0, "unchecked", 0, "1 of the 3", cut)
 
@@ -37,7 +37,7 @@ func TestATrusteeSignsNoCutUntypedAndNoRecordUncheckedOrWrongByMistake(t *testin
 	run("check", 1, "no", 1, "may be lost", cut)
 	run("sign", 1, "yes", 0, "2 of the 3", cut)
 
-	run("check", 2, "yes", findings.FoundStatus, "not at the cut that you typed", "--cut-at", audit.CutName(lost.Tree))
+	run("check", 2, "yes", findings.FoundStatus, "not at the cut that you typed", "--cut-at", settle.CutName(lost.Tree))
 	run("sign", 2, "", 0, "3 of the 3", "--yes", "--despite-check", cut)
 	s.finish(s.saved, "GAVE IT UP")
 }

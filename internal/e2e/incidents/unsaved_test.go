@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 )
 
 func TestBranchesThatEveryMirrorExcludesNeedNoCut(t *testing.T) {
@@ -31,7 +31,7 @@ func TestACutThatKeepsARoundIsRefusedOnceMoreAnswersExcludeIt(t *testing.T) {
 
 	s.Check(s.Start(s.Context(), s.Witnesses[5:]...))
 	s.Check(s.Wait(s.Context(), s.Witnesses[5:]...))
-	s.Refused(findings.BadCut, words("not needed"), append(sources, "--cut-at", audit.CutName(round.Tree))...)
+	s.Refused(findings.BadCut, words("not needed"), append(sources, "--cut-at", settle.CutName(round.Tree))...)
 	if r := s.Recover(0, sources...); r.Head != s.saved {
 		t.Fatalf("with no cut the head is %v, want %v", r.Head, s.saved)
 	}

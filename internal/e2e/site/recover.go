@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
 
@@ -89,7 +89,7 @@ func (s *Site) Cut() string {
 	cuts := Must(findings.Read(s.AuditDir)).Refusal.Cuts
 	for _, c := range cuts {
 		if c.Marked || len(cuts) == 1 {
-			return "--cut-at=" + audit.CutName(c.Tree)
+			return "--cut-at=" + settle.CutName(c.Tree)
 		}
 	}
 	s.Fatalf("none of the cuts is marked: %v", cuts)

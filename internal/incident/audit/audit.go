@@ -10,7 +10,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,6 +24,7 @@ import (
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
@@ -65,8 +65,6 @@ type Auditor struct {
 	// Building is as in replay.Job.
 	Building func(*state.Preview)
 
-	// Upkeep has Settle find an upkeep's head, which keeps a round that the fence cut short.
-	Upkeep bool
 	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
 	FencedHere uint64
 
@@ -89,7 +87,7 @@ type Auditor struct {
 
 // A Result is a finished audit.
 type Result struct {
-	*Standing
+	*settle.Standing
 	Findings *findings.Findings
 	// Replay is nil if the audit was refused before it.
 	Replay *replay.Result
@@ -125,6 +123,11 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	return unsure == nil
 }
 
+// Search returns what settles the head of Chain as it is now.
+func (a *Auditor) Search() *settle.Search {
+	return &settle.Search{Chain: a.Chain, Sources: a.Sources, CutAt: a.CutAt, Dir: a.Dir, Client: a.Client, Log: a.Log}
+}
+
 // Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
 	if a.progress == nil {
@@ -141,12 +144,13 @@ func (a *Auditor) Prepare() {
 func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	a.Prepare()
 	a.Learn(ctx)
-	s, err := a.Settle(ctx, a.askLive(ctx))
+	search := a.Search()
+	s, err := search.Settle(ctx, search.AskLive(ctx))
 	if err != nil {
 		return nil, err
 	}
 	var r *Result
-	if s.hasHistory() {
+	if s.HasHistory() {
 		r, err = a.examineWidely(ctx, s, nil, true)
 		if err != nil {
 			return nil, err
@@ -199,47 +203,27 @@ func (r *Result) Save(dir string) error {
 	return r.saved.Write(dir, workdir.ProgressFile)
 }
 
-func (a *Auditor) begin(s *Standing) *Result {
+func (a *Auditor) begin(s *settle.Standing) *Result {
 	e := a.Chain.Current()
 	f := &findings.Findings{Summary: findings.Summary{
 		Version: findings.Version, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
 		Closed: a.closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
 		Witnesses: findings.Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
-	noteStanding(f, e, s)
+	s.Note(f, e)
 	f.Inputs = a.inputs()
 	f.Locations, f.Tails = s.Copies.Locations(), tailsAmong(s.Copies.Given.Locations)
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
-	return &Result{Standing: s, Findings: f, witnesses: a.snapshots(s.heard, s.proven())}
-}
-
-// noteStanding records the head, and how each cosigner's answer bears on it.
-func noteStanding(f *findings.Findings, e *trust.Epoch, s *Standing) {
-	f.Witnesses.Silent = map[string]string{}
-	for _, c := range e.Config.Cosigners() {
-		if _, answered := s.heard.Last[c.Name]; !answered {
-			f.Witnesses.Silent[c.Name] = cmp.Or(s.heard.Silent[c.Name], errors.New("it did not answer")).Error()
-		}
-	}
-	if s.Head == nil {
-		return
-	}
-	f.Head = s.Tree()
-	f.Saved = s.Head.Saved
-	f.InDoubt = s.Head.InDoubt
-	f.Unproven = s.Head.Unproven
-	f.AtRisk = s.atRisk
-	f.Witnesses.Within = s.Head.Within
-	f.Witnesses.Outside = s.Head.Outside
+	return &Result{Standing: s, Findings: f, witnesses: a.Search().Snapshots(s.Heard, s.Proven())}
 }
 
 // Survey only bisects the sources. It is what can still be said after a refusal.
-func (a *Auditor) Survey(ctx context.Context, s *Standing) *Result {
+func (a *Auditor) Survey(ctx context.Context, s *settle.Standing) *Result {
 	r := a.begin(s)
-	r.Findings.Sources = sources.Bisect(s.Copies, s.proven(), a.Scan)
-	sources.DateDepartures(ctx, s.Copies, r.witnesses, s.proven(), false, r.Findings.Sources)
+	r.Findings.Sources = sources.Bisect(s.Copies, s.Proven(), a.Scan)
+	sources.DateDepartures(ctx, s.Copies, r.witnesses, s.Proven(), false, r.Findings.Sources)
 	r.Findings.Sources = append(r.Findings.Sources, sources.Unusable(s.Copies)...)
 	return r
 }

@@ -2,15 +2,11 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -38,7 +34,7 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	a.Draft.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	// A head in doubt is worth waiting for every cosigner that could exclude it.
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
-	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(weight.Standing != trust.Vouched), record), record, record.GivesUp())
+	s, err := a.Search().Repin(ctx, record, weight.Standing != trust.Vouched)
 	if err != nil {
 		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so name one with --source: %w", record.Head.Size, err)
 	}
@@ -52,18 +48,6 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	r.Findings.NoteUntold(a.Chain, record)
 	r.DateCauses(ctx)
 	return r, nil
-}
-
-// withAnswers puts a record's signed answers in place of what their cosigners say now.
-// Those that the drafter left out keep their word.
-func withAnswers(live cosigners.Heard, record *trust.Record) cosigners.Heard {
-	for _, answer := range record.Answers {
-		if _, replied := live.Last[answer.Cosigner]; !replied && live.Silent[answer.Cosigner] == nil {
-			live.Silent[answer.Cosigner] = errors.New("it did not answer in time")
-		}
-		live.Last[answer.Cosigner] = answer.Tree
-	}
-	return live
 }
 
 // A RecordFaults is what an audit finds wrong with a record, apart from its roots.
@@ -94,18 +78,18 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		wrong("%s. Have it drafted again with those voided, or agree %s", revived, agree)
 	}
 	if err == nil {
-		faults.Wrong = append(faults.Wrong, a.faultsOfHead(r.Standing, record)...)
+		faults.Wrong = append(faults.Wrong, a.Search().FaultsOfHead(r.Standing, record)...)
 	}
-	ends := r.endsInHoles(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
+	ends := r.EndsInHoles(a.Chain, provenlog.SpansOf(provenlog.Lost(record)))
 	if len(ends) > 0 {
 		faults.Warnings = append(faults.Warnings, "these end among the entries that it gives up, and may hold saved ones: "+findings.FirstFew(ends))
 	}
 	if len(record.Abandoned) > 0 {
-		faults.Warnings = append(faults.Warnings, a.cutWarnings(r.Standing)...)
+		faults.Warnings = append(faults.Warnings, a.Search().CutWarnings(r.Standing)...)
 	}
 	switch {
 	case a.CutAt != nil && *a.CutAt != record.Head:
-		wrong("its head is not at the cut that you typed, %s", CutName(*a.CutAt))
+		wrong("its head is not at the cut that you typed, %s", settle.CutName(*a.CutAt))
 	case a.CutAt == nil && len(record.Abandoned)+len(ends) > 0:
 		wrong("it may lose saved updates. If the trustees have agreed on that, give --cut-at SIZE:ROOT, with the cut that they chose")
 	}
@@ -116,7 +100,7 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 			wrong("the hash that it gives for %s is not the head's", span)
 			continue
 		}
-		held, wholeTile := countHeld(r.Head.Tree, span)
+		held, wholeTile := settle.CountHeld(r.Head.Tree, span)
 		text := fmt.Sprintf("it gives up %s as lost, and this machine could read some of them (%d)", span, held)
 		if wholeTile {
 			wrong("%s", text)
@@ -125,66 +109,4 @@ func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults
 		}
 	}
 	return faults
-}
-
-// faultsOfHead holds a record's head to the rule again, with the answers, notes and copies that are at hand here.
-func (a *Auditor) faultsOfHead(s *Standing, record *trust.Record) (wrong []string) {
-	for _, t := range s.Head.LackedNotes() {
-		if !slices.Contains(record.Abandoned, t) {
-			wrong = append(wrong, fmt.Sprintf("its head lacks %s, which a quorum of witnesses cosigned, and it does not say so: run recover again with the same sources", CutName(t)))
-		}
-	}
-	if len(record.Abandoned) == 0 {
-		if s.Head.Excluded {
-			wrong = append(wrong, "cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
-		}
-	} else if _, err := head.CutAt(a.evidence(s), s.Copies.Pool, record.Head); err != nil {
-		wrong = append(wrong, fmt.Sprintf("it cuts the log, but here %v: run recover again with the same sources", err))
-	}
-	return wrong
-}
-
-// Outdated says why a draft that gives something up should be made again, from the sources
-// as they are now. It returns "" if it need not. It fences nobody and replays nothing.
-func (a *Auditor) Outdated(ctx context.Context, record *trust.Record) (string, error) {
-	s, err := a.pin(ctx, withAnswers(a.askLive(ctx)(true), record), record, true)
-	if err != nil {
-		return "", ctx.Err() // the record's own audit says that its head is gone
-	}
-	if len(record.Abandoned) > 0 {
-		if _, err := head.CutAt(a.evidence(s), s.Copies.Pool, record.Head); err != nil {
-			return err.Error(), ctx.Err()
-		}
-	}
-	for _, t := range s.Head.LackedNotes() {
-		if !slices.Contains(record.Abandoned, t) {
-			return "a source shows that a quorum of witnesses cosigned " + CutName(t), nil
-		}
-	}
-	lost := provenlog.SpansOf(provenlog.Lost(record))
-	if ends := s.endsInHoles(a.Chain, lost); len(ends) > 0 && a.CutAt == nil && len(record.Abandoned) == 0 {
-		return "these end among the entries that it gives up: " + findings.FirstFew(ends), nil
-	}
-	for _, hole := range lost {
-		if held, _ := countHeld(s.Head.Tree, hole); held > 0 {
-			return fmt.Sprintf("a source has %d of %s", held, hole), nil
-		}
-	}
-	return "", ctx.Err()
-}
-
-// countHeld counts the entries of a hole that can be read. A hole may take in a few that
-// can, so it also reports whether there is a whole tile of them, or nothing else.
-func countHeld(tree *stitch.Tree, hole stitch.Span) (held uint64, wholeTile bool) {
-	reader := tree.NewReader()
-	for first := hole.First; first < hole.End; first += segment.TileSize {
-		end, before := min(first+segment.TileSize, hole.End), held
-		for index := first; index < end; index++ {
-			if reader.Entry(index) != nil {
-				held++
-			}
-		}
-		wholeTile = wholeTile || held-before == end-first
-	}
-	return held, wholeTile
 }

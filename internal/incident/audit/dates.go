@@ -3,29 +3,14 @@ package audit
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 )
-
-// snapshots returns what dates a head, which may be nil.
-func (a *Auditor) snapshots(heard cosigners.Heard, head *stitch.Tree) *snapshots.Set {
-	o := snapshots.Options{Client: a.Client, Chain: a.Chain, Up: len(heard.Up(a.Chain.Current().Config.Witnesses))}
-	if a.Dir != "" {
-		o.Dir = filepath.Join(a.Dir, workdir.DatesDir)
-	}
-	if head != nil {
-		o.Head = head
-	}
-	return snapshots.New(o)
-}
 
 // seenBy returns, for each chunk of the head, a Unix time by which an honest witness had cosigned it, or 0.
 // A transfer that expires later cannot have lapsed, which clears nearly all of them before the replay starts.
@@ -47,11 +32,12 @@ func (a *Auditor) FixDates(ctx context.Context, draft *ruling.Draft) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s, err := a.Settle(ctx, a.askLive(ctx))
-	if err != nil || !s.hasHistory() { // with no history there is nothing to date, and the audit will say so
+	search := a.Search()
+	s, err := search.Settle(ctx, search.AskLive(ctx))
+	if err != nil || !s.HasHistory() { // with no history there is nothing to date, and the audit will say so
 		return err
 	}
-	_, err = draft.Dates(ctx, a.snapshots(s.heard, s.Head.Tree), s.Head.Tree.Size())
+	_, err = draft.Dates(ctx, search.Snapshots(s.Heard, s.Head.Tree), s.Head.Tree.Size())
 	return err
 }
 
@@ -66,7 +52,7 @@ func (r *Result) DateCauses(ctx context.Context) {
 	r.Findings.Trust = string(chain.Marshal())
 	r.Findings.AddPeople(chain, r.Replay.State, r.certified)
 	r.Findings.AddHarms(r.Replay, r.certified, findings.LatestRecoverySize(chain), r.Head.Tree.NewReader().Entry)
-	book := hearForCalendar(ctx, r.witnesses, r.heard.Fenced)
+	book := hearForCalendar(ctx, r.witnesses, r.Heard.Fenced)
 	r.Findings.Calendar = book.Calendar(r.Head.Tree.Size())
 	const chief = 8
 	roots, _ := r.Findings.RootCauses()

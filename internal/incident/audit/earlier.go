@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -15,7 +16,7 @@ import (
 )
 
 // earlierQuarantine is Copies.Quarantine for an audit, which is refused without it.
-func (a *Auditor) earlierQuarantine(ctx context.Context, s *Standing, records []*trust.Record, adopted entry.Hash) (*verdict.Store, error) {
+func (a *Auditor) earlierQuarantine(ctx context.Context, s *settle.Standing, records []*trust.Record, adopted entry.Hash) (*verdict.Store, error) {
 	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(records...))
 	job := replay.Job{
 		IgnoreExpiries: true,
@@ -76,17 +77,11 @@ func refuseLostQuarantine(lost *provenlog.LostQuarantine, missing []stitch.Span,
 		r.Reason = fmt.Sprintf("%s are in no source; %s", findings.FirstFewSpans(missing), r.Reason)
 	}
 	if len(unread) > 0 {
-		r.WayOn += readFirst(unread)
+		r.WayOn += settle.ReadFirst(unread)
 		r.VerdictsUnread = true
 		return r
 	}
 	r.WayOn += fmt.Sprintf(`If every copy is lost, the trustees may adopt what the log gives now, which can let an old forgery back in: `+
 		`put "adopt_quarantine": "%s" in their ruling, and run again with --ruling. The new record will say so.`, lost.Got)
 	return r
-}
-
-// HoldsVerdicts reports whether a source has the list of what the latest recovery quarantined.
-func (a *Auditor) HoldsVerdicts(ctx context.Context) bool {
-	copies := a.openCopies(ctx, a.askLive(ctx)(false), true)
-	return copies.HoldsQuarantine(ctx, a.Chain.Records(0), a.Dir)
 }

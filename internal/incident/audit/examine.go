@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/seals"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
@@ -27,17 +28,17 @@ import (
 // Examine audits the log up to a settled head. If a record has been drafted for
 // that head, the entries that it gives up stay out. It writes nothing, and may
 // leave documents for FinishDocuments.
-func (a *Auditor) Examine(ctx context.Context, s *Standing, drafted *trust.Record) (*Result, error) {
+func (a *Auditor) Examine(ctx context.Context, s *settle.Standing, drafted *trust.Record) (*Result, error) {
 	return a.examineWidely(ctx, s, drafted, false)
 }
 
 // examineWidely tries again with more sources if some entries are in none. Only an audit
 // keeps waypoints and notes: a recovery waits for nothing that it does not need.
-func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	r, err := a.examine(ctx, s, drafted, keepWaypoints)
 	_, refused := errors.AsType[*findings.Refusal](err)
 	// What seems lost may be in a source that was only slow.
-	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.awaitSlowSources(ctx, s) {
+	if (refused || errors.Is(err, errOtherHoles) || err == nil && len(r.Holes) > 0) && a.Search().AwaitSlowSources(ctx, s) {
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	if errors.Is(err, errOtherHoles) {
@@ -50,7 +51,7 @@ func (a *Auditor) examineWidely(ctx context.Context, s *Standing, drafted *trust
 // errOtherHoles ends an examination that went on from progress of other entries than the sources hold.
 var errOtherHoles = errors.New("the entries that are in no source are not the same as then")
 
-func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
+func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trust.Record, keepWaypoints bool) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
@@ -144,7 +145,7 @@ func (a *Auditor) examine(ctx context.Context, s *Standing, drafted *trust.Recor
 	docs.Flush()
 	erased := documents.ErasedBy(tree, r.Replay.Erasures)
 	beside.Wait()
-	a.hearRest(r)
+	a.Search().HearRest(s, f)
 	r.conclude(a.Chain, read, docs, erased, found)
 	r.saved.Draft = a.Draft.Digest()
 	if err := hearing.FindRevived(ctx); err != nil {
@@ -181,19 +182,11 @@ func (a *Auditor) warnOfNotes(notes *mentions.Writer) {
 
 // refuseReplayed returns the first reason not to go on from a finished replay, or nil.
 func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Refusal {
-	needsCut := drafted == nil && !r.IsCut && len(r.endsInHoles(a.Chain, r.Findings.Missing)) > 0
-	if needsCut || !a.Draft.GiveUp.Covers(r.Findings.Missing) {
-		refusal := a.refuseHoles(r)
-		a.withholdGiveUp(refusal, r.Copies)
+	search := a.Search()
+	if refusal := search.CheckHoles(r.Standing, r.Holes, a.Draft.GiveUp, drafted); refusal != nil {
 		return refusal
 	}
-	// A ruling is no reason to give up what a source failed to send this time.
-	if unread := r.Copies.UnreadIn(r.Findings.Missing); len(unread) > 0 {
-		refusal := a.refuseHoles(r)
-		refusal.GiveUp, refusal.Cuts, refusal.WayOn = nil, nil, readFirst(unread)
-		return refusal
-	}
-	if refusal := a.checkUpkeeps(r.Standing, drafted); refusal != nil {
+	if refusal := search.CheckUpkeeps(r.Standing, drafted); refusal != nil {
 		return refusal
 	}
 	if drafted != nil {

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/outlast"
 	"meridian.example/cadastre/internal/provenlog"
@@ -25,9 +26,8 @@ const (
 	fetchTimeout = 2 * time.Second
 	// longestSurvey is more than an audit gives the witnesses.
 	longestSurvey = 30 * time.Second
-	// withheldAfter is how long witnessed entries may be in no source. Mirrors are
-	// asked at the same moment as witnesses, so they are seldom a turn behind.
-	withheldAfter = 3 * time.Second
+	// withheldAfter is how long witnessed entries may be in no source.
+	withheldAfter = settle.RoundInFlight
 	// saveEvery bounds what a recovery has left to replay.
 	saveEvery = 10 * time.Minute
 	// maxBacklog is the most entries taken in one turn, and the most rounds

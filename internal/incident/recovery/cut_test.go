@@ -13,10 +13,10 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/trust"
 )
 
@@ -139,7 +139,7 @@ func TestARoundThatAMirrorAnswersWithIsMarkedAndNotForced(t *testing.T) {
 
 			s.options.Sources.SkipMirrors = []string{s.mirrors[2].name}
 			s.announces(s.offered(test.cause, plain(base)), base, claimed)
-			if warnings := s.draftCut(base.Tree, claimed.dir); !strings.Contains(warnings, "another cut, at "+audit.CutName(claimed.Tree)) {
+			if warnings := s.draftCut(base.Tree, claimed.dir); !strings.Contains(warnings, "another cut, at "+settle.CutName(claimed.Tree)) {
 				t.Errorf("a trustee who has the round is told only: %s", warnings)
 			}
 			s.options.Sources.Locations = []string{claimed.dir}
@@ -281,7 +281,7 @@ func TestACopyThatEndsInAnothersHoleLeavesTheChoiceToTheTrustees(t *testing.T) {
 func (s *scene) offersBoth(short, long round) {
 	s.Helper()
 	refusal, _ := s.refused(findings.MissingEntries)
-	if refusal.GiveUp != nil || !slices.Contains(refusal.Cuts, plain(short)) || !strings.Contains(refusal.WayOn, audit.CutName(long.Tree)) {
+	if refusal.GiveUp != nil || !slices.Contains(refusal.Cuts, plain(short)) || !strings.Contains(refusal.WayOn, settle.CutName(long.Tree)) {
 		s.Fatalf("it offers %+v and %v: %v", refusal.GiveUp, refusal.Cuts, refusal)
 	}
 }

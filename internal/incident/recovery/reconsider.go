@@ -27,12 +27,12 @@ func (r *recovery) reconsider(ctx context.Context) error {
 		return nil
 	}
 	ruling := r.rulingOf(record)
-	why, hasVerdicts := "", !record.Adopted.IsZero() && r.HoldsVerdicts(ctx)
+	why, hasVerdicts := "", !record.Adopted.IsZero() && r.Search().HoldsVerdicts(ctx)
 	var err error
 	if hasVerdicts {
 		why = "a source has the last recovery's own verdicts"
 	} else if record.GivesUp() {
-		why, err = r.Outdated(ctx, record)
+		why, err = r.Search().Outdated(ctx, record)
 	}
 	if why == "" || err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -131,7 +132,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}
 	if result.IsCut {
-		for _, branch := range slices.Concat(result.Head.Abandoned(), audit.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
+		for _, branch := range slices.Concat(result.Head.Abandoned(), settle.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
 			if !slices.Contains(record.Abandoned, branch) {
 				record.Abandoned = append(record.Abandoned, branch)
 			}

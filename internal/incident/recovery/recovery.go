@@ -39,6 +39,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
@@ -349,13 +350,13 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 
 // examineHead audits the record's head, or without a record the one that the answers settle.
 func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.Result, err error) {
-	var s *audit.Standing
+	var s *settle.Standing
 	if r.Record != nil {
 		r.Draft = ruling.DraftOf(r.Record.Ruling)
 		r.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
-		s, err = r.Pin(ctx, answers.hear(false), r.Record)
+		s, err = r.Search().Pin(ctx, answers.hear(false), r.Record)
 	} else {
-		s, err = r.Settle(ctx, answers.hear)
+		s, err = r.Search().Settle(ctx, answers.hear)
 	}
 	if err = errors.Join(err, answers.err); err != nil {
 		return nil, err

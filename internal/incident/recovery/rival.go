@@ -8,8 +8,8 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/trust"
 )
 
@@ -34,7 +34,7 @@ func (r *recovery) checkRivalHeads(ctx context.Context, result *examined) {
 	case len(result.rivalHeads) > 0 && !result.IsCut:
 		f.Refusal = result.RefuseUncut(findings.RivalOpening,
 			fmt.Sprintf("some cosigners took another record for epoch %d, whose head %s is on another branch, and its opening may have saved the end of that head",
-				fenced.Number, audit.CutName(result.rivalHeads[0])),
+				fenced.Number, settle.CutName(result.rivalHeads[0])),
 			"Members must send again any change that only that branch has.")
 	case !hasQuorumWithout(fenced.Config.Witnesses, silent):
 		f.Refusal = &findings.Refusal{

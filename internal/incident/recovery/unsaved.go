@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -109,7 +110,7 @@ func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
 	if dirs, _ := r.unsavedCopies(); len(dirs) > 0 || d != nil && d.SearchedLoss {
 		return
 	}
-	s, err := r.Pin(ctx, cosigners.Heard{}, r.Record)
+	s, err := r.Search().Pin(ctx, cosigners.Heard{}, r.Record)
 	if err == nil {
 		err = r.keepUnsaved(ctx, &audit.Result{Standing: s, Log: new(provenlog.Log)}, r.Record)
 	}
@@ -123,7 +124,7 @@ func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
 func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*examined, error) {
 	result, err := r.audit(ctx, order)
 	refusal, _ := errors.AsType[*findings.Refusal](err)
-	lacksHead := errors.Is(err, audit.ErrHeadGone) || refusal != nil && (refusal.Cause == findings.MissingEntries || refusal.Cause == findings.Scattered || refusal.Cause == findings.BadCut)
+	lacksHead := errors.Is(err, settle.ErrHeadGone) || refusal != nil && (refusal.Cause == findings.MissingEntries || refusal.Cause == findings.Scattered || refusal.Cause == findings.BadCut)
 	lacksEntries := err == nil && len(result.Findings.Missing) > 0
 	dirs, _ := r.unsavedCopies()
 	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {

@@ -14,10 +14,10 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
@@ -226,7 +226,7 @@ func TestNoRulingIsOfferedAgainstEntriesSavedBeforeAnEpochThatNeverOpened(t *tes
 	}
 	s.options.Ruling = &ruling.Draft{GiveUp: findings.GiveUp{Entries: f.Missing}, ReviveUntried: true}
 	refusal, _ = s.refused(findings.MissingEntries) // A ruling is not enough.
-	if advice := "cut at " + audit.CutName(open.Tree); !strings.Contains(refusal.WayOn, advice) {
+	if advice := "cut at " + settle.CutName(open.Tree); !strings.Contains(refusal.WayOn, advice) {
 		t.Errorf("it does not advise %s: %s", advice, refusal.WayOn)
 	}
 	if warnings := s.draftCut(open.Tree); !strings.Contains(warnings, fmt.Sprintf("(%d entries)", saved.Size)) {

@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/internal/sleep"
@@ -23,17 +23,17 @@ const (
 	askAgainAfter   = 100 * time.Millisecond
 )
 
-// auditor returns what settles the head. It reads the mirrors by itself.
-func (j *Job) auditor(client *cosign.Client, chain *trust.Chain, next *trust.Config) *audit.Auditor {
+// search returns what settles the head. It reads the mirrors by itself.
+func (j *Job) search(client *cosign.Client, chain *trust.Chain, next *trust.Config) *settle.Search {
 	locations := slices.Concat(j.Sources, chain.Current().Config.Replicas, next.Replicas)
-	return &audit.Auditor{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: provenlog.Sources{Locations: locations}}
+	return &settle.Search{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: provenlog.Sources{Locations: locations}}
 }
 
 // continueFrom delivers the fence order, and drafts a record with the head that
 // the answers settle.
-func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.Fence) (*trust.Record, error) {
-	fencing := cosigners.Fence(ctx, a.Client, a.Chain, order, nil)
-	s, unsaved, err := findHead(ctx, a, fencing.Hear)
+func (j *Job) continueFrom(ctx context.Context, search *settle.Search, order *trust.Fence) (*trust.Record, error) {
+	fencing := cosigners.Fence(ctx, search.Client, search.Chain, order, nil)
+	s, unsaved, err := findHead(ctx, search, fencing.Hear)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (j *Job) continueFrom(ctx context.Context, a *audit.Auditor, order *trust.F
 }
 
 // addEvidence gives a draft the unsigned lines by which a trustee checks its head.
-func addEvidence(epoch *trust.Epoch, record *trust.Record, s *audit.Standing, unsaved *tail.Tail) error {
+func addEvidence(epoch *trust.Epoch, record *trust.Record, s *settle.Standing, unsaved *tail.Tail) error {
 	s.Prove(epoch, record)
 	weight, err := epoch.CheckDraft(record)
 	if err != nil || !ceremony.LacksMirrors(&epoch.Config, record, weight) {
@@ -77,11 +77,11 @@ func (j *Job) renewEvidence(ctx context.Context, record *trust.Record) error {
 	if err != nil {
 		return err
 	}
-	a := j.auditor(client, reached, &record.Config)
+	search := j.search(client, reached, &record.Config)
 	if tail.Exists(j.Dir) {
-		a.Sources.Locations = append(a.Sources.Locations, j.Dir)
+		search.Sources.Locations = append(search.Sources.Locations, j.Dir)
 	}
-	s, err := a.Pin(ctx, cosigners.Fence(ctx, client, reached, record.Fence, nil).Hear(false), record)
+	s, err := search.Pin(ctx, cosigners.Fence(ctx, client, reached, record.Fence, nil).Hear(false), record)
 	if err != nil {
 		return err
 	}
@@ -92,22 +92,22 @@ func (j *Job) renewEvidence(ctx context.Context, record *trust.Record) error {
 	return addEvidence(epoch, record, s, unsaved)
 }
 
-func unsavedEnd(s *audit.Standing, epoch *trust.Epoch) (*tail.Tail, error) {
+func unsavedEnd(s *settle.Standing, epoch *trust.Epoch) (*tail.Tail, error) {
 	return tail.Of(s.Head.Tree, max(s.Head.Saved, epoch.Record.Head.Size))
 }
 
 // findHead settles the head, and reads those of its entries that no quorum of
 // mirrors is known to hold.
-func findHead(ctx context.Context, a *audit.Auditor, hear func(all bool) cosigners.Heard) (*audit.Standing, *tail.Tail, error) {
+func findHead(ctx context.Context, search *settle.Search, hear func(all bool) cosigners.Heard) (*settle.Standing, *tail.Tail, error) {
 	const wayOn = "run this again when more witnesses, mirrors and replicas are up, or with a copy of the log as --source. If the log key was misused, run cadastre recover"
-	s, err := a.Settle(ctx, hear)
+	s, err := search.Settle(ctx, hear)
 	if err != nil {
 		return nil, nil, err
 	}
 	if s.Refusal != nil {
 		return nil, nil, fmt.Errorf("%s: %s", s.Refusal.Reason, wayOn)
 	}
-	unsaved, err := unsavedEnd(s, a.Chain.Current())
+	unsaved, err := unsavedEnd(s, search.Chain.Current())
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %s", err, wayOn)
 	}

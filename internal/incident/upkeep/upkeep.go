@@ -201,8 +201,8 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	if !isFenced() && v2 == epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
 		return nil, errors.New("nothing would change, so nothing was done")
 	}
-	auditor := j.auditor(client, reached, &config)
-	if err := auditor.Sources.Check(); err != nil {
+	search := j.search(client, reached, &config)
+	if err := search.Sources.Check(); err != nil {
 		return nil, err
 	}
 	order, err := durable.Load(j.path(fenceFile), trust.ParseFence)
@@ -214,7 +214,7 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	}
 	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
 	if sent == nil || sent.Digest() != order.Digest() {
-		if _, _, err := findHead(ctx, auditor, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
+		if _, _, err := findHead(ctx, search, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
 		}
 	}
@@ -228,7 +228,7 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 		return nil, err
 	}
 	sent = order
-	record, err := j.continueFrom(ctx, auditor, order)
+	record, err := j.continueFrom(ctx, search, order)
 	if err != nil {
 		return nil, err
 	}

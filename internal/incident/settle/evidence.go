@@ -1,4 +1,4 @@
-package audit
+package settle
 
 import (
 	"slices"
@@ -10,17 +10,17 @@ import (
 )
 
 // evidence verifies and gathers, for package head, what the cosigners said and the notes that the copies show.
-func (a *Auditor) evidence(s *Standing) head.Evidence {
-	e := a.Chain.Current()
+func (q *Search) evidence(s *Standing) head.Evidence {
+	e := q.Chain.Current()
 	ev := head.EvidenceOf(e)
 	// Before its fence, an upkeep of the old kind wants to know whether the witnesses would exclude its head.
-	if isLive := !s.heard.Fenced && s.pinned == nil; isLive && (!a.Upkeep || e.Escrows()) {
+	if isLive := !s.Heard.Fenced && s.pinned == nil; isLive && (!q.Upkeep || e.Escrows()) {
 		ev.Purpose = head.ForAudit
-	} else if a.Upkeep {
+	} else if q.Upkeep {
 		ev.Purpose = head.ForUpkeep
 	}
 	for _, c := range e.Config.Cosigners() {
-		tree, answered := s.heard.Last[c.Name]
+		tree, answered := s.Heard.Last[c.Name]
 		if !answered {
 			continue
 		}
@@ -40,7 +40,7 @@ func (a *Auditor) evidence(s *Standing) head.Evidence {
 	}
 	ev.Cosigned = cosignedIn(e, notes...)
 	if e.Escrows() {
-		ev.Escrowed = escrowedIn(e, slices.Concat(s.heard.Escrowed, notes))
+		ev.Escrowed = escrowedIn(e, slices.Concat(s.Heard.Escrowed, notes))
 	}
 	return ev
 }

@@ -1,4 +1,4 @@
-package audit
+package settle
 
 import (
 	"errors"
@@ -30,38 +30,38 @@ func ParseCut(text string) (t checkpoint.Tree, err error) {
 }
 
 // cut gives s the head at CutAt, or a refusal.
-func (a *Auditor) cut(s *Standing) {
-	ev, at := a.evidence(s), *a.CutAt
+func (q *Search) cut(s *Standing) {
+	ev, at := q.evidence(s), *q.CutAt
 	h, err := head.CutAt(ev, s.Copies.Pool, at)
 	if needless, ok := errors.AsType[*head.Needless](err); ok {
 		if s.Head = needless.Head; s.Head.Tree.Contains(at.Size, at.Root) {
-			a.Log.Printf("nothing is cut, since %v", err)
+			q.Log.Printf("nothing is cut, since %v", err)
 		} else {
 			s.Refusal = &findings.Refusal{Cause: findings.BadCut, Reason: "the cut is not needed, since " + err.Error(), WayOn: "Run again without --cut-at."}
 		}
 		return
 	}
 	if err != nil {
-		a.refuse(s, err)
+		q.refuse(s, err)
 		return
 	}
 	s.Head, s.IsCut = h, true
-	a.noteCut(s)
-	for _, warning := range a.cutWarnings(s) {
-		a.Log.Printf("WARNING: %s", warning)
+	q.noteCut(s)
+	for _, warning := range q.CutWarnings(s) {
+		q.Log.Printf("WARNING: %s", warning)
 	}
 }
 
 // noteCut says, in a standing whose head is a cut, what may be lost.
-func (a *Auditor) noteCut(s *Standing) {
+func (q *Search) noteCut(s *Standing) {
 	if len(s.Head.Outside) > 0 {
-		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(a.evidence(s), s.Copies.Pool))
+		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(q.evidence(s), s.Copies.Pool))
 	}
 }
 
-// cutWarnings is what anybody who takes a cut must be told.
-func (a *Auditor) cutWarnings(s *Standing) (warnings []string) {
-	ev := a.evidence(s)
+// CutWarnings is what anybody who takes a cut must be told.
+func (q *Search) CutWarnings(s *Standing) (warnings []string) {
+	ev := q.evidence(s)
 	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), findings.DescribeRisk(head.AtRisk(ev, s.Copies.Pool))))
 	for _, t := range s.Head.LackedNotes() {
 		warnings = append(warnings, "the cut gives up "+CutName(t)+", which a quorum of witnesses cosigned")
@@ -74,7 +74,7 @@ func (a *Auditor) cutWarnings(s *Standing) (warnings []string) {
 	for _, u := range s.Copies.Unread() {
 		warnings = append(warnings, fmt.Sprintf("%s was not read (%s), and may hold what the cut gives up", u.Name, u.Reason))
 	}
-	if unasked := a.unaskedReplicas(); len(unasked) > 0 {
+	if unasked := q.unaskedReplicas(); len(unasked) > 0 {
 		warnings = append(warnings, "these replicas are not among the sources, and may hold what the cut gives up: "+findings.FirstFew(unasked))
 	}
 	return warnings
@@ -82,13 +82,13 @@ func (a *Auditor) cutWarnings(s *Standing) (warnings []string) {
 
 // unaskedReplicas lists the replicas that were not given as sources. Nothing asks them
 // unbidden: the intruder may run them, and one that hangs or serves junk would hold up every run.
-func (a *Auditor) unaskedReplicas() []string {
-	return slices.DeleteFunc(slices.Clone(a.Chain.Current().Config.Replicas), func(url string) bool { return slices.Contains(a.Sources.Locations, url) })
+func (q *Search) unaskedReplicas() []string {
+	return slices.DeleteFunc(slices.Clone(q.Chain.Current().Config.Replicas), func(url string) bool { return slices.Contains(q.Sources.Locations, url) })
 }
 
 // offerCuts adds the last resort to a refusal.
-func (a *Auditor) offerCuts(r *findings.Refusal, s *Standing) {
-	ev := a.evidence(s)
+func (q *Search) offerCuts(r *findings.Refusal, s *Standing) {
+	ev := q.evidence(s)
 	if r.Cuts = head.Cuts(ev, s.Copies.Pool); len(r.Cuts) == 0 {
 		return
 	}
@@ -113,12 +113,12 @@ func (s *Standing) RefuseUncut(cause findings.Cause, reason, wayOn string) *find
 	}
 }
 
-// endsInHoles names the copies and answers that end among missing entries, past all that is shown to be saved.
+// EndsInHoles names the copies and answers that end among missing entries, past all that is shown to be saved.
 //
 // A mirror that alone has a long round can prove its root, and withhold the hashes around the end of the saved
 // log. The saved entries there cannot be proven under that root, though other mirrors hold them. To give up
 // the hole would lose them, so it takes a cut: at the head, or at the shorter history.
-func (s *Standing) endsInHoles(chain *trust.Chain, missing []stitch.Span) (names []string) {
+func (s *Standing) EndsInHoles(chain *trust.Chain, missing []stitch.Span) (names []string) {
 	saved := s.SavedPrefix(chain)
 	note := func(name string, size uint64) {
 		if size > saved && slices.ContainsFunc(missing, func(m stitch.Span) bool { return m.First < size && size < m.End }) {
@@ -129,7 +129,7 @@ func (s *Standing) endsInHoles(chain *trust.Chain, missing []stitch.Span) (names
 		note(src.Name(), src.Size())
 	}
 	for _, m := range chain.Current().Config.Mirrors.Members {
-		note("the answer of "+m.Name, s.heard.Last[m.Name].Size)
+		note("the answer of "+m.Name, s.Heard.Last[m.Name].Size)
 	}
 	for _, e := range chain.Epochs() {
 		for _, c := range cosignedIn(e, s.Copies.Notes...) {

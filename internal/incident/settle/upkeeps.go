@@ -1,4 +1,4 @@
-package audit
+package settle
 
 import (
 	"fmt"
@@ -21,16 +21,16 @@ func DroppedByUpkeeps(chain *trust.Chain, log *stitch.Tree) (branches []checkpoi
 	}
 }
 
-// checkUpkeeps refuses a log that an upkeep may have robbed of saved updates,
+// CheckUpkeeps refuses a log that an upkeep may have robbed of saved updates,
 // until the trustees give those up in public. drafted may be nil.
-func (a *Auditor) checkUpkeeps(s *Standing, drafted *trust.Record) *findings.Refusal {
+func (q *Search) CheckUpkeeps(s *Standing, drafted *trust.Record) *findings.Refusal {
 	var givingUp []checkpoint.Tree
 	if drafted != nil {
 		givingUp = drafted.Abandoned
 	} else if s.IsCut {
 		return nil
 	}
-	bad := a.Chain.CheckUpkeeps(s.Head.Tree.RootAt, givingUp...)
+	bad := q.Chain.CheckUpkeeps(s.Head.Tree.RootAt, givingUp...)
 	if bad == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package audit
+package settle
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"
@@ -36,7 +37,7 @@ func onOtherRecord(heard cosigners.Heard) string {
 
 // refuse gives s the refusal for an error of package head. An audit can
 // still say what is in the part that the sources prove, so that becomes the head.
-func (a *Auditor) refuse(s *Standing, err error) {
+func (q *Search) refuse(s *Standing, err error) {
 	r := &findings.Refusal{Reason: err.Error()}
 	if few, ok := errors.AsType[*head.TooFew](err); ok {
 		r.Cause = findings.NoQuorum
@@ -44,7 +45,7 @@ func (a *Auditor) refuse(s *Standing, err error) {
 		if few.Have == 0 {
 			r.WayOn = "The findings say why each was silent; check the network and the trust file. " + r.WayOn
 		}
-		if why := onOtherRecord(s.heard); why != "" {
+		if why := onOtherRecord(s.Heard); why != "" {
 			r.WayOn = fmt.Sprintf("Cosigners that are online refuse, since they took another record for this epoch (%s). See docs/recovery.md on two records. If others are only down: %s", why, r.WayOn)
 		}
 	} else if conflict, ok := errors.AsType[*head.Conflict](err); ok {
@@ -52,18 +53,18 @@ func (a *Auditor) refuse(s *Standing, err error) {
 		r.WayOn = "That is more liars than the trust file tolerates, so neither history can be proven the true one, and no ruling can choose. " +
 			"The findings hold both signed checkpoints as evidence against those witnesses. The members must agree on a history and found the registry anew from it."
 	} else if stuck, ok := errors.AsType[*head.Stuck](err); ok {
-		a.explainStuck(r, stuck, s)
+		q.explainStuck(r, stuck, s)
 	} else {
 		r.Cause, r.WayOn = findings.BadCut, "Give the sources with which the cut was listed, or run again without --cut-at to see what the evidence allows now."
 	}
-	s.Refusal, s.Basis, s.Head = r, findings.Checkpoint, head.Fallback(a.evidence(s), s.Copies.Pool)
+	s.Refusal, s.Basis, s.Head = r, findings.Checkpoint, head.Fallback(q.evidence(s), s.Copies.Pool)
 }
 
 // excuseMirrors stops a mirror from holding up a ruling by serving nonsense. One that
 // answered with no log counts as read, if other sources prove all that it claims.
-func (a *Auditor) excuseMirrors(s *Standing) {
-	for _, m := range a.Chain.Current().Config.Mirrors.Members {
-		last, answered := s.heard.Last[m.Name]
+func (q *Search) excuseMirrors(s *Standing) {
+	for _, m := range q.Chain.Current().Config.Mirrors.Members {
+		last, answered := s.Heard.Last[m.Name]
 		if answered && slices.Contains(s.Copies.NoLog, m.URL) && s.Copies.Pool.Prove(last.Size, last.Root, stitch.Exhaustive) != nil {
 			s.Copies.Unopened = slices.DeleteFunc(s.Copies.Unopened, func(u provenlog.Failure) bool {
 				return u.Name == m.Name+" at "+m.URL
@@ -73,9 +74,9 @@ func (a *Auditor) excuseMirrors(s *Standing) {
 }
 
 // noteCutShort counts a mirror as unread if it answered with more than it is known to serve, and no source has that.
-func (a *Auditor) noteCutShort(s *Standing) {
-	for _, m := range a.Chain.Current().Config.Mirrors.Members {
-		last := s.heard.Last[m.Name]
+func (q *Search) noteCutShort(s *Standing) {
+	for _, m := range q.Chain.Current().Config.Mirrors.Members {
+		last := s.Heard.Last[m.Name]
 		isCutShort := func(src *provenlog.Source) bool {
 			return src.Name() == m.URL && src.MayBeLonger() && src.Size() < last.Size
 		}
@@ -88,15 +89,15 @@ func (a *Auditor) noteCutShort(s *Standing) {
 
 // explainStuck asks first for what could settle the head with no loss. It lists
 // the cuts last, and only once every source has been read.
-func (a *Auditor) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standing) {
-	e := a.Chain.Current()
+func (q *Search) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standing) {
+	e := q.Chain.Current()
 	r.Cause, r.Mirrors = findings.Scattered, stuck.Mirrors
 	if len(stuck.Mirrors) > 0 {
 		r.WayOn = fmt.Sprintf("The mirrors %s signed that they hold it, so wait for them: bring them online, or give their disks as --source, and run again. ", strings.Join(stuck.Mirrors, " and "))
 	}
 	var silent []string
 	for _, c := range e.Config.Cosigners() {
-		if _, answered := s.heard.Last[c.Name]; !answered && !c.Stock {
+		if _, answered := s.Heard.Last[c.Name]; !answered && !c.Stock {
 			silent = append(silent, c.Name)
 		}
 	}
@@ -106,7 +107,7 @@ func (a *Auditor) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standi
 			r.Cause = findings.NoQuorum
 		}
 	}
-	copies := findCopies + a.adviceOnReplicas()
+	copies := findCopies + q.adviceOnReplicas()
 	if stuck.Missing != nil {
 		r.Cause = findings.MissingEntries
 		if crowded, undecided := s.Copies.Pool.Undecided(stuck.Missing.Root); undecided {
@@ -121,21 +122,21 @@ func (a *Auditor) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standi
 		r.WayOn += "No cut helps without those hashes: " + findUnopenedHead + "."
 		return
 	}
-	a.excuseMirrors(s)
-	a.noteCutShort(s)
+	q.excuseMirrors(s)
+	q.noteCutShort(s)
 	if unread := s.Copies.Unread(); len(unread) > 0 {
-		r.WayOn += readFirst(unread)
+		r.WayOn += ReadFirst(unread)
 		return
 	}
-	a.offerCuts(r, s)
+	q.offerCuts(r, s)
 }
 
 // findUnopenedHead says where the last entries are of a record whose epoch never opened.
 const findUnopenedHead = "if the latest record's epoch never opened, give as a --source the directory of its upkeep or recovery, or the one that an upkeep left beside a trustee's ledger"
 
 // adviceOnReplicas names the replicas. In an epoch of the old kind, only they may hold a round that the fence cut short.
-func (a *Auditor) adviceOnReplicas() string {
-	if unasked := a.unaskedReplicas(); len(unasked) > 0 {
+func (q *Search) adviceOnReplicas() string {
+	if unasked := q.unaskedReplicas(); len(unasked) > 0 {
 		return fmt.Sprintf("The replicas may hold what is missing, so give their disks or URLs as --source: %s. ", findings.FirstFew(unasked))
 	}
 	return ""
@@ -145,17 +146,35 @@ func tooMany(crowded ...stitch.Span) string {
 	return fmt.Sprintf("the sources differ at so many of %s that not every mixture of them could be tried", findings.FirstFewSpans(crowded))
 }
 
+// CheckHoles refuses a head with holes, unless the trustees have given them all up and every source was read. drafted may be nil.
+func (q *Search) CheckHoles(s *Standing, holes merkle.Holes, givenUp findings.GiveUp, drafted *trust.Record) *findings.Refusal {
+	missing := provenlog.SpansOf(holes)
+	needsCut := drafted == nil && !s.IsCut && len(s.EndsInHoles(q.Chain, missing)) > 0
+	if needsCut || !givenUp.Covers(missing) {
+		refusal := q.refuseHoles(s, holes, givenUp)
+		q.withholdGiveUp(refusal, s.Copies)
+		return refusal
+	}
+	// A ruling is no reason to give up what a source failed to send this time.
+	if unread := s.Copies.UnreadIn(missing); len(unread) > 0 {
+		refusal := q.refuseHoles(s, holes, givenUp)
+		refusal.GiveUp, refusal.Cuts, refusal.WayOn = nil, nil, ReadFirst(unread)
+		return refusal
+	}
+	return nil
+}
+
 // refuseHoles explains holes in a head that is otherwise proven.
-func (a *Auditor) refuseHoles(r *Result) *findings.Refusal {
-	missing := r.Findings.Missing
+func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.GiveUp) *findings.Refusal {
+	missing := provenlog.SpansOf(holes)
 	refusal := &findings.Refusal{
 		Cause: findings.MissingEntries, Reason: "these were witnessed, but are in no source: " + findings.FirstFewSpans(missing),
-		WayOn: findCopies + a.adviceOnReplicas() + orRule, GiveUp: &findings.GiveUp{Entries: missing},
+		WayOn: findCopies + q.adviceOnReplicas() + orRule, GiveUp: &findings.GiveUp{Entries: missing},
 	}
 	var crowded []stitch.Span
-	for _, h := range r.Holes {
-		if s, undecided := r.Copies.Pool.Undecided(h.Hash); undecided {
-			crowded = append(crowded, s)
+	for _, h := range holes {
+		if span, undecided := s.Copies.Pool.Undecided(h.Hash); undecided {
+			crowded = append(crowded, span)
 		}
 	}
 	if len(crowded) > 0 {
@@ -163,15 +182,32 @@ func (a *Auditor) refuseHoles(r *Result) *findings.Refusal {
 		refusal.Reason = fmt.Sprintf("these were witnessed, but could not be pieced together: %s; %s",
 			findings.FirstFewSpans(missing), tooMany(stitch.Join(crowded)...))
 	}
-	if len(a.Draft.GiveUp.Entries) > 0 {
+	if len(givenUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
 	}
-	if ends := r.endsInHoles(a.Chain, missing); len(ends) > 0 && !r.IsCut {
+	if ends := s.EndsInHoles(q.Chain, missing); len(ends) > 0 && !s.IsCut {
 		refusal.GiveUp = nil
 		refusal.WayOn = fmt.Sprintf("Give nothing up yet: these end among the missing entries, and may hold saved ones that cannot be proven under this head: %s. %s%sAlso, %s. ",
-			findings.FirstFew(ends), findCopies, a.adviceOnReplicas(), findUnopenedHead)
-		a.offerCuts(refusal, r.Standing)
-		refusal.WayOn += fmt.Sprintf(" To keep this head and give up its missing entries, cut at %s.", CutName(r.Tree()))
+			findings.FirstFew(ends), findCopies, q.adviceOnReplicas(), findUnopenedHead)
+		q.offerCuts(refusal, s)
+		refusal.WayOn += fmt.Sprintf(" To keep this head and give up its missing entries, cut at %s.", CutName(s.Tree()))
 	}
 	return refusal
+}
+
+// withholdGiveUp takes the offer of a ruling or a cut out of a refusal while a source is unread.
+func (q *Search) withholdGiveUp(r *findings.Refusal, c *provenlog.Copies) {
+	if unread := c.Unread(); len(unread) > 0 && (r.GiveUp != nil || r.Cuts != nil) {
+		r.GiveUp, r.Cuts, r.WayOn = nil, nil, q.adviceOnReplicas()+ReadFirst(unread)
+	}
+}
+
+// ReadFirst is the way on from a refusal while some sources are unread.
+func ReadFirst(unread []provenlog.Failure) string {
+	var all []string
+	for _, u := range unread {
+		all = append(all, fmt.Sprintf("%s (%s)", u.Name, u.Reason))
+	}
+	return fmt.Sprintf("Give nothing up yet, since these sources were not read and may hold it: %s. "+
+		"Run again once they can be read. If one is gone for good, leave out its --source, or name the mirror with --skip-mirror.", findings.FirstFew(all))
 }

@@ -1,0 +1,118 @@
+package settle
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/provenlog/tail"
+)
+
+// A pass is one attempt to find or prove a head.
+type pass struct {
+	// patient waits for every cosigner and every source. Otherwise those that are slow stay unread.
+	patient bool
+	effort  stitch.Effort
+}
+
+var (
+	promptPass  = pass{patient: false, effort: stitch.Quick}
+	patientPass = pass{patient: true, effort: stitch.Exhaustive}
+	// passes are made in this order, each only if the one before did not do.
+	passes = []pass{promptPass, patientPass}
+)
+
+// locations lists where a pass looks, in order: the sources that were named, what an earlier
+// recovery kept of the replicas, and the mirrors. It also returns the mirrors that it leaves unread.
+func (q *Search) locations(heard cosigners.Heard, p pass) (locations []string, silent []provenlog.Failure) {
+	locations = slices.Clone(q.Sources.Locations)
+	if openRound := filepath.Join(q.Dir, workdir.OpenRoundDir); q.Dir != "" && tail.Exists(openRound) && !slices.Contains(locations, openRound) {
+		locations = append(locations, openRound)
+	}
+	mirrors := q.Chain.Current().Config.Mirrors
+	up := heard.Up(mirrors)
+	for _, m := range mirrors.Members {
+		switch {
+		case slices.Contains(q.Sources.SkipMirrors, m.Name) || slices.Contains(locations, m.URL):
+			// The operator has decided on it.
+		case m.URL == "":
+			silent = append(silent, provenlog.Failure{Name: m.Name, Reason: "the trust file gives no URL for it"})
+		case p.patient || slices.Contains(up, m):
+			locations = append(locations, m.URL)
+		default:
+			silent = append(silent, provenlog.Failure{Name: m.URL, Reason: "it had not answered yet"})
+		}
+	}
+	return locations, silent
+}
+
+// openCopies opens a pass's locations. It comes after the cosigners have spoken, so that live copies cover their word.
+func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass) *provenlog.Copies {
+	locations, silent := q.locations(heard, p)
+	sources := q.Sources
+	sources.Locations, sources.Patient = locations, p.patient
+	copies := sources.Open(ctx, q.Chain)
+	copies.Unopened = append(copies.Unopened, silent...)
+	q.rationLoneMirror(heard, copies)
+	// A refusal gives a mirror's name, which is what --skip-mirror takes.
+	for i, u := range copies.Unopened {
+		for _, m := range q.Chain.Current().Config.Mirrors.Members {
+			if m.URL == u.Name {
+				copies.Unopened[i].Name = m.Name + " at " + m.URL
+			}
+		}
+	}
+	copies.Pool.Guide(func() []stitch.Landmark {
+		q.Log.Printf("the sources differ in many places: settling them between the checkpoints that the witnesses retain")
+		return landmarks(ctx, q.Snapshots(heard, nil))
+	})
+	return copies
+}
+
+// loneMirrorTime is how long a mirror may take over reads of entries that it alone claims.
+const loneMirrorTime = time.Minute
+
+// rationLoneMirror keeps one mirror from holding up a fenced registry with entries that no other
+// mirror claims. A silent one claims none, or the liar could lift the limit by not answering. It may be honest,
+// so an operator can name it as a source.
+func (q *Search) rationLoneMirror(heard cosigners.Heard, copies *provenlog.Copies) {
+	if !heard.Fenced {
+		return
+	}
+	for _, src := range copies.Opened {
+		var others uint64
+		compared := false
+		for _, m := range q.Chain.Current().Config.Mirrors.Members {
+			if last, answered := heard.Last[m.Name]; answered && m.URL != src.Name() {
+				others, compared = max(others, last.Size), true
+			}
+		}
+		// A liar may answer the fence with less than it serves, so its own answer is not looked at.
+		if compared && src.Remote && src.Size() > others && !slices.Contains(q.Sources.Locations, src.Name()) {
+			src.Ration(others, loneMirrorTime)
+		}
+	}
+}
+
+// AwaitSlowSources waits for the sources that s went without, and reports whether any came.
+func (q *Search) AwaitSlowSources(ctx context.Context, s *Standing) bool {
+	if s.Copies.Given.Patient || len(s.Copies.Unopened) == 0 {
+		return false
+	}
+	q.Log.Printf("something is in none of the sources that answered promptly: waiting for the others")
+	copies := q.openCopies(ctx, s.Heard, patientPass)
+	if len(copies.Unopened) >= len(s.Copies.Unopened) {
+		return false
+	}
+	tree := copies.Pool.Prove(s.Head.Tree.Size(), s.Head.Tree.Root(), stitch.Exhaustive)
+	if tree == nil {
+		return false
+	}
+	s.Copies, s.Head.Tree = copies, tree
+	return true
+}
