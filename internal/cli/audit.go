@@ -11,8 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
@@ -45,9 +47,9 @@ It is 6 if it found nothing, and left some seals unchecked, which --scan checks,
 					return err
 				}
 				defer func() { _ = lock.Close() }()
-				return printAlarm(cmd, a.Follow(cmd.Context()))
+				return printAlarm(cmd, monitor.Follow(cmd.Context(), *a))
 			}
-			a.MayTry = true
+			a.Purpose = audit.ForOperator
 			findings, err := auditInDir(cmd.Context(), a, a.Run)
 			if err != nil {
 				return err

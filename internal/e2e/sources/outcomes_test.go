@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
@@ -82,7 +83,7 @@ func TestAScanReadsAChunkThatIsTooLargeForHaste(t *testing.T) {
 	dir, other := r.copy(), t.TempDir()
 	ok(archive.Clone(dir, other))
 	a := r.auditor(from(dir, other))
-	a.Scan, a.NoSeals = true, true
+	a.Scan, a.Purpose = true, audit.BeforeFence
 	for _, s := range must(a.Run(t.Context())).Findings.Sources {
 		if len(s.Damaged) > 0 || s.Unread != "" {
 			t.Error(s.Describe())

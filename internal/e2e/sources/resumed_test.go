@@ -121,7 +121,7 @@ func (r *registry) wantFreshRoots(result *audit.Result) {
 
 func (r *registry) auditUnder(l *liar, decision findings.Decision, void ...rules.Void) (*audit.Result, error) {
 	a := r.auditor(from(l.url))
-	a.Irregular, a.Draft, a.NoSeals = decision, ruling.DraftOf(rules.Ruling{Void: void}), true
+	a.Irregular, a.Draft, a.Purpose = decision, ruling.DraftOf(rules.Ruling{Void: void}), audit.BeforeFence
 	return a.Run(r.Context())
 }
 

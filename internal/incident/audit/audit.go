@@ -14,7 +14,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -41,6 +40,7 @@ import (
 
 // An Auditor audits one registry up to the end of its newest epoch.
 type Auditor struct {
+	Purpose Purpose
 	Chain   *trust.Chain
 	Sources provenlog.Sources
 	// Draft is a ruling whose effect to show.
@@ -49,8 +49,6 @@ type Auditor struct {
 	CutAt *checkpoint.Tree
 	// Irregular, if set, overrides the Draft's decision on irregular changes.
 	Irregular findings.Decision
-	// MayTry lets Run be a trial (trial.go), if the ruling has changed since the last audit in Dir.
-	MayTry bool
 	// Unruled, if set, is an earlier Result's.
 	Unruled *ruling.Unruled
 	// Dir holds the progress and the findings.
@@ -74,15 +72,11 @@ type Auditor struct {
 	progress func() (*saved.Progress, error)
 	// expected, unless nil, is the same for a waypoint.
 	expected *saved.EarlyWaypoint
-	// NoSeals keeps Run from checking seals, for a recovery, which never waits for that.
-	NoSeals bool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
 	Allowance *replay.Cost
 
-	// allSeals has Run check seals however many there are. sealsBehind asks a
-	// monitor's other auditor to do that.
-	allSeals    bool
-	sealsBehind *atomic.Bool
+	// sealsOverdue is as seals.Check.Overdue. It lasts from one of a monitor's audits to the next.
+	sealsOverdue bool
 }
 
 // A Result is a finished audit.
@@ -160,7 +154,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	}
 	documentsErr := r.FinishDocuments(ctx)
 	// A monitor's next turn has the erasure in its head.
-	if isMonitor := a.sealsBehind != nil; s.Basis == findings.Live && !isMonitor {
+	if s.Basis == findings.Live && !a.Purpose.isMonitors() {
 		r.ExcuseLaterErasures(ctx, a.Chain)
 	}
 	var beside sync.WaitGroup
@@ -174,7 +168,7 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 		saveErr = r.Save(a.Dir)
 	}
 	beside.Wait()
-	if r.Replay != nil && !a.NoSeals {
+	if r.Replay != nil && !a.Purpose.isQuick() {
 		err = a.sealsOf(r).Run(ctx)
 	}
 	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.SealsAreSettled()

@@ -154,7 +154,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	r.Unruled = hearing.Unruled
 	sealed := a.sealsOf(r)
 	sealed.Recall()
-	a.allSeals = sealed.Overdue
+	a.sealsOverdue = sealed.Overdue
 	sealed.CompareLast(hearing)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
@@ -170,7 +170,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 func (a *Auditor) sealsOf(r *Result) *seals.Check {
 	return &seals.Check{
 		Chain: a.Chain, Findings: r.Findings, Job: r.job, Replay: r.Replay, Entries: r.Log, Copies: r.Copies, Holes: r.Holes,
-		Scan: a.Scan, Overdue: a.allSeals, Allowance: a.Allowance, Dir: a.Dir, Log: a.Log,
+		Scan: a.Scan, Overdue: a.sealsOverdue || a.Purpose == ForOldSeals, Allowance: a.Allowance, Dir: a.Dir, Log: a.Log,
 	}
 }
 
@@ -206,7 +206,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 		r.Findings.Trial = a.isTrial(earlier)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
-		if (a.sealsBehind != nil || a.NoSeals || r.Findings.Trial) && docs.CanResume(earlier.Tally) {
+		if (a.Purpose.isMonitors() || a.Purpose.isQuick() || r.Findings.Trial) && docs.CanResume(earlier.Tally) {
 			docs.Resume(earlier.Documents, earlier.Tally, earlier.Tree.Size)
 		} else {
 			docs.CheckAgain(earlier.Tree.Size)
@@ -244,7 +244,7 @@ func (a *Auditor) confirmHoles(ctx context.Context, read *provenlog.Log, earlier
 		return nil
 	}
 	size, gaps := earlier.Tree.Size, earlier.Replay.Gaps
-	if isMonitor := a.sealsBehind != nil; isMonitor || isTrial {
+	if a.Purpose.isMonitors() || isTrial {
 		err = read.Probe(ctx, size, gaps)
 	} else {
 		a.Log.Printf("checking that the sources still hold those %d entries", size)

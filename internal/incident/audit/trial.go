@@ -13,13 +13,13 @@ const quickRehash = 1 << 18
 
 // isTrial reports whether the draft is another than that of a long earlier audit.
 func (a *Auditor) isTrial(earlier *saved.Progress) bool {
-	return a.MayTry && earlier.Tree.Size > quickRehash && earlier.Draft != a.Draft.Digest()
+	return a.Purpose.mayBeTrial() && earlier.Tree.Size > quickRehash && earlier.Draft != a.Draft.Digest()
 }
 
 // prepareTrial returns how to read the saved replay. A trial that reaches into that has no use for its
 // state, which takes longest to read, and starts to read the waypoint that it needs instead.
 func (a *Auditor) prepareTrial() saved.ReplayLoader {
-	if !a.MayTry || a.Scan {
+	if !a.Purpose.mayBeTrial() || a.Scan {
 		return replay.LoadInto
 	}
 	earlier, err := saved.Peek(a.Dir)

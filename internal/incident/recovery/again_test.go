@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -184,7 +185,7 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			go func() { stopped <- s.options.Follow(ctx) }()
+			go func() { stopped <- monitor.Follow(ctx, s.options.Auditor) }()
 			select {
 			case <-following:
 			case err := <-stopped:

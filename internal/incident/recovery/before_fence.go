@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -53,7 +54,7 @@ const orFenceAnyway = "To stop an intruder's writes first, add --fence-anyway."
 // decision on irregular changes while writes still go on, if an audit has met some. The recovery goes on from its progress.
 func (r *recovery) tryRuling(ctx context.Context) error {
 	a := r.Auditor
-	a.Draft, a.NoSeals = ruling.Draft{}, true
+	a.Draft, a.Purpose = ruling.Draft{}, audit.BeforeFence
 	if r.Ruling != nil {
 		if err := r.FixDates(ctx, r.Ruling); err != nil {
 			return fmt.Errorf("nothing was fenced, since %w", err)

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 )
@@ -43,7 +44,7 @@ func (s *scene) monitorSaying(said func(line string)) (following <-chan struct{}
 	s.Cleanup(func() { cancel(); running.Wait() })
 	running.Go(func() {
 		defer once()
-		result <- s.options.Follow(ctx)
+		result <- monitor.Follow(ctx, s.options.Auditor)
 	})
 	return audited, result
 }
@@ -109,7 +110,7 @@ func TestDeadSourcesDoNotExcuseWithheldEntries(t *testing.T) {
 		}
 	})
 	stopped := make(chan error, 1)
-	stopped <- s.options.Follow(ctx)
+	stopped <- monitor.Follow(ctx, s.options.Auditor)
 	s.wantAlarm(stopped, findings.AlarmWithheld)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
@@ -121,7 +122,7 @@ func TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins(t *testing.T) {
 			ruling, want := plant(market{r, must(number.Parse("240.0.0.0/24")), s.Key("first registrar")})
 			s.save(in)
 			s.options = s.attempt("second")
-			s.options.Ruling, s.options.Irregular, s.options.NoSeals = &ruling, findings.Keep, true
+			s.options.Ruling, s.options.Irregular, s.options.Purpose = &ruling, findings.Keep, audit.BeforeFence
 			for _, how := range []string{"in one pass", "from its own progress"} {
 				f := must(s.audit(t.Context())).Findings
 				var got []uint64

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -49,7 +50,7 @@ func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *finding
 }
 
 func auditWithoutSeals(s *scene) *findings.Findings {
-	s.options.NoSeals = true
+	s.options.Purpose = audit.BeforeFence
 	return must(s.audit(s.Context())).Findings
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/incident/recovery"
 )
 
@@ -98,7 +99,7 @@ func TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum(t *testing.T) {
 			cancel()
 		}
 	})
-	if err := s.options.Follow(ctx); !errors.Is(err, context.Canceled) {
+	if err := monitor.Follow(ctx, s.options.Auditor); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
 }

@@ -11,8 +11,10 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -70,11 +72,11 @@ func TestWorkAfterAVoidedChangeHidesNoFalseSealFromAScan(t *testing.T) {
 		t.Fatalf("a plain audit stops (%q) with the seals %+v, and the doubt is %v", f.Seals.Stopped, f.Seals, d)
 	}
 	// A recovery checks no seal, but knows from its directory where the check stopped.
-	s.options.NoSeals = true
+	s.options.Purpose = audit.BeforeFence
 	if f := must(s.audit(t.Context())).Findings; f.Seals.Stopped != findings.SealsLeft {
 		t.Errorf("the next run recalls %+v", f.Seals)
 	}
-	s.options.NoSeals, s.options.Scan = false, true
+	s.options.Purpose, s.options.Scan = audit.InFull, true
 	f = must(s.audit(t.Context())).Findings
 	if d := doubtOf(f, misled); f.Seals.Stopped != "" || f.Seals.Checked != f.Head || f.Seals.Unknowable > 0 || d == nil || d.Seal != seal {
 		t.Errorf("entry %d is a false seal; a scan stops (%q) with the seals %+v, and the doubt is %v", seal, f.Seals.Stopped, f.Seals, d)
@@ -193,7 +195,7 @@ func TestSealsThatAPlainAuditLeftInAClosedEpochAreCheckedLater(t *testing.T) {
 						stop()
 					}
 				})
-				if err := s.options.Follow(ctx); ctx.Err() == nil {
+				if err := monitor.Follow(ctx, s.options.Auditor); ctx.Err() == nil {
 					t.Fatalf("the monitor stopped: %v", err)
 				}
 				stop()

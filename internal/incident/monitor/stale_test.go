@@ -1,4 +1,4 @@
-package audit
+package monitor
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
@@ -16,8 +17,8 @@ import (
 func TestASourceThatIsAlwaysSlowStillShowsItsCheckpoint(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	a := &Auditor{Chain: tt.Found(t, tt.Founding(4, 3, 1))}
-	e, cosigned := a.Chain.Current(), time.Now().Truncate(time.Second)
+	m := &monitor{auditor: audit.Auditor{Chain: tt.Found(t, tt.Founding(4, 3, 1))}}
+	e, cosigned := m.auditor.Chain.Current(), time.Now().Truncate(time.Second)
 	note := tt.Cosign(tt.Sign(e, tt.NewLog(9, 9).Tree(9)), cosigned, e.Config.Cosigners()...)
 	// Opening a source takes two of these questions, one after the other.
 	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -31,7 +32,7 @@ func TestASourceThatIsAlwaysSlowStillShowsItsCheckpoint(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	times := make(chan time.Time)
-	go a.watchCosigned(ctx, source.URL, times)
+	go m.watchCosigned(ctx, source.URL, times)
 	select {
 	case got := <-times:
 		if !got.Equal(cosigned) {

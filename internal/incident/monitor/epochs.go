@@ -1,4 +1,4 @@
-package audit
+package monitor
 
 import (
 	"context"
@@ -17,12 +17,12 @@ var errLaterEpoch = errors.New("a later epoch has opened")
 
 // withinEpoch runs follow, and returns nil once a later epoch has opened. The witnesses that
 // a follower asks cannot be relied on to say so: the new epoch may have replaced them all.
-func (a *Auditor) withinEpoch(ctx context.Context, follow func(context.Context) error) error {
+func (m *monitor) withinEpoch(ctx context.Context, follow func(context.Context) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	defer stop(nil)
-	followed, learner := a.Chain.Current().Number, *a
+	followed, learner := m.auditor.Chain.Current().Number, m.auditor
 	learner.Log = nil // the follower says what is wrong with the witnesses
 	beside.Go(func() {
 		for sleep.For(ctx, learnEvery) {

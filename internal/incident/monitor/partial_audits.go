@@ -1,9 +1,10 @@
-package audit
+package monitor
 
 import (
 	"errors"
 	"fmt"
 
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 )
@@ -19,9 +20,9 @@ const maxPartialAudits = 3
 type partialAudits int
 
 // alarmAfter takes what one of a monitor's audits returned, and returns its alarm or nil.
-func (a *Auditor) alarmAfter(r *Result, err error, partial *partialAudits) *findings.Alarm {
+func (m *monitor) alarmAfter(r *audit.Result, err error, partial *partialAudits) *findings.Alarm {
 	if r != nil {
-		if alarm := r.Findings.FirstAlarm(a.Chain); alarm != nil {
+		if alarm := r.Findings.FirstAlarm(m.auditor.Chain); alarm != nil {
 			return alarm
 		}
 	}
@@ -41,7 +42,7 @@ func (a *Auditor) alarmAfter(r *Result, err error, partial *partialAudits) *find
 
 // wentWithout returns the first entry of its head that an audit could not get, if that is
 // known, and what happened. The reason is empty if it got them all, or had no head.
-func wentWithout(r *Result, err error) (index uint64, reason string) {
+func wentWithout(r *audit.Result, err error) (index uint64, reason string) {
 	if missing, ok := errors.AsType[*provenlog.MissingEntry](err); ok {
 		return missing.Index, err.Error()
 	}

@@ -1,4 +1,6 @@
-package audit
+// Package monitor checks each new entry as the witnesses cosign it, and raises an alarm at the
+// first that honest replicas would not have logged. It is `cadastre audit --follow`.
+package monitor
 
 import (
 	"context"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/merkle"
@@ -35,46 +38,54 @@ const (
 	maxBacklog = 1 << 20
 )
 
-// Follow audits the registry and then checks each new entry as the witnesses
+// A monitor takes turns of auditing a registry and following it.
+type monitor struct {
+	auditor audit.Auditor
+	// sealsBehind asks the audits that run beside the follower to check the old seals.
+	sealsBehind *atomic.Bool
+}
+
+// Follow audits the registry with a, and then checks each new entry as the witnesses
 // cosign it, until ctx ends or it returns an *Alarm. It goes by the witnesses,
 // because replicas in an intruder's hands need not show what they have signed.
-func (a *Auditor) Follow(ctx context.Context) error {
+func Follow(ctx context.Context, a audit.Auditor) error {
+	a.Purpose = audit.ForMonitor
+	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool)}
 	ctx, stop := context.WithCancelCause(ctx)
-	a.sealsBehind = new(atomic.Bool)
 	var beside sync.WaitGroup
 	// The other audits outlive each follower, or a burst of entries could end them early.
-	err := a.follow(ctx, sync.OnceFunc(func() {
-		other := *a
-		beside.Go(func() { stop(keepAuditing(ctx, other)) })
+	err := m.follow(ctx, sync.OnceFunc(func() {
+		other := *m
+		beside.Go(func() { stop(other.keepAuditing(ctx)) })
 	}))
 	stop(err)
 	beside.Wait()
 	if alarm, raised := errors.AsType[*findings.Alarm](context.Cause(ctx)); raised {
-		return errors.Join(alarm, alarm.Record(a.Dir, a.Chain))
+		return errors.Join(alarm, alarm.Record(m.auditor.Dir, m.auditor.Chain))
 	}
 	return err
 }
 
 // follow takes turns of auditing and following. It calls audited after each clean audit.
-func (a *Auditor) follow(ctx context.Context, audited func()) error {
+func (m *monitor) follow(ctx context.Context, audited func()) error {
 	waitingFor := ""
 	var wait auditWait
 	var partial partialAudits
 	for ctx.Err() == nil {
 		asked := time.Now()
-		r, err := a.Run(ctx)
-		if alarm := a.alarmAfter(r, err, &partial); alarm != nil {
+		r, err := m.auditor.Run(ctx)
+		if alarm := m.alarmAfter(r, err, &partial); alarm != nil {
 			return alarm
 		}
 		_, outage := wentWithout(r, err)
 		if err == nil {
-			outage = a.outage(r)
+			outage = m.outage(r)
 		} else if outage == "" {
 			return err
 		}
 		if outage != "" {
 			if outage != waitingFor {
-				a.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", outage)
+				m.auditor.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", outage)
 			}
 			waitingFor, wait = outage, auditWait{}
 			sleep.For(ctx, staleEvery)
@@ -82,7 +93,7 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		}
 		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause == findings.MissingEntries {
 			// Witnesses cosign a long round before the mirrors have taken it all in.
-			if a.stillMissing(ctx, &wait, asked, r.Findings) {
+			if m.stillMissing(ctx, &wait, asked, r.Findings) {
 				return findings.NewAlarm(findings.AlarmWithheld, r.Findings.Head.Size, refusal.Reason)
 			}
 			sleep.For(ctx, withheldAfter)
@@ -97,7 +108,7 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 		}
 		waitingFor, wait = "", auditWait{}
 		audited()
-		if err := a.followFrom(ctx, r); err != nil {
+		if err := m.followFrom(ctx, r); err != nil {
 			return err
 		}
 	}
@@ -107,7 +118,7 @@ func (a *Auditor) follow(ctx context.Context, audited func()) error {
 const wouldBeRefused = "WARNING: a recovery would be refused now: %s"
 
 // followFrom extends an audit that found nothing wrong. It returns nil when it is time for another.
-func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
+func (m *monitor) followFrom(ctx context.Context, r *audit.Result) error {
 	edge, err := merkle.EdgeOf(r.Head.Tree, 0, r.Head.Tree.Size())
 	if err != nil {
 		return err
@@ -115,22 +126,22 @@ func (a *Auditor) followFrom(ctx context.Context, r *Result) error {
 	// Stock witnesses can keep writes going, and the follower's surveys too, with too few others for a recovery.
 	verdict := ": all is well"
 	if refusal := r.Findings.Refusal; refusal != nil {
-		a.Log.Printf(wouldBeRefused, refusal.Reason)
+		m.auditor.Log.Printf(wouldBeRefused, refusal.Reason)
 		verdict = ""
 	}
-	r.Findings.Seals.LogTooCostly(a.Log)
+	r.Findings.Seals.LogTooCostly(m.auditor.Log)
 	checked := r.Findings.Seals.Checked.Size
 	for _, stretch := range r.Findings.Seals.Left {
 		checked = min(checked, stretch.First)
 	}
 	if checked < edge.Size() {
-		a.Log.Printf("following from entry %d, while the seals from entry %d on are checked", edge.Size(), checked)
-		a.sealsBehind.Store(true)
+		m.auditor.Log.Printf("following from entry %d, while the seals from entry %d on are checked", edge.Size(), checked)
+		m.sealsBehind.Store(true)
 	} else {
-		a.Log.Printf("following from entry %d%s", edge.Size(), verdict)
+		m.auditor.Log.Printf("following from entry %d%s", edge.Size(), verdict)
 	}
-	f := &follower{Auditor: a, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
-	return a.withinEpoch(ctx, f.run)
+	f := &follower{monitor: m, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
+	return m.withinEpoch(ctx, f.run)
 }
 
 // An auditWait is a wait for the entries that audits have missed.
@@ -144,31 +155,31 @@ type auditWait struct {
 
 // survey asks the witnesses for one turn. A turn must end though they are down, and a fixed limit
 // would never hear them if they are only slow, so each survey that runs out doubles the next one's.
-func (a *Auditor) survey(ctx context.Context, limit *outlast.Limit, heard gate.Survey) (cosign.Surveyed, error) {
+func (m *monitor) survey(ctx context.Context, limit *outlast.Limit, heard gate.Survey) (cosign.Surveyed, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit.Between(fetchTimeout, longestSurvey))
 	defer cancel()
 	start := time.Now()
-	found, err := a.Client.Survey(ctx, a.Chain, heard)
+	found, err := m.auditor.Client.Survey(ctx, m.auditor.Chain, heard)
 	limit.Took(time.Since(start))
 	return found, err
 }
 
 // stillMissing reports whether the entries that an audit missed count as withheld. Under load each
 // audit may miss a later round, so the wait starts afresh once the last one has come.
-func (a *Auditor) stillMissing(ctx context.Context, wait *auditWait, asked time.Time, f *findings.Findings) bool {
-	found, _ := a.survey(ctx, &wait.limit, nil) // without an answer the wait goes on
+func (m *monitor) stillMissing(ctx context.Context, wait *auditWait, asked time.Time, f *findings.Findings) bool {
+	found, _ := m.survey(ctx, &wait.limit, nil) // without an answer the wait goes on
 	sizes := sourceSizes(f)
 	switch {
 	case wait.blindSince.IsZero():
 		wait.wanted, wait.blindSince = found.Newest.Size, asked
-	case found.Newest.Size > wait.wanted && reachedBy(sizes, wait.wanted) >= a.feedingQuorum():
+	case found.Newest.Size > wait.wanted && reachedBy(sizes, wait.wanted) >= m.feedingQuorum():
 		wait.entryWait, wait.wanted = entryWait{}, found.Newest.Size
 	}
 	if time.Since(wait.blindSince) > staleAfter {
-		a.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", f.Refusal.Reason)
+		m.auditor.Log.Printf("WARNING: nothing new can be checked, since %s; waiting", f.Refusal.Reason)
 		wait.blindSince = time.Now()
 	}
-	return wait.overdue(asked, sizes, 0, a.feedingQuorum())
+	return wait.overdue(asked, sizes, 0, m.feedingQuorum())
 }
 
 // sourceSizes has the size of each source that could be opened.
@@ -192,11 +203,11 @@ func reachedBy(sizes map[string]uint64, size uint64) (sources int) {
 }
 
 // feedingQuorum is how many of the followed sources, at the least, take in a round that is being saved.
-func (a *Auditor) feedingQuorum() int {
-	mirrors := a.Chain.Current().Config.Mirrors
+func (m *monitor) feedingQuorum() int {
+	mirrors := m.auditor.Chain.Current().Config.Mirrors
 	quorum := mirrors.Quorum
-	for _, m := range mirrors.Members {
-		if slices.Contains(a.Sources.SkipMirrors, m.Name) {
+	for _, mirror := range mirrors.Members {
+		if slices.Contains(m.auditor.Sources.SkipMirrors, mirror.Name) {
 			quorum--
 		}
 	}
@@ -205,10 +216,10 @@ func (a *Auditor) feedingQuorum() int {
 
 // couldHideASavedRound reports whether the silent sources explain why entries are missing. A saved round
 // is at a quorum of the mirrors, so other sources count only for a monitor that reads no mirror.
-func (a *Auditor) couldHideASavedRound(isSilent func(location string) bool) bool {
-	locations := a.followedMirrors()
+func (m *monitor) couldHideASavedRound(isSilent func(location string) bool) bool {
+	locations := m.followedMirrors()
 	if len(locations) == 0 {
-		locations = a.Sources.Locations
+		locations = m.auditor.Sources.Locations
 	}
 	silent := 0
 	for _, location := range locations {
@@ -216,11 +227,11 @@ func (a *Auditor) couldHideASavedRound(isSilent func(location string) bool) bool
 			silent++
 		}
 	}
-	return silent >= a.feedingQuorum()
+	return silent >= m.feedingQuorum()
 }
 
 // outage says why the audit was refused, if that is only for nodes that do not answer.
-func (a *Auditor) outage(r *Result) string {
+func (m *monitor) outage(r *audit.Result) string {
 	refusal := r.Findings.Refusal
 	switch {
 	case refusal == nil || refusal.Cause == findings.TooManyLiars:
@@ -236,7 +247,7 @@ func (a *Auditor) outage(r *Result) string {
 			return u.Name == location || strings.HasSuffix(u.Name, " at "+location)
 		})
 	}
-	if len(unread) == 0 || refusal.Cause == findings.MissingEntries && !a.couldHideASavedRound(isUnread) {
+	if len(unread) == 0 || refusal.Cause == findings.MissingEntries && !m.couldHideASavedRound(isUnread) {
 		return ""
 	}
 	return unread[0].Name + " cannot be read"
@@ -244,19 +255,19 @@ func (a *Auditor) outage(r *Result) string {
 
 // keepAuditing runs beside the follower, which must never pause. It checks the seals
 // that no run has checked, and saves progress, until ctx ends or it returns an *Alarm.
-func keepAuditing(ctx context.Context, a Auditor) error {
-	log := a.Log
-	a.Log = nil // its progress would drown the follower's lines
-	a.allSeals = true
+func (m *monitor) keepAuditing(ctx context.Context) error {
+	log := m.auditor.Log
+	m.auditor.Log = nil // its progress would drown the follower's lines
+	m.auditor.Purpose = audit.ForOldSeals
 	var partial partialAudits
 	for lastSaved := time.Now(); sleep.For(ctx, followEvery); {
-		behind := a.sealsBehind.Swap(false)
+		behind := m.sealsBehind.Swap(false)
 		if !behind && partial == 0 && time.Since(lastSaved) < saveEvery {
 			continue
 		}
-		r, err := a.Run(ctx)
+		r, err := m.auditor.Run(ctx)
 		lastSaved = time.Now()
-		if alarm := a.alarmAfter(r, err, &partial); alarm != nil {
+		if alarm := m.alarmAfter(r, err, &partial); alarm != nil {
 			return alarm
 		}
 		if err == nil && r.Findings.Refusal != nil {
@@ -267,7 +278,7 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 		}
 		if err != nil && ctx.Err() == nil {
 			log.Printf("could not check old seals and save progress: %v", err)
-			a.sealsBehind.CompareAndSwap(false, behind) // so that the next turn tries again
+			m.sealsBehind.CompareAndSwap(false, behind) // so that the next turn tries again
 			sleep.For(ctx, staleAfter)
 		} else if behind && err == nil {
 			r.Findings.Seals.LogTooCostly(log)
@@ -278,12 +289,14 @@ func keepAuditing(ctx context.Context, a Auditor) error {
 }
 
 // followed is the sources that a monitor reads: those named, and the mirrors.
-func (a *Auditor) followed() []string { return slices.Concat(a.Sources.Locations, a.followedMirrors()) }
+func (m *monitor) followed() []string {
+	return slices.Concat(m.auditor.Sources.Locations, m.followedMirrors())
+}
 
-func (a *Auditor) followedMirrors() (locations []string) {
-	for _, m := range a.Chain.Current().Config.Mirrors.Members {
-		if m.URL != "" && !slices.Contains(a.Sources.SkipMirrors, m.Name) {
-			locations = append(locations, m.URL)
+func (m *monitor) followedMirrors() (locations []string) {
+	for _, mirror := range m.auditor.Chain.Current().Config.Mirrors.Members {
+		if mirror.URL != "" && !slices.Contains(m.auditor.Sources.SkipMirrors, mirror.Name) {
+			locations = append(locations, mirror.URL)
 		}
 	}
 	return locations

@@ -1,4 +1,4 @@
-package audit
+package monitor
 
 import (
 	"context"
@@ -24,7 +24,7 @@ import (
 
 // A follower extends an audit's result, within one epoch.
 type follower struct {
-	*Auditor
+	monitor  *monitor
 	replayed *replay.Result
 	edge     merkle.Edge
 	// audited is where following began, and rounds the sealed trees since then.
@@ -55,7 +55,7 @@ func (f *follower) run(ctx context.Context) error {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	defer cancel()
-	beside.Go(func() { f.warnWhileStale(ctx) })
+	beside.Go(func() { f.monitor.warnWhileStale(ctx) })
 	for tick := time.Tick(followEvery); ; {
 		heard := gate.Survey{}
 		target, ok := f.ask(ctx, heard)
@@ -89,7 +89,7 @@ func (f *follower) run(ctx context.Context) error {
 // ask returns the newest tree that an honest witness holds, and whether the
 // epoch is still the same.
 func (f *follower) ask(ctx context.Context, heard gate.Survey) (checkpoint.Tree, bool) {
-	found, err := f.survey(ctx, &f.limit, heard)
+	found, err := f.monitor.survey(ctx, &f.limit, heard)
 	if ctx.Err() != nil {
 		return checkpoint.Tree{}, false
 	}
@@ -100,18 +100,18 @@ func (f *follower) ask(ctx context.Context, heard gate.Survey) (checkpoint.Tree,
 		trouble = "the trustees have fenced this epoch; waiting for the next"
 	}
 	if trouble != f.trouble && trouble != "" {
-		f.Log.Printf("%s", trouble)
+		f.monitor.auditor.Log.Printf("%s", trouble)
 	}
 	f.trouble, f.unheard = trouble, err != nil
 	// An outage is no reason for a new audit, which would hear no more.
-	return found.Floor, err != nil || found.Chain.Current().Number == f.Chain.Current().Number
+	return found.Floor, err != nil || found.Chain.Current().Number == f.monitor.auditor.Chain.Current().Number
 }
 
 // leftBehind reports whether the witnesses have gone on to where the floor does not follow. The log key
 // can show each its own sizes, and so save a forgery under a tree that none of them lists any more.
 // Such a checkpoint may be a liar's, so only its size is used, to start an audit.
 func (f *follower) leftBehind(heard gate.Survey, floor checkpoint.Tree) bool {
-	e := f.Chain.Current()
+	e := f.monitor.auditor.Chain.Current()
 	known := max(floor.Size, f.edge.Size())
 	var ahead []uint64
 	for _, status := range heard {
@@ -133,7 +133,7 @@ func (f *follower) leftBehind(heard gate.Survey, floor checkpoint.Tree) bool {
 // fork notices an honest witness on another branch. Otherwise an intruder could
 // lead the monitor down a long, harmless branch, and save a forgery on a short one.
 func (f *follower) fork(heard gate.Survey) *findings.Alarm {
-	e := f.Chain.Current()
+	e := f.monitor.auditor.Chain.Current()
 	forked, lowest := 0, f.edge.Size()
 	for _, status := range heard {
 		if status.Epoch != e.Number || len(status.Recent) == 0 {
@@ -172,11 +172,11 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	if entries == nil {
 		f.awaited = target
 		// If neither witnesses nor sources answer, it is the monitor that is cut off.
-		if f.unheard && f.couldHideASavedRound(func(location string) bool { return sizes[location] == 0 }) {
+		if f.unheard && f.monitor.couldHideASavedRound(func(location string) bool { return sizes[location] == 0 }) {
 			f.wait = entryWait{}
 			return ctx.Err()
 		}
-		if !f.wait.overdue(asked, sizes, slow, f.feedingQuorum()) || ctx.Err() != nil {
+		if !f.wait.overdue(asked, sizes, slow, f.monitor.feedingQuorum()) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		reason := fmt.Sprintf("the witnesses have cosigned %d entries, and no source shows entries from %d on that lead to their root: either the sources are down, or someone else has the log key", target.Size, start)
@@ -190,7 +190,7 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	}
 	known := f.replayed.Ledger.Len()
 	next, err := replay.Run(ctx, replay.Job{
-		Size: target.Size, Epochs: f.Chain.Effects(), From: f.replayed, CheckSeals: true,
+		Size: target.Size, Epochs: f.monitor.auditor.Chain.Effects(), From: f.replayed, CheckSeals: true,
 		NewReader: func() replay.Reader { return read },
 	})
 	switch {
@@ -228,7 +228,7 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 		slow     bool
 		tooLarge bool
 	}
-	locations := f.followed()
+	locations := f.monitor.followed()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+f.wait.extra+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
 	defer cancel()
 	results := make(chan fetched, len(locations))
@@ -264,9 +264,9 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 // firstIrregular returns the alarm for the first irregular change that the follower
 // has just replayed, from index first on, or nil.
 func (f *follower) firstIrregular(ctx context.Context, next *replay.Result, first uint64) *findings.Alarm {
-	c, undated := ruling.FirstIrregular(ctx, snapshots.From(f.Client, f.Chain, first), next, first, f.Dir)
+	c, undated := ruling.FirstIrregular(ctx, snapshots.From(f.monitor.auditor.Client, f.monitor.auditor.Chain, first), next, first, f.monitor.auditor.Dir)
 	if undated > 0 {
-		f.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
+		f.monitor.auditor.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
 	}
 	if c == nil {
 		return nil

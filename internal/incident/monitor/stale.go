@@ -1,4 +1,4 @@
-package audit
+package monitor
 
 import (
 	"context"
@@ -19,12 +19,12 @@ const (
 
 // warnWhileStale says so when no source shows a fresh checkpoint. Witnesses that
 // have nothing new answer alike for an idle registry and for a frozen one.
-func (a *Auditor) warnWhileStale(ctx context.Context) {
+func (m *monitor) warnWhileStale(ctx context.Context) {
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
 	times := make(chan time.Time)
-	for _, location := range a.followed() {
-		watchers.Go(func() { a.watchCosigned(ctx, location, times) })
+	for _, location := range m.followed() {
+		watchers.Go(func() { m.watchCosigned(ctx, location, times) })
 	}
 	newest, warned := time.Now(), time.Time{}
 	for tick := time.Tick(staleEvery); ; {
@@ -40,11 +40,11 @@ func (a *Auditor) warnWhileStale(ctx context.Context) {
 		age := time.Since(newest)
 		switch {
 		case age > staleAfter && time.Since(warned) > staleAfter:
-			a.Log.Printf("WARNING: for %s no source has shown a freshly cosigned checkpoint: the registry is stopped, or cannot be seen from here",
+			m.auditor.Log.Printf("WARNING: for %s no source has shown a freshly cosigned checkpoint: the registry is stopped, or cannot be seen from here",
 				age.Round(time.Second))
 			warned = time.Now()
 		case age <= staleAfter && !warned.IsZero():
-			a.Log.Printf("checkpoints are fresh again")
+			m.auditor.Log.Printf("checkpoints are fresh again")
 			warned = time.Time{}
 		}
 	}
@@ -52,7 +52,7 @@ func (a *Auditor) warnWhileStale(ctx context.Context) {
 
 // watchCosigned reports, again and again, the time of a source's freshest fully cosigned
 // checkpoint. Each source is watched by itself, so a slow one is waited for and delays no other.
-func (a *Auditor) watchCosigned(ctx context.Context, location string, times chan<- time.Time) {
+func (m *monitor) watchCosigned(ctx context.Context, location string, times chan<- time.Time) {
 	for sleep.For(ctx, staleEvery) {
 		c, err := outlast.Call(ctx, staleEvery, func(ctx context.Context) (*archive.Copy, error) {
 			return archive.OpenCopy(ctx, location, nil)
@@ -61,19 +61,19 @@ func (a *Auditor) watchCosigned(ctx context.Context, location string, times chan
 			continue
 		}
 		select {
-		case times <- a.lastCosigned(c):
+		case times <- m.lastCosigned(c):
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (a *Auditor) lastCosigned(c *archive.Copy) (newest time.Time) {
+func (m *monitor) lastCosigned(c *archive.Copy) (newest time.Time) {
 	for _, note := range c.Checkpoints() {
 		signed, err := checkpoint.Parse(note)
 		if err != nil {
 			continue
 		}
-		verified, err := a.Chain.Current().Verify(signed)
+		verified, err := m.auditor.Chain.Current().Verify(signed)
 		if err == nil && verified.Time.After(newest) {
 			newest = verified.Time
 		}
