@@ -10,9 +10,9 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -124,7 +124,7 @@ func recoveredState(dir string, record *trust.Record) (*state.State, error) {
 		return nil, err
 	}
 	if s.Root() != record.StateRoot {
-		s = audit.Recovered(s, record)
+		s = recheck.Recovered(s, record)
 	}
 	if s.Root() != record.StateRoot {
 		return nil, fmt.Errorf("an audit has replaced the record's state in %s: run cadastre trustee check on the record with that --dir, and then this again", dir)

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/progress"
@@ -180,12 +181,12 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		defer os.RemoveAll(a.Dir)
 	}
 	var result *audit.Result
-	var faults audit.RecordFaults
+	var faults recheck.Faults
 	_, err := auditInDir(ctx, a, func(ctx context.Context) (_ *audit.Result, err error) {
-		if result, err = a.ExamineRecord(ctx, record); err != nil {
+		if result, err = recheck.ExamineRecord(ctx, a, record); err != nil {
 			return result, err
 		}
-		faults = a.FaultsOf(result, record)
+		faults = recheck.FaultsOf(a, result, record)
 		if !kept {
 			return result, nil
 		}
@@ -206,7 +207,7 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		Digest:         record.Digest(),
 		Quarantined:    f.Quarantined,
 		KeyChanges:     review.Changes,
-		StateRoot:      audit.Recovered(result.Replay.State, record).Root(),
+		StateRoot:      recheck.Recovered(result.Replay.State, record).Root(),
 		QuarantineRoot: f.QuarantineRoot,
 		Effect:         explain.NewCase(f).Impact(),
 	}
@@ -217,7 +218,7 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s",
 			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
 	}
-	wrongIndex, err := audit.CheckVerdictIndex(result.Replay.Ledger, a.Chain, record, a.Dir)
+	wrongIndex, err := recheck.CheckVerdictIndex(result.Replay.Ledger, a.Chain, record, a.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +226,7 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		check.Wrong = append(check.Wrong, wrongIndex)
 	}
 
-	if err := audit.CheckNewKeys(result.Replay, record.Config.LogKey, record.Pool); err != nil {
+	if err := recheck.CheckNewKeys(result.Replay, record.Config.LogKey, record.Pool); err != nil {
 		faults.Wrong = append(faults.Wrong, err.Error())
 	}
 	for _, name := range a.Sources.SkipMirrors {
@@ -285,7 +286,7 @@ func writeRecomputed(w io.Writer, result *audit.Result, record *trust.Record, ef
 	}
 }
 
-func writeFaults(w io.Writer, result *audit.Result, record *trust.Record, faults audit.RecordFaults) {
+func writeFaults(w io.Writer, result *audit.Result, record *trust.Record, faults recheck.Faults) {
 	for _, warning := range faults.Warnings {
 		fmt.Fprintf(w, "WARNING: %s.\n", warning)
 	}

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/bounded"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/receipt"
@@ -157,5 +157,5 @@ func (f *verifyFlags) recompute(cmd *cobra.Command, v *certificate.Verified) (ui
 		return 0, err
 	}
 	sources.Attached = pool.Attached(f.logs)
-	return audit.Recompute(cmd.Context(), pool, v, sources, log)
+	return recheck.Recompute(cmd.Context(), pool, v, sources, log)
 }

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/trust"
 )
@@ -129,22 +130,22 @@ func TestALiveAuditWaitsForARoundInFlight(t *testing.T) {
 }
 
 // faultsOf checks the record in the recovery's directory as a trustee would, with these sources and the recovery's cut.
-func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) audit.RecordFaults {
+func (s *scene) faultsOf(edit func(*trust.Record), sources ...string) recheck.Faults {
 	s.Helper()
 	return s.checker(edit, sources...)(s.options.CutAt)
 }
 
 // checker is faultsOf for a trustee who may type any cut, or nil.
-func (s *scene) checker(edit func(*trust.Record), sources ...string) func(typed *checkpoint.Tree) audit.RecordFaults {
+func (s *scene) checker(edit func(*trust.Record), sources ...string) func(typed *checkpoint.Tree) recheck.Faults {
 	s.Helper()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
 	edit(record)
 	a := s.attempt("trustee", sources...).Auditor
 	a.Draft.ReviveUntried = s.options.Ruling != nil && s.options.Ruling.ReviveUntried
-	result := must(a.ExamineRecord(s.Context(), record))
-	return func(typed *checkpoint.Tree) audit.RecordFaults {
+	result := must(recheck.ExamineRecord(s.Context(), &a, record))
+	return func(typed *checkpoint.Tree) recheck.Faults {
 		a.CutAt = typed
-		return a.FaultsOf(result, record)
+		return recheck.FaultsOf(&a, result, record)
 	}
 }
 

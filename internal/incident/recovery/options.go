@@ -10,7 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
@@ -84,7 +84,7 @@ func (r *recovery) checkNewKeys(audited *replay.Result) (trust.Config, entry.Set
 		}
 	}
 	if audited != nil {
-		if err := audit.CheckNewKeys(audited, config.LogKey, pool); err != nil {
+		if err := recheck.CheckNewKeys(audited, config.LogKey, pool); err != nil {
 			return config, pool, err
 		}
 	}

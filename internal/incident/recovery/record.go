@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/rules"
@@ -144,7 +144,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	result.Prove(r.Chain.Current(), record)
 	recovered := openEpoch(result, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
-	if record.VerdictIndex, err = audit.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
+	if record.VerdictIndex, err = recheck.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
 		return nil, err
 	}
 	if err := r.checkRoom(len(record.Marshal())); err != nil {

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/merkle"
@@ -123,7 +124,7 @@ func TestEachTrusteeMustAgreeToTheChangesAfterALoss(t *testing.T) {
 		a := l.attempt("trustee").Auditor
 		a.Sources, a.Draft.ReviveUntried = l.options.Sources, agrees
 		a.Learn(t.Context())
-		return a.FaultsOf(must(a.ExamineRecord(t.Context(), record)), record).Wrong
+		return recheck.FaultsOf(&a, must(recheck.ExamineRecord(t.Context(), &a, record)), record).Wrong
 	}
 	if faults := wrong(false); !slices.ContainsFunc(faults, func(f string) bool { return strings.Contains(f, "--revive-untried") }) {
 		t.Errorf("a trustee who has not agreed finds: %q", faults)
@@ -183,7 +184,7 @@ func TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver(t *testing.T) {
 	wrong := func(a audit.Auditor) string {
 		a.Sources = l.options.Sources
 		a.Learn(t.Context())
-		return strings.Join(a.FaultsOf(must(a.ExamineRecord(t.Context(), record)), record).Wrong, "; ")
+		return strings.Join(recheck.FaultsOf(&a, must(recheck.ExamineRecord(t.Context(), &a, record)), record).Wrong, "; ")
 	}
 	if faults := wrong(l.attempt("cold").Auditor); !warned.Load() || !strings.Contains(faults, "audited before the entries were lost") {
 		t.Errorf("the operator is warned: %t; a trustee without progress finds: %q", warned.Load(), faults)

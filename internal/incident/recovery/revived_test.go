@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
@@ -296,7 +297,7 @@ func TestEachTrusteeMustAgreeToARevival(t *testing.T) {
 		a := s.attempt("trustee").Auditor
 		a.Learn(t.Context())
 		a.Draft.Revive = agreed
-		return a.FaultsOf(must(a.ExamineRecord(t.Context(), record)), record).Wrong
+		return recheck.FaultsOf(&a, must(recheck.ExamineRecord(t.Context(), &a, record)), record).Wrong
 	}
 	if faults := wrong(); !slices.ContainsFunc(faults, func(f string) bool { return strings.Contains(f, "--revive") }) {
 		t.Errorf("a trustee who has not agreed finds: %q", faults)

@@ -23,6 +23,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -241,7 +242,7 @@ func (s *scene) certified() (*certificate.Certificate, *certificate.Verified) {
 	v, err := c.Verify(s.chain)
 	s.check(err)
 	sources := provenlog.Sources{Locations: append([]string{s.seed()}, s.options.Sources.Locations...)}
-	_, err = audit.Recompute(s.Context(), nil, v, sources, nil)
+	_, err = recheck.Recompute(s.Context(), nil, v, sources, nil)
 	s.check(err)
 	return c, v
 }

@@ -1,4 +1,4 @@
-package audit_test
+package recheck_test
 
 import (
 	"os"
@@ -7,7 +7,7 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -54,7 +54,7 @@ func TestRecomputingCatchesRootsThatTrusteesSignedInError(t *testing.T) {
 		}
 		chain, err := founded.Extend(record)
 		check(err)
-		_, err = audit.Recompute(t.Context(), nil, &certificate.Verified{Chain: chain, Record: record}, provenlog.Sources{Locations: []string{dir.Copy("replica0")}}, nil)
+		_, err = recheck.Recompute(t.Context(), nil, &certificate.Verified{Chain: chain, Record: record}, provenlog.Sources{Locations: []string{dir.Copy("replica0")}}, nil)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("with the wrong %q: %v", want, err)
 		}

@@ -1,9 +1,12 @@
-package audit
+// Package recheck answers whether a recovery's record, or its certificate, follows from the log.
+// A trustee asks before signing (decide.go), and anybody can afterwards (certificate.go).
+package recheck
 
 import (
 	"context"
 	"fmt"
 
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
@@ -24,9 +27,10 @@ func Recovered(atHead *state.State, record *trust.Record) *state.State {
 }
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.
-// It fences nobody and writes nothing. Chain must end with the epoch that the record closes.
+// It fences nobody and writes nothing. a's Chain must end with the epoch that the record closes.
 // Of the Draft only Revive and ReviveUntried are kept, since a record does not say what its trustees agreed to.
-func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Result, error) {
+func ExamineRecord(ctx context.Context, a *audit.Auditor, record *trust.Record) (*audit.Result, error) {
+	a.Purpose = audit.ForTrustee
 	a.Prepare()
 	agreed := a.Draft
 	a.Draft = ruling.DraftOf(record.Ruling)
@@ -50,8 +54,8 @@ func (a *Auditor) ExamineRecord(ctx context.Context, record *trust.Record) (*Res
 	return r, nil
 }
 
-// A RecordFaults is what an audit finds wrong with a record, apart from its roots.
-type RecordFaults struct {
+// A Faults is what an audit finds wrong with a record, apart from its roots.
+type Faults struct {
 	// Wrong are reasons not to sign it, and Warnings what a trustee should know besides.
 	Wrong, Warnings []string
 	// Weight is what the record's answers prove about its head, with this audit's proofs.
@@ -59,7 +63,7 @@ type RecordFaults struct {
 }
 
 // FaultsOf checks a record's head, and all that it gives up, against the result of ExamineRecord.
-func (a *Auditor) FaultsOf(r *Result, record *trust.Record) (faults RecordFaults) {
+func FaultsOf(a *audit.Auditor, r *audit.Result, record *trust.Record) (faults Faults) {
 	wrong := func(format string, args ...any) { faults.Wrong = append(faults.Wrong, fmt.Sprintf(format, args...)) }
 	fenced, proven := a.Chain.Current(), *record
 	r.Prove(fenced, &proven)
