@@ -159,16 +159,16 @@ func reviewOnline(cmd *cobra.Command, a *audit.Auditor, path string) (*ceremony.
 	if err := checkSkipped(a.Chain, a.Sources.SkipMirrors); err != nil {
 		return nil, err
 	}
-	review, err := ceremony.NewReview(record, a.Chain)
-	if errors.Is(err, trust.ErrExcluded) {
-		return nil, wrongRecord{[]string{err.Error()}}
+	review, err := recheck.Review(a, record)
+	return review, asWrongRecord(err)
+}
+
+// asWrongRecord gives the error of a wrong record its wording and its exit status.
+func asWrongRecord(err error) error {
+	if wrong, ok := errors.AsType[*recheck.WrongRecord](err); ok {
+		return wrongRecord{[]string{wrong.Reason}}
 	}
-	if err != nil {
-		return nil, err
-	}
-	// The record may be signed and published already, and is still checked from the epoch before.
-	a.Chain = a.Chain.UpTo(record.Epoch - 1)
-	return review, nil
+	return err
 }
 
 func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review) (*recordCheck, error) {
@@ -180,13 +180,12 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		}
 		defer os.RemoveAll(a.Dir)
 	}
-	var result *audit.Result
-	var faults recheck.Faults
-	_, err := auditInDir(ctx, a, func(ctx context.Context) (_ *audit.Result, err error) {
-		if result, err = recheck.ExamineRecord(ctx, a, record); err != nil {
-			return result, err
+	var d *recheck.Decision
+	f, err := auditInDir(ctx, a, func(ctx context.Context) (_ *audit.Result, err error) {
+		if d, err = recheck.Decide(ctx, a, record); err != nil {
+			return nil, err
 		}
-		faults = recheck.FaultsOf(a, result, record)
+		result := d.Audit
 		if !kept {
 			return result, nil
 		}
@@ -195,49 +194,23 @@ func checkRecord(ctx context.Context, a *audit.Auditor, review *ceremony.Review)
 		}
 		return result, errors.Join(result.Save(a.Dir), result.Findings.Write(a.Dir))
 	})
-	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.FalseAdoption {
-		return nil, wrongRecord{[]string{refusal.Reason}}
-	}
 	if err != nil {
-		return nil, err
+		return nil, asWrongRecord(err)
 	}
-	f := result.Findings
 	check := &recordCheck{
+		Valid:          len(d.Wrong()) == 0,
+		Wrong:          d.Wrong(),
 		Epoch:          record.Epoch,
 		Digest:         record.Digest(),
 		Quarantined:    f.Quarantined,
 		KeyChanges:     review.Changes,
-		StateRoot:      recheck.Recovered(result.Replay.State, record).Root(),
+		StateRoot:      d.StateRoot,
 		QuarantineRoot: f.QuarantineRoot,
 		Effect:         explain.NewCase(f).Impact(),
 	}
-	if check.StateRoot != record.StateRoot {
-		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives the state root %s, and the record has %s", check.StateRoot, record.StateRoot))
-	}
-	if check.QuarantineRoot != record.QuarantineRoot {
-		check.Wrong = append(check.Wrong, fmt.Sprintf("the log gives %d verdicts with the root %s, and the record has %s",
-			f.Quarantined, f.QuarantineRoot, record.QuarantineRoot))
-	}
-	wrongIndex, err := recheck.CheckVerdictIndex(result.Replay.Ledger, a.Chain, record, a.Dir)
-	if err != nil {
-		return nil, err
-	}
-	if wrongIndex != "" {
-		check.Wrong = append(check.Wrong, wrongIndex)
-	}
-
-	if err := recheck.CheckNewKeys(result.Replay, record.Config.LogKey, record.Pool); err != nil {
-		faults.Wrong = append(faults.Wrong, err.Error())
-	}
-	for _, name := range a.Sources.SkipMirrors {
-		faults.Warnings = append(faults.Warnings, "you left out the copy of "+name+", so this check cannot tell whether the record gives up saved entries that only that mirror holds")
-	}
-
 	var text strings.Builder
-	writeRecomputed(&text, result, record, check.Effect, len(check.Wrong) == 0)
-	writeFaults(&text, result, record, faults)
-	check.Wrong = append(check.Wrong, faults.Wrong...)
-	check.Valid = len(check.Wrong) == 0
+	writeRecomputed(&text, d.Audit, record, check.Effect, len(d.FalseRoots) == 0)
+	writeFaults(&text, d.Audit, record, d.Faults)
 	if kept {
 		fmt.Fprintf(&text, "Your own report is %s\n", filepath.Join(a.Dir, report.File))
 	}
