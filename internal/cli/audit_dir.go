@@ -22,7 +22,7 @@ func claimDir(a *audit.Auditor) (io.Closer, error) {
 		return nil, err
 	}
 	if err = durable.RemoveTemps(a.Dir); err == nil {
-		err = recovery.KeepIncident(a)
+		err = recovery.KeepIncident(&a.Setup)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

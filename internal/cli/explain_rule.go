@@ -111,7 +111,7 @@ func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling rul
 	if err != nil {
 		return nil, err
 	}
-	a.Dir, a.Purpose = f.dir, audit.ForQuestion
+	a.Dir = f.dir
 	a.Client, a.Log = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr())
 	// A certificate that has moved changes no verdict: an audit that needs it is refused, and says so.
 	certificates := slices.DeleteFunc(slices.Clone(c.Inputs.Certificates), func(path string) bool {

@@ -101,13 +101,13 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if err != nil {
 		return o, err
 	}
-	o = recovery.Options{Auditor: *auditor, Ruling: ruling, Reason: f.reason, FenceAnyway: f.fenceAnyway, Replicas: f.replicas, Patience: f.timeout}
+	o = recovery.Options{Setup: auditor.Setup, Ruling: ruling, Reason: f.reason, FenceAnyway: f.fenceAnyway, Replicas: f.replicas, Patience: f.timeout}
 	o.CutAt = f.cutAt
 	if f.members, err = each(f.memberKeys, parseMemberKey); err != nil {
 		return o, err
 	}
 	if f.keyDir != "" {
-		if err := f.makeKeys(cmd.Context(), o.Auditor); err != nil {
+		if err := f.makeKeys(cmd.Context(), o.Setup); err != nil {
 			return o, err
 		}
 	}

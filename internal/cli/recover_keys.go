@@ -80,7 +80,7 @@ func (f *recoverFlags) makeLogKey() (string, error) {
 }
 
 // makeKeys stands in for --log-key and --pool-key, where they are not given.
-func (f *recoverFlags) makeKeys(ctx context.Context, a audit.Auditor) (err error) {
+func (f *recoverFlags) makeKeys(ctx context.Context, setup audit.Setup) (err error) {
 	if f.logKey == "" {
 		if f.logKey, err = f.makeLogKey(); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (f *recoverFlags) makeKeys(ctx context.Context, a audit.Auditor) (err error
 		}
 		return nil
 	}
-	a.FencedHere = recovery.FencedEpoch(f.dir)
+	a := audit.Auditor{Setup: setup, Request: audit.Request{Purpose: audit.ForRecovery, FencedHere: recovery.FencedEpoch(f.dir)}}
 	a.Learn(ctx) // the trust file may be from before the registrar's last keys
 	// A resumed run must name the same keys, even if its trust file has gained a record.
 	d := keyDir(f.keyDir)

@@ -58,10 +58,10 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *ruling.Draft,
 	if err := saved.CheckDir(f.dir, chain.ID()); err != nil {
 		return nil, nil, err
 	}
-	a := &audit.Auditor{
+	a := &audit.Auditor{Setup: audit.Setup{
 		Chain: chain, Dir: f.dir, Scan: f.scan, Sources: provenlog.Sources{Locations: f.sources, SkipMirrors: f.skipMirrors},
 		Client: cosign.NewClient(nil), Log: progress.New(cmd.ErrOrStderr()),
-	}
+	}}
 	a.Irregular = findings.Decision(f.irregular)
 	if err := a.Irregular.Check(); err != nil {
 		return nil, nil, fmt.Errorf("--irregular: %w", err)

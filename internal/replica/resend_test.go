@@ -43,10 +43,10 @@ func (g *registry) recoverWithout(c savedChange) string {
 	cosigners, next := cosign.NewClient(nil), testKey("recovered log")
 	defer cosigners.Close()
 	o := recovery.Options{
-		Auditor: audit.Auditor{Chain: g.chain, Dir: g.t.TempDir(), Client: cosigners, Sources: provenlog.Sources{Locations: []string{g.data(0)}, Key: trusteeKey}},
-		Ruling:  new(ruling.DraftOf(rules.Ruling{Void: []rules.Void{{Index: uint64(c.index), ID: c.Change.ID()}}})),
-		LogKey:  next,
-		Pool:    entry.Setup{Contacts: []entry.Contact{{Key: testKey("next registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+		Setup:  audit.Setup{Chain: g.chain, Dir: g.t.TempDir(), Client: cosigners, Sources: provenlog.Sources{Locations: []string{g.data(0)}, Key: trusteeKey}},
+		Ruling: new(ruling.DraftOf(rules.Ruling{Void: []rules.Void{{Index: uint64(c.index), ID: c.Change.ID()}}})),
+		LogKey: next,
+		Pool:   entry.Setup{Contacts: []entry.Contact{{Key: testKey("next registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
 
 		Signatures: ceremony.Signatures{AtHand: []ceremony.Trustee{{Key: trusteeKey, Ledger: filepath.Join(g.dir, "ledger")}}},
 	}

@@ -74,7 +74,7 @@ func TestMirrorsThatDoNotAnswerInTimeAreStillRead(t *testing.T) {
 	}
 	client := cosign.NewClient(nil)
 	defer client.Close()
-	a := audit.Auditor{Chain: s.Founding.WithAddresses(addresses), Client: client, Dir: t.TempDir()}
+	a := audit.Auditor{Setup: audit.Setup{Chain: s.Founding.WithAddresses(addresses), Client: client, Dir: t.TempDir()}}
 	if f := must(a.Run(t.Context())).Findings; f.Refusal != nil || f.Changes != 1 {
 		t.Errorf("%d changes; refusal: %v", f.Changes, f.Refusal)
 	}

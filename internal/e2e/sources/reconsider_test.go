@@ -19,7 +19,7 @@ func TestAnUnsignedDraftAdoptsNoListOnceTheTrueOneTurnsUp(t *testing.T) {
 	if _, _, err := r.recover(sources, ruling.Draft{}); err == nil { // which leaves the signed fence order
 		t.Fatal("it recovered without the verdicts")
 	}
-	o := recovery.Options{Auditor: r.auditor(sources), Ruling: &draft, LogKey: key("log-4"), Pool: setup("registrar-4")}
+	o := recovery.Options{Setup: r.auditor(sources).Setup, Ruling: &draft, LogKey: key("log-4"), Pool: setup("registrar-4")}
 	for _, adopts := range []bool{true, false} {
 		outcome, err := recovery.Run(t.Context(), o)
 		if _, waits := errors.AsType[*ceremony.Waiting](err); !waits || outcome.Record.Adopted.IsZero() == adopts {

@@ -121,13 +121,13 @@ func (r *registry) copy() string {
 
 // auditor keeps irregular changes, since these logs are written without approvals.
 func (r *registry) auditor(sources provenlog.Sources) audit.Auditor {
-	return audit.Auditor{Irregular: findings.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}
+	return audit.Auditor{Setup: audit.Setup{Irregular: findings.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}}
 }
 
 // recover runs a whole recovery, and says who holds the block in its seed.
 func (r *registry) recover(sources provenlog.Sources, ruling ruling.Draft) (*certificate.Certificate, string, error) {
 	next := strconv.Itoa(int(r.chain.Current().Number) + 1)
-	o := recovery.Options{Auditor: r.auditor(sources), Ruling: &ruling, LogKey: key("log-" + next), Pool: setup("registrar-" + next)}
+	o := recovery.Options{Setup: r.auditor(sources).Setup, Ruling: &ruling, LogKey: key("log-" + next), Pool: setup("registrar-" + next)}
 	for i := range 3 {
 		name := "trustee-" + strconv.Itoa(i)
 		o.Signatures.AtHand = append(o.Signatures.AtHand, ceremony.Trustee{Key: key(name), Ledger: filepath.Join(r.ledgers, name)})

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
@@ -28,53 +27,18 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/replay/worker"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/state"
-	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
 // An Auditor audits one registry up to the end of its newest epoch.
 type Auditor struct {
-	Purpose Purpose
-	Chain   *trust.Chain
-	Sources provenlog.Sources
-	// Draft is a ruling whose effect to show.
-	Draft ruling.Draft
-	// CutAt, if set, is the head that the trustees name where the answers settle none.
-	CutAt *checkpoint.Tree
-	// Irregular, if set, overrides the Draft's decision on irregular changes.
-	Irregular findings.Decision
-	// Unruled, if set, is an earlier Result's.
-	Unruled *ruling.Unruled
-	// Dir holds the progress and the findings.
-	Dir    string
-	Client *cosign.Client
-	Log    *progress.Log
-	// Scan checks every byte of every source, and not just one good copy.
-	Scan bool
-	// Workers is as in replay.Job. Pool, if set, lends other machines' cores.
-	Workers int
-	Pool    *worker.Pool
-	// Building is as in replay.Job.
-	Building func(*state.Preview)
+	Setup
+	Request
 
-	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
-	FencedHere uint64
-
-	// closed says that Learn found Chain's newest epoch fenced.
-	closed bool
-	// progress yields what Dir holds. It starts loading early, since it is large.
-	progress func() (*saved.Progress, error)
-	// expected, unless nil, is the same for a waypoint.
+	// expected, unless nil, is a waypoint that is being read already.
 	expected *saved.EarlyWaypoint
-	// Allowance, unless nil, replaces that of a replay without the ruling.
-	Allowance *replay.Cost
-
 	// sealsOverdue is as seals.Check.Overdue. It lasts from one of a monitor's audits to the next.
 	sealsOverdue bool
 }
@@ -110,25 +74,17 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	var unsure error
 	urls := slices.DeleteFunc(slices.Clone(a.Sources.Locations), func(location string) bool { return !archive.IsURL(location) })
 	// Nothing is settled without a quorum's answers in that very epoch, so it is safe to go on.
-	a.Chain, a.closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere, urls)
+	a.Chain, a.Closed, unsure = cosigners.LearnAfterFence(ctx, a.Client, a.Sources.Extend(a.Chain), a.FencedHere, urls)
 	if unsure != nil {
 		a.Log.Printf("%v", unsure)
 	}
 	return unsure == nil
 }
 
-// Search returns what settles the head of Chain as it is now.
-func (a *Auditor) Search() *settle.Search {
-	return &settle.Search{Chain: a.Chain, Sources: a.Sources, CutAt: a.CutAt, Dir: a.Dir, Client: a.Client, Log: a.Log}
-}
-
 // Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
-	if a.progress == nil {
-		loader := a.prepareTrial()
-		load := sync.OnceValues(func() (*saved.Progress, error) { return saved.ReadBy(loader, a.Dir, workdir.ProgressFile) })
-		a.progress = load
-		go load() //nolint:errcheck // resume gets the error
+	if a.Progress == nil {
+		a.Progress = saved.Prefetch(a.prepareTrial(), a.Dir)
 	}
 }
 
@@ -201,7 +157,7 @@ func (a *Auditor) begin(s *settle.Standing) *Result {
 	e := a.Chain.Current()
 	f := &findings.Findings{Summary: findings.Summary{
 		Version: findings.Version, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
-		Closed: a.closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
+		Closed: a.Closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
 		Witnesses: findings.Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
 	s.Note(f, e)

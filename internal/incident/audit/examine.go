@@ -42,7 +42,7 @@ func (a *Auditor) examineWidely(ctx context.Context, s *settle.Standing, drafted
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	if errors.Is(err, errOtherHoles) {
-		a.progress = func() (*saved.Progress, error) { return nil, errOtherHoles }
+		a.Progress = func() (*saved.Progress, error) { return nil, errOtherHoles }
 		r, err = a.examine(ctx, s, drafted, keepWaypoints)
 	}
 	return r, s.Copies.MissingOrUnread(err)
@@ -266,8 +266,8 @@ func (a *Auditor) resume(tree *stitch.Tree) *saved.Progress {
 		return nil
 	}
 	a.Prepare()
-	s, err := a.progress()
-	a.progress = nil // a later audit must read what this one saves
+	s, err := a.Progress()
+	a.Progress = nil // a later audit must read what this one saves
 	if err == nil {
 		err = s.Fits(a.Chain.ID(), tree)
 	}

@@ -30,7 +30,10 @@ func (a *Auditor) inputs() findings.Inputs {
 // Again returns an auditor with the evidence of the one that came to f, but for Inputs.Certificates,
 // and with another draft. It reads any further sources first, and leaves out those that have moved.
 func Again(f *findings.Findings, draft ruling.Draft, further ...string) (*Auditor, error) {
-	a := &Auditor{Chain: f.Chain(), Draft: draft, Sources: provenlog.Sources{Locations: further, SkipMirrors: f.Inputs.SkipMirrors}}
+	a := &Auditor{
+		Setup:   Setup{Chain: f.Chain(), Sources: provenlog.Sources{Locations: further, SkipMirrors: f.Inputs.SkipMirrors}},
+		Request: Request{Purpose: ForQuestion, Draft: draft},
+	}
 	if draft.Irregular == "" { // the draft's own decision is the later one
 		a.Irregular = f.Inputs.Irregular
 	}

@@ -185,7 +185,7 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 			})
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			go func() { stopped <- monitor.Follow(ctx, s.options.Auditor) }()
+			go func() { stopped <- monitor.Follow(ctx, s.auditor()) }()
 			select {
 			case <-following:
 			case err := <-stopped:

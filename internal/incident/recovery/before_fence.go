@@ -36,7 +36,7 @@ func (r *recovery) tryAll(ctx context.Context) error {
 	if err := checkAddresses(r.Chain.Addresses(), &next); err != nil {
 		return err
 	}
-	if r.FencedHere == 0 {
+	if r.known.FencedHere == 0 {
 		if err := r.tryRuling(ctx); err != nil {
 			return err
 		}
@@ -53,10 +53,10 @@ const orFenceAnyway = "To stop an intruder's writes first, add --fence-anyway."
 // tryRuling audits the running registry under the ruling, unless an audit here has found it usable. It also asks for the
 // decision on irregular changes while writes still go on, if an audit has met some. The recovery goes on from its progress.
 func (r *recovery) tryRuling(ctx context.Context) error {
-	a := r.Auditor
-	a.Draft, a.Purpose = ruling.Draft{}, audit.BeforeFence
+	a := r.auditor(audit.BeforeFence)
+	a.Draft = ruling.Draft{}
 	if r.Ruling != nil {
-		if err := r.FixDates(ctx, r.Ruling); err != nil {
+		if err := a.FixDates(ctx, r.Ruling); err != nil {
 			return fmt.Errorf("nothing was fenced, since %w", err)
 		}
 		a.Draft = *r.Ruling
@@ -81,7 +81,7 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 		}
 		return f.Refusal
 	}
-	r.Unruled = result.Unruled
+	r.known.Unruled = result.Unruled
 	_, _, err = r.checkNewKeys(result.Replay)
 	return err
 }

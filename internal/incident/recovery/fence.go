@@ -37,7 +37,7 @@ func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
 		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
 		return r.Signatures.WithReason(fenced.Current(), order, r.Reason, r.Log), err
 	}
-	newest := r.Learn(ctx)
+	newest := r.learn(ctx)
 	// A question that was cut short looks like one that found no newer epoch.
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (r *recovery) dropIdleFence(ctx context.Context, fenced *trust.Epoch) (drop
 		return false, nil
 	}
 	r.Log.Printf("epoch %d is closed, and its fence here decided nothing: drafting one for epoch %d", fenced.Number, r.Chain.Current().Number)
-	r.FencedHere = 0
+	r.known.FencedHere = 0
 	if err := durable.Remove(r.path(answersFile)); err != nil {
 		return false, err
 	}

@@ -203,7 +203,7 @@ func TestTheNextIncidentUsesTheSameDirectoryAndKeepsTheFirstsFiles(t *testing.T)
 		first[name] = must(os.ReadFile(s.file(name)))
 	}
 	for range 2 { // the monitor starts, and starts again
-		s.check(recovery.KeepIncident(&s.options.Auditor))
+		s.check(recovery.KeepIncident(&s.options.Setup))
 		must(s.audit(t.Context()))
 	}
 	dir := s.options.Dir

@@ -33,27 +33,27 @@ var (
 // KeepIncident is called before an audit writes in its directory. If a recovery
 // has ended there, its findings and results are kept in a directory of their
 // own. What earlier recoveries quarantined is added to the audit's sources.
-func KeepIncident(a *audit.Auditor) error {
+func KeepIncident(setup *audit.Setup) error {
 	for _, name := range []string{CertificateFile, unsignedFile} {
-		c, err := durable.Load(filepath.Join(a.Dir, name), certificate.Parse)
+		c, err := durable.Load(filepath.Join(setup.Dir, name), certificate.Parse)
 		if err != nil {
-			a.Log.Printf("the findings in %s will be replaced, since it is not known which recovery they are of: %v", a.Dir, err)
+			setup.Log.Printf("the findings in %s will be replaced, since it is not known which recovery they are of: %v", setup.Dir, err)
 		}
 		if c != nil && err == nil {
-			if err := keep(a.Dir, c); err != nil {
+			if err := keep(setup.Dir, c); err != nil {
 				return err
 			}
 			break
 		}
 	}
-	return addKeptVerdicts(a)
+	return addKeptVerdicts(setup)
 }
 
-func addKeptVerdicts(a *audit.Auditor) error {
-	files, err := os.ReadDir(a.Dir)
+func addKeptVerdicts(setup *audit.Setup) error {
+	files, err := os.ReadDir(setup.Dir)
 	for _, f := range slices.Backward(files) {
 		if kept, _ := filepath.Match(keptPrefix+"*", f.Name()); kept {
-			a.Sources.Verdicts = append(a.Sources.Verdicts, archive.QuarantinePath(filepath.Join(a.Dir, f.Name(), workdir.SeedDir)))
+			setup.Sources.Verdicts = append(setup.Sources.Verdicts, archive.QuarantinePath(filepath.Join(setup.Dir, f.Name(), workdir.SeedDir)))
 		}
 	}
 	return err
@@ -117,7 +117,7 @@ func (r *recovery) clearForNext(ctx context.Context, c *certificate.Certificate)
 	if r.Chain, err = r.Chain.Extend(c.Records...); err != nil {
 		return fmt.Errorf("%s does not follow from the trust file: %w", r.path(CertificateFile), err)
 	}
-	r.Learn(ctx)
+	r.learn(ctx)
 	if _, _, err := r.checkNewKeys(nil); err != nil {
 		return err
 	}

@@ -18,8 +18,8 @@ import (
 
 // auditInDir audits in the recovery's directory, as the command does.
 func (s *scene) auditInDir() {
-	a := s.options.Auditor
-	s.check(recovery.KeepIncident(&a))
+	a := s.auditor()
+	s.check(recovery.KeepIncident(&a.Setup))
 	must(a.Run(s.Context()))
 }
 

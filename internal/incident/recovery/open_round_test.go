@@ -140,7 +140,7 @@ func (s *scene) checker(edit func(*trust.Record), sources ...string) func(typed 
 	s.Helper()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
 	edit(record)
-	a := s.attempt("trustee", sources...).Auditor
+	a := audit.Auditor{Setup: s.attempt("trustee", sources...).Setup}
 	a.Draft.ReviveUntried = s.options.Ruling != nil && s.options.Ruling.ReviveUntried
 	result := must(recheck.ExamineRecord(s.Context(), &a, record))
 	return func(typed *checkpoint.Tree) recheck.Faults {

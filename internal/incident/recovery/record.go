@@ -57,11 +57,11 @@ func (r *recovery) redraft(record *trust.Record, why string) {
 
 // takeRuling gives the audit the ruling that the next draft is to have, and checks its keys.
 func (r *recovery) takeRuling() error {
-	r.Draft = ruling.Draft{}
+	r.known.Draft = ruling.Draft{}
 	if r.Ruling != nil {
-		r.Draft = *r.Ruling
+		r.known.Draft = *r.Ruling
 	}
-	r.Draft.Irregular = cmp.Or(r.Irregular, r.Draft.Irregular)
+	r.known.Draft.Irregular = cmp.Or(r.Irregular, r.known.Draft.Irregular)
 	_, _, err := r.checkNewKeys(nil)
 	return err
 }
@@ -127,7 +127,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	if record.V2 {
 		record.Operators = r.Operators
 	}
-	record.Adopted = r.Draft.AdoptQuarantine
+	record.Adopted = r.known.Draft.AdoptQuarantine
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}
@@ -165,7 +165,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 		return nil, err
 	}
 	r.Record = record
-	if err := r.noteDraft(record, r.Draft); err != nil {
+	if err := r.noteDraft(record, r.known.Draft); err != nil {
 		return nil, err
 	}
 	return recovered, r.write(decidedFile(record), result.decided)

@@ -41,6 +41,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/provenlog"
@@ -68,8 +69,8 @@ const (
 
 // Options describe a recovery. On resuming, what is left out stays as it was.
 type Options struct {
-	// Auditor has the chain, the sources and the directory. Its Draft is ignored.
-	audit.Auditor
+	// Setup has the chain, the sources and the directory.
+	audit.Setup
 	Ruling *ruling.Draft
 	// Reason goes in the fence order.
 	Reason string
@@ -113,6 +114,8 @@ type Outcome struct {
 type recovery struct {
 	Options
 	Outcome
+	// known is what this run has learned that its next audit needs: the draft ruling, the fence, and work to reuse.
+	known audit.Request
 	// trusted is the trust file's newest epoch, for which its addresses were written.
 	trusted uint64
 	sender  *delivery.Sender
@@ -155,7 +158,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	if err := durable.RemoveTemps(r.Dir); err != nil {
 		return &r.Outcome, err
 	}
-	r.FencedHere = FencedEpoch(r.Dir)
+	r.known.FencedHere = FencedEpoch(r.Dir)
 	ctx, cancel := context.WithCancel(ctx)
 	r.sender = delivery.NewSender(ctx, r.LogKey, r.Deliver, r.Log)
 	defer r.sender.Wait()
@@ -220,7 +223,7 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	}
 	// With trustees who sign apart, this run will end before it has a seed.
 	if r.Record != nil || r.trusteesAreAtHand() {
-		r.Building = func(p *state.Preview) { r.startEarly(ctx, p) }
+		r.known.Building = func(p *state.Preview) { r.startEarly(ctx, p) }
 		defer r.dropEarly()
 	}
 	result, err := r.auditWithUnsaved(ctx, order)
@@ -281,7 +284,7 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 		return nil, err
 	}
 	r.returned = r.signedHere(r.Signatures.Returned)
-	if err := addKeptVerdicts(&r.Auditor); err != nil {
+	if err := addKeptVerdicts(&r.Setup); err != nil {
 		return nil, err
 	}
 	if err := r.adoptSigned(ctx); err != nil {
@@ -314,8 +317,23 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 	} else if err := r.tryAll(ctx); err != nil {
 		return nil, err
 	}
-	r.Prepare()
+	r.known.Progress = saved.Prefetch(replay.LoadInto, r.Dir)
 	return order, nil
+}
+
+// auditor returns one for a single purpose, with the chain and the sources as they are now.
+func (r *recovery) auditor(purpose audit.Purpose) *audit.Auditor {
+	request := r.known
+	request.Purpose = purpose
+	return &audit.Auditor{Setup: r.Setup, Request: request}
+}
+
+// learn brings Chain up to date. It reports whether enough cosigners replied to show that no newer epoch has opened.
+func (r *recovery) learn(ctx context.Context) (newest bool) {
+	a := r.auditor(audit.ForRecovery)
+	newest = a.Learn(ctx)
+	r.Chain, r.known.Closed = a.Chain, a.Closed
+	return newest
 }
 
 // audit fences the cosigners, settles the head and audits it.
@@ -352,8 +370,8 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.Result, err error) {
 	var s *settle.Standing
 	if r.Record != nil {
-		r.Draft = ruling.DraftOf(r.Record.Ruling)
-		r.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
+		r.known.Draft = ruling.DraftOf(r.Record.Ruling)
+		r.known.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
 		s, err = r.Search().Pin(ctx, answers.hear(false), r.Record)
 	} else {
 		s, err = r.Search().Settle(ctx, answers.hear)
@@ -362,10 +380,12 @@ func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.
 		return nil, err
 	}
 	if s.Refusal != nil {
-		r.Findings = r.Survey(ctx, s).Findings
+		r.Findings = r.auditor(audit.ForRecovery).Survey(ctx, s).Findings
 		return nil, errors.Join(s.Refusal, r.publish(r.Findings))
 	}
-	return r.Examine(ctx, s, r.Record)
+	a := r.auditor(audit.ForRecovery)
+	r.known.Progress = nil // it is large, and only this audit is to hold it
+	return a.Examine(ctx, s, r.Record)
 }
 
 // examined is an audit and the answers that its head rests on.

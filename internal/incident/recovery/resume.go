@@ -63,7 +63,7 @@ func (r *recovery) resumeOpening(ctx context.Context, c *certificate.Certificate
 	}
 	err := r.open(ctx, c, func() error { return nil })
 	if _, refused := errors.AsType[*findings.Refusal](err); refused {
-		r.Learn(ctx)
+		r.learn(ctx)
 		if rival := r.checkNoRival(r.Record.Epoch-1, r.Record); rival != nil {
 			return rival
 		}

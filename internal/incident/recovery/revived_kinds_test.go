@@ -122,7 +122,7 @@ func TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins(t *testing.T) {
 			ruling, want := plant(market{r, must(number.Parse("240.0.0.0/24")), s.Key("first registrar")})
 			s.save(in)
 			s.options = s.attempt("second")
-			s.options.Ruling, s.options.Irregular, s.options.Purpose = &ruling, findings.Keep, audit.BeforeFence
+			s.options.Ruling, s.options.Irregular, s.purpose = &ruling, findings.Keep, audit.BeforeFence
 			for _, how := range []string{"in one pass", "from its own progress"} {
 				f := must(s.audit(t.Context())).Findings
 				var got []uint64

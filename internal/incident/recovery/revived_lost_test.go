@@ -121,7 +121,7 @@ func TestEachTrusteeMustAgreeToTheChangesAfterALoss(t *testing.T) {
 	l.draft()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(l.options.Dir, recovery.RecordFile)))))
 	wrong := func(agrees bool) []string {
-		a := l.attempt("trustee").Auditor
+		a := audit.Auditor{Setup: l.attempt("trustee").Setup}
 		a.Sources, a.Draft.ReviveUntried = l.options.Sources, agrees
 		a.Learn(t.Context())
 		return recheck.FaultsOf(&a, must(recheck.ExamineRecord(t.Context(), &a, record)), record).Wrong
@@ -173,7 +173,7 @@ func TestACostlyTailDoesNotDiscardWhatProgressProves(t *testing.T) {
 func TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver(t *testing.T) {
 	l := plantLostRemoval(t)
 	must(l.audit(t.Context()))
-	prepared := l.attempt("prepared", l.whole).Auditor
+	prepared := audit.Auditor{Setup: l.attempt("prepared", l.whole).Setup}
 	must(prepared.Run(t.Context()))
 	l.lose()
 	var warned atomic.Bool
@@ -186,7 +186,7 @@ func TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver(t *testing.T) {
 		a.Learn(t.Context())
 		return strings.Join(recheck.FaultsOf(&a, must(recheck.ExamineRecord(t.Context(), &a, record)), record).Wrong, "; ")
 	}
-	if faults := wrong(l.attempt("cold").Auditor); !warned.Load() || !strings.Contains(faults, "audited before the entries were lost") {
+	if faults := wrong(audit.Auditor{Setup: l.attempt("cold").Setup}); !warned.Load() || !strings.Contains(faults, "audited before the entries were lost") {
 		t.Errorf("the operator is warned: %t; a trustee without progress finds: %q", warned.Load(), faults)
 	}
 	if faults := wrong(prepared); faults != "" {

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recheck"
@@ -294,7 +295,7 @@ func TestEachTrusteeMustAgreeToARevival(t *testing.T) {
 	s.draft()
 	record := must(trust.ParseRecord(must(os.ReadFile(filepath.Join(s.options.Dir, recovery.RecordFile)))))
 	wrong := func(agreed ...uint64) []string {
-		a := s.attempt("trustee").Auditor
+		a := audit.Auditor{Setup: s.attempt("trustee").Setup}
 		a.Learn(t.Context())
 		a.Draft.Revive = agreed
 		return recheck.FaultsOf(&a, must(recheck.ExamineRecord(t.Context(), &a, record)), record).Wrong

@@ -50,7 +50,7 @@ func underRuling(t *testing.T, sealedFalsely bool, examine func(*scene) *finding
 }
 
 func auditWithoutSeals(s *scene) *findings.Findings {
-	s.options.Purpose = audit.BeforeFence
+	s.purpose = audit.BeforeFence
 	return must(s.audit(s.Context())).Findings
 }
 

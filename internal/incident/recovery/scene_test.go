@@ -40,6 +40,8 @@ import (
 // A scene is a generated intrusion, with real witnesses and mirrors on loopback.
 type scene struct {
 	*testing.T
+	// purpose is that of its audits.
+	purpose audit.Purpose
 	*history.Expected
 	history            history.Dir
 	chain              *trust.Chain
@@ -158,9 +160,9 @@ func (s *scene) attempt(name string, sources ...string) recovery.Options {
 	client := cosign.NewClient(nil)
 	s.Cleanup(client.Close)
 	o := recovery.Options{
-		Auditor: audit.Auditor{Chain: s.chain, Dir: s.TempDir(), Client: client, Sources: provenlog.Sources{Locations: sources, Key: s.Key("trustee0")}},
-		LogKey:  s.Key(name + " log"),
-		Pool:    entry.Setup{Contacts: []entry.Contact{{Key: s.Key(name + " registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
+		Setup:  audit.Setup{Chain: s.chain, Dir: s.TempDir(), Client: client, Sources: provenlog.Sources{Locations: sources, Key: s.Key("trustee0")}},
+		LogKey: s.Key(name + " log"),
+		Pool:   entry.Setup{Contacts: []entry.Contact{{Key: s.Key(name + " registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
 	}
 	for i := range history.TrusteeQuorum {
 		name := history.Name("trustee", i)
@@ -290,8 +292,12 @@ func (s *scene) withCopy(name string, change func(*archive.Archive)) {
 	s.check(a.Close())
 }
 
+func (s *scene) auditor() audit.Auditor {
+	return audit.Auditor{Setup: s.options.Setup, Request: audit.Request{Purpose: s.purpose}}
+}
+
 func (s *scene) audit(ctx context.Context) (*audit.Result, error) {
-	a := s.options.Auditor
+	a := s.auditor()
 	if s.options.Ruling != nil {
 		a.Draft = *s.options.Ruling
 	}

@@ -128,7 +128,7 @@ func (r *recovery) adoptSigned(ctx context.Context) error {
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	r.Learn(ctx)
+	r.learn(ctx)
 	if own != nil && r.approved(own) {
 		return nil
 	}
@@ -199,7 +199,7 @@ func (r *recovery) checkStillOpen(ctx context.Context) error {
 	if own == nil && (order == nil || fenced.Current().CheckFence(order) != nil) {
 		return nil // nothing is decided yet, and the order will be drafted for the newest epoch
 	}
-	r.Learn(ctx)
+	r.learn(ctx)
 	r.passOverRival(ctx, own)
 	if own == nil {
 		if dropped, err := r.dropIdleFence(ctx, fenced.Current()); dropped || err != nil {

@@ -99,7 +99,7 @@ func TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum(t *testing.T) {
 			cancel()
 		}
 	})
-	if err := monitor.Follow(ctx, s.options.Auditor); !errors.Is(err, context.Canceled) {
+	if err := monitor.Follow(ctx, s.auditor()); !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
 	}
 }

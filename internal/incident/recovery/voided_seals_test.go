@@ -72,11 +72,11 @@ func TestWorkAfterAVoidedChangeHidesNoFalseSealFromAScan(t *testing.T) {
 		t.Fatalf("a plain audit stops (%q) with the seals %+v, and the doubt is %v", f.Seals.Stopped, f.Seals, d)
 	}
 	// A recovery checks no seal, but knows from its directory where the check stopped.
-	s.options.Purpose = audit.BeforeFence
+	s.purpose = audit.BeforeFence
 	if f := must(s.audit(t.Context())).Findings; f.Seals.Stopped != findings.SealsLeft {
 		t.Errorf("the next run recalls %+v", f.Seals)
 	}
-	s.options.Purpose, s.options.Scan = audit.InFull, true
+	s.purpose, s.options.Scan = audit.InFull, true
 	f = must(s.audit(t.Context())).Findings
 	if d := doubtOf(f, misled); f.Seals.Stopped != "" || f.Seals.Checked != f.Head || f.Seals.Unknowable > 0 || d == nil || d.Seal != seal {
 		t.Errorf("entry %d is a false seal; a scan stops (%q) with the seals %+v, and the doubt is %v", seal, f.Seals.Stopped, f.Seals, d)
@@ -195,7 +195,7 @@ func TestSealsThatAPlainAuditLeftInAClosedEpochAreCheckedLater(t *testing.T) {
 						stop()
 					}
 				})
-				if err := monitor.Follow(ctx, s.options.Auditor); ctx.Err() == nil {
+				if err := monitor.Follow(ctx, s.auditor()); ctx.Err() == nil {
 					t.Fatalf("the monitor stopped: %v", err)
 				}
 				stop()

@@ -42,14 +42,14 @@ func TestGivingUpEntriesFreesNothingThatAnEarlierRecoveryQuarantined(t *testing.
 		s.Size = 2*segment.TileSize - 30
 		s.grow(130, false)
 		s.log(filler)
-		first := audit.Auditor{Chain: s.chain, Client: s.client, Sources: s.sources(), Dir: t.TempDir(), Workers: 2}
+		first := audit.Auditor{Setup: audit.Setup{Chain: s.chain, Client: s.client, Sources: s.sources(), Dir: t.TempDir(), Workers: 2}}
 		earlier := s.recover(s.options(first, ledgers))
 		s.certified = earlier.Quarantine
 		s.grow(100, false)
 		s.log(filler)
 		holed, lost := s.lose(1)
 
-		second := audit.Auditor{Chain: s.chain, Client: s.client, Sources: provenlog.Sources{Locations: []string{holed}}, Dir: t.TempDir(), Workers: 2}
+		second := audit.Auditor{Setup: audit.Setup{Chain: s.chain, Client: s.client, Sources: provenlog.Sources{Locations: []string{holed}}, Dir: t.TempDir(), Workers: 2}}
 		o := s.options(second, ledgers)
 		o.Ruling.GiveUp.Entries = []stitch.Span{lost}
 		_, err := recovery.Run(t.Context(), o)

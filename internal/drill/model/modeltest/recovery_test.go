@@ -147,7 +147,7 @@ func (s *site) acceptableRuling() *ruling.Draft {
 }
 
 func (s *site) options(a audit.Auditor, ledgers string) recovery.Options {
-	o := recovery.Options{Auditor: a, Ruling: s.acceptableRuling(), LogKey: trusttest.Key(nth("log", len(s.Epochs)+1))}
+	o := recovery.Options{Setup: a.Setup, Ruling: s.acceptableRuling(), LogKey: trusttest.Key(nth("log", len(s.Epochs)+1))}
 	// A recovery insists on registrar keys that are new.
 	o.Pool = everyRole(spareKeys[2*len(s.Epochs):][:2]...)
 	for i := range 3 {
@@ -204,7 +204,7 @@ func TestRecoveriesNeverCertifyWhatTheModelDoesNot(t *testing.T) {
 				s.grow(50, false)
 			}
 			s.log(filler)
-			a := audit.Auditor{Chain: s.chain, Client: s.client, Sources: s.sources(), Dir: monitor, Workers: 2}
+			a := audit.Auditor{Setup: audit.Setup{Chain: s.chain, Client: s.client, Sources: s.sources(), Dir: monitor, Workers: 2}}
 			if seed%2 == 0 {
 				a.Pool = workertest.Start(t, []int{5, 2, 1, 2}[round])
 			}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -99,13 +100,13 @@ func Peek(dir string) (*Progress, error) {
 }
 
 // Read reads the progress, or a waypoint.
-func Read(dir, name string) (*Progress, error) { return ReadBy(replay.LoadInto, dir, name) }
+func Read(dir, name string) (*Progress, error) { return readBy(replay.LoadInto, dir, name) }
 
 // A ReplayLoader is replay.LoadInto or replay.LoadWithoutState.
 type ReplayLoader func(in io.Reader, scratch string) (*replay.Result, error)
 
-// ReadBy is Read with a choice of how much of the replay to load.
-func ReadBy(load ReplayLoader, dir, name string) (*Progress, error) {
+// readBy is Read with a choice of how much of the replay to load.
+func readBy(load ReplayLoader, dir, name string) (*Progress, error) {
 	f, err := os.Open(filepath.Join(dir, name))
 	if err != nil {
 		return nil, err
@@ -147,4 +148,11 @@ func ReadReplay(dir string) (*replay.Result, error) {
 		return nil, err
 	}
 	return s.Replay, nil
+}
+
+// Prefetch starts to read the progress in dir, which is large, and returns a function that waits for it.
+func Prefetch(load ReplayLoader, dir string) func() (*Progress, error) {
+	read := sync.OnceValues(func() (*Progress, error) { return readBy(load, dir, workdir.ProgressFile) })
+	go read() //nolint:errcheck // the caller asks again
+	return read
 }

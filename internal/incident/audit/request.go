@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// A Setup is the registry, the evidence and the machines that one command's audits have in common.
+type Setup struct {
+	Chain   *trust.Chain
+	Sources provenlog.Sources
+	// CutAt, if set, is the head that the trustees name where the answers settle none.
+	CutAt *checkpoint.Tree
+	// Irregular, if set, overrides a draft's decision on irregular changes.
+	Irregular findings.Decision
+	// Scan checks every byte of every source, and not just one good copy.
+	Scan bool
+
+	// Dir holds the progress and the findings.
+	Dir    string
+	Client *cosign.Client
+	Log    *progress.Log
+	// Workers is as in replay.Job. Pool, if set, lends other machines' cores.
+	Workers int
+	Pool    *worker.Pool
+	// Allowance, unless nil, replaces that of a replay without the ruling.
+	Allowance *replay.Cost
+}
+
+// Search returns what settles the head of Chain as it is now.
+func (s *Setup) Search() *settle.Search {
+	return &settle.Search{Chain: s.Chain, Sources: s.Sources, CutAt: s.CutAt, Dir: s.Dir, Client: s.Client, Log: s.Log}
+}
+
+// A Request is what one audit is for, and what its caller knows already.
+type Request struct {
+	Purpose Purpose
+	// Draft is a ruling whose effect to show.
+	Draft ruling.Draft
+
+	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
+	FencedHere uint64
+	// Closed says that Learn found the chain's newest epoch fenced.
+	Closed bool
+	// Unruled, if set, is an earlier Result's.
+	Unruled *ruling.Unruled
+	// Progress, if set, is a saved.Prefetch of Dir. An audit uses it up.
+	Progress func() (*saved.Progress, error)
+	// Building is as in replay.Job.
+	Building func(*state.Preview)
+}
+
+// A Purpose is why an audit is made. It decides what the audit may leave out, or take from an earlier one.
+type Purpose int
+
+// The purposes.
+const (
+	// InFull hashes every entry again, looks again for every document, and checks the seals unless they are many.
+	InFull Purpose = iota
+	// ForOperator is InFull, but only a trial (trial.go) if the ruling has changed since the last audit in Dir.
+	ForOperator
+	// ForQuestion shows what a ruling would do. It may be a trial, and checks no seals.
+	ForQuestion
+	// BeforeFence tries a recovery's ruling while the registry still runs. It checks no seals.
+	BeforeFence
+	// ForRecovery examines the head of a fenced registry, and ForTrustee that of a record. Both leave out only the seals.
+	ForRecovery
+	ForTrustee
+	// ForMonitor is one of a monitor's turns. It only probes the entries that an earlier turn has read.
+	ForMonitor
+	// ForOldSeals runs beside a monitor, as its turns do, and checks the seals however many there are.
+	ForOldSeals
+)
+
+func (p Purpose) mayBeTrial() bool { return p == ForOperator || p == ForQuestion }
+
+// isQuick reports whether somebody waits to hear only what a ruling does.
+func (p Purpose) isQuick() bool { return p == ForQuestion || p == BeforeFence }
+
+func (p Purpose) isMonitors() bool { return p == ForMonitor || p == ForOldSeals }
