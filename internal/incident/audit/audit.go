@@ -1,12 +1,15 @@
 // Package audit finds out what a registry's legitimate state is, from copies
 // that cannot be trusted. It only reads.
 //
-// An audit settles the head with the witnesses (settle.go), bisects each source
-// against it (bisect.go), and replays the log (examine.go), taking each chunk from whichever
-// source has bytes that hash into the head (package provenlog). Beside the replay it
-// checks documents (documents.go) and lists the changes that sources hold and
-// the head does not (unwitnessed.go). The outcome is the Findings. Its progress
-// is saved (saved.go), and Follow keeps it up to date as a monitor (follow.go, follower.go).
+// An Auditor takes a Request (request.go), and runs the other packages of this folder in order (examine.go):
+//
+//   - settle finds the head;
+//   - the log is replayed, each chunk from whichever source has bytes that hash into the head (provenlog);
+//   - beside the replay, sources compares each copy with the head, and documents looks for what the log names;
+//   - ruling carries out the trustees' draft, and finds the forgeries that it would revive;
+//   - seals compares the sealed states with the true ones.
+//
+// The outcome is the findings, and saved progress in the directory that workdir lays out.
 package audit
 
 import (

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/receipt"
 )
 
@@ -50,4 +51,14 @@ func Again(f *findings.Findings, draft ruling.Draft, further ...string) (*Audito
 		a.Sources.Receipts = append(a.Sources.Receipts, r)
 	}
 	return a, nil
+}
+
+// tailsAmong returns, by absolute path, the locations that hold kept entries.
+func tailsAmong(locations []string) (tails []string) {
+	for _, location := range locations {
+		if path, err := filepath.Abs(location); err == nil && tail.Exists(path) {
+			tails = append(tails, path)
+		}
+	}
+	return tails
 }

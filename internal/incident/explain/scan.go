@@ -11,7 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
@@ -29,7 +29,7 @@ type Log struct {
 
 // OpenLog opens the log that the findings in dir are of, from the same sources and any more.
 func (c Case) OpenLog(ctx context.Context, dir string, more []string) (Log, error) {
-	log, err := audit.OpenLog(ctx, dir, c.Findings, more...)
+	log, err := findings.OpenLog(ctx, dir, c.Findings, more...)
 	if err != nil {
 		return Log{}, err
 	}

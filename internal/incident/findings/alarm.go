@@ -34,6 +34,7 @@ type Alarm struct {
 	Change *Change `json:"change,omitempty"`
 }
 
+// NewAlarm returns one that is raised now.
 func NewAlarm(kind string, index uint64, reason string) *Alarm {
 	return &Alarm{Kind: kind, Index: index, Reason: reason, Time: time.Now().UTC()}
 }
@@ -101,18 +102,21 @@ func (f *Findings) Found(chain *trust.Chain) error {
 	return nil
 }
 
+// ForgeryAlarm is for a change that the rules do not let stand.
 func ForgeryAlarm(c Change) *Alarm {
 	alarm := NewAlarm(AlarmForgery, c.Index, "the witnessed log holds "+c.Describe())
 	alarm.Change = &c
 	return alarm
 }
 
+// IrregularAlarm is for a valid change that the leader should have refused.
 func IrregularAlarm(c Change) *Alarm {
 	alarm := NewAlarm(AlarmIrregular, c.Index, "the witnessed log holds an irregular change, "+c.describeIrregular())
 	alarm.Change = &c
 	return alarm
 }
 
+// WrongSealAlarm is for a seal of a false state.
 func WrongSealAlarm(index uint64) *Alarm {
 	reason := fmt.Sprintf("the seal at entry %d holds a state root that the log does not lead to, so lookups may be false", index)
 	return NewAlarm(AlarmWrongSeal, index, reason)

@@ -32,6 +32,7 @@ func (c *Change) place(change *entry.Change) {
 	}
 }
 
+// DescribeLine lays out a quarantined change with its verdict.
 func DescribeLine(line *replay.Line) Change {
 	a := line.Action()
 	c := Describe(a.Index, a.Change, a.Signers)
@@ -91,4 +92,5 @@ func (f *Findings) RootCauses() ([]*Change, map[uint64]int) {
 	}), dependents
 }
 
+// ByIndex orders changes as the log does.
 func ByIndex(a, b Change) int { return cmp.Compare(a.Index, b.Index) }

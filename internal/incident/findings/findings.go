@@ -29,6 +29,7 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
+// Version is that of the findings which this release writes and reads.
 const Version = 1
 
 // Findings are all that an audit learned. docs/findings.md describes each key.

@@ -29,10 +29,6 @@ func (d Decision) Check() error {
 	return nil
 }
 
-// An irregular change is valid, so a replay applies it, but the leader should have
-// refused it (rules/irregular.go). This file lists those since the latest recovery,
-// and decide.go carries out what the trustees decide about them.
-
 // Irregulars counts the irregular changes since the latest recovery.
 type Irregulars struct {
 	Found int                        `json:"found"`

@@ -74,6 +74,7 @@ func (s *Seals) afterLosses() uint64 {
 	return s.Unknowable - EntriesIn(s.TooCostly) - EntriesIn(s.Left)
 }
 
+// EntriesIn counts the entries of stretches that do not overlap.
 func EntriesIn(stretches []rules.Stretch) (count uint64) {
 	for _, stretch := range stretches {
 		count += stretch.End - stretch.First

@@ -205,6 +205,7 @@ func FirstFew(all []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(all[:shown], ", "), len(all)-shown)
 }
 
+// FirstFewSpans is FirstFew for spans.
 func FirstFewSpans(spans []stitch.Span) string {
 	var all []string
 	for _, s := range spans {
@@ -213,6 +214,7 @@ func FirstFewSpans(spans []stitch.Span) string {
 	return FirstFew(all)
 }
 
+// DescribeRisk says what a cut may lose.
 func DescribeRisk(risk stitch.Span) string {
 	if risk.Len() == 0 {
 		return fmt.Sprintf("whatever lies outside it is given up, though the witnesses' answers show nothing saved from entry %d on", risk.First)

@@ -102,7 +102,7 @@ func TestTheLogOfADraftOpensThoughItsEndIsAnOpenRound(t *testing.T) {
 	s.bringReplica(witnessed.dir)
 	s.draft()
 	f := must(findings.Read(s.options.Dir))
-	if _, err := audit.OpenLog(t.Context(), s.options.Dir, f); err != nil || f.Head != witnessed.Tree {
+	if _, err := findings.OpenLog(t.Context(), s.options.Dir, f); err != nil || f.Head != witnessed.Tree {
 		t.Errorf("head %v: %v", f.Head, err)
 	}
 }

@@ -136,7 +136,7 @@ type recovery struct {
 }
 
 // Run takes a recovery as far as it can go. If that is not to the end, the error
-// may be a *ceremony.Waiting or an *audit.Refusal. The outcome is never nil.
+// may be a *ceremony.Waiting or a *findings.Refusal. The outcome is never nil.
 func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	defer func() {
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {

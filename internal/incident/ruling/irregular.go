@@ -14,6 +14,10 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
+// An irregular change is valid, so a replay applies it, but the leader should have
+// refused it (rules/irregular.go). This file lists those since the latest recovery,
+// and decide.go carries out what the trustees decide about them.
+
 // An irregular is one irregular change, as one replay saw it.
 type irregular struct {
 	index uint64

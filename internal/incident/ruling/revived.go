@@ -103,7 +103,7 @@ func (l *revivals) add(index uint64, untried bool, describe func() findings.Chan
 	f.Revived[place] = c
 }
 
-// markProven marks the voided forgeries that addForged cannot know: it tries each in the state that the
+// markProven marks the voided forgeries that the replay cannot know: it tries each in the state that the
 // ruling leaves, where these are valid. Unmarked, they would pass for honest, and be offered for signing again.
 func markProven(f *findings.Findings, unruled *replay.Ledger) {
 	verdicts := unruled.Finder()

@@ -1,4 +1,4 @@
-package audit
+package findings
 
 import (
 	"context"
@@ -7,16 +7,14 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/trust"
 )
 
 // OpenLog opens the log that the findings in dir are of, f.Head.Size entries,
 // from the same sources and any more.
-func OpenLog(ctx context.Context, dir string, f *findings.Findings, more ...string) (*provenlog.Log, error) {
+func OpenLog(ctx context.Context, dir string, f *Findings, more ...string) (*provenlog.Log, error) {
 	lost := provenlog.Lost(&trust.Record{Lost: f.Lost})
 	sources := provenlog.Sources{Locations: slices.Concat(more, f.Locations, f.Tails, []string{filepath.Join(dir, workdir.SeedDir)})}
 	log := sources.OpenAround(ctx, lost).Prove(f.Head, lost)
@@ -24,14 +22,4 @@ func OpenLog(ctx context.Context, dir string, f *findings.Findings, more ...stri
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("the sources of the audit in %s no longer hold its %d entries: name a copy with --source", dir, f.Head.Size))
 	}
 	return log, nil
-}
-
-// tailsAmong returns, by absolute path, the locations that hold kept entries.
-func tailsAmong(locations []string) (tails []string) {
-	for _, location := range locations {
-		if path, err := filepath.Abs(location); err == nil && tail.Exists(path) {
-			tails = append(tails, path)
-		}
-	}
-	return tails
 }
