@@ -46,6 +46,25 @@ func TestTheOldKindOfEpochSurvivesDeadLeadersAndDamagedDisks(t *testing.T) {
 	drill(t, oldKind(t), 4, "leader-dies-each-step", "old-disk", "most-disks-lost", "lost-round", "bad-witnesses")
 }
 
+// Every registry that release 0.7.0 founded runs the old round until its next upkeep. The seeds are those of the tests in the new kind.
+func TestTheOldKindOfEpochSurvivesTheOtherFaultsOfARound(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for seed, kinds := range map[uint64][]string{
+		1:  {"kill", "pause", "restart", "restart-all", "two-down", "mirror-loss", "quorum-loss"},
+		2:  {"partition", "one-way", "cut-leader", "slow-links"},
+		5:  {"full-disk", "failed-fsync"},
+		8:  {"wrong-clocks"},
+		9:  {"resets", "resets-without-quorum"},
+		14: {"upkeep-among-liars"},
+	} {
+		t.Run(kinds[0], func(t *testing.T) {
+			besideOthers(t)
+			drill(t, oldKind(t), seed, kinds...)
+		})
+	}
+}
+
 // A recovery's own epoch escrows, so each fault needs a registry of its own.
 func TestAnOpenRoundOfTheOldKindLosesNothing(t *testing.T) {
 	testenv.Slow(t)

@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 500, "how many schedules to run")
+	schedules = flag.Uint64("schedules", 3000, "how many schedules to run")
 	first     = flag.Uint64("first", 0, "the seed of the first")
 )
 
@@ -103,7 +103,7 @@ func TestSchedulesBreakNoPromise(t *testing.T) {
 		for _, sum := range sums {
 			times += sum[what]
 		}
-		if t.Logf("%8d %s", times, what); !t.Failed() && times < *schedules/250 {
+		if t.Logf("%8d %s", times, what); !t.Failed() && times < *schedules/100 {
 			t.Errorf("the schedules hardly reach %s", what)
 		}
 	}
