@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -160,6 +162,22 @@ func TestPauseWithNoQuorumOfWitnessesIsInForceAndNotConfirmed(t *testing.T) {
 	}
 	g.silence()
 	g.wantRefused(sale, "an alarm")
+}
+
+// While witnesses are away the lead keeps changing, so no leader may last long enough to say what became of a pause.
+func TestOperatorWhoseTimeRunsOutIsToldThatTheOrderMayBeInForce(t *testing.T) {
+	g := newRegistry(t, 1)
+	r := g.at(g.leading())
+	ctx, runOut := context.WithCancel(t.Context())
+	defer runOut()
+	reply := httptest.NewRecorder()
+	r.atLeader(func(context.Context, *leader, []byte) ([]byte, error) {
+		runOut()
+		return nil, holds.ErrEnded
+	})(reply, httptest.NewRequestWithContext(ctx, http.MethodPost, operator.PathPause, nil))
+	if !strings.Contains(reply.Body.String(), "may have taken effect") {
+		t.Fatalf("the reply is %q", reply.Body)
+	}
 }
 
 func TestHoldOutlastsAnUpkeepAndEndsByTheWitnessesClocks(t *testing.T) {

@@ -165,6 +165,9 @@ func (r *Replica) atLeader(do leaderCall) http.HandlerFunc {
 		if errors.Is(err, errNotLeading) {
 			err = errNoLeader
 		}
+		if err != nil && ctx.Err() != nil { // as while witnesses are away, and leaders take turns
+			err = fmt.Errorf("no leader finished this in time, but it may have taken effect: see cadastre status, and repeat it once that shows a leader and a quorum (%w)", err)
+		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
