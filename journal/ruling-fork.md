@@ -60,6 +60,14 @@ And `recover` began to audit under its ruling before it fences. This host was bu
 By medians a step is 0.22 of a cold recovery, and 0.27 in the worst round. But the cold ratios went from 1.05 and 1.16 to 1.33 and 1.54, against targets of 1.15 and 1.5. The audit before the fence is one pass. After it the recovery hashes the whole log again, for about 3 s,
 since the intruder sees a fence coming and can destroy what was read. To skip that for a recent audit was not built, for that reason. It can go once the recovery keeps a copy of what it hashed. In these runs nothing is logged between the audit and the fence.
 
+## An outside check
+
+A model that had not written this tried it on the real programs, with release 0.7.0 as the oracle. The lists and roots were the same from a fresh start, from progress (also 0.7.0's), in trials, on workers and after a recovery,
+with a reach at and beside the start of a chunk. A forgery that was logged, or an old block that was zeroed in every source, between the audit and the fence led to a refusal.
+
+It found two faults in a directory that had seen a recovery. `explain --rule` failed there, since it read the kept list of verdicts as a certificate. And the first plain audit after a recovery under a ruling
+was a trial, since its draft seemed withdrawn. A trial now needs progress of the same epoch.
+
 ## Cost
 
 Both replays' tables are in memory at once, and for a moment both tries. With a reach of 90% the peak rose from 4.2 to 4.9 GiB.

@@ -249,6 +249,18 @@ func TestARulingIsTriedOnTheEvidenceOfTheAudit(t *testing.T) {
 	}
 }
 
+func TestARulingIsDraftedInTheDirectoryOfAnEarlierRecovery(t *testing.T) {
+	s := found(t)
+	s.StopReplicas()
+	renamed := s.forge(s.rename("Stolen"), s.acmeKey)
+	s.Recover(0)
+	s.says(0, "Replayed:", s.auditArgs()...)
+	s.rule(filepath.Join(t.TempDir(), "ruling.json"), "void", fmt.Sprint(renamed))
+	if s.findings().Skipped(renamed) == nil {
+		t.Error("the voided change stands")
+	}
+}
+
 func TestOnlyAChangedRulingIsTriedWithoutReadingTheOlderEntries(t *testing.T) {
 	testenv.Slow(t)
 	s := found(t)
@@ -268,4 +280,7 @@ func TestOnlyAChangedRulingIsTriedWithoutReadingTheOlderEntries(t *testing.T) {
 	if f := s.findings(); f.Trial || !tried.Trial || f.QuarantineRoot != tried.QuarantineRoot || f.HeadStateRoot != tried.HeadStateRoot {
 		t.Errorf("the trial gave %+v, and the audit %+v", tried.Summary, f.Summary)
 	}
+	// A ruling that a recovery has made final was not withdrawn.
+	s.Recover(0, "--ruling", ruling)
+	s.says(0, rehash, s.auditArgs()...)
 }

@@ -203,7 +203,8 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	job.Building = a.Building
 	if earlier != nil {
 		job.From, r.Findings.Resumed = earlier.Replay, earlier.Tree.Size
-		r.Findings.Trial = a.isTrial(earlier)
+		// After a recovery the draft is gone because it was made final, and the sources are new.
+		r.Findings.Trial = a.isTrial(earlier) && earlier.Replay.Opened == len(job.Epochs)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
 		if (a.Purpose.isMonitors() || a.Purpose.isQuick() || r.Findings.Trial) && docs.CanResume(earlier.Tally) {

@@ -21,7 +21,9 @@ func (a *Auditor) inputs() findings.Inputs {
 		in.Receipts = append(in.Receipts, string(r.Marshal()))
 	}
 	for _, verdicts := range a.Sources.Verdicts {
-		if path, err := filepath.Abs(strings.TrimSuffix(verdicts, certificate.VerdictsSuffix)); err == nil {
+		// The others are the lists that the directory keeps of its own recoveries, which each audit there adds.
+		given, isOfCertificate := strings.CutSuffix(verdicts, certificate.VerdictsSuffix)
+		if path, err := filepath.Abs(given); err == nil && isOfCertificate {
 			in.Certificates = append(in.Certificates, path)
 		}
 	}
