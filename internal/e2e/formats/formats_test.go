@@ -176,7 +176,11 @@ func openWitness(t *testing.T, founded *trust.Chain) {
 	store := must(witness.Open("witness", must(sig.ReadKeyFile("witness.key")), founded, slog.New(slog.DiscardHandler)))
 	defer store.Close()
 	retained := must(store.Retained(0, checkpoint.MaxSize, 2, 100))
-	if store.Chain().Current().Number != 2 || len(retained) < 9 || store.Latest().Checkpoint != retained[len(retained)-1].Checkpoint {
+	least := 9
+	if founded.Current().Escrows() { // such a witness retains one checkpoint a second, and not each one
+		least = 4
+	}
+	if store.Chain().Current().Number != 2 || len(retained) < least || store.Latest().Checkpoint != retained[len(retained)-1].Checkpoint {
 		t.Errorf("it is in epoch %d, with %d checkpoints", store.Chain().Current().Number, len(retained))
 	}
 }
