@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestBusyLeaderIsNotAskedAgainUnlessTheChangeIsInDoubt(t *testing.T) {
@@ -32,6 +33,7 @@ func TestBusyLeaderIsNotAskedAgainUnlessTheChangeIsInDoubt(t *testing.T) {
 }
 
 func TestOutageDoesNotMultiplyTheWrites(t *testing.T) {
+	testenv.Slow(t)
 	r, change := aliceWrites(t)
 	var sent atomic.Int32
 	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
@@ -59,6 +61,7 @@ func limited(t *testing.T, r *servertest.Registry, path string, refuse func(n in
 }
 
 func TestCrowdPastTheRateLimitDoesNotKeepAsking(t *testing.T) {
+	testenv.Slow(t)
 	const callers = 100
 	r, change := aliceWrites(t)
 	c, sent := limited(t, r, api.PathSubmit, func(int32) bool { return true })

@@ -59,6 +59,7 @@ func TestLookupDoesNotWaitOutAFrozenReplica(t *testing.T) {
 }
 
 func TestReplicasThatAreAllSlowAnswerEveryLookupWithoutMuchMoreLoad(t *testing.T) {
+	testenv.Slow(t)
 	const callers, each = 4, 20
 	r, _ := aliceWrites(t)
 	var sent atomic.Int32

@@ -60,6 +60,7 @@ func TestALargeTileThatIsArrivingHasTheLinkToItself(t *testing.T) {
 }
 
 func TestAReplicaThatSendsNoTileDoesNotHoldASearch(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice := twoManagers(t)
 	change := r.Change(assignment(alice, "10.1.0.0/24"), "ALICE")
@@ -80,6 +81,7 @@ func TestAReplicaThatSendsNoTileDoesNotHoldASearch(t *testing.T) {
 }
 
 func TestASearchKeepsWhatItReadBeforeATileThatWasRefused(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	r, alice := twoManagers(t)
 	change := r.Change(assignment(alice, "10.1.0.0/24"), "ALICE")

@@ -98,6 +98,7 @@ func (c censor) Entries(first int64, n int) ([][]byte, error) {
 }
 
 func TestLeaderThatAltersTheLogClearsNoCopy(t *testing.T) {
+	testenv.Slow(t)
 	r, alice := twoManagers(t)
 	raised := r.View().Tree.N
 	r.Do(&entry.SetThreshold{Holder: alice, Role: entry.RoleManage, Need: 2}, "ALICE")

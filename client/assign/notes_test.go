@@ -7,10 +7,12 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
 func TestNoteOutlastsASyncThatDoesNotOvertakeIt(t *testing.T) {
+	testenv.Slow(t)
 	const north = "10.1.0.0/28,GOOD"
 	for name, between := range map[string]struct{ row, key string }{
 		"of another file":  {"10.1.1.0/28,SOUTH", "ALICE"},

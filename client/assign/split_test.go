@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )
@@ -174,6 +175,7 @@ func TestRecordsThatCrossAlreadyArePruned(t *testing.T) {
 }
 
 func TestAPruningFileThatPassesItsDryRunIsSavedAmongRecordsThatCross(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	for seed := range uint64(60) {
 		s, random := newSyncer(t), rand.New(rand.NewPCG(seed, 0))

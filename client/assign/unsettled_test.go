@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )
 
@@ -43,6 +44,7 @@ func (d *delayer) Submit(_ context.Context, batch []server.Submission) (results 
 }
 
 func TestStepLeftUnknownDoesNotUndoALaterSync(t *testing.T) {
+	testenv.Slow(t)
 	const good = "range,netname\n10.1.0.0/28,GOOD\n10.1.1.0/28,KEPT\n"
 	for name, mistaken := range map[string]string{
 		"an edit":    strings.Replace(good, "GOOD", "MISTAKE", 1),

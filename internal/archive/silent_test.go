@@ -5,9 +5,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestFrozenPeerIsNotWaitedOutNorAskedAgain(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	source, keys := history(t)
 	var asked atomic.Int32

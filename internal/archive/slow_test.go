@@ -55,6 +55,7 @@ func gated(t *testing.T, a *Archive) *gatedNode {
 }
 
 func TestCatchUpAsksTheNextCopyWhileAFrozenOneIsStillAsked(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	source, _ := history(t)
 	frozen, live := gated(t, source), gated(t, source)

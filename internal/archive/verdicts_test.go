@@ -6,12 +6,14 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
 func TestATrueListOfVerdictsIsFetchedHoweverManyItsRanges(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	// As after 1,500 sales across 1,500 scattered holdings.
 	list := make(verdict.List, 1500)

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/number"
@@ -86,6 +87,7 @@ func TestDocumentsThatEntriesNameUseUpNoRoom(t *testing.T) {
 // A sender may give all of an upload's documents before its entries. A mirror
 // does not ask again for those of saved entries, so it must keep each that it has taken.
 func TestMirrorKeepsEveryDocumentThatItTook(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const size = entry.MaxDocument - entry.SaltSize
 	for name, c := range map[string]struct {
@@ -121,6 +123,7 @@ func TestMirrorKeepsEveryDocumentThatItTook(t *testing.T) {
 
 // A leader that lacks a quorum resigns after a while, and the next starts afresh.
 func TestFeedKeepsWhatEachLeaderSent(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	const count, perTurn = 10, 4 // documents, of which each fills a request
 	for _, saved := range []bool{false, true} {

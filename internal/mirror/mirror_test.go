@@ -31,6 +31,7 @@ func wantStatus(t *testing.T, err error, status int) {
 }
 
 func TestMirrorCatchesUpFromAnyDisk(t *testing.T) {
+	testenv.Slow(t)
 	t.Parallel()
 	f := setUp(t)
 	change, key := f.evidence()

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // openAsHuge opens copies for which a chunk of over so many bytes is huge.
@@ -69,6 +70,7 @@ func readEach(t *testing.T, l *Log, count int) (all [][]byte, err error) {
 
 // It is not parallel, since it measures the heap.
 func TestAHugeChunkIsNeverHeldWhole(t *testing.T) {
+	testenv.Slow(t)
 	const size = 2048
 	for _, count := range []int{8 * stitch.RunSize, 16 * stitch.RunSize} {
 		entries := junk(0, count, size)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 )
 
@@ -20,6 +21,7 @@ func eachAddress(line string, count, step int) string {
 const twoHolders = "registrar add 10/8\na enrol alpha a\nb enrol beta b\n"
 
 func TestAWideChangeCostsNoMoreOverMoreForgedTransfers(t *testing.T) {
+	testenv.Slow(t)
 	const forged = 4096
 	for _, step := range []int{1, 2} { // with and without gaps between the claims
 		cost := func(numbers string) uint64 {

@@ -150,6 +150,7 @@ func overManyRecords(t *testing.T, heavy, edits int) *script {
 }
 
 func TestASmallEditOverManyBulkyRecordsCostsTheSecondPassLittle(t *testing.T) {
+	testenv.Slow(t)
 	defer func(was int64) { fixedEffort = was }(fixedEffort)
 	fixedEffort = 1 << 28
 	for _, heavy := range []int{40, 90} { // within the limit of the path, and over it

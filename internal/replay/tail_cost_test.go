@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -33,6 +34,7 @@ func costlyOnTheTrie() map[string]string {
 }
 
 func TestCheckingSealsStopsAtItsAllowanceAndKeepsWhatItFound(t *testing.T) {
+	testenv.Slow(t)
 	for name, lines := range costlyOnTheTrie() {
 		t.Run(name, func(t *testing.T) {
 			s := parseScript(t, twoHolders+"early: registrar add 11/8\npass 1\n"+lines+"\npass 1")
@@ -108,6 +110,7 @@ func TestAFloodOfSmallCutsIsCounted(t *testing.T) {
 }
 
 func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testing.T) {
+	testenv.Slow(t)
 	keeping := strings.ReplaceAll(eachAddress("a+b transfer alpha beta", 4500, 2), "\n", " keep\n")
 	s := parseScript(t, twoHolders+"pass 1\n"+wholeBlock+"a create alpha 10.0.0.0/16"+largeFields+"\n"+keeping+"a edit alpha 10.0.0.0/16 descr=x")
 	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
@@ -120,6 +123,7 @@ func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testin
 }
 
 func TestTheStateThatASealCheckStartsFromHasAnAllowanceToo(t *testing.T) {
+	testenv.Slow(t)
 	s := parseScript(t, twoHolders+costlyOnTheTrie()["an edit of a large record over many holdings"]+"\npass 1")
 	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), s.size()-1, nil, Cost{Reads: ample.Reads, Bytes: 32 << 20})
 	if err != nil || found.Count > 0 || end != s.size()-1 {

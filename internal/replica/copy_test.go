@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
@@ -248,6 +249,7 @@ func TestSavedOrderIsFoundThoughTheLeaderNamesTheCopy(t *testing.T) {
 }
 
 func TestReplicaThatMayBeBehindRefusesNoOrderForGood(t *testing.T) {
+	testenv.Slow(t)
 	g := newLessee(t)
 	copied := g.save(0, g.get())
 	g.silence("w1", "w2", "w3", "w4")
@@ -265,6 +267,7 @@ func TestContactsCopyDoesNotSettleAnOrderThatALostLeaderHad(t *testing.T) {
 }
 
 func TestSavedChangeIsNotLoggedAgainOnceItsSignersAreTrustees(t *testing.T) {
+	testenv.Slow(t)
 	g := lesseeOf(newRegistry(t, 3))
 	early := g.rename("Old")
 	early.Change.Sign(testKey("successor"))

@@ -94,6 +94,7 @@ func TestRestartReplaysFromAnOlderStateFile(t *testing.T) {
 }
 
 func TestThreeOfFiveRestartTogetherAndGoOn(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 5)
 	first := g.save(0, g.fresh())
 	g.hold(first)
@@ -111,6 +112,7 @@ func TestThreeOfFiveRestartTogetherAndGoOn(t *testing.T) {
 
 // Replicas 1 and 2 saved a change without replica 3. Then 1 goes down and 2 loses its disk.
 func TestAmnesiacMajorityDoesNotForkTheWitnesses(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	g.stop(2)

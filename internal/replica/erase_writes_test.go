@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestErasureThatCannotFinishHoldsUpNoWrite(t *testing.T) {
@@ -29,6 +30,7 @@ func TestErasureThatCannotFinishHoldsUpNoWrite(t *testing.T) {
 }
 
 func TestErasureInAdvanceAndARestartDoNotStopWrites(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	holder := g.save(0, g.enrol("ACME", entry.NewDocument(nil))).Change.ID()
 	details := entry.NewDocument([]byte("a home address"))

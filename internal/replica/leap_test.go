@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/lead"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 )
@@ -113,6 +114,7 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 }
 
 func TestReplicasThatLostTheirDisksLeapPastTheTermOfTheAbsent(t *testing.T) {
+	testenv.Slow(t)
 	const old = 1 << 50 // out of reach of leaps from 0
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))

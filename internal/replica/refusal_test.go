@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // A link carries the other replicas' connections to one replica. Cut, it loses them all.
@@ -132,6 +133,7 @@ func TestRefusedSubmissionIsNeverSaved(t *testing.T) {
 }
 
 func TestFollowerKeepsAChangeFromALeaderThatIsRefusingWrites(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	change := g.fresh()

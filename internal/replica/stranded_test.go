@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // loseRoundAtOneWitness has w1 alone sign a round that is lost, and the others save its rival.
@@ -20,6 +22,7 @@ func loseRoundAtOneWitness(g *registry) {
 }
 
 func TestWitnessThatVotedForALostRoundSignsOn(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	loseRoundAtOneWitness(g)
 	g.silence("w2") // so that no round has a quorum without w1's vote and cosignature

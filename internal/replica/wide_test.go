@@ -12,10 +12,12 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
 func TestWideChangesWaitForATurnAndHoldUpNoOtherWrite(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 1)
 	var blocks []server.Submission
 	for i := range 128 {

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
@@ -88,6 +89,7 @@ func TestOnlyOneOfManyRivalsIsSaved(t *testing.T) {
 }
 
 func TestResentChangeGetsItsReceiptAfterEveryReplicaRestarts(t *testing.T) {
+	testenv.Slow(t)
 	g := newRegistry(t, 3)
 	first := g.save(g.follower(), g.enrol("ACME", entry.NewDocument([]byte("details"))))
 	first.Documents = nil

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // storedPlain is a block of uncompressed columns that claims all the room it may.
@@ -71,6 +72,7 @@ func checkRecord(t *testing.T, b []byte, r Record, words []byte) {
 }
 
 func TestHostileColumnsDecodePlainlyAndDescribeOnlyWhatParses(t *testing.T) {
+	testenv.Slow(t)
 	const count = 24
 	random, buf := rand.New(rand.NewPCG(1, 2)), new(Buffer)
 	odd := []byte{0, 1, 2, 3, kindContext, kindDefine, kindForm, '\n', '\t', 32, 33, 34, 35, 66, 67, 131, 132, 'A', 'a', 0x7f, 0x80, 0xc3, 0xed, 0xff}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func snapshotAt(index, term uint64) *pb.Message {
@@ -98,6 +100,7 @@ func TestNodesWithLongerOldLogsRejoinThoseThatWentOnWithoutThem(t *testing.T) {
 }
 
 func TestOldLogsOfALeaptTermGiveWayToThoseThatWentOnFromEmptyDisks(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	g.save(1)
 	g.stop(0, 1, 2, 3, 4)

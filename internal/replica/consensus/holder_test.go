@@ -30,6 +30,7 @@ func (g *testGroup) startMute(nodes ...int) {
 }
 
 func TestCommandThatNoWitnessSawOutlastsHoldersThatCannotCallOut(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	g.save(25) // so that the log starts with a snapshot
 	g.agree()
@@ -124,6 +125,7 @@ func (g *testGroup) awaitCopy(i int) {
 }
 
 func TestCopyLeavesOutWhatBothLogsHave(t *testing.T) {
+	testenv.Slow(t)
 	const shared = 1 << 20
 	g := newTestGroup(t, 3)
 	g.saveLarge(shared)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -52,6 +53,7 @@ func TestNodeThatMissedAReplacementFollowsTheNewReplica(t *testing.T) {
 }
 
 func TestNodeThatMissedReplacementsNeedsNoOldPeer(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	comeBack := g.missReplacements(3, 4)
 	g.stop(1, 2)

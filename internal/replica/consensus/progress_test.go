@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 // sent empties the puppet's outbox for one peer.
@@ -124,6 +125,7 @@ func TestStalledMachineStandsOnlyOnceNobodyElseHas(t *testing.T) {
 }
 
 func TestNodeWithTheLongestLogThatCannotCallOutBlocksNobody(t *testing.T) {
+	testenv.Slow(t)
 	g := newTestGroup(t, 5)
 	g.save(3)
 	g.agree()
