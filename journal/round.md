@@ -80,13 +80,43 @@ So the two further steps cost near cosigners next to nothing, and an update take
 
 | Who | 13 rounds a second, against 2 |
 |---|---|
-| A busy client | It checks each checkpoint (1.9 ms with 40 witnesses) and syncs it, and its lookups wait meanwhile. That is the rise in lookups' times above, all from one client. A client that asks seldom pays nothing more. |
+| A busy client | It checks each checkpoint (1.9 ms with 40 witnesses) and syncs it. See [below](#lookups-at-that-pace). A client that asks seldom pays nothing more. |
 | An HTTP cache | An answer is current for a shorter time. Not measured. |
 | A witness | About 4% of a core, and 27 syncs a second. A slower disk only lengthens the round. Its history keeps at most one checkpoint a second, so its size is unchanged. |
 | The log | At the peak, a seal for every 150 changes, not every 1,000: 0.6% more entries. At a few changes a second, nearly every change has its own seal, where one in two had. |
 | A check of seals | The upper levels of the trie are hashed once a seal. For even traffic on 4 million records that is about 17 hashes a change where it was 14, by arithmetic. A trial on the busy machine was all noise. |
 
 Epochs of the old kind keep 500 ms. A witness of 0.7.0 keeps its last 3,600 checkpoints and reports its last 8, however quickly they came, so dates and floors would suffer.
+
+## Lookups at that pace
+
+At 75 ms, three runs of the peak gave updates 77 to 84 ms at p50, but lookups 3.6, 618 and 6.1 against 1.0 in 0.7.0, and 138 to 913 at p99 against 31 to 236.
+
+**The first guess was the wait for each checkpoint.** Every lookup that meets a new one waits for its fetch, check, proof and sync. A trace on 4 overloaded cores put the medians at 5, 5, 0.3 and 10 ms.
+So while a checkpoint arrives, the client now asks to `stay` at the one that it has stored, and replicas keep their last state for that (828093ec). P2 holds as before, since no call is shown a checkpoint
+before it is on disk. The price is that such a lookup can be one checkpoint behind its replica, as it always could be behind the leader. Syncing later was not tried: a power cut would break P2.
+
+**That showed no gain.** The waiting client ran second on the same cluster, so it had warmer replicas, and the rows do not compare fairly. But neither staying nor a memory without a disk brings back 0.7.0's p50.
+
+| Three runs in turn, in ms | Lookups' p50 | Lookups' p99 |
+|---|---|---|
+| 0.7.0, 20 s after a restart | 1.2, 1.3, 1.2 | 124, 129, 88 |
+| Staying, 20 s after a restart | 57, 7.4, 2.1 | 236, 311, 231 |
+| Waiting, the next 10 s | 171, 2.9, 1.7 | 614, 135, 146 |
+| Waiting, with the memory in RAM, 10 s more | 3.0, 2.5, 2.3 | 108, 77, 108 |
+
+**The likelier cause is that the machine is full.** The peak takes about 24 of its 32 cores, and quick rounds add over one for the witnesses alone. With so little to spare, any stall drains for seconds, and the times follow
+what the host withholds. In a profile of the client, the work for checkpoints was not among the costs above 3%. Proofs took 33%, the pipeline 21%, and the two contexts with timers of each lookup 11%.
+Those timers now start only when something waits on them (54d5c5fc). The next runs had a busier host, on which 0.7.0 fell behind too:
+
+| Three runs in turn, 20 s after a restart | Lookups' p50 | Lookups' p99 | Updates' p50 | Updates' p99 | The load's cores |
+|---|---|---|---|---|---|
+| 0.7.0 | 105, 354, 32 | 377, 582, 241 | 328, 342, 328 | 578, 1,188, 774 | 13.2, 13.0, 13.0 |
+| Both changes, at 75 ms | 3.8, 25, 5.5 | 373, 696, 475 | 96, 110, 97 | 161, 260, 239 | 11.1, 10.6, 11.1 |
+| Both, at 200 ms | 3.8, 2.9, 1.6 | 406, 211, 249 | 175, 172, 167 | 315, 291, 297 | 11.5, 11.5, 12.0 |
+
+So at 75 ms the p50 is better than 0.7.0's on such a host, and the p99 is still worse in two runs of three. At 200 ms the p99 is about 0.7.0's, for 70 ms more on each update.
+The first three or four seconds of a run set most of these p99s, in both releases. To settle it, the load needs a machine of its own.
 
 ## The stall at a chunk's end
 
