@@ -9,7 +9,7 @@ package api
 
 // The paths that a replica serves.
 const (
-	PathLookup      = "/v1/lookup"      // GET ?q=&min=&stay=: an Answer
+	PathLookup      = "/v1/lookup"      // GET ?q=&min=: an Answer
 	PathLookups     = "/v1/lookups"     // POST ?min=, a query a line: an Answer with many proofs
 	PathHead        = "/v1/head"        // GET ?at=: a Head
 	PathConsistency = "/v1/consistency" // GET ?from=&to=: a Consistency

@@ -29,7 +29,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/trust"
 )
@@ -77,8 +76,6 @@ type Client struct {
 	recent  recentHeads
 	fetches singleflight.Group
 	checks  singleflight.Group
-	// arriving is the checkpoint that a call is waiting to have fetched, checked and stored, or nil.
-	arriving atomic.Pointer[checkpoint.Number]
 	// comparisons are the searches for a stand-in, by the URL of the replica that is late.
 	comparisons singleflight.Group
 	knocks      singleflight.Group          // by the replica's URL

@@ -88,15 +88,6 @@ func (c *Client) checkFresh(n checkpoint.Number, floor *Head) error {
 	return nil
 }
 
-// stay is the query argument that asks for an answer at floor itself, while a later checkpoint is
-// arriving. No call has been shown that one yet, and an answer from it would have to wait for the disk.
-func (c *Client) stay(floor *Head) string {
-	if n := c.arriving.Load(); n != nil && floor != nil && floor.Number.Less(*n) {
-		return "&stay=1"
-	}
-	return ""
-}
-
 // resolve returns the head that a reply from e names, if it is no older than
 // floor. Concurrent callers share one fetch for each replica, so that a slow
 // replica holds up only the calls that it answered.
@@ -119,11 +110,6 @@ func (c *Client) resolveWithin(ctx context.Context, e *endpoint, floor *Head, n 
 	fetch := c.fetches.DoChan(key, func() (any, error) {
 		ctx, cancel := c.background()
 		defer cancel()
-		if newest := c.Head(); newest != nil && newest.Number.Less(n) {
-			sought := new(n)
-			c.arriving.Store(sought)
-			defer c.arriving.CompareAndSwap(sought, nil)
-		}
 		// A fetch that is late may be lost, so later callers do not wait for it.
 		defer time.AfterFunc(readAttempt, func() { c.fetches.Forget(key) }).Stop()
 		return c.fetchHead(ctx, e, "at="+n.String())
@@ -134,7 +120,6 @@ func (c *Client) resolveWithin(ctx context.Context, e *endpoint, floor *Head, n 
 	}
 	select {
 	case <-moveOn:
-		c.arriving.Store(nil)
 		return nil, fmt.Errorf("fetching checkpoint %s: %w", n, os.ErrDeadlineExceeded)
 	case <-ctx.Done():
 		return nil, ctx.Err()

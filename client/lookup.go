@@ -77,7 +77,7 @@ func (c *Client) lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	short := (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Limit < state.DefaultLimit
 	return readShort(ctx, c, short, func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration) (*Answer, *Head, error) {
 		began := time.Now()
-		body, err := e.lookup(target+floor.floor()+c.stay(floor), short && !c.options.NoPipelining, deadline(ctx, patience))
+		body, err := e.lookup(target+floor.floor(), short && !c.options.NoPipelining, deadline(ctx, patience))
 		if err != nil {
 			return nil, nil, err
 		}

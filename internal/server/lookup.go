@@ -35,7 +35,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	v, err := s.viewForLookup(ctx)
+	v, err := s.atLeastMin(ctx)
 	if err != nil {
 		return err
 	}

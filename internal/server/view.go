@@ -40,13 +40,11 @@ func (v *Served) Receipt(query string, stateProof []byte) *receipt.Receipt {
 // just after the answer that names it, so a minute's worth is plenty.
 const keptHeads = 64
 
-// heads remembers recent heads, and keeps the states of only the last two alive.
+// heads remembers recent heads without keeping their states alive.
 type heads struct {
 	newest atomic.Pointer[Served]
-	// previous is the view before newest, if that closely follows it.
-	previous atomic.Pointer[Served]
-	mu       sync.Mutex
-	recent   []encodedHead
+	mu     sync.Mutex
+	recent []encodedHead
 }
 
 type encodedHead struct {
@@ -91,19 +89,8 @@ func (h *heads) add(view *View) (*Served, error) {
 		return nil, err
 	}
 	h.recent = append(h.recent[max(0, len(h.recent)+1-keptHeads):], encodedHead{v.Number, encoded})
-	previous := h.newest.Load()
-	if !v.closelyFollows(previous) {
-		previous = nil
-	}
-	h.previous.Store(previous)
 	h.newest.Store(v)
 	return v, nil
-}
-
-// closelyFollows reports whether an answer from old, which may be nil, would hide no more than the
-// last moment's changes: no fence, no recovery, and no more than one step of the witnesses' clocks.
-func (v *Served) closelyFollows(old *Served) bool {
-	return old != nil && old.Epoch == v.Epoch && old.Number.Less(v.Number) && v.Fence == nil && v.Cosigned.Sub(old.Cosigned) <= time.Second
 }
 
 // find returns the most freshly cosigned head with this number, or nil.
@@ -146,15 +133,4 @@ func (s *Server) atLeastMin(ctx *fasthttp.RequestCtx) (*Served, error) {
 		return nil, err
 	}
 	return s.await(func(n checkpoint.Number) bool { return !n.Less(floor) })
-}
-
-// viewForLookup is atLeastMin, but lets a client stay at "min" while it takes in the next checkpoint.
-func (s *Server) viewForLookup(ctx *fasthttp.RequestCtx) (*Served, error) {
-	v, err := s.atLeastMin(ctx)
-	if args := ctx.QueryArgs(); err == nil && string(args.Peek("stay")) == "1" {
-		if previous := s.heads.previous.Load(); previous != nil && string(args.Peek("min")) == previous.number {
-			return previous, nil
-		}
-	}
-	return v, err
 }
