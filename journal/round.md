@@ -118,6 +118,9 @@ Those timers now start only when something waits on them (54d5c5fc). The next ru
 So at 75 ms the p50 is better than 0.7.0's on such a host, and the p99 is still worse in two runs of three. At 200 ms the p99 is about 0.7.0's, for 70 ms more on each update.
 The first three or four seconds of a run set most of these p99s, in both releases. To settle it, the load needs a machine of its own.
 
+**Chosen: 200 ms, and no staying.** 200 ms keeps updates within 200 ms at p50 and 400 at p99, which 75 ms beats only at the lookups' cost. It also makes 5 seals a second and not 13, and every audit must check each.
+Staying (828093ec) showed no gain, so it was reverted. The row for 200 ms still had it. The failovers were timed at 75 ms, with rounds that take far longer than either pace.
+
 ## The stall at a chunk's end
 
 Some runs had updates of 600 to 1,200 ms, in both releases. A trace put the slow rounds just after a multiple of 65,536 entries. There every replica and mirror adds the chunk to its last segment,

@@ -40,7 +40,7 @@ const (
 // each round costs every busy client a check and a write to its disk. See journal/round.md.
 func RoundInterval(escrows bool) time.Duration {
 	if escrows {
-		return 75 * time.Millisecond
+		return 200 * time.Millisecond
 	}
 	// Such an epoch may have witnesses of 0.7.0. They keep and report their latest
 	// checkpoints by number, so more of them would shorten the time that those cover.
