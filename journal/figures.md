@@ -203,3 +203,52 @@ These use a registry recovered from `cadastre-drill generate`, and restarted wit
 The index takes 2.5 bytes a change, and about two minutes to build for 30 million. With 10,000 lookups a second at one replica, four
 callers who ask it for history without pause raise the lookups' p99 from under 4.1 ms to about 9 ms. Lookups from
 those callers' own address wait their [turn](../docs/api.md#limits), at a p99 of 250 ms. None of this was run on 600 million changes.
+
+## What the fixes up to 0.7.0 cost
+
+Each release ran three times, in turn, on an otherwise idle machine with 32 AMD EPYC cores. Each recovered the history that its own drill writes.
+0.7.0 was at 68b7f6e, at 11d82c3 under the ruling, and at d317735 for the peak. 0.4.0 is caa590d.
+
+```sh
+cadastre-drill generate --dir D --changes 100000000
+cadastre-drill bench recover --dir D
+cadastre-drill bench recover --dir D --audit-first
+cadastre-drill generate --dir K --changes 100000000 --attack stolen-keys
+cadastre-drill bench recover --dir K
+```
+
+| 100 million changes, with no ruling | 0.7.0 | 0.4.0 |
+|---|---|---|
+| `recover`, cold, in seconds | 11.3, 10.7, 10.5 | 11.2, 10.4, 9.8 |
+| From then to the first lookup | 0.66, 0.70, 0.67 | 0.51, 0.47, 0.46 |
+| The audit | 12.8, 12.5, 12.5 | 11.8, 11.4, 11.0 |
+| `recover` straight after it | 3.3, 3.4, 3.3 | 0.91, 0.94, 0.95 |
+| From then to the first lookup | 0.95, 0.87, 0.95 | 0.49, 0.44, 0.45 |
+| From its start until the report on documents is final | 12.4, 12.9, 12.9 | 1.3, 1.3, 1.3 |
+| Its peak memory, in GiB | 1.9, 1.9, 1.9 | 1.0, 0.9, 1.0 |
+
+A recovery that goes on from an audit hashes the whole log again, and then checks every document again. So the time for which writes stop grows with the log.
+
+| 100 million changes, under a ruling | 0.7.0 | 0.4.0 |
+|---|---|---|
+| `recover`, cold, in seconds | 15.5, 14.8, 13.8 | 10.5, 10.4, 9.3 |
+| From then to the first lookup | 0.70, 0.69, 0.67 | 0.47, 0.44, 0.46 |
+| Its peak memory, in GiB | 4.2, 4.2, 4.2 | 4.3, 4.2, 4.3 |
+| Read from disk, in GiB | 20.2, 20.2, 20.1 | 10.5, 10.4, 10.4 |
+
+Those times are of the attack's first recovery.
+
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on [4 million records](../docs/load.md), with 12 of 40 witnesses killed and no added delay.
+Every update was saved, and no lookup failed.
+
+| At the peak, in milliseconds | 0.7.0 | 0.4.0 |
+|---|---|---|
+| Updates' p50 | 315, 332, 305 | 315, 328, 313 |
+| Updates' p99 | 561, 602, 553 | 557, 569, 557 |
+| The slowest update | 598, 684, 578 | 623, 623, 610 |
+| Lookups' p50 | 2.4, 192, 0.9 | 0.9, 1.4, 0.8 |
+| Lookups' p99 | 79, 594, 22 | 17, 28, 19 |
+| The slowest lookup | 123, 639, 53 | 61, 69, 60 |
+
+Lookups' p99 was higher in each pair, and the second run of 0.7.0 reached only 146,000 lookups a second. The cause is not known. The load took up to a core more, and the replicas no more than before.
+The host was busy: over a whole run, with its recoveries, cores waited 34, 147 and 24 s for it, against 29, 70 and 121.
