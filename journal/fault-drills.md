@@ -555,3 +555,8 @@ Since 082ca6f such a round is left out again. Run 16 met that point among liars,
 
 **Teeth.** The checker caught each of 38 spoiled copies of the records of runs 5 and 15. In two runs that the table leaves out, every node was put back on an old disk after five changes were saved, which no
 design survives. Each time it reported five changes as lost, among 119 and 149 violations.
+
+**After the fixes to the holds and to lost rounds.** The three last runs were repeated at f842a75, at a load average of 28 to 89. They recorded 306,122 operations in the new kind, 273,538 in the old and across the change, and 10,821.
+Nothing was lost and no answer was wrong. One check failed: in the scene with one true mirror, no write was saved in its 4 s. That scene kills one mirror, and swaps another for a liar that cosigns anything and denies having a log.
+A round was in flight at the swap. By reading the code, the leader must then find where the liar's log ends before it feeds it again, as in 0.7.0, and cannot. With one mirror dead and one lying, no progress is promised.
+That cause was not reproduced, and the scene was left as it is.
