@@ -1,30 +1,36 @@
-// Package cli is the command line of cadastre: one file for each command.
+// Package cli is the command line of cadastre. The commands are in its folders, by who runs
+// them, with a file for each. They share input, output and flagset, and do not import each other.
 package cli
 
 import (
-	"meridian.example/cadastre/internal/command"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/incident"
+	"meridian.example/cadastre/internal/cli/member"
+	"meridian.example/cadastre/internal/cli/node"
+	"meridian.example/cadastre/internal/cli/operator"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/cli/reader"
+	"meridian.example/cadastre/internal/cli/setup"
+	"meridian.example/cadastre/internal/cli/trustee"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/trie"
-)
-
-var program = &command.Program{
-	Name:  "cadastre",
-	Short: "A registry of Internet numbers that can be rebuilt, with proof, after its keys are stolen",
-}
-
-var (
-	// register adds a command, from a file's init function.
-	register = program.Register
-	// output prints a command's result, as text or under --json as one object.
-	output = program.Print
 )
 
 // Main runs the command line and returns the exit status.
 func Main() int {
 	memory.Confine()
 	trie.OnStorageFailure(endForUnreadableState)
-	return program.Main()
+	for _, cmd := range slices.Concat(
+		setup.Commands(), node.Commands(), operator.Commands(), member.Commands(),
+		reader.Commands(), incident.Commands(), trustee.Commands(),
+	) {
+		output.Program.Register(func() *cobra.Command { return cmd })
+	}
+	return output.Program.Main()
 }
 
 func endForUnreadableState(err error) {

@@ -1,0 +1,131 @@
+package incident
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/monitor"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/workdir"
+)
+
+func auditCommand() *cobra.Command {
+	var f auditFlags
+	var follow, pastAlarms bool
+	cmd := &cobra.Command{
+		Use:   "audit --trust FILE --dir DIR [--source DIR_OR_URL]...",
+		Short: "Check every change in the log, without stopping anything", Args: cobra.NoArgs,
+		Long: `Check every change in the log, and show what a recovery would quarantine.
+
+An audit only reads, so it can run while the registry is live. It keeps its progress
+in DIR: a later audit, or a recovery with the same --dir and ruling, pays only for
+new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
+it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.
+It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.
+It is 6 if it found nothing, and left some seals unchecked, which --scan checks, or only tried a changed ruling.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if pastAlarms && !follow {
+				return errors.New("--past-alarms is for the monitor: add --follow")
+			}
+			start := time.Now()
+			a, _, err := f.auditor(cmd)
+			if err != nil {
+				return err
+			}
+			if follow {
+				lock, err := recovery.ClaimDir(a)
+				if err != nil {
+					return err
+				}
+				defer func() { _ = lock.Close() }()
+				watch := monitor.Follow
+				if pastAlarms {
+					watch = monitor.FollowPastAlarms
+				}
+				return printAlarm(cmd, watch(cmd.Context(), *a))
+			}
+			a.Purpose = audit.ForOperator
+			findings, err := auditInDir(cmd.Context(), a, a.Run)
+			if err != nil {
+				return err
+			}
+			return cmp.Or(printAudit(cmd, f.dir, findings, time.Since(start)), findings.Found(a.Chain), unfinished(findings))
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep checking new entries, and exit with status 4 at the first forgery, irregular change or wrong seal")
+	// --past-alarms keeps the log watched during an investigation. It is off so that a monitor which
+	// is restarted unattended does not fall silent about an alarm that nobody saw. See journal/follower.md.
+	cmd.Flags().BoolVar(&pastAlarms, "past-alarms", false, "with --follow, go on past the alarms already raised in this directory, and exit only at a new one")
+	cmd.MarkFlagsMutuallyExclusive("follow", "ruling")
+	cmd.MarkFlagsMutuallyExclusive("follow", "irregular")
+	cmd.MarkFlagsMutuallyExclusive("follow", "scan")
+	return cmd
+}
+
+// unfinished keeps an audit that has checks left from passing for clean. One false seal proves any lookup.
+func unfinished(f *findings.Findings) error {
+	count := f.UncheckedSeals()
+	if count == 0 && f.Trial {
+		return command.Unfinished("it found nothing wrong, but only tried the changed ruling: run it again to check that the sources still hold the older entries")
+	}
+	if count == 0 {
+		return nil
+	}
+	how := "run it again with --scan, or run the monitor"
+	if f.Seals.Stopped == findings.SealsTooLarge {
+		how = "run it with --scan on a machine with more memory"
+	}
+	return command.Unfinished(fmt.Sprintf("it found nothing wrong, but the seals of %d entries are unchecked: %s", count, how))
+}
+
+func writeFindings(w io.Writer, dir string, f *findings.Findings) {
+	f.WriteText(w)
+	if impact := explain.NewCase(f).Impact(); !impact.IsEmpty() {
+		const holdersShown = 6
+		fmt.Fprintln(w)
+		impact.WriteText(w, holdersShown)
+		fmt.Fprintf(w, "\nLeads:       what stolen keys signed validly stands until a ruling names it; look for it with %s\n", output.CommandLine("explain", "--dir", dir, allLeads))
+	}
+	fmt.Fprintf(w, "Report:      %s (as JSON: %s)\n", filepath.Join(dir, report.File), filepath.Join(dir, workdir.FindingsFile))
+}
+
+func printAlarm(cmd *cobra.Command, err error) error {
+	alarm, raised := errors.AsType[*findings.Alarm](err)
+	if !raised && cmd.Context().Err() == nil {
+		return err
+	}
+	printed := output.Print(cmd, map[string]any{"alarm": alarm}, func(io.Writer) {})
+	if raised {
+		return errors.Join(alarm, printed)
+	}
+	return printed // it was told to stop
+}
+
+func printAudit(cmd *cobra.Command, dir string, f *findings.Findings, took time.Duration) error {
+	path := filepath.Join(dir, workdir.FindingsFile)
+	err := output.Print(cmd, struct {
+		*findings.Summary
+		Findings string  `json:"findings"`
+		Seconds  float64 `json:"seconds"`
+	}{&f.Summary, path, took.Seconds()}, func(w io.Writer) {
+		writeFindings(w, dir, f)
+	})
+	// Undecided irregular changes are a finding, for which no evidence is lacking.
+	if f.Refusal != nil && f.Refusal.Cause != findings.UndecidedIrregular {
+		return errors.Join(fmt.Errorf("a recovery now would be %w", f.Refusal), err)
+	}
+	return err
+}

@@ -1,0 +1,24 @@
+package incident
+
+import (
+	"context"
+
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/report"
+)
+
+// auditInDir runs an audit with the directory claimed, and writes its report.
+func auditInDir(ctx context.Context, a *audit.Auditor, run func(context.Context) (*audit.Result, error)) (*findings.Findings, error) {
+	lock, err := recovery.ClaimDir(a)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = lock.Close() }()
+	result, err := run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return result.Findings, report.Write(a.Dir, result.Findings)
+}

@@ -1,0 +1,11 @@
+// Package incident has the commands that deal with an intrusion: audit, explain, rule, recover and notices.
+package incident
+
+import (
+	"github.com/spf13/cobra"
+)
+
+// Commands builds the top-level commands of this package.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{auditCommand(), explainCommand(), noticesCommand(), recoverCommand(), ruleCommand()}
+}

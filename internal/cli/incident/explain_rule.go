@@ -1,0 +1,170 @@
+package incident
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+func (f *explainFlags) voidEntry(cmd *cobra.Command, c explain.Case, index uint64) error {
+	act := &explain.Act{Index: index}
+	if skipped := c.Skipped(index); skipped != nil {
+		act.Class = skipped.Class
+		act.Partly = len(skipped.Skipped) > 0
+	}
+	return f.amend(cmd, c, func(take func(*explain.Act) error) (*explain.Acts, error) { return nil, take(act) })
+}
+
+// amend adds to the ruling, and audits again under it. The search sums up nothing if no key was asked about.
+func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearch) error {
+	ruling, err := f.openRuling(c)
+	if err != nil {
+		return err
+	}
+	drafter := c.NewDrafter(explain.Rule(f.rule), ruling)
+	acts, err := search(drafter.Add)
+	if err != nil {
+		return err
+	}
+	var key sig.PublicKey
+	if acts != nil {
+		key = acts.Key
+	}
+	did, err := drafter.Amend(key)
+	if err != nil {
+		return err
+	}
+	tried, err := f.tryRuling(cmd, c, ruling, drafter.Voids())
+	if err != nil {
+		return err
+	}
+	if tried.spared > 0 {
+		did = fmt.Sprintf("The ruling voids %d change(s) by name. %s", len(ruling.Void), tried.sparedInWords())
+	}
+	return output.Print(cmd, struct {
+		*explain.Acts
+		*triedRuling
+	}{acts, tried}, func(w io.Writer) {
+		printer := f.printer(tried.after, w)
+		if acts != nil {
+			printer.Acts(acts)
+		}
+		fmt.Fprintf(w, "\nWrote %s. %s\n\nIts effect:\n", f.ruling, did)
+		tried.writeEffect(printer)
+		fmt.Fprintln(w)
+		printer.Next("For what still stands with those who gained", allLeads)
+		tried.writeNext(w)
+	})
+}
+
+// openRuling reads the ruling that a command is to amend, which need not exist yet.
+func (f *explainFlags) openRuling(c explain.Case) (*ruling.Draft, error) {
+	if err := f.checkHasChain(c); err != nil {
+		return nil, err
+	}
+	draft, err := input.ReadText(f.ruling, input.MaxEvidence, ruling.ParseDraft)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return &draft, outfile.Check(f.ruling)
+}
+
+func (f *explainFlags) checkHasChain(c explain.Case) error {
+	if c.Chain() == nil {
+		return fmt.Errorf("the findings in %s are of an earlier release: run the audit again first", f.dir)
+	}
+	return nil
+}
+
+// A triedRuling is what an audit found under an amended ruling.
+type triedRuling struct {
+	Ruling          string            `json:"ruling"`
+	Effect          *explain.Impact   `json:"effect"`
+	StolenApprovals int               `json:"stolen_approvals"`
+	Refusal         *findings.Refusal `json:"refusal,omitempty"`
+
+	after  explain.Case
+	spared int
+}
+
+// tryRuling audits under a draft to which voids were just added. The file is written last, so that it never holds a ruling that the audit refuses.
+func (f *explainFlags) tryRuling(cmd *cobra.Command, c explain.Case, draft *ruling.Draft, voids []rules.Void) (*triedRuling, error) {
+	found, err := f.auditAgain(cmd, c, *draft)
+	if err != nil {
+		return nil, err
+	}
+	spared := explain.SpareCopies(draft, voids, c, explain.NewCase(found))
+	if spared > 0 {
+		if found, err = f.auditAgain(cmd, c, *draft); err != nil {
+			return nil, err
+		}
+	}
+	if r := found.Refusal; r != nil && r.Cause == findings.UnmatchedRuling {
+		return nil, r
+	}
+	file, err := json.MarshalIndent(draft, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	after := explain.NewCase(found)
+	return &triedRuling{f.ruling, after.Impact(), found.StolenApprovals, found.Refusal, after, spared}, outfile.Write(f.ruling, append(file, '\n'), 0o644)
+}
+
+func (t *triedRuling) sparedInWords() string {
+	return fmt.Sprintf("It leaves out %d that fall anyway, since a copy of each stands on other signatures.", t.spared)
+}
+
+func (t *triedRuling) writeEffect(p explain.Printer) {
+	t.Effect.WriteText(p.W, p.Most)
+	t.after.WriteRevived(p.W)
+	if t.StolenApprovals > 0 {
+		fmt.Fprintf(p.W, "LEFT STANDING: %s that a stolen key only approved. If one must fall, give its index to cadastre rule --void.\n",
+			explain.Plural(t.StolenApprovals, "change"))
+		p.Brief(t.after.LeftStanding())
+	}
+	if t.Refusal != nil {
+		fmt.Fprintf(p.W, "A recovery now would be %v\n", t.Refusal)
+	}
+}
+
+func (t *triedRuling) writeNext(w io.Writer) {
+	fmt.Fprintf(w, "Nothing is stopped or decided yet. Once the trustees agree with it, give cadastre recover --ruling %s\n", output.QuoteWord(t.Ruling))
+}
+
+// auditAgain repeats the audit of c under a draft ruling, on the same evidence and any new sources.
+func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling ruling.Draft) (*findings.Findings, error) {
+	a, err := audit.Again(c.Findings, ruling, f.sources...)
+	if err != nil {
+		return nil, err
+	}
+	a.Dir = f.dir
+	a.Client, a.Log = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr())
+	// A certificate that has moved changes no verdict: an audit that needs it is refused, and says so.
+	certificates := slices.DeleteFunc(slices.Clone(c.Inputs.Certificates), func(path string) bool {
+		_, err := os.Stat(path)
+		return err != nil
+	})
+	if err := flagset.Certificates(certificates).Read(&a.Sources); err != nil {
+		return nil, err
+	}
+	return auditInDir(cmd.Context(), a, a.Run)
+}

@@ -1,0 +1,177 @@
+package incident
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/trust"
+)
+
+// inboxDir, in a recovery's directory, takes the copies that trustees have signed.
+const inboxDir = "signed"
+
+// needsThisRelease is said since a recovery names the newest rules, and cannot ask the replicas first.
+const needsThisRelease = "The replicas need this release or a later one."
+
+// A guide tells people where a recovery stands, and what comes next.
+type guide struct {
+	Done  string `json:"done"`
+	Steps []step `json:"next"`
+}
+
+// A step is something that somebody must do.
+type step struct {
+	Who      string   `json:"who"`
+	What     string   `json:"what"`
+	Commands []string `json:"commands,omitempty"`
+}
+
+func (g *guide) add(who, what string, commands ...string) {
+	g.Steps = append(g.Steps, step{who, what, commands})
+}
+
+func (g *guide) write(w io.Writer) {
+	fmt.Fprintf(w, "\n%s\n", g.Done)
+	for i, s := range g.Steps {
+		fmt.Fprintf(w, "\n%d. %s: %s\n", i+1, s.Who, s.What)
+		for _, command := range s.Commands {
+			fmt.Fprintf(w, "\n     %s\n", command)
+		}
+	}
+}
+
+// A guidedWait leaves the next commands to the guide. A Waiting's own words would
+// have the trustees sign a record without recomputing it.
+type guidedWait struct{ *ceremony.Waiting }
+
+func (w guidedWait) Error() string {
+	return fmt.Sprintf("waiting for the trustees: %s has %d of the %d signatures that it needs, so follow the steps listed", w.File, w.Have, w.Need)
+}
+
+func (w guidedWait) Unwrap() error { return w.Waiting }
+
+// waitingGuide is for the two stops at which the trustees sign. order may be nil.
+func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order *client.Change) (*guide, error) {
+	g := new(guide)
+	name := filepath.Base(w.File)
+	inbox := filepath.Join(f.dir, inboxDir)
+	words := []string{"trustee", "sign", name, "--trust", "trust", "--key", "mine.key"}
+	does := "signs it"
+	var closed uint64
+	switch s := w.Statement().(type) {
+	case *trust.Fence:
+		closed = s.Epoch
+		g.Done = fmt.Sprintf("The order to fence epoch %d is drafted. Nothing is stopped yet: writes stop once it is signed and sent.", closed)
+	case *trust.Record:
+		closed = s.Epoch - 1
+		words[1] = "check"
+		does = "recomputes it from the log and signs it"
+		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
+		if len(s.Abandoned) > 0 || f.cutAt != nil && *f.cutAt == s.Head {
+			words = append(words, "--cut-at", settle.CutName(s.Head))
+			g.Done += "\nIt CUTS the log, and may lose saved updates. Each trustee types the cut that they all chose."
+		}
+		if order != nil {
+			words = append(words, "--member-keys")
+		}
+	}
+	g.Done += fmt.Sprintf("\nIt has %d of the %d signatures that it needs. Its digest is %s", w.Have, w.Need, w.Statement().Digest())
+	send := fmt.Sprintf("send %s to a trustee, or a copy to each.", w.File)
+	if closed > 1 && words[1] == "sign" {
+		send += fmt.Sprintf(" One whose trust file ends before epoch %d needs %s too.", closed, w.Trust)
+	}
+	if words[1] == "check" {
+		send += " A check that is waiting needs only that file."
+	}
+	g.add("You", send)
+	if words[1] == "sign" && !f.fenceAnyway {
+		ready := []string{"trustee", "check", recovery.RecordFile, "--wait", "--trust", "trust", "--dir", "mine", "--key", "mine.key"}
+		if f.ruling != "" {
+			ready = append(ready, "--ruling", filepath.Base(f.ruling))
+		}
+		g.Done += "\nWrites stop only briefly if each trustee signs once `" + output.CommandLine(ready...) + "` says that it is ready."
+	}
+	g.add(fmt.Sprintf("%d of the trustees (%s)", w.Need-w.Have, strings.Join(w.Unsigned(), ", ")),
+		fmt.Sprintf("each %s, with their own trust file and key, and passes it on or sends it back.", does), output.CommandLine(words...))
+	if f.wait {
+		g.add("You", fmt.Sprintf("put what comes back in %s, under any name. This command is waiting, and goes on by itself.", inbox))
+	} else {
+		g.add("You", fmt.Sprintf("put what comes back in %s, under any name, and run:", inbox), output.SameCommand(cmd, "signed"))
+	}
+	record, drafted := w.Statement().(*trust.Record)
+	if !drafted {
+		return g, nil
+	}
+	// The seed appears before the command ends, so these are needed beforehand.
+	starts, err := f.replicaCommands(record, moved)
+	if len(starts) > 0 {
+		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start". `+needsThisRelease, starts...)
+	}
+	return g, err
+}
+
+func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *findings.Refusal) *guide {
+	g := &guide{Done: "The recovery is refused, and no epoch was opened. Nothing is fenced, and writes go on."}
+	order, _ := durable.Load(filepath.Join(f.dir, recovery.FenceFile), trust.ParseFence)
+	fenced, _ := durable.Load(filepath.Join(f.dir, recovery.TrustFile), trust.Parse)
+	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
+		g.Done = "The recovery is refused, and no epoch is open yet. The fence is signed, so take writes to be stopped."
+	}
+	if r.Cause == findings.UndecidedIrregular && f.irregular == "" {
+		again := output.SameCommand(cmd, "signed")
+		g.add("The trustees", "read the irregular changes in the report, and decide whether they fall or stand.")
+		g.add("You", "run one of:", again+" --irregular void", again+" --irregular keep")
+		return g
+	}
+	g.add("You", r.WayOn)
+	g.add("You", "then run this again, with any flag that the step above calls for:", output.SameCommand(cmd, "signed"))
+	return g
+}
+
+// finalGuide lists the last steps. order may be nil.
+func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*guide, error) {
+	record := o.Record
+	trustFile := filepath.Join(f.dir, recovery.PublicTrustFile)
+	g := &guide{Done: fmt.Sprintf("Epoch %d is open, with state root %s. Its certificate has been verified.", record.Epoch, record.StateRoot)}
+	if o.Earlier {
+		g.Done = fmt.Sprintf("The recovery in %s had already opened epoch %d, and nothing was done now. Another recovery needs a new --log-key, or a new directory for --new-keys.", f.dir, record.Epoch)
+	}
+	seed := filepath.Join(f.dir, workdir.SeedDir)
+	starts, err := f.replicaCommands(record, o.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	g.add("Operations", fmt.Sprintf("take the old replicas off the network. Start fresh ones on clean machines, with the log key %s and --seed %s. %s Writes resume then.", f.logKey, seed, needsThisRelease), starts...)
+	for _, address := range o.Undelivered {
+		g.add("Operations", fmt.Sprintf("The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.", address))
+	}
+	if order != nil {
+		path := filepath.Join(f.dir, orderFile)
+		if lacks := record.Config.TrusteeQuorum - ceremony.OrderSigners(record, order); lacks > 0 {
+			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", output.CommandLine("change", "sign", path, "--key", "mine.key"))
+		}
+		g.add("You", "give the members their new keys, once the replicas serve.", output.CommandLine("change", "submit", path, "--trust", trustFile))
+	}
+	publish := filepath.Join(f.dir, recovery.CertificateFile)
+	if !o.Verified.Listed {
+		publish += " with " + publish + certificate.VerdictsSuffix
+	}
+	g.add("You", fmt.Sprintf("publish %s, and %s as the trust file for newcomers.", publish, trustFile))
+	g.add("You", "write the notices, and send each holder its own. The report's first page tells victims from those who gained.",
+		output.CommandLine("notices", "--dir", f.dir, "--out", filepath.Join(f.dir, fmt.Sprint("notices-", record.Epoch))))
+	g.add("You", "start the monitor again.", output.CommandLine("audit", "--follow", "--trust", trustFile, "--dir", f.dir))
+	return g, nil
+}

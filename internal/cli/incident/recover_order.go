@@ -1,0 +1,134 @@
+package incident
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/recheck"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// orderFile, in a recovery's directory, is the order that gives members new keys.
+const orderFile = "member-keys.change"
+
+func parseMemberKey(pair string) (ceremony.MemberKey, error) {
+	holder, text, ok := strings.Cut(pair, "=")
+	if !ok {
+		return ceremony.MemberKey{}, fmt.Errorf("--member-key: %.100q is not HOLDER=KEY", pair)
+	}
+	key, err := sig.ParsePublicKey(text)
+	if err == nil {
+		err = key.CheckUsable()
+	}
+	if err != nil {
+		return ceremony.MemberKey{}, fmt.Errorf("--member-key %.80q: %w", holder, err)
+	}
+	return ceremony.MemberKey{Holder: holder, Key: key}, nil
+}
+
+// gatherOrder drafts the order on members' keys, adds the signatures that have come
+// with the record's, and saves it. If the record is in a file awaiting signatures, the order
+// goes in that file too. The result is nil if there is no order. recovered, the record's state, may be nil.
+func (f *recoverFlags) gatherOrder(record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
+	path := filepath.Join(f.dir, orderFile)
+	order, err := durable.Load(path, client.ParseChange)
+	if err != nil {
+		return nil, err
+	}
+	if order != nil && order.Context != record.Context() {
+		order = nil // it is of another recovery, or of a draft with another log key
+	}
+	if order == nil && len(f.members) == 0 {
+		return nil, nil
+	}
+	// The order that travels with the record has its proofs, and needs no state.
+	if enclosed := ceremony.Enclosed(record); recovered == nil && (order == nil || enclosed == nil || enclosed.ID() != order.ID() || !givesKeys(order, f.members)) {
+		if recovered, err = recoveredState(f.dir, record); err != nil {
+			return nil, err
+		}
+	}
+	if len(f.members) > 0 && recovered != nil {
+		drafted, err := ceremony.DraftOrder(record, recovered, f.members)
+		if err != nil {
+			return nil, err
+		}
+		if order == nil || order.ID() != drafted.ID() {
+			order = drafted
+		}
+	}
+	if len(f.members) > 0 {
+		for _, trustee := range from.AtHand {
+			if err := trustee.Key.Use(order.Sign); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// A trustee may have signed the directory's own file.
+	for _, s := range slices.Concat([]trust.Statement{record}, from.Copies, from.Returned) {
+		if signed := ceremony.Enclosed(s); signed != nil && signed.ID() == order.ID() {
+			ceremony.KeepTrustees(record, signed)
+			err = errors.Join(err, order.Merge(signed))
+		}
+	}
+	ceremony.KeepTrustees(record, order)
+	if err := errors.Join(err, durable.WriteFile(path, order.Marshal(), 0o644)); err != nil || awaiting == "" {
+		return order, err
+	}
+	if err := ceremony.Enclose(record, order, recovered); err != nil {
+		return nil, err
+	}
+	return order, durable.WriteFile(awaiting, trust.MarshalDraft(record), 0o644)
+}
+
+// givesKeys reports whether an order is the one that these keys, if any, ask for.
+func givesKeys(order *client.Change, members []ceremony.MemberKey) bool {
+	op, ok := order.Op.(*entry.BindKeys)
+	if !ok || len(members) == 0 {
+		return ok
+	}
+	handles := map[entry.HolderID]string{}
+	var given []entry.Binding
+	for _, b := range op.Bindings {
+		if !b.Replaces() {
+			given = append(given, b)
+		} else if n := len(handles); n < len(order.Handles) {
+			handles[b.Holder] = order.Handles[n]
+		}
+	}
+	return slices.EqualFunc(given, members, func(b entry.Binding, m ceremony.MemberKey) bool {
+		return b.Key == m.Key && (m.Holder == handles[b.Holder] || m.Holder == b.Holder.String())
+	})
+}
+
+// recoveredState reads the state with the record's root from a recovery's directory.
+func recoveredState(dir string, record *trust.Record) (*state.State, error) {
+	// The findings may be the monitor's by now.
+	if s, err := explain.SeedState(dir, record.Head, record.QuarantineRoot); err == nil && s.Root() == record.StateRoot {
+		return s, nil
+	}
+	c, err := explain.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	s, err := c.State(dir)
+	if err != nil {
+		return nil, err
+	}
+	if s.Root() != record.StateRoot {
+		s = recheck.Recovered(s, record)
+	}
+	if s.Root() != record.StateRoot {
+		return nil, fmt.Errorf("an audit has replaced the record's state in %s: run cadastre trustee check on the record with that --dir, and then this again", dir)
+	}
+	return s, nil
+}

@@ -1,0 +1,154 @@
+package incident
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
+)
+
+// A stop is how far a recovery came. Its guide is nil after an ordinary failure.
+type stop struct {
+	*recovery.Outcome
+	guide *guide
+	err   error
+}
+
+// advance runs the recovery, and gives it the signatures that come back.
+func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) stop {
+	signatures, given := options.Signatures, options.Signatures.Copies
+	returned := inbox{dir: filepath.Join(f.dir, inboxDir), log: options.Log, told: map[string]bool{}}
+	signatures.Returned = ceremony.ReadInbox(returned.dir)
+	options.Signatures = signatures
+	var reached stop
+	draft := watchRuling(f.ruling, options.Ruling, options.Log)
+	options.Await = func(o *recovery.Outcome, waiting *ceremony.Waiting, meanwhile func()) *ceremony.Signatures {
+		if reached = f.stopAt(cmd, signatures, o, waiting); reached.guide == nil {
+			return nil
+		}
+		if err := durable.MkdirAll(returned.dir, 0o755); err != nil {
+			reached = stop{err: err}
+			return nil
+		}
+		copies := returned.read(waiting)
+		if copies == nil && f.wait {
+			reached.write(cmd.ErrOrStderr(), f.dir)
+			reached.guide = nil // it says that this command goes on by itself
+			copies = returned.await(cmd.Context(), waiting, meanwhile, func() bool { return draft.hasChanged() || o.Superseded })
+		}
+		if copies == nil {
+			return nil
+		}
+		signatures.Copies, signatures.Returned = slices.Concat(given, copies), ceremony.ReadInbox(returned.dir)
+		return &signatures
+	}
+	outcome, err := recovery.Run(cmd.Context(), options)
+	for draft.next != nil || outcome.Superseded {
+		if draft.next != nil {
+			options.Log.Printf("%s has changed, so starting again under it", f.ruling)
+			options.Ruling, draft.next = draft.next, nil
+		} else {
+			options.Log.Printf("a later epoch has opened, so starting again with a new fence")
+		}
+		options.Signatures.Returned = ceremony.ReadInbox(returned.dir)
+		outcome, err = recovery.Run(cmd.Context(), options)
+	}
+	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits {
+		if besides := strings.TrimSpace(strings.Replace(err.Error(), waiting.Error(), "", 1)); besides != "" {
+			options.Log.Printf("WARNING: %s", besides)
+		}
+		return reached
+	}
+	return f.stopAt(cmd, signatures, outcome, err)
+}
+
+// An inbox is the directory to which trustees' signed copies come back.
+type inbox struct {
+	dir  string
+	log  *progress.Log
+	told map[string]bool
+}
+
+// read returns the copies that help, or nil. It says once what is wrong with each of the others.
+func (in inbox) read(waiting *ceremony.Waiting) []trust.Statement {
+	copies, useless := waiting.Returned(in.dir)
+	for _, why := range useless {
+		if !in.told[why] {
+			in.log.Printf("%s", why)
+		}
+		in.told[why] = true
+	}
+	return copies
+}
+
+// inboxPoll is how often --wait looks for signed copies.
+const inboxPoll = 200 * time.Millisecond
+
+// await is read until there are such copies. It returns nil if ctx ends, or what they would sign is outdated.
+func (in inbox) await(ctx context.Context, waiting *ceremony.Waiting, meanwhile func(), outdated func() bool) (copies []trust.Statement) {
+	for copies == nil && ctx.Err() == nil {
+		meanwhile()
+		if !sleep.For(ctx, inboxPoll) || outdated() {
+			return nil
+		}
+		copies = in.read(waiting)
+	}
+	return copies
+}
+
+// stopAt brings the order on members' keys up to date, and says what comes next.
+func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures, outcome *recovery.Outcome, failure error) stop {
+	waiting, waits := errors.AsType[*ceremony.Waiting](failure)
+	if refusal, refused := errors.AsType[*findings.Refusal](failure); refused {
+		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
+	}
+	if failure != nil && !waits {
+		return stop{err: failure}
+	}
+	record, awaiting := outcome.Record, ""
+	if waits {
+		record, _ = waiting.Statement().(*trust.Record)
+		awaiting = waiting.File
+	}
+	var order *client.Change
+	var err error
+	if record != nil {
+		order, err = f.gatherOrder(record, outcome.Recovered, signatures, awaiting)
+	}
+	switch {
+	case err != nil && waits:
+		return stop{err: fmt.Errorf("the record is drafted, but not the order on members' keys. Run again once this is put right: %w", err)}
+	case err != nil:
+		return stop{err: fmt.Errorf("epoch %d is open, but the order on members' keys is not drafted. Run again once this is put right: %w", record.Epoch, err)}
+	case waits:
+		guide, err := f.waitingGuide(cmd, waiting, outcome.Addresses, order)
+		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting})}
+	}
+	guide, err := f.finalGuide(outcome, order)
+	return stop{outcome, guide, err}
+}
+
+func (s stop) write(w io.Writer, dir string) {
+	if s.Findings != nil {
+		writeFindings(w, dir, s.Findings)
+	}
+	if s.guide != nil {
+		s.guide.write(w)
+	}
+}

@@ -1,0 +1,211 @@
+package incident
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/disputes"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/leads"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+type ruleFlags struct {
+	explainFlags
+	accept, stolen, except, void []string
+}
+
+func ruleCommand() *cobra.Command {
+	var f ruleFlags
+	cmd := &cobra.Command{
+		Use:   "rule --dir DIR --ruling FILE [DISPUTE | DIRECTORY]...",
+		Short: "Draft a ruling from members' disputes, keys and entries, and try it",
+		Long: `Add members' disputes, and any keys and entries, to a ruling's file, and audit once under it.
+
+Each dispute is checked against the log. One that is contested, or asks for more than
+its signers could, is held back. The command shows what the step changed, and what
+still stands with those who gained. Nothing is stopped or decided.
+
+--stolen, --except and --void repeat, take lists with commas, and read @FILE.
+The exit status is 6 if a dispute was held back or refused.`,
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "", "the audit's `directory`")
+	flags.StringVar(&f.ruling, "ruling", "", "the ruling's `file`, which is made or added to")
+	flags.StringArrayVar(&f.accept, "accept", nil, "take the dispute in this `file` even if it would be held back (repeatable)")
+	flags.StringArrayVar(&f.stolen, "stolen", nil, "`KEY@INDEX`: the key is stolen from that entry on")
+	flags.StringArrayVar(&f.except, "except", nil, "`KEY@INDEX`: that change is genuine, although the key is stolen")
+	flags.StringArrayVar(&f.void, "void", nil, "undo the change at this `index`, and leave its keys good")
+	flags.StringVar(&f.questions, "questions", "", "write what is left to ask each holder to this `file`, one a line")
+	flags.StringArrayVar(&f.sources, "source", nil, "another copy of the log, if the audit's have moved (repeatable)")
+	flags.BoolVar(&f.all, "all", false, "do not shorten long lists")
+	command.Require(cmd, "dir", "ruling")
+	cmd.PreRunE = flagset.RefuseEmpty
+	return cmd
+}
+
+// A rulingStep is the result of one run.
+type rulingStep struct {
+	*triedRuling
+	QuarantineRoot entry.Hash          `json:"quarantine_root"`
+	Step           *explain.Step       `json:"step"`
+	Disputes       disputes.Statements `json:"disputes,omitempty"`
+	Leads          *leads.Leads        `json:"leads"`
+}
+
+func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
+	if len(paths)+len(f.accept)+len(f.stolen)+len(f.except)+len(f.void) == 0 {
+		return errors.New("give disputes, or --stolen, --except or --void; cadastre explain leads: says whom to ask")
+	}
+	files, err := readDisputes(paths, f.accept)
+	if err := errors.Join(err, outfile.Check(f.questions)); err != nil {
+		return err
+	}
+	before, draft, err := f.open(cmd)
+	if err != nil {
+		return err
+	}
+	var step rulingStep
+	if step.Disputes, err = disputes.Weigh(cmd.Context(), before.Case, before.state, before.log, draft, files); err != nil {
+		return err
+	}
+	voids, err := f.amend(cmd, before, draft, step.Disputes.With(disputes.Taken))
+	if err != nil {
+		return err
+	}
+	if step.triedRuling, err = f.tryRuling(cmd, before.Case, draft, voids); err != nil {
+		return err
+	}
+	if !step.after.Replayed {
+		return step.Refusal
+	}
+	step.QuarantineRoot, step.Step = step.after.QuarantineRoot, explain.StepBetween(before.Case, step.after)
+	if step.Leads, err = f.followLeads(cmd, &step); err != nil {
+		return fmt.Errorf("%s is written, but its leads could not be followed: %w", f.ruling, err)
+	}
+	if err := output.Print(cmd, step, func(w io.Writer) { f.writeStep(w, &step) }); err != nil {
+		return err
+	}
+	if left := len(step.Disputes.With(disputes.Held, disputes.Refused)); left > 0 {
+		return command.Unfinished("the ruling leaves out " + explain.Plural(left, "dispute") + ", held back or refused")
+	}
+	return nil
+}
+
+// open returns the ruling so far, and the case under it. The last audit may have tried another
+// ruling, such as one that was thrown away for a false dispute, and that must not bear on this one.
+func (f *ruleFlags) open(cmd *cobra.Command) (in inquiry, draft *ruling.Draft, err error) {
+	c, err := explain.Open(f.dir)
+	if err != nil {
+		return in, nil, err
+	}
+	if draft, err = f.openRuling(c); err != nil {
+		return in, nil, err
+	}
+	if !draft.NamesTheSame(c.Ruling) {
+		found, err := f.auditAgain(cmd, c, *draft)
+		if err != nil {
+			return in, nil, err
+		}
+		if !found.Replayed {
+			return in, nil, found.Refusal
+		}
+		c = explain.NewCase(found)
+	}
+	in, err = f.inquire(cmd, c)
+	return in, draft, err
+}
+
+// amend adds the statements and then the flags, so that the trustees have the last word. It returns the voids of both.
+func (f *ruleFlags) amend(cmd *cobra.Command, in inquiry, draft *ruling.Draft, taken disputes.Statements) (voids []rules.Void, err error) {
+	findKey := in.KeyFinder(in.state)
+	named := func(name string) (sig.PublicKey, error) { return findKey(strings.TrimPrefix(name, explain.KeyPrefix)) }
+	stolen, badStolen := input.ReadKeysAt("stolen", f.stolen, named)
+	excepted, badExcept := input.ReadKeysAt("except", f.except, named)
+	voids, badVoid := f.voids(cmd, in)
+	if err := errors.Join(badStolen, badExcept, badVoid); err != nil {
+		return nil, err
+	}
+	for _, st := range taken {
+		draft.Merge(st.Ruling, in.Ruling)
+		voids = append(voids, st.Ruling.Void...)
+	}
+	for _, theft := range stolen {
+		draft.SetStolen(theft.Key, theft.Index)
+	}
+	for _, exception := range excepted {
+		theft := draft.TheftOf(exception.Key)
+		if theft == nil {
+			return nil, fmt.Errorf("--except: the ruling does not have %s as stolen", exception.Key)
+		}
+		theft.AddExceptions(exception.Index)
+	}
+	draft.AddVoids(voids...)
+	return voids, nil
+}
+
+func (f *ruleFlags) voids(cmd *cobra.Command, in inquiry) ([]rules.Void, error) {
+	indexes, err := input.ReadIndexes(f.void)
+	if err != nil {
+		return nil, fmt.Errorf("--void: %w", err)
+	}
+	logged, err := in.ChangesAt(cmd.Context(), in.log, indexes)
+	if err != nil {
+		return nil, err
+	}
+	var voids []rules.Void
+	for _, index := range indexes {
+		if logged[index] == nil {
+			return nil, fmt.Errorf("--void: the audited log has no change at entry %d", index)
+		}
+		voids = append(voids, rules.Void{Index: index, ID: logged[index].ID()})
+	}
+	return voids, nil
+}
+
+func (f *ruleFlags) followLeads(cmd *cobra.Command, step *rulingStep) (*leads.Leads, error) {
+	in, err := f.inquire(cmd, step.after)
+	if err != nil {
+		return nil, err
+	}
+	found, err := leads.Follow(cmd.Context(), in.Case, in.state, in.log, leads.Options{Confirmed: step.Disputes.Confirmed()})
+	if err != nil {
+		return nil, err
+	}
+	return found, f.writeQuestions(found)
+}
+
+func (f *ruleFlags) writeStep(w io.Writer, step *rulingStep) {
+	fmt.Fprintf(w, "Wrote %s, with %s and %s voided by name.\n", output.Printable(f.ruling),
+		explain.Plural(len(step.after.Ruling.Stolen), "stolen key"), explain.Plural(len(step.after.Ruling.Void), "change"))
+	if step.spared > 0 {
+		fmt.Fprintln(w, step.sparedInWords())
+	}
+	if len(step.Disputes) > 0 {
+		fmt.Fprintln(w, step.Disputes.Sentence())
+	}
+	fmt.Fprintln(w, step.Step)
+	printer := f.printer(step.after, w)
+	printer.Most = f.most(6)
+	step.Leads.WriteSummary(w)
+	step.Disputes.WriteText(w, printer.Most)
+	fmt.Fprintln(w, "\nThe whole ruling's effect:")
+	step.writeEffect(printer)
+	step.Leads.WriteLists(w, printer.Most)
+	fmt.Fprintln(w)
+	f.writeWhomToAsk(w, step.Leads)
+	step.writeNext(w)
+}

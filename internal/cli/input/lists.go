@@ -1,0 +1,79 @@
+package input
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"meridian.example/cadastre/sig"
+)
+
+// maxListBytes is room for a million indexes.
+const maxListBytes = 16 << 20
+
+// ReadList returns the words in a flag's values, between commas and blanks. @FILE stands for those in a file.
+func ReadList(values []string) (words []string, err error) {
+	for _, value := range values {
+		if path, isFile := strings.CutPrefix(value, "@"); isFile {
+			if value, err = ReadText(path, maxListBytes, asText); err != nil {
+				return nil, err
+			}
+		}
+		words = append(words, strings.FieldsFunc(value, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })...)
+	}
+	return words, nil
+}
+
+func asText(file []byte) (string, error) {
+	if !utf8.Valid(file) {
+		return "", errors.New("not UTF-8")
+	}
+	return strings.TrimPrefix(string(file), "\ufeff"), nil
+}
+
+// ReadIndexes reads a list of entries' indexes.
+func ReadIndexes(values []string) ([]uint64, error) {
+	words, err := ReadList(values)
+	if err != nil {
+		return nil, err
+	}
+	return Each(words, parseIndex)
+}
+
+func parseIndex(word string) (uint64, error) {
+	index, err := strconv.ParseUint(word, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%.40q is not the index of an entry", word)
+	}
+	return index, nil
+}
+
+// A keyAt is a key and an entry.
+type keyAt struct {
+	Key   sig.PublicKey
+	Index uint64
+}
+
+// ReadKeysAt reads a flag's list of KEY@INDEX.
+func ReadKeysAt(flag string, values []string, findKey func(string) (sig.PublicKey, error)) (list []keyAt, err error) {
+	words, err := ReadList(values)
+	if err == nil {
+		list, err = Each(words, func(word string) (item keyAt, err error) {
+			at := strings.LastIndexByte(word, '@')
+			if at < 0 {
+				return item, fmt.Errorf("%.80q lacks its entry: write KEY@INDEX", word)
+			}
+			if item.Index, err = parseIndex(word[at+1:]); err == nil {
+				item.Key, err = findKey(word[:at])
+			}
+			return item, err
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	}
+	return list, nil
+}

@@ -1,0 +1,311 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+func changeGroup() *cobra.Command {
+	return command.Group("change", "Show, sign, submit, withdraw or bundle changes drafted with --out",
+		changeShowCommand(), changeSignCommand(), changeSubmitCommand(), changeWithdrawCommand(), changeBundleCommand())
+}
+
+func changeShowCommand() *cobra.Command {
+	var flags flagset.Client
+	var extract string
+	cmd := &cobra.Command{
+		Use:   "show FILE [COPY]...",
+		Short: "Say what a change does, and who has signed it",
+		Long:  "Say what a change does, and who has signed it. With a trust file, the registry is asked who the parties and signers are.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := readDraft(args...)
+			if err != nil {
+				return err
+			}
+			reviews := d.Reviews(nil)
+			if flags.Trust != "" {
+				c, err := flags.Open(cmd)
+				if err != nil {
+					return err
+				}
+				err = eachAtOnce(cmd, d.Bundle, func(i int, change *client.Change) (err error) {
+					reviews[i], err = c.Review(cmd.Context(), change)
+					return err
+				})
+				if err != nil {
+					return fmt.Errorf("%w\nTo read the change offline, add --trust=", err)
+				}
+			}
+			if err := extractDocuments(d.Bundle, extract); err != nil {
+				return err
+			}
+			var result any = reviews[0]
+			if d.isBundle {
+				result = map[string]any{"changes": reviews}
+			}
+			return output.Print(cmd, result, func(w io.Writer) { d.print(w, reviews) })
+		},
+	}
+	flags.Add(cmd)
+	cmd.Flags().StringVar(&extract, "extract", "", "write the change's documents to this `directory`, named by hash")
+	return cmd
+}
+
+func extractDocuments(b client.Bundle, dir string) error {
+	if dir == "" {
+		return nil
+	}
+	err := os.MkdirAll(dir, 0o700)
+	for _, d := range b.Documents() {
+		err = errors.Join(err, outfile.Write(filepath.Join(dir, d.Hash().Short()), d.Content(), 0o600))
+	}
+	return err
+}
+
+func (d draftFile) signWith(keyFiles []string) error {
+	keys, err := input.ReadSigningKeys(keyFiles)
+	err = errors.Join(err, sig.UseEach(keys, d.Sign))
+	for _, change := range d.Bundle {
+		err = cmp.Or(err, change.Check())
+	}
+	return err
+}
+
+func changeSignCommand() *cobra.Command {
+	var flags flagset.Client
+	var keyFiles []string
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "sign FILE [COPY]... --key FILE",
+		Short: "Add a signature to a change, offline",
+		Long: "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing. " +
+			"With a trust file, a trustee's key signs only a change whose stamp the log is proven to have reached.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := readDraft(args...)
+			if err != nil {
+				return err
+			}
+			if err := rules.CheckNewKeys(d.Bundle[0].Op); err != nil { // reading a bundle has checked the rest
+				return err
+			}
+			var chain *trust.Chain
+			if flags.Trust != "" {
+				if chain, err = input.ReadTrust(flags.Trust); err != nil {
+					return err
+				}
+			}
+			d.print(cmd.ErrOrStderr(), d.Reviews(chain))
+			if err := checkOrderStamp(cmd, &flags, d.Newest(), keyFiles); err != nil {
+				return err
+			}
+			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
+				if err := input.AskToSign(cmd, "yes"); err != nil {
+					return err
+				}
+			}
+			if err := d.signWith(keyFiles); err != nil {
+				return err
+			}
+			return d.save(cmd, args[0])
+		},
+	}
+	flags.Add(cmd)
+	flagset.AddKey(cmd, &keyFiles)
+	// --yes is off so that a person at a terminal reads what is signed.
+	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
+	command.Require(cmd, "key")
+	return cmd
+}
+
+// checkOrderStamp keeps a trustee from signing a post-dated order, which no later order
+// could outrank. Only the trust file tells who is a trustee, and which checkpoints are true.
+func checkOrderStamp(cmd *cobra.Command, flags *flagset.Client, change *client.Change, keyFiles []string) error {
+	if flags.Trust == "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked without --trust. A trustee must not sign one that the log has yet to reach.")
+		return nil
+	}
+	chain, err := input.ReadTrust(flags.Trust)
+	if err != nil {
+		return err
+	}
+	keys, err := input.ReadSigningKeys(keyFiles)
+	isTrustee := func(key *sig.PrivateKey) bool { return signers.Trustees(&chain.Current().Config, key.Public()) > 0 }
+	if err != nil || !slices.ContainsFunc(keys, isTrustee) {
+		return err
+	}
+	c, err := flags.Open(cmd)
+	if err != nil {
+		return err
+	}
+	err = c.CheckStamp(cmd.Context(), change)
+	known := slices.ContainsFunc(c.Chain().Epochs(), func(e *trust.Epoch) bool { return e.Context == change.Context })
+	if !known && !errors.Is(err, client.ErrPostdated) { // a recovery's order on members' keys is signed before its epoch opens
+		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, since the change is for an epoch that the trust file lacks. Unless a recovery is under way, get a current trust file first.")
+		return nil
+	}
+	if _, offline := errors.AsType[*client.UnavailableError](err); offline {
+		return fmt.Errorf("no checkpoint in the file proves its stamp, so get a current trust file, have it drafted again, or sign where a replica answers: %w", err)
+	}
+	return err
+}
+
+func changeSubmitCommand() *cobra.Command {
+	var flags signerFlags
+	var drop, replace bool
+	cmd := &cobra.Command{
+		Use:   "submit FILE [COPY]...",
+		Short: "Submit a signed change; doing so again is safe",
+		Long: `Submit a change with the signatures on FILE, on copies of it, and by any --key.
+
+The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is unknown.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := readDraft(args...)
+			if err != nil {
+				return err
+			}
+			if err := d.signWith(flags.keyFiles); err != nil {
+				return err
+			}
+			c, err := flags.Open(cmd)
+			if err != nil {
+				return err
+			}
+			for _, change := range d.Bundle {
+				sent, err := c.Pending().Has(change.ID())
+				if err != nil {
+					return err
+				}
+				change.InDoubt = change.InDoubt || sent
+				if replace {
+					change.Keeps, change.Replaces = false, true
+				}
+			}
+			if d.isBundle {
+				return submitBundle(cmd, c, d.Bundle, args[0], flags.receipt, drop)
+			}
+			change := d.Bundle[0]
+			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
+			return s.run(checkStillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, drop))
+		},
+	}
+	flags.add(cmd)
+	// --drop-assignments is off because the signers saw a lower count. Turn it on once they agree to the new one.
+	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
+	// --replace is off because the signers may not have seen what exists. Turn it on for a draft that was made with it and lacks the note.
+	cmd.Flags().BoolVar(&replace, "replace", false, "let a new record or contact take fields, roles or details from one that exists")
+	return cmd
+}
+
+// checkStillWanted repeats the drafter's checks, since a draft can travel for days.
+func checkStillWanted(ctx context.Context, notes io.Writer, c *client.Client, change *client.Change, drop bool) error {
+	switch op := change.Op.(type) {
+	case *entry.Transfer:
+		return checkDropped(ctx, notes, c, change, op, drop)
+	case *entry.BindKeys:
+		return checkFirstKeys(ctx, c, op)
+	case *entry.RecordOp:
+		if op.Action == entry.CodeCreateRecord && !change.MayReplace() {
+			return checkFieldsKept(ctx, c, op)
+		}
+	case *entry.AddContact:
+		if !change.MayReplace() {
+			return checkContactKept(ctx, c, op.Holder, op.Contact)
+		}
+	}
+	return nil
+}
+
+func changeWithdrawCommand() *cobra.Command {
+	var holder string
+	cmd := &cobra.Command{
+		Use:   "withdraw FILE",
+		Short: "Cancel a transfer that is signed but not yet submitted",
+		Long: `Cancel a transfer for good, whoever holds copies of it. One contact of either party is enough,
+but only an order withdraws an order.
+
+Whichever reaches the log first wins, so look the numbers up afterwards.`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&holder, "holder", "", "the party that withdraws (default: the one that --key is a contact of)")
+	var flags draftFlags
+	flags.addAll(cmd)
+	var file draftFile
+	var unread error
+	build := func(d *drafting) entry.Op {
+		d.failToRead(unread)
+		if unread != nil {
+			return nil
+		}
+		change := file.Bundle[0]
+		id := change.ID()
+		d.given(id[:])
+		transfer, ok := change.Op.(*entry.Transfer)
+		if !ok {
+			d.fail(fmt.Errorf("only a transfer can be withdrawn, and %s is of kind %s", d.args[0], change.Op.Code()))
+			return nil
+		}
+		d.checkNotSaved(change, transfer)
+		if d.err != nil {
+			return nil
+		}
+		var party entry.HolderID
+		if holder == "" {
+			party = d.signingParty(change.Parties())
+		} else {
+			party = d.holder(holder)
+		}
+		if d.err == nil && !slices.Contains(change.Parties(), party) { // the log would take it, and it would stop nothing
+			d.fail(fmt.Errorf("%s is neither the seller nor the buyer in %s; name one of them with --holder", holder, d.args[0]))
+		}
+		d.warnOfOrder(change, party)
+		return &entry.Withdraw{Holder: party, Transfer: change.ID()}
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if file, unread = readDraft(args[0]); unread == nil && file.isBundle {
+			return flags.withdrawMany(cmd, file.Bundle, holder)
+		}
+		return flags.run(cmd, args, build)
+	}
+	return cmd
+}
+
+// signingParty returns the party that one of the keys can transfer for.
+func (d *drafting) signingParty(parties []entry.HolderID) entry.HolderID {
+	signs := func(c state.Contact) bool {
+		return c.Roles&entry.RoleTransfer != 0 && slices.ContainsFunc(d.keys, func(k *sig.PrivateKey) bool { return k.Public() == c.Key })
+	}
+	for _, id := range parties {
+		party, err := d.client.Holder(d.ctx, id.String())
+		d.fail(err)
+		if err == nil && slices.ContainsFunc(party.Contacts, signs) {
+			return id
+		}
+	}
+	d.fail(errors.New("no --key has the transfer role for either party; for an order or a draft, name the party with --holder"))
+	return entry.HolderID{}
+}

@@ -1,0 +1,221 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/receipt"
+)
+
+const (
+	// maxDraftFile allows for base64.
+	maxDraftFile = client.MaxBundleBytes / 2 * 3
+	// lookupsAtOnce is how many of a bundle's changes are checked against the registry together.
+	lookupsAtOnce = 16
+)
+
+// A draftFile holds one change, or a bundle.
+type draftFile struct {
+	client.Bundle
+	isBundle bool
+}
+
+func parseDraft(file []byte) (d draftFile, err error) {
+	if d.isBundle = client.IsBundle(file); d.isBundle {
+		d.Bundle, err = client.ParseBundle(file)
+		return d, err
+	}
+	if len(file) > api.MaxRequest {
+		return d, fmt.Errorf("it is no bundle, and is larger than the limit of %d MiB for one change", api.MaxRequest>>20)
+	}
+	change, err := client.ParseChange(file)
+	return draftFile{Bundle: client.Bundle{change}}, err
+}
+
+// readDraft reads a file, and adds the signatures on further copies.
+func readDraft(paths ...string) (d draftFile, err error) {
+	for i, path := range paths {
+		next, err := input.ReadText(path, maxDraftFile, parseDraft)
+		if err != nil {
+			return d, err
+		}
+		if i == 0 {
+			d = next
+		} else if err := d.Merge(next.Bundle); err != nil {
+			return d, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return d, nil
+}
+
+func (d draftFile) save(cmd *cobra.Command, path string) error {
+	if !d.isBundle {
+		return saveDraft(cmd, d.Bundle[0], path)
+	}
+	if err := outfile.Rewrite(path, d.Marshal(), 0o600); err != nil {
+		return err
+	}
+	return output.Print(cmd, map[string]any{"file": path, "changes": len(d.Bundle)}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s, a bundle of %d change(s).\nNothing was submitted. Next: cadastre change show, sign or submit %[1]s\n", path, len(d.Bundle))
+	})
+}
+
+func changeBundleCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "bundle FILE... --out FILE",
+		Short: "Join drafts, in order, into one file that is signed in one act",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			drafts, err := input.Each(args, func(path string) (draftFile, error) { return readDraft(path) })
+			if err := errors.Join(err, checkNoDraft(out)); err != nil {
+				return err
+			}
+			all := draftFile{isBundle: true}
+			for _, d := range drafts {
+				all.Bundle = append(all.Bundle, d.Bundle...)
+			}
+			if err := all.Check(); err != nil {
+				return err
+			}
+			return all.save(cmd, out)
+		},
+		PreRunE: flagset.RefuseEmpty,
+	}
+	cmd.Flags().StringVar(&out, "out", "", "write the bundle to this `file`")
+	command.Require(cmd, "out")
+	return cmd
+}
+
+// eachAtOnce calls do for every change, several at a time, until one fails.
+func eachAtOnce(cmd *cobra.Command, b client.Bundle, do func(int, *client.Change) error) error {
+	group, failed := errgroup.WithContext(cmd.Context())
+	group.SetLimit(lookupsAtOnce)
+	for i, change := range b {
+		if failed.Err() == nil {
+			group.Go(func() error { return do(i, change) })
+		}
+	}
+	return errors.Join(group.Wait(), cmd.Context().Err())
+}
+
+// submitBundle begins only if every change is still wanted. Once the bundle may have been sent, it holds back just those that are not,
+// so that the rest are settled. The file itself notes what may have been saved, so that no later run reports that as refused.
+func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, receipts string, drop bool) error {
+	sentBefore := slices.ContainsFunc(b, func(change *client.Change) bool { return change.InDoubt })
+	results := make([]client.Result, len(b))
+	err := eachAtOnce(cmd, b, func(i int, change *client.Change) error {
+		s := sending{cmd: cmd, client: c, change: change}
+		objection := s.unlessDecided(checkStillWanted(cmd.Context(), io.Discard, c, change, drop))
+		_, offline := errors.AsType[*client.UnavailableError](objection)
+		switch {
+		case objection == nil:
+		case !sentBefore:
+			return fmt.Errorf("nothing was sent, because of change %d, %s: %w", i+1, change.Op, objection)
+		case offline:
+			return writeError{&client.UnknownError{Cause: objection, Change: change}}
+		case change.InDoubt:
+			results[i].Err = &client.UnknownError{Cause: objection, Change: change}
+		default:
+			results[i].Err = &client.RefusedError{Reason: objection.Error()}
+		}
+		return nil
+	})
+	if err == nil && receipts != "" {
+		err = os.MkdirAll(receipts, 0o755)
+	}
+	if err == nil {
+		err = noteDoubts(b, file, results)
+	}
+	if err != nil {
+		return err
+	}
+	var sent []*client.Change
+	var places []int
+	for i, change := range b {
+		if results[i].Err == nil {
+			sent, places = append(sent, change), append(places, i)
+		}
+	}
+	output.SurviveClosedOutput()
+	for n, result := range c.SubmitMany(cmd.Context(), sent) {
+		results[places[n]] = result
+	}
+	return reportBundle(cmd, b, results, errors.Join(noteDoubts(b, file, results), saveBundleReceipts(receipts, results)))
+}
+
+// noteDoubts marks each change that has not been refused.
+func noteDoubts(b client.Bundle, file string, results []client.Result) error {
+	noted := make(client.Bundle, len(b))
+	for i, change := range b {
+		noted[i] = new(*change)
+		noted[i].InDoubt = client.OutcomeOf(results[i].Err) != api.Refused
+	}
+	return outfile.Rewrite(file, noted.Marshal(), 0o600)
+}
+
+func saveBundleReceipts(dir string, results []client.Result) error {
+	if dir == "" {
+		return nil
+	}
+	var receipts []*receipt.Receipt
+	for _, r := range results {
+		if r.Receipt != nil {
+			receipts = append(receipts, r.Receipt)
+		}
+	}
+	return saveReceipts(dir, receipts)
+}
+
+// reportBundle tells the outcomes. Unkept is what failed on this machine after the changes were sent.
+func reportBundle(cmd *cobra.Command, b client.Bundle, results []client.Result, unkept error) error {
+	type outcome struct {
+		ID      entry.ID    `json:"id"`
+		Says    string      `json:"says"`
+		Outcome api.Outcome `json:"outcome"`
+		Index   uint64      `json:"index,omitempty"`
+		Error   string      `json:"error,omitempty"`
+	}
+	var worst error
+	outcomes, saved := make([]outcome, len(b)), 0
+	for i, r := range results {
+		outcomes[i] = outcome{ID: b[i].ID(), Says: b[i].Op.String(), Outcome: client.OutcomeOf(r.Err)}
+		if r.Receipt != nil {
+			outcomes[i].Index = r.Receipt.Index
+		}
+		if r.Err == nil {
+			saved++
+			continue
+		}
+		outcomes[i].Error = r.Err.Error()
+		if client.OutcomeOf(worst) != api.Unknown {
+			worst = r.Err
+		}
+	}
+	unkept = errors.Join(unkept, output.Print(cmd, map[string]any{"saved": saved, "changes": outcomes}, func(w io.Writer) {
+		for i, o := range outcomes {
+			if o.Error != "" {
+				fmt.Fprintf(w, "change %d, %s\n  %s\n", i+1, o.Says, o.Error)
+			}
+		}
+		fmt.Fprintf(w, "Saved %d of %d change(s).\n", saved, len(b))
+	}))
+	if worst != nil {
+		return errors.Join(writeError{fmt.Errorf("%d change(s) are not in effect, and submitting the bundle again is safe; for one, %w", len(b)-saved, worst)}, unkept)
+	}
+	return afterSaving("every change is saved", unkept)
+}

@@ -1,0 +1,164 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+)
+
+func contactGroup() *cobra.Command {
+	return command.Group("contact", "Manage the keys that act for a holder",
+		contactAddCommand(), contactRemoveCommand(), contactReplaceCommand(),
+		contactRoleCommand("grant", "Give a contact one role"), contactRoleCommand("revoke", "Take one role from a contact"),
+		contactDetailsCommand(), contactEraseCommand())
+}
+
+func contactAddCommand() *cobra.Command {
+	var roles, details string
+	var replace bool
+	cmd := &cobra.Command{Use: "add HOLDER KEY", Short: "Add a contact", Args: cobra.ExactArgs(2)}
+	cmd.Flags().StringVar(&roles, "roles", "edit", "any of edit,transfer,manage")
+	cmd.Flags().StringVar(&details, "details", "", "`file` of personal data, which stays private")
+	// --replace is off because a repeated add would silently take roles and details away.
+	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles and details not given here")
+	return changeCommand(cmd, func(d *drafting) entry.Op {
+		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
+		holder := d.holder(d.args[0])
+		d.replaces = replace
+		if d.err == nil && !replace {
+			d.keeps = true
+			d.fail(checkContactKept(d.ctx, d.client, holder, contact))
+		}
+		return &entry.AddContact{Holder: holder, Contact: contact}
+	})
+}
+
+// checkContactKept fails if adding next would take something from a present contact.
+func checkContactKept(ctx context.Context, c *client.Client, id entry.HolderID, next entry.Contact) error {
+	holder, err := c.Holder(ctx, id.String())
+	if err != nil {
+		return err
+	}
+	for _, was := range holder.Contacts {
+		losesDetails := !was.Details.Hash.IsZero() && next.Details.IsZero()
+		if was.Key == next.Key && (was.Roles&^next.Roles != 0 || losesDetails) {
+			return fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace", was.Key, was.Roles)
+		}
+	}
+	return nil
+}
+
+func contactRemoveCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use: "remove HOLDER KEY", Short: "Remove a contact", Args: cobra.ExactArgs(2),
+	}, func(d *drafting) entry.Op {
+		// The rules accept the removal of a stranger, so a mistyped key would
+		// look like success and leave the real one in place.
+		holder, contact := d.contact(d.args[0], d.args[1])
+		d.checkManagersLeft(holder, contact.Key)
+		if details := contact.Details; !details.Hash.IsZero() {
+			// Removing a stolen key must not wait for this, so it is no refusal.
+			fmt.Fprintf(d.stderr, "Notice: this contact's personal data stays on file. To erase it: cadastre document erase %s %d %s\n",
+				holder, details.Index, details.Hash.Short())
+		}
+		return &entry.RemoveContact{Holder: holder, Key: contact.Key}
+	})
+}
+
+func contactReplaceCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "replace HOLDER KEY...",
+		Short: "Replace all of a holder's contacts, by the trustees' order",
+		Long: "Remove every contact that the holder has when the order is saved, and give these keys every role. " +
+			"A quorum of trustees signs. The holder's thresholds stay as they are.",
+		Args: cobra.MinimumNArgs(2),
+	}, func(d *drafting) entry.Op {
+		holder := d.holder(d.args[0])
+		op := &entry.BindKeys{Bindings: []entry.Binding{{Holder: holder}}}
+		for _, key := range d.args[1:] {
+			op.Bindings = append(op.Bindings, entry.Binding{Holder: holder, Key: d.publicKey(key)})
+		}
+		return op
+	})
+}
+
+func contactRoleCommand(verb, short string) *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use: verb + " HOLDER KEY edit|transfer|manage", Short: short, Args: cobra.ExactArgs(3),
+	}, func(d *drafting) entry.Op {
+		holder, contact := d.contact(d.args[0], d.args[1])
+		if verb == "revoke" && d.roles(d.args[2]) == entry.RoleManage {
+			d.checkManagersLeft(holder, contact.Key)
+		}
+		return &entry.SetRole{Holder: holder, Key: contact.Key, Role: d.roles(d.args[2]), Grant: verb == "grant"}
+	})
+}
+
+func contactDetailsCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use: "details HOLDER KEY [FILE]", Short: "Set a contact's private details, or with no file clear them", Args: cobra.RangeArgs(2, 3),
+	}, func(d *drafting) entry.Op {
+		holder, contact := d.contact(d.args[0], d.args[1])
+		op := &entry.SetDetails{Holder: holder, Key: contact.Key}
+		if len(d.args) == 3 {
+			op.Details = d.document(d.args[2])
+		}
+		return op
+	})
+}
+
+func contactEraseCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use:   "erase HOLDER KEY",
+		Short: "Erase a contact's present personal data",
+		Long:  "Erase a contact's present personal data from the replicas. For earlier versions, or a contact already removed, use \"document erase\".",
+		Args:  cobra.ExactArgs(2),
+	}, func(d *drafting) entry.Op {
+		holder, contact := d.contact(d.args[0], d.args[1])
+		if contact.Details.Hash.IsZero() {
+			d.fail(fmt.Errorf("contact %s has no personal data on file", contact.Key))
+			return nil
+		}
+		return &entry.Erase{Holder: holder, Index: contact.Details.Index, Document: contact.Details.Hash}
+	})
+}
+
+// checkManagersLeft fails if the holder's own change would leave it depending on
+// a key that cannot sign. The leader counts such keys, which 0.3.0 let in.
+func (d *drafting) checkManagersLeft(id entry.HolderID, leaving sig.PublicKey) {
+	if d.err != nil || len(d.keys) == 0 || slices.ContainsFunc(d.keys, d.isTrustee) {
+		return
+	}
+	holder, err := d.client.Holder(d.ctx, id.String())
+	if err == nil {
+		err = checkUsableManagers(holder, leaving)
+	}
+	d.fail(err)
+}
+
+func checkUsableManagers(holder *state.Holder, leaving sig.PublicKey) error {
+	var unusable error
+	able := 0
+	for _, contact := range holder.Contacts {
+		if contact.Key == leaving || contact.Roles&entry.RoleManage == 0 {
+			continue
+		}
+		if err := contact.Key.CheckUsable(); err != nil {
+			unusable = err
+		} else {
+			able++
+		}
+	}
+	if unusable != nil && able < holder.ManageThreshold {
+		return fmt.Errorf("too few contacts could manage the holder afterwards, so add one first: %w", unusable)
+	}
+	return nil
+}

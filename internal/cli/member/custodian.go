@@ -1,0 +1,261 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/custody"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/sig"
+)
+
+func custodianGroup() *cobra.Command {
+	return command.Group("custodian", "Appoint the key that signs for unclaimed holders, and approve claims",
+		custodianBindCommand(), custodianSignCommand(), custodianSubmitCommand())
+}
+
+func custodianBindCommand() *cobra.Command {
+	var flags stateFlags
+	var out string
+	cmd := &cobra.Command{
+		Use:   "bind [KEY]",
+		Short: "Make a key the custodian of every unclaimed holder, by the trustees' orders",
+		Long: `Make KEY the custodian of every holder that nobody has claimed, in place of any earlier one.
+Without KEY it is the present custodian, or the one that the import named. Running it again does only what is left.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := checkNoDraft(out); err != nil {
+				return err
+			}
+			view, err := flags.view(cmd)
+			if err != nil {
+				return err
+			}
+			key, err := custody.Named(view.State)
+			if len(args) > 0 {
+				key, err = input.ReadPublicKey(args[0])
+			}
+			if err != nil {
+				return err
+			}
+			orders, err := custody.Appoint(view.State, key)
+			if err != nil {
+				return err
+			}
+			c, err := flags.Open(cmd)
+			if err != nil {
+				return err
+			}
+			if len(orders) == 0 {
+				return submitInTurn(cmd, c, nil)
+			}
+			head, err := c.Refresh(cmd.Context())
+			if err != nil {
+				return err
+			}
+			changes := custody.NewDrafter(view.State, view.Checkpoint.Size, time.Now()).Draft(orders...)
+			for _, change := range changes {
+				change.Checkpoint = head.Signed
+			}
+			file, err := custody.NewFile(changes)
+			if err != nil {
+				return err
+			}
+			return passOnCustody(cmd, &flags.Client, file, flags.keyFiles, out)
+		},
+	}
+	flags.add(cmd)
+	cmd.Flags().StringVar(&out, "out", "", "write the orders to this `file` for the trustees to sign, and submit nothing")
+	cmd.MarkFlagsOneRequired("key", "out")
+	return cmd
+}
+
+func holderClaimCommand() *cobra.Command {
+	var flags draftFlags
+	cmd := &cobra.Command{
+		Use:   "claim HOLDER --key FILE --out FILE",
+		Short: "Take a custodial holder over with a key of your own",
+		Long: `Draft the changes that give a custodial holder the first --key, and end the custodian's power over it.
+Send the file to the registry, whose custodian and registrar approve it with "cadastre custodian submit".
+
+If the key is the holder's already, leave out --out: it finishes the claim alone.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			d, err := flags.begin(cmd, args)
+			if err != nil {
+				return err
+			}
+			changes, err := d.claim()
+			if err != nil {
+				return err
+			}
+			if err := sig.UseEach(d.keys[1:], changes[0].Sign); err != nil {
+				return err
+			}
+			if flags.out == "" {
+				return submitInTurn(cmd, d.client, changes)
+			}
+			if changes[0].Op.Code() != entry.CodeAddContact {
+				return errors.New("the key is the holder's already, so nobody else needs to sign: leave out --out")
+			}
+			file, err := custody.NewFile(changes)
+			if err != nil {
+				return err
+			}
+			return passOnCustody(cmd, &flags.Client, file, nil, flags.out)
+		},
+	}
+	flags.Client.Add(cmd)
+	flagset.AddKey(cmd, &flags.keyFiles)
+	cmd.Flags().StringVar(&flags.out, "out", "", "write the claim to this `file` for the registry to approve")
+	command.Require(cmd, "key")
+	return cmd
+}
+
+// claim returns what is left of the first key's claim, signed by that key.
+func (d *drafting) claim() (changes client.Bundle, err error) {
+	if !d.ready() {
+		return nil, d.err
+	}
+	holder, err := d.client.Holder(d.ctx, d.args[0])
+	if err != nil {
+		return nil, err
+	}
+	pool, err := d.client.Holder(d.ctx, entry.Pool.String())
+	if err != nil {
+		return nil, err
+	}
+	ops, err := custody.Claim(holder, pool, d.keys[0].Public())
+	for i := 0; i < len(ops) && err == nil; i++ {
+		changes = append(changes, d.client.DraftAt(d.head, ops[i]))
+		err = d.keys[0].Use(changes[i].Sign)
+	}
+	return changes, err
+}
+
+func custodianSignCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "sign FILE --key FILE", Short: "Add a signature to a claim or an appointment, offline"}
+	custodyFileCommand(cmd, func(path string) string { return path })
+	command.Require(cmd, "key")
+	return cmd
+}
+
+func custodianSubmitCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "submit FILE", Short: "Submit a claim or an appointment, signed also by any --key; doing so again is safe"}
+	custodyFileCommand(cmd, func(string) string { return "" })
+	return cmd
+}
+
+// custodyFileCommand makes cmd say what a file does, and pass it on to wherever out says.
+func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
+	var flags flagset.Client
+	var keyFiles []string
+	flags.Add(cmd)
+	flagset.AddKey(cmd, &keyFiles)
+	// --yes is off so that a person at a terminal reads what is signed.
+	yes := cmd.Flags().Bool("yes", false, "sign without asking")
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := input.ReadText(args[0], maxDraftFile, custody.ParseFile)
+		if err != nil {
+			return err
+		}
+		if file.IsClaim {
+			err = describeClaim(cmd, &flags, file)
+		} else {
+			fmt.Fprintf(cmd.ErrOrStderr(), "%d order(s) make key %s the custodian, with every role for %d holder(s).\n", len(file.Changes), file.Key, len(file.Holders))
+			err = checkOrderStamp(cmd, &flags, file.Changes[0], keyFiles)
+		}
+		if err == nil && len(keyFiles) > 0 && !*yes && term.IsTerminal(int(os.Stdin.Fd())) {
+			err = input.AskToSign(cmd, "yes")
+		}
+		if err != nil {
+			return err
+		}
+		return passOnCustody(cmd, &flags, file, keyFiles, out(args[0]))
+	}
+}
+
+// describeClaim takes the handle from a proven answer, since the claimant wrote the file.
+func describeClaim(cmd *cobra.Command, flags *flagset.Client, file *custody.File) error {
+	name := file.Holders[0].String()
+	if flags.Trust != "" {
+		c, err := flags.Open(cmd)
+		if err != nil {
+			return err
+		}
+		holder, err := c.Holder(cmd.Context(), name)
+		if err != nil {
+			return fmt.Errorf("%w\nTo sign the claim offline, add --trust=", err)
+		}
+		name = fmt.Sprintf("%q", holder.Handle)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "The claim gives holder %s to key %s, for good.\n", name, file.Key)
+	return nil
+}
+
+// passOnCustody signs a file, and then writes it to out or, if that is empty, submits it.
+func passOnCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File, keyFiles []string, out string) error {
+	keys, err := input.ReadSigningKeys(keyFiles)
+	if err != nil {
+		return err
+	}
+	if err := sig.UseEach(keys, file.Sign); err != nil {
+		return err
+	}
+	if out == "" {
+		c, err := flags.Open(cmd)
+		if err != nil {
+			return err
+		}
+		return submitInTurn(cmd, c, file.Changes)
+	}
+	if err := outfile.Rewrite(out, file.Changes.Marshal(), 0o600); err != nil {
+		return err
+	}
+	signatures := len(file.Changes[0].Signatures)
+	return output.Print(cmd, map[string]any{"file": out, "key": file.Key, "holders": len(file.Holders), "signatures": signatures}, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s, with %d signature(s). It gives %d holder(s) to key %s.\n", out, signatures, len(file.Holders), file.Key)
+		fmt.Fprintf(w, "Nothing was submitted. Next: cadastre custodian sign or submit %s\n", out)
+	})
+}
+
+// submitInTurn sends the other changes only once the first is saved, since they rely on it.
+func submitInTurn(cmd *cobra.Command, c *client.Client, changes client.Bundle) error {
+	var failure error
+	saved := 0
+	for i, change := range changes {
+		_, err := c.Submit(cmd.Context(), change)
+		if err == nil {
+			saved++
+			continue
+		}
+		failure = fmt.Errorf("change %d of %d: %w", i+1, len(changes), err)
+		if i == 0 || client.OutcomeOf(err) != api.Refused {
+			break
+		}
+	}
+	result := map[string]any{"outcome": client.OutcomeOf(failure), "changes": len(changes), "saved": saved}
+	if failure != nil {
+		result["error"], failure = failure.Error(), writeError{failure}
+	}
+	return errors.Join(failure, output.Print(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Saved %d of the %d change(s) that were needed.\n", saved, len(changes))
+		if failure != nil && saved > 0 {
+			fmt.Fprintln(w, "To do the rest, run \"holder claim\" or \"custodian bind\" again.")
+		}
+	}))
+}

@@ -1,0 +1,184 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// A drafting is what a command needs to build one operation. Its methods keep
+// their first error, so that an operation can be written as one expression.
+type drafting struct {
+	stderr    io.Writer
+	ctx       context.Context
+	client    *client.Client
+	args      []string
+	keys      []*sig.PrivateKey
+	documents []entry.Document
+	// handles, assignments, keeps and replaces are notes for those who sign later.
+	handles         []string
+	assignments     *int
+	keeps, replaces bool
+	// earlier is what the same command sent before, if its outcome is unknown.
+	earlier *client.Change
+	// differs is set once a file or a key is found not to be that of earlier.
+	differs bool
+	// matched is how far into the body of earlier the values given so far reach.
+	matched int
+	// tidy, if set, is called once the change is saved.
+	tidy func() error
+	// head is from before the first lookup. See ready.
+	head *client.Head
+	err  error
+}
+
+// draftFlags are those of every command that makes a new change.
+type draftFlags struct {
+	signerFlags
+	out    string
+	afresh bool
+}
+
+// changeCommand makes cmd draft the operation that build returns, sign it, and
+// either submit it or save it for others to sign.
+func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Command {
+	var f draftFlags
+	f.addAll(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.run(cmd, args, build) }
+	return cmd
+}
+
+func (f *draftFlags) addAll(cmd *cobra.Command) {
+	f.add(cmd)
+	cmd.Flags().StringVar(&f.out, "out", "", "write the change to this `file` for others to sign, and submit nothing")
+	// --afresh is off so that running a command again is safe. Turn it on to make the same change twice.
+	cmd.Flags().BoolVar(&f.afresh, "afresh", false, "make a new change, although the same command has sent one whose outcome is unknown")
+}
+
+func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting) entry.Op) error {
+	d, err := f.begin(cmd, args)
+	if err != nil {
+		return err
+	}
+	s := &sending{cmd: cmd, client: d.client, request: requestOf(cmd, args, d.keys), receipt: f.receipt}
+	if f.out == "" && !f.afresh {
+		d.earlier, err = d.client.Pending().Find(s.request)
+		if err != nil {
+			return err
+		}
+	}
+	op := build(d)
+	// Only the command's files tell a new request. The operation also differs
+	// once the registry has moved on, as when the numbers have a new holder.
+	if d.earlier != nil && (d.err != nil || !d.differs) {
+		return d.sendAgain(s)
+	}
+	s.change, err = d.sign(op)
+	if err != nil {
+		return err
+	}
+	if f.out != "" {
+		if err := d.client.ProveParties(d.ctx, client.Bundle{s.change}); err != nil {
+			return err
+		}
+		return saveDraft(cmd, s.change, f.out)
+	}
+	if err := s.run(nil); err != nil || d.tidy == nil {
+		return err
+	}
+	if err := d.tidy(); err != nil {
+		fmt.Fprintln(d.stderr, "Warning: the change is saved, but records that it made needless remain:", err)
+	}
+	return nil
+}
+
+func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error) {
+	if len(f.keyFiles) == 0 && f.out == "" {
+		return nil, errors.New("sign with --key FILE, or save a draft with --out FILE")
+	}
+	if err := checkNoDraft(f.out); err != nil {
+		return nil, err
+	}
+	keys, err := input.ReadSigningKeys(f.keyFiles)
+	if err != nil {
+		return nil, err
+	}
+	c, err := f.Open(cmd)
+	if err != nil {
+		return nil, err
+	}
+	return &drafting{ctx: cmd.Context(), stderr: cmd.ErrOrStderr(), client: c, args: args, keys: keys}, nil
+}
+
+func checkNoDraft(path string) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		return fmt.Errorf("%s exists, and may hold signatures; remove it or choose another name", path)
+	}
+	return nil
+}
+
+// sign makes op a change that the keys at hand have signed, unless drafting it failed.
+func (d *drafting) sign(op entry.Op) (*client.Change, error) {
+	if d.err != nil {
+		return nil, d.err
+	}
+	if err := rules.CheckNewKeys(op); err != nil {
+		return nil, err
+	}
+	if !d.ready() {
+		return nil, d.err
+	}
+	change := d.client.DraftAt(d.head, op, d.documents...)
+	if err := change.Check(); err != nil {
+		return nil, err
+	}
+	change.Handles, change.Assignments, change.Keeps, change.Replaces = d.handles, d.assignments, d.keeps, d.replaces
+	harms, err := d.client.RoutingHarms(d.ctx, op)
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range append(change.Review().Warnings, harms...) {
+		fmt.Fprintln(d.stderr, "Warning:", warning)
+	}
+	if err := sig.UseEach(d.keys, change.Sign); err != nil {
+		return nil, err
+	}
+	return change, nil
+}
+
+func saveDraft(cmd *cobra.Command, change *client.Change, path string) error {
+	if err := outfile.Rewrite(path, change.Marshal(), 0o600); err != nil {
+		return err
+	}
+	result := map[string]any{"file": path, "id": change.ID(), "says": change.Op.String(), "signatures": len(change.Signatures)}
+	return output.Print(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote %s, with %d signature(s): %s\n", path, len(change.Signatures), change.Op)
+		fmt.Fprintf(w, "Nothing was submitted. Next: cadastre change show, sign or submit %s\n", path)
+	})
+}
+
+// signerFlags are those of every command that signs or submits a change.
+type signerFlags struct {
+	flagset.Client
+	keyFiles []string
+	receipt  string
+}
+
+func (f *signerFlags) add(cmd *cobra.Command) {
+	f.Client.Add(cmd)
+	flagset.AddKey(cmd, &f.keyFiles)
+	cmd.Flags().StringVar(&f.receipt, "receipt", "", "save the receipt in this `file`")
+}

@@ -1,0 +1,99 @@
+package member
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/sig"
+)
+
+// incidental are the flags that say how to send a change, and not which.
+var incidental = []string{"afresh", "json", "key", "memory", "publish", "receipt", "replica", "timeout", "trust"}
+
+// requestOf identifies what a command line asks for, and who signs it.
+func requestOf(cmd *cobra.Command, args []string, keys []*sig.PrivateKey) entry.Hash {
+	var parts []string
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		if !slices.Contains(incidental, f.Name) {
+			parts = append(parts, f.Name+"="+f.Value.String())
+		}
+	})
+	for _, key := range keys {
+		parts = append(parts, key.Public().String())
+	}
+	slices.Sort(parts)
+	return entry.Sum("cadastre/command/v1\n", fmt.Appendf(nil, "%q %q %q", cmd.CommandPath(), args, parts))
+}
+
+// sendAgain settles the change that the same command sent before. Unless it is in the
+// log, it must pass the checks that drafting has just made: they may have failed for
+// the very reason that it was saved, or because it would wipe something newer.
+func (d *drafting) sendAgain(s *sending) error {
+	id := d.earlier.ID().Short()
+	if d.differs {
+		return fmt.Errorf("%w\nThe outcome of change %s, which this command sent with other files or keys, is still unknown. To settle it: %s",
+			d.err, id, output.CommandLine("change", "submit", d.client.Pending().Path(s.request)))
+	}
+	fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n", id)
+	s.change = d.earlier
+	return s.run(d.err)
+}
+
+// given notes a key or an ID that the command has read, perhaps from a file that has changed.
+// A command reads them in the order that its operation has them, so a swap shows too.
+func (d *drafting) given(value []byte) {
+	if d.earlier == nil {
+		return
+	}
+	if erase, ok := d.earlier.Op.(*entry.Erase); ok {
+		d.givenToErase(erase, value)
+		return
+	}
+	at := bytes.Index(d.earlier.AppendBody(nil)[d.matched:], value)
+	if at < 0 {
+		d.differs = true
+		return
+	}
+	d.matched += at + len(value)
+}
+
+// givenToErase is given for an erasure, which names the document and not its contact.
+// The entry that brought the document has the two side by side.
+func (d *drafting) givenToErase(earlier *entry.Erase, key []byte) {
+	logged, err := d.client.Entry(d.ctx, earlier.Index)
+	if err != nil {
+		d.fail(err)
+		return
+	}
+	brought, err := entry.ParseChange(logged.Entry)
+	if err != nil {
+		d.fail(err)
+		return
+	}
+	var contacts []entry.Contact
+	switch op := brought.Op.(type) {
+	case *entry.Enrol:
+		contacts = op.Setup.Contacts
+	case *entry.AddContact:
+		contacts = []entry.Contact{op.Contact}
+	case *entry.SetDetails:
+		contacts = []entry.Contact{{Key: op.Key, Details: op.Details}}
+	}
+	if !slices.ContainsFunc(contacts, func(c entry.Contact) bool { return c.Details == earlier.Document && bytes.Equal(c.Key[:], key) }) {
+		d.differs = true
+	}
+}
+
+// failToRead is fail for an error in the command's own files.
+func (d *drafting) failToRead(err error) {
+	if err != nil && d.earlier != nil { // an error so far may only be the earlier change's effect
+		d.err, d.differs = err, true
+	}
+	d.fail(err)
+}

@@ -1,0 +1,37 @@
+package member
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/fields"
+)
+
+func holderGroup() *cobra.Command {
+	return command.Group("holder", "Change a holder's public fields and thresholds",
+		holderSetCommand(), holderThresholdCommand(), holderBindCommand(), holderClaimCommand())
+}
+
+func holderSetCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "set HOLDER NAME=VALUE...", Short: "Write public fields; NAME= removes one", Args: cobra.MinimumNArgs(2)}
+	publish := publishFlag(cmd)
+	return changeCommand(cmd, func(d *drafting) entry.Op {
+		return &entry.SetFields{Fields: d.fields(fields.Self, d.args[1:], *publish), Holder: d.holder(d.args[0])}
+	})
+}
+
+func holderThresholdCommand() *cobra.Command {
+	return changeCommand(&cobra.Command{
+		Use: "threshold HOLDER transfer|manage COUNT", Short: "Set how many contacts must sign for a role", Args: cobra.ExactArgs(3),
+	}, func(d *drafting) entry.Op {
+		need, err := strconv.ParseUint(d.args[2], 10, 8)
+		if err != nil {
+			d.fail(fmt.Errorf("%q is not a count of signatures", d.args[2]))
+		}
+		return &entry.SetThreshold{Role: d.roles(d.args[1]), Need: uint8(need), Holder: d.holder(d.args[0])}
+	})
+}

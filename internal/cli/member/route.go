@@ -1,0 +1,142 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/routes/draft"
+	"meridian.example/cadastre/number"
+)
+
+func routeGroup() *cobra.Command {
+	return command.Group("route", "Sign route origins, providers, AS sets and reverse DNS",
+		routeAddCommand(), routeRemoveCommand(), providersCommand(), reverseCommand(), asSetCommand(), routeCompareCommand())
+}
+
+// A routeDrafting drafts a change to the routing fields of one prefix or AS number.
+type routeDrafting struct {
+	*drafting
+	holderName string
+	record     *draft.Record
+}
+
+// routingCommand makes cmd write the fields that edit returns, to the record that edit has opened.
+func routingCommand(cmd *cobra.Command, edit func(*routeDrafting) map[string]string) *cobra.Command {
+	holder := cmd.Flags().String("holder", "", "act for this `holder` (default: whoever holds the numbers)")
+	return changeCommand(cmd, func(plain *drafting) entry.Op {
+		d := &routeDrafting{drafting: plain, holderName: *holder}
+		values := edit(d)
+		if d.err != nil {
+			return nil
+		}
+		op, err := d.record.Write(d.ctx, d.client, values)
+		d.fail(err)
+		return op
+	})
+}
+
+// open returns what counts for numbers now, or nothing after a failure.
+func (d *routeDrafting) open(numbers number.Range) routes.Data {
+	if holder := d.holderOf(numbers, d.holderName); d.err == nil {
+		d.record, d.err = draft.Open(d.ctx, d.client, holder, numbers)
+	}
+	if d.err != nil {
+		return routes.Data{}
+	}
+	return d.record.Data
+}
+
+func (d *routeDrafting) asn(text string) routes.ASN {
+	asn, err := routes.ParseASN(text)
+	d.fail(err)
+	return asn
+}
+
+// route reads the arguments PREFIX ASN. It also returns the routes that the prefix has.
+func (d *routeDrafting) route(maxLength int) (routes.Route, []routes.Route) {
+	prefix := d.numbers(d.args[0])
+	route, err := routes.NewRoute(prefix, d.asn(d.args[1]), maxLength)
+	d.fail(err)
+	return route, d.open(prefix).Routes
+}
+
+func routeAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "add PREFIX ASN", Short: "Let an AS originate a prefix", Args: cobra.ExactArgs(2),
+		Long: `Let an AS originate a prefix, or give that route another maximum length.
+
+Routers then call invalid every announcement within the prefix that no route allows.
+So add the routes of its parts first. AS0 allows none.`,
+	}
+	maxLength := cmd.Flags().Int("max-length", 0, "also allow the prefix's parts up to this `length` (default: only the prefix itself)")
+	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
+		route, _ := d.route(*maxLength)
+		return map[string]string{route.Field(): route.Value()}
+	})
+}
+
+func routeRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove PREFIX ASN", Short: "End a route", Args: cobra.ExactArgs(2)}
+	maxLength := cmd.Flags().Int("max-length", 0, "fail unless the route has this maximum `length`")
+	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
+		route, all := d.route(*maxLength)
+		if !slices.ContainsFunc(all, func(r routes.Route) bool { return r == route || *maxLength == 0 && r.Origin == route.Origin }) {
+			d.fail(fmt.Errorf("there is no %s; to see what there is, run: cadastre lookup %s", route, route.Prefix))
+		}
+		return map[string]string{route.Field(): ""}
+	})
+}
+
+// listOrNone reads the arguments after the first, where "none" alone is the empty list.
+func (d *routeDrafting) listOrNone() []string {
+	if len(d.args) == 2 && strings.EqualFold(d.args[1], "none") {
+		return nil
+	}
+	list, err := input.ReadList(d.args[1:])
+	if d.fail(err); len(list) == 0 {
+		d.fail(fmt.Errorf("the list for %s is empty; if that is meant, write none", d.args[0]))
+	}
+	return list
+}
+
+// unlessNothing returns values, but fails if they would only remove fields of which the main one is not there.
+func (d *routeDrafting) unlessNothing(main string, values map[string]string) map[string]string {
+	if d.err == nil && values[main] == "" && d.record.Fields()[main] == "" {
+		d.fail(fmt.Errorf("%s has nothing of the kind to remove", d.args[0]))
+	}
+	return values
+}
+
+func providersCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "providers ASN {PROVIDER... | none}", Short: "Name all the providers of an AS; AS0 says that it has none", Args: cobra.MinimumNArgs(2)}
+	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
+		wanted := routes.Data{Numbers: d.asn(d.args[0]).Range()}
+		d.fail(wanted.Read(routes.FieldProviders, strings.Join(d.listOrNone(), " ")))
+		d.open(wanted.Numbers)
+		return d.unlessNothing(routes.FieldProviders, map[string]string{routes.FieldProviders: routes.JoinASNs(wanted.Providers)})
+	})
+}
+
+func reverseCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "reverse PREFIX {NAME-SERVER... | none}", Short: "Delegate a prefix's reverse DNS", Args: cobra.MinimumNArgs(2)}
+	ds := cmd.Flags().StringArray("ds", nil, "a DS `record`, as \"KEY-TAG ALGORITHM DIGEST-TYPE DIGEST\" (repeatable); those not given are removed")
+	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
+		prefix, notZone := routes.ParseZone(d.args[0])
+		if notZone != nil {
+			prefix = d.numbers(d.args[0])
+		}
+		hosts := d.listOrNone()
+		if len(hosts) == 0 && len(*ds) > 0 {
+			d.fail(fmt.Errorf("--ds needs name servers for %s", prefix))
+		}
+		d.open(prefix)
+		return d.unlessNothing(routes.FieldNameServers, map[string]string{routes.FieldNameServers: strings.Join(hosts, "\n"), routes.FieldDS: strings.Join(*ds, "\n")})
+	})
+}

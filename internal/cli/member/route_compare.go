@@ -1,0 +1,56 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/exporter"
+	"meridian.example/cadastre/internal/feeds"
+)
+
+// maxValidatorBytes is several times the JSON of all that RPKI publishes.
+const maxValidatorBytes = 1 << 30
+
+func routeCompareCommand() *cobra.Command {
+	var flags flagset.Replay
+	cmd := &cobra.Command{
+		Use: "compare FILE", Short: "List the routes in a validator's JSON that no holder signed", Args: cobra.ExactArgs(1),
+		Long: `List the routes in a validator's JSON that no holder signed, and exit with status 1 if there are any.
+Routes outside the registry's numbers are passed over. The state is rebuilt from the log, as for an export.`,
+	}
+	flags.Add(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		published, err := input.ReadText(args[0], maxValidatorBytes, feeds.ParseVRP)
+		if err != nil {
+			return err
+		}
+		var unsigned []feeds.Unsigned
+		var compared int
+		_, view, err := flags.Run(cmd, checkpoint.Number{}, func(_ exporter.Past, view exporter.View) error {
+			unsigned, compared = feeds.Compare(view.State, published)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		result := map[string]any{"checkpoint": view.Checkpoint, "published": len(published), "compared": compared, "unsigned": unsigned}
+		if len(unsigned) > 0 {
+			err = fmt.Errorf("no holder signed %d of the published routes", len(unsigned))
+			result["error"] = err.Error()
+		}
+		return errors.Join(err, output.Print(cmd, result, func(w io.Writer) {
+			for _, u := range unsigned {
+				fmt.Fprintf(w, "%s, in the numbers of %s\n", u.Route, output.Printable(u.Holder))
+			}
+			fmt.Fprintf(w, "Compared %d of %d published routes with checkpoint %s: %d unsigned.\n", compared, len(published), view.Checkpoint, len(unsigned))
+		}))
+	}
+	return cmd
+}

@@ -1,0 +1,218 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/trust"
+)
+
+// A sending takes one signed change to its outcome. Every command does so in the same
+// steps: check, note, send, report, forget. Killed at any of them and run again, it
+// finds the note or has sent nothing, so it makes the change once.
+type sending struct {
+	cmd    *cobra.Command
+	client *client.Client
+	change *client.Change
+	// request is what the change is noted under.
+	request entry.Hash
+	// file is where the change is kept, if anywhere, and receipt where its receipt goes.
+	file, receipt string
+}
+
+// run sends the change. Objection is what the command's checks have against it, or nil.
+func (s *sending) run(objection error) error {
+	if err := checkReceipt(s.receipt); err != nil {
+		return err
+	}
+	if objection = s.unlessDecided(objection); objection != nil {
+		if !s.change.InDoubt {
+			return objection
+		}
+		return s.report(nil, &client.UnknownError{Cause: fmt.Errorf("it was sent before, and is held back this time: %w", objection), Change: s.change})
+	}
+	if err := s.client.Pending().Keep(s.request, s.change); err != nil {
+		return err
+	}
+	output.SurviveClosedOutput()
+	r, err := s.client.Submit(s.cmd.Context(), s.change)
+	if client.OutcomeOf(err) == api.Unknown {
+		// A command that ran beside this one may have ended the note, and a rerun needs it.
+		if unkept := s.client.Pending().Keep(s.request, s.change); unkept != nil {
+			fmt.Fprintln(s.cmd.ErrOrStderr(), "Warning: the change could not be noted again, so settle it from its file:", unkept)
+		}
+	}
+	return s.report(r, err)
+}
+
+// unlessDecided returns the objection, or nil if sending the change can only tell its
+// outcome: it is in the log already, or a recovery has voided it.
+func (s *sending) unlessDecided(objection error) error {
+	if objection == nil {
+		return nil
+	}
+	item, failed := findLogged(s.cmd.Context(), s.client, s.change)
+	chain := s.client.Chain()
+	ended := func(e *trust.Epoch) bool {
+		return e.Context == s.change.Context && e.Context != chain.Current().Context
+	}
+	if item != nil || slices.ContainsFunc(chain.Epochs(), ended) {
+		return nil
+	}
+	_, offline := errors.AsType[*client.UnavailableError](objection)
+	if failed == nil || offline || s.client.Head() == nil {
+		return objection
+	}
+	logged, err := s.isInLog()
+	switch {
+	case err != nil: // the objection's advice would be wrong for a change that is saved
+		return fmt.Errorf("the change is not sent, since it no longer fits the registry. It may be saved already, but the log could not be searched, so try again: %w", err)
+	case logged:
+		return nil
+	}
+	return objection
+}
+
+// isInLog reads the log itself, for when no replica gives a history.
+func (s *sending) isInLog() (bool, error) {
+	ctx, head := s.cmd.Context(), s.client.Head()
+	indexes, err := s.client.SearchLog(ctx, head, s.change.Change, head.Tree.Size)
+	if err != nil {
+		return false, err
+	}
+	for _, index := range indexes {
+		logged, err := s.client.Entry(ctx, index)
+		if err != nil {
+			return false, err
+		}
+		// An order can still be logged after a copy that the trustees did not sign.
+		earlier, err := entry.ParseChange(logged.Entry)
+		if err == nil && !signers.AddsOrder(s.client.Chain(), s.change.Context, signers.Of(s.change.Change), signers.Of(earlier)) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findLogged looks for a change in the history of its numbers or its holder. Nil proves nothing.
+func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*history.Item, error) {
+	var subject history.Subject
+	if numbers, ok := entry.Addresses(change.Op); ok {
+		subject.Range = numbers
+	} else if parties := change.Parties(); len(parties) > 0 {
+		subject.Holder = parties[0]
+	}
+	items, err := c.FindLogged(ctx, subject, change.Change)
+	if err != nil || len(items) == 0 {
+		return nil, err
+	}
+	return &items[0], nil
+}
+
+// report tells the outcome. The note of a saved change goes only once its receipt and
+// the output are written. That of a refused one goes first: a new change is then no
+// second one, while the note would leave every later refusal in doubt.
+func (s *sending) report(r *receipt.Receipt, err error) error {
+	outcome := client.OutcomeOf(err)
+	result := map[string]any{"outcome": outcome, "id": s.change.ID(), "says": s.change.Op.String()}
+	if err == nil {
+		err = printSaved(s.cmd, s.client.Chain(), s.change, r, s.receipt, result)
+		if err == nil {
+			s.forget(true)
+		}
+		return afterSaving(fmt.Sprintf("the change is saved as entry %d", r.Index), err)
+	}
+	var unkept error
+	switch outcome {
+	case api.Unknown:
+		file := cmp.Or(s.file, s.change.ID().Short()+".change")
+		result["file"] = file
+		err = keepInDoubt(s.change, file, err)
+	case api.Saved: // but not in full force
+		result["index"] = r.Index
+		if aside, ok := errors.AsType[*client.SetAsideError](err); ok {
+			result["set_aside"] = aside.Verdict
+		}
+		if undersigned, ok := errors.AsType[*client.UndersignedError](err); ok {
+			result["missing_signatures"] = undersigned.Missing
+		}
+		unkept = output.SaveReceipt(r, s.receipt)
+		err = errors.Join(err, unkept)
+	default:
+		s.forget(false)
+	}
+	result["error"] = err.Error()
+	unprinted := output.Print(s.cmd, result, func(w io.Writer) { // the outcome's exit status matters more than a failure here
+		if outcome == api.Saved {
+			fmt.Fprintf(w, "Entry %d is the change, but is not in full force: %s\n", r.Index, s.change.Op)
+		}
+	})
+	if outcome == api.Saved && unkept == nil && unprinted == nil {
+		s.forget(false)
+	}
+	return writeError{err}
+}
+
+func (s *sending) forget(inForce bool) {
+	if err := s.client.Pending().Settle(s.change, inForce); err != nil {
+		fmt.Fprintln(s.cmd.ErrOrStderr(), "Warning: the change is settled, but is still noted as pending:", err)
+	}
+}
+
+// keepInDoubt saves a change whose outcome is unknown, so that anybody can settle it,
+// from any machine. It returns unknown with the way to do that.
+func keepInDoubt(change *client.Change, file string, unknown error) error {
+	change.InDoubt = true
+	if err := outfile.Rewrite(file, change.Marshal(), 0o600); err != nil {
+		return errors.Join(unknown, err)
+	}
+	return fmt.Errorf("%w\nTo settle it, run the same command again, or: cadastre change submit %s", unknown, file)
+}
+
+// printSaved keeps the receipt of a saved change, and prints result with what the receipt proves.
+func printSaved(cmd *cobra.Command, chain *trust.Chain, change *client.Change, r *receipt.Receipt, receiptFile string, result map[string]any) error {
+	proven, err := r.Verify(chain)
+	if err != nil {
+		return err
+	}
+	result["index"] = r.Index
+	result["checkpoint"] = proven.Checkpoint
+	result["witnesses"] = proven.Witnesses
+	if change.Op.Code() == entry.CodeEnrol {
+		result["holder_id"] = change.ID()
+	}
+	if change.Op.Code() == entry.CodeErase {
+		result["copies"] = copiesRemain(chain, change.Change)
+	}
+	saveErr := output.SaveReceipt(r, receiptFile)
+	printErr := output.Print(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Saved as entry %d: %s\n", r.Index, change.Op)
+		fmt.Fprintf(w, "Change %s, in checkpoint %s, cosigned by %d witnesses and %d mirrors.\n",
+			change.ID(), proven.Checkpoint, proven.Witnesses, proven.Mirrors)
+		if copies, erases := result["copies"]; erases {
+			fmt.Fprintln(w, copies)
+		}
+	})
+	return errors.Join(saveErr, printErr)
+}
+
+func checkReceipt(path string) error {
+	if err := outfile.Check(path); err != nil {
+		return fmt.Errorf("nothing was sent, since the receipt could not be kept: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/number"
+)
+
+func poolGroup() *cobra.Command {
+	return command.Group("pool", "Act for the free pool, as the registrar", changeCommand(&cobra.Command{
+		Use: "add RANGE", Short: "Add numbers that are new to the registry", Args: cobra.ExactArgs(1),
+	}, func(d *drafting) entry.Op { return &entry.AddNumbers{Range: d.numbers(d.args[0])} }))
+}
+
+type transferFlags struct {
+	draftFlags
+	from, to        string
+	evidence        []string
+	days            uint16
+	keep, drop, all bool
+}
+
+func transferCommand() *cobra.Command {
+	var t transferFlags
+	cmd := &cobra.Command{
+		Use:   "transfer RANGE... --to HOLDER",
+		Short: "Draft a transfer, an allocation or a return",
+		Long: `Move numbers from one holder to another. An allocation is from "pool", and a return is to it.
+
+Both parties and the registrar must sign, so write the change with --out and pass it on.
+Several ranges, or --all, make a bundle that is signed in one act.`,
+		Example: "  cadastre transfer 192.0.2.0/24 --to BUYER --evidence contract.pdf --key seller.key --out sale.change",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if t.all {
+				return cobra.MaximumNArgs(0)(cmd, args)
+			}
+			return cobra.MinimumNArgs(1)(cmd, args)
+		},
+	}
+	cmd.Flags().StringVar(&t.to, "to", "", "the `holder` who receives the numbers")
+	cmd.Flags().StringVar(&t.from, "from", "", "the `holder` who gives them (default: whoever holds them)")
+	cmd.Flags().StringArrayVar(&t.evidence, "evidence", nil, "attach this `file`, which only the parties and the operator can read (repeatable)")
+	cmd.Flags().BoolVar(&t.keep, "keep-assignments", false, "the assignments in the range go to the new holder")
+	cmd.Flags().BoolVar(&t.drop, "drop-assignments", false, "the assignments in the range are deleted")
+	cmd.MarkFlagsMutuallyExclusive("keep-assignments", "drop-assignments")
+	cmd.Flags().Uint16Var(&t.days, "days", 30, "the draft lapses after this many days; 0 is never")
+	cmd.Flags().BoolVar(&t.all, "all", false, "transfer all that --from holds, in place of a range")
+	command.Require(cmd, "to")
+	t.addAll(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) != 1 {
+			return t.draftMany(cmd, args)
+		}
+		return t.run(cmd, args, t.draftOne)
+	}
+	return cmd
+}
+
+func (t *transferFlags) draftOne(d *drafting) entry.Op {
+	numbers := d.numbers(d.args[0])
+	op := t.terms(d, d.holderOf(numbers, t.from))
+	if op.Range = numbers; d.err == nil {
+		d.assignments, d.err = t.countAssignments(d, numbers)
+	}
+	return &op
+}
+
+// terms returns a transfer that lacks only its numbers.
+func (t *transferFlags) terms(d *drafting, from entry.HolderID) entry.Transfer {
+	op := entry.Transfer{From: from, To: d.holder(t.to), KeepAssignments: t.keep}
+	if d.err == nil && op.From == op.To {
+		d.fail(fmt.Errorf("%s already holds %s", t.to, cmp.Or(strings.Join(d.args, " "), "them")))
+	}
+	for _, file := range t.evidence {
+		op.Evidence = append(op.Evidence, d.document(file))
+	}
+	if t.days > 0 {
+		op.Expires = uint64(time.Now().AddDate(0, 0, int(t.days)).Unix())
+	}
+	return op
+}
+
+// countAssignments fails if there are some, and the flags do not say what becomes of them.
+func (t *transferFlags) countAssignments(d *drafting, numbers number.Range) (*int, error) {
+	count, err := d.client.CountAssignments(d.ctx, numbers)
+	if err == nil && count > 0 && !t.keep && !t.drop {
+		err = fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", numbers, count)
+	}
+	return &count, err
+}
+
+// checkDropped stops a transfer that would drop more assignments than its drafter
+// chose to, since its signers saw that count. Accepted lifts the limit. It does not
+// ask who holds the numbers, since the seller may get them before the transfer arrives.
+func checkDropped(ctx context.Context, notes io.Writer, c *client.Client, change *client.Change, op *entry.Transfer, accepted bool) error {
+	count, err := c.CountAssignments(ctx, op.Range)
+	if err != nil || count == 0 {
+		return err
+	}
+	chosen := *cmp.Or(change.Assignments, new(0))
+	if !op.KeepAssignments && !accepted && count > chosen {
+		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: add --drop-assignments, or withdraw it and draft it again", count, chosen)
+	}
+	fmt.Fprintln(notes, &client.Assignments{Count: &count, Kept: op.KeepAssignments, Proven: true})
+	return nil
+}

@@ -1,0 +1,87 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"meridian.example/cadastre/client/watch"
+	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+const watchStateFormat = "cadastre watch positions 1"
+
+// A watchState is a directory in which one process keeps its watch's positions.
+type watchState struct {
+	io.Closer
+	path string
+	// keys are those of this run's holders in the file. The file keeps any others' positions too.
+	keys []string
+	file struct {
+		Format    string            `json:"format"`
+		Positions map[string]string `json:"positions"`
+	}
+}
+
+func openWatchState(dir string, names []string) (*watchState, error) {
+	if err := durable.Reporting.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := durable.Lock(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w, or give this watch its own with --state", err)
+	}
+	s := &watchState{Closer: lock, path: filepath.Join(dir, "positions")}
+	for _, name := range names {
+		s.keys = append(s.keys, rules.FoldHandle(state.HolderName(name)))
+	}
+	b, err := os.ReadFile(s.path)
+	if err == nil {
+		err = codec.VersionedJSON(b, watchStateFormat, &s.file)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(fmt.Errorf("%s cannot be read, so remove it, and say where to go on with --from: %w", s.path, err), lock.Close())
+	}
+	if s.file.Format = watchStateFormat; s.file.Positions == nil {
+		s.file.Positions = map[string]string{}
+	}
+	return s, nil
+}
+
+// resume gives the targets their stored positions.
+func (s *watchState) resume(targets []watch.Target) error {
+	for i, key := range s.keys {
+		text, stored := s.file.Positions[key]
+		if !stored {
+			continue
+		}
+		p, err := watch.ParsePosition(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+		// By its id, so that an intruder cannot end an unattended watch by moving the handle.
+		targets[i] = watch.Target{Holder: p.Holder, From: p}
+	}
+	return nil
+}
+
+func (s *watchState) save(positions []watch.Position) error {
+	for i, p := range positions {
+		s.file.Positions[s.keys[i]] = p.String()
+	}
+	b, err := json.Marshal(s.file)
+	if err == nil {
+		err = durable.Reporting.WriteFile(s.path, append(b, '\n'), 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("storing the watch's positions: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/witness"
+)
+
+func witnessCommand() *cobra.Command {
+	var flags witness.Settings
+	cmd := &cobra.Command{
+		Use: "witness [FILE]", Short: "Run a witness", Args: cobra.MaximumNArgs(1),
+		Long: `Run a witness. Its settings come from flags, or from FILE:
+
+    trust  registry.trust
+    key    witness.key
+    dir    data
+    listen 127.0.0.1:7380
+
+Paths in FILE are relative to it. A flag wins over the file.`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				if err := flags.FillFrom(args[0]); err != nil {
+					return err
+				}
+			}
+			config, err := flags.Config(input.ReadTrust)
+			if err != nil {
+				return err
+			}
+			log, flush := nodeLogger(cmd)
+			defer flush()
+			config.Logger = log
+			w, err := witness.New(config)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = w.Close() }()
+			listener, err := listenPublic(flags.Listen, flags.TLSCert, flags.TLSKey)
+			if err != nil {
+				return err
+			}
+			keepSmall()
+			config.Logger.Info("listening", "address", listener.Addr().String(), "key", config.Key.Public())
+			return w.Serve(cmd.Context(), listener, w.Handler())
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&flags.Trust, "trust", "", "the registry's trust `file`")
+	f.StringVar(&flags.Key, "key", "", "this witness's key `file`")
+	f.StringVar(&flags.Dir, "dir", "", "its data `directory`")
+	f.StringVar(&flags.Listen, "listen", "", "the `host:port` to serve on")
+	f.StringVar(&flags.TLSCert, "tls-cert", "", "PEM certificate `file`, to serve HTTPS")
+	f.StringVar(&flags.TLSKey, "tls-key", "", "PEM key `file` for --tls-cert")
+	f.StringArrayVar(&flags.Logs, "log", nil, "the verifier `key` of another log to cosign for, then a space and its origin if that is not the key's name (repeatable)")
+	f.StringVar(&flags.Name, "name", "", "the `name` to cosign other logs under (default: its name in the trust file)")
+	return cmd
+}
+
+// keepSmall suits the runtime to a process that signs twice a second: each
+// processor that Go may use costs memory.
+func keepSmall() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(40)
+	}
+}

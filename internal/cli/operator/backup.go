@@ -1,0 +1,108 @@
+package operator
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/backup"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/keyfile"
+)
+
+func backupCommand() *cobra.Command {
+	var trustFile, keyFile, from, to string
+	cmd := &cobra.Command{
+		Use: "backup", Short: "Make a signed backup of a running replica or mirror", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			chain, err := input.ReadTrust(trustFile)
+			if err != nil {
+				return err
+			}
+			key, err := keyfile.Read(keyFile)
+			if err != nil {
+				return err
+			}
+			summary, err := backup.Make(cmd.Context(), from, to, chain, key)
+			if err != nil {
+				return err
+			}
+			err = printBackup(cmd, "Wrote", to, summary)
+			// Only a new backup can do better on these two, so the check of an old one just warns.
+			switch {
+			case err == nil && summary.BeforeRecovery:
+				return lackingBackup{"ends before the latest recovery; make another from a node that has served since"}
+			case err == nil && summary.MissingVerdicts:
+				return lackingBackup{"lacks the latest verdicts; make another from a node that has them"}
+			}
+			return err
+		},
+	}
+	f := cmd.Flags()
+	flagset.AddTrust(cmd, &trustFile)
+	f.StringVar(&keyFile, "key", "", "the registrar's key `file` to sign with")
+	f.StringVar(&from, "from", "", "the node's data `directory`, or its URL if the key is one of its operators'")
+	f.StringVar(&to, "to", "", "a new `directory` for the backup")
+	command.Require(cmd, "key", "from", "to")
+	cmd.AddCommand(backupCheckCommand())
+	return cmd
+}
+
+func backupCheckCommand() *cobra.Command {
+	var trustFile string
+	var signers []string
+	cmd := &cobra.Command{
+		Use:   "check DIRECTORY",
+		Short: "Check a backup's signature, and every entry against its cosigned checkpoint",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			chain, err := input.ReadTrust(trustFile)
+			if err != nil {
+				return err
+			}
+			keys, err := input.ParsePublicKeys("signer", signers)
+			if err != nil {
+				return err
+			}
+			summary, err := backup.Check(cmd.Context(), args[0], chain, keys)
+			if err != nil {
+				return err
+			}
+			return printBackup(cmd, "Checked", args[0], summary)
+		},
+	}
+	flagset.AddTrust(cmd, &trustFile)
+	cmd.Flags().StringArrayVar(&signers, "signer", nil, "a public `key` that may have signed it (default: the registrar's keys in its records)")
+	return cmd
+}
+
+func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error {
+	err := output.Print(cmd, s, func(w io.Writer) {
+		fmt.Fprintf(w, "%s %s: %d files, %.1f MB, signed by %s.\n", verb, dir, s.Files, float64(s.Bytes)/1e6, s.Signer)
+		fmt.Fprintf(w, "Every entry is in checkpoint %v, which is fully cosigned. Only an audit says whether they were authorized.\n", s.Checkpoint)
+		if s.MissingVerdicts {
+			fmt.Fprintln(w, "WARNING: it lacks the latest recovery's verdicts, which no node that was asked had. Keep that recovery's certificate with it.")
+		}
+		if s.MissingDocuments > 0 {
+			fmt.Fprintf(w, "WARNING: %d documents that the log names are missing.\n", s.MissingDocuments)
+		}
+		if s.BeforeRecovery {
+			fmt.Fprintln(w, "WARNING: a recovery has since closed its epoch. It is a source for an audit, but starts no replica.")
+		}
+	})
+	if err == nil && s.MissingDocuments > 0 {
+		return lackingBackup{"lacks documents; make another from a node that has them"}
+	}
+	return err
+}
+
+// A lackingBackup is sound and is kept, but must not pass for all that a restore needs.
+type lackingBackup struct{ reason string }
+
+func (e lackingBackup) Error() string { return "the backup is sound, but " + e.reason }
+
+func (lackingBackup) ExitCode() int { return output.StatusFound }

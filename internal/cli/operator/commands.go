@@ -1,0 +1,11 @@
+// Package operator has the commands that look after running nodes: operator and backup.
+package operator
+
+import (
+	"github.com/spf13/cobra"
+)
+
+// Commands builds the top-level commands of this package.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{backupCommand(), operatorGroup()}
+}

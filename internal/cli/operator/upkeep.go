@@ -1,0 +1,119 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/incident/upkeep"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+func upkeepCommand() *cobra.Command {
+	var job upkeep.Job
+	var trustFile, logKey, roster string
+	var trustees flagset.Trustees
+	cmd := &cobra.Command{
+		Use: "upkeep --trust FILE --dir DIR (--log-key KEY | --roster FILE | --newest-rules)", Args: cobra.NoArgs,
+		Short: "Rotate the log key, change the witnesses, mirrors or trustees, or adopt new rules",
+		Long: `Open a new epoch with another log key, or with the witnesses, mirrors, trustees and
+replicas' URLs of a roster. The trustees sign a fence order and then a record. Writes
+stop between the two, and reads go on. If a key was stolen, use "cadastre recover".
+
+The new epoch adopts the newest version of the rules if every replica knows it.
+
+Run it again, with the same --dir, to resume. The exit status is 3 while trustees'
+signatures are awaited.`,
+	}
+	flags := cmd.Flags()
+	flagset.AddTrust(cmd, &trustFile)
+	flags.StringVar(&job.Dir, "dir", "", "a `directory` for the statements of this one change")
+	flags.StringVar(&logKey, "log-key", "", "the new log key's public `key`")
+	flags.StringVar(&roster, "roster", "", "a roster `file`, as for init; its registrars are ignored")
+	// --newest-rules fails an upkeep before its fence unless every replica knows the newest rules. It is off
+	// so that a key can be rotated in the middle of an upgrade. Turn it on for an upkeep that is only for the rules.
+	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
+	flags.StringArrayVar(&job.Sources, "source", nil, "a copy of the log, by `directory or URL`, if the replicas' and mirrors' URLs do not do (repeatable)")
+	trustees.Add(cmd)
+	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
+	command.Require(cmd, "dir")
+	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules")
+	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
+	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) (err error) {
+		job.Replica = c
+		job.Log = progress.New(cmd.ErrOrStderr())
+		if job.Chain, err = input.ReadTrust(trustFile); err != nil {
+			return err
+		}
+		if err := setEdit(&job, logKey, roster); err != nil {
+			return err
+		}
+		if job.Trustees, err = trustees.Read(); err != nil {
+			return err
+		}
+		record, err := upkeep.Run(ctx, job)
+		if err != nil {
+			return err
+		}
+		file := filepath.Join(job.Dir, upkeep.TrustFile)
+		var paused *api.Pause
+		if report, err := c.Report(ctx); err == nil { // The epoch is open, whether or not the replica still answers.
+			paused = report.Paused
+		}
+		return output.Print(cmd, map[string]any{
+			"status": "complete",
+			"paused": paused,
+			"epoch":  record.Epoch,
+			"head":   record.Head,
+			"rules":  record.Config.Rules,
+			"trust":  file,
+		}, func(w io.Writer) {
+			fmt.Fprintf(w, "Epoch %d is open, under version %d of the rules, and writes have resumed. Old trust files still work; the newest is %s.\n",
+				record.Epoch, record.Config.Rules, file)
+			if paused != nil {
+				fmt.Fprintf(w, "Transfers stay refused until \"cadastre operator resume\": %s.\n", paused)
+			}
+		})
+	})
+}
+
+// setEdit tells the job what the flags change in the config.
+func setEdit(job *upkeep.Job, logKey, rosterFile string) error {
+	if rosterFile == "" && logKey == "" {
+		job.Edit = func(*trust.Config) {}
+		return nil
+	}
+	if rosterFile == "" {
+		key, err := sig.ParsePublicKey(logKey)
+		if err != nil {
+			return fmt.Errorf("--log-key takes the public key that `cadastre key show` prints: %w", err)
+		}
+		job.Edit = func(c *trust.Config) { c.LogKey = key }
+		return nil
+	}
+	roster, err := found.ReadRoster(rosterFile)
+	if err != nil {
+		return err
+	}
+	if roster.Registry != job.Chain.Name() {
+		return fmt.Errorf("%s is for the registry %s, not %s", rosterFile, roster.Registry, job.Chain.Name())
+	}
+	job.RosterEpoch = roster.Epoch
+	job.Edit = func(c *trust.Config) {
+		roster.Config.Rules = c.Rules // a roster names no version
+		*c = roster.Config.Clone()
+	}
+	return nil
+}

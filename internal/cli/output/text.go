@@ -1,0 +1,26 @@
+package output
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// Printable keeps other people's text from steering the terminal or starting a line.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsGraphic(r) {
+			return r
+		}
+		return unicode.ReplacementChar
+	}, text)
+}
+
+// PrintList prints a heading, and each line as an item under it.
+func PrintList(w io.Writer, heading string, lines []string) {
+	fmt.Fprintln(w, heading)
+	for _, line := range lines {
+		fmt.Fprintln(w, "  -", line)
+	}
+}

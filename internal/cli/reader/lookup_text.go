@@ -1,0 +1,110 @@
+package reader
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/state"
+)
+
+func printAnswer(w io.Writer, a *state.Answer) {
+	if a.Holding != nil {
+		printHolding(w, *a.Holding)
+	}
+	if a.Holder != nil {
+		printHolder(w, a.Holder, a.Query.Kind == state.QueryHolder)
+	}
+	for _, holding := range a.Holdings {
+		printHolding(w, holding)
+	}
+	for _, record := range a.Records {
+		title := record.Name.String()
+		if record.Range != record.Name.Range {
+			title += " at " + record.Range.String()
+		}
+		fmt.Fprintf(w, "record   %s  (%s)\n", title, describeOrigin(record.Origin))
+		printFields(w, record.Fields)
+	}
+	for _, id := range a.Ambiguous {
+		fmt.Fprintf(w, "holder   %s shares that handle; look it up by this id\n", id)
+	}
+	if a.Meta != nil {
+		fmt.Fprintf(w, "rules    version %d\ncontext  %s\ntrustees %d of %v\n",
+			a.Meta.RulesVersion, a.Meta.Context, a.Meta.Trustees.Threshold, a.Meta.Trustees.Keys)
+	}
+	if a.Next != nil {
+		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
+	} else if a.Query.Kind == state.QueryInside && len(a.Records) == 0 {
+		fmt.Fprintf(w, "No record lies inside %s.\n", a.Query.Range) // which may well be registered
+	} else if a.Holder == nil && a.Meta == nil && len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
+		fmt.Fprintf(w, "Nothing is registered for %s.\n", output.Printable(a.Query.String()))
+	}
+}
+
+// printRouted is printAnswer, but for numbers it shows what counts of the routing fields in their place.
+func printRouted(w io.Writer, a *state.Answer, routing []routes.Data) {
+	shown := *a
+	if a.Query.Kind == state.QueryNumbers {
+		shown.Records = inforce.Describing(a.Records)
+	}
+	printAnswer(w, &shown)
+	for _, d := range routing {
+		fmt.Fprintln(w, strings.Join(d.Lines(), "\n"))
+	}
+}
+
+func printHolding(w io.Writer, h state.Holding) {
+	fmt.Fprintf(w, "holding  %s  held by %s  (%s)\n", h.Range, output.Printable(h.Handle), describeOrigin(h.Origin))
+	for _, document := range h.Evidence {
+		fmt.Fprintf(w, "  evidence: document %s of entry %d\n", document.Hash.Short(), document.Index)
+	}
+}
+
+func printHolder(w io.Writer, h *state.Holder, whole bool) {
+	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", output.Printable(h.Handle), h.ID, describeOrigin(h.Origin))
+	if h.Custodial {
+		fmt.Fprintln(w, "custodial: the registry's custodian signs for this holder, which has not claimed it")
+	}
+	fields := maps.Clone(h.Fields)
+	delete(fields, entry.FieldHandle)
+	printFields(w, fields)
+	if !whole {
+		return
+	}
+	fmt.Fprintf(w, "signing  %d for a transfer, %d to manage contacts; trustees as last resort: %t\n",
+		h.TransferThreshold, h.ManageThreshold, h.LastResort)
+	for _, contact := range h.Contacts {
+		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles, describeOrigin(contact.Origin))
+		if !contact.Details.Hash.IsZero() {
+			fmt.Fprintf(w, "  private details: document %s of entry %d\n", contact.Details.Hash.Short(), contact.Details.Index)
+		}
+	}
+}
+
+func printFields(w io.Writer, fields map[string]string) {
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		for line := range strings.SplitSeq(fields[name], "\n") {
+			fmt.Fprintf(w, "  %s: %s\n", output.Printable(name), output.Printable(line))
+		}
+	}
+}
+
+func describeOrigin(o state.Origin) string {
+	text := fmt.Sprintf("entry %d", o.Index)
+	if o.Order {
+		text += ", by the trustees' order"
+	}
+	if o.Edited {
+		text += ", a signed edit of what was imported"
+	} else if o.Imported {
+		text += ", imported, not signed by its holder"
+	}
+	return text
+}

@@ -1,0 +1,123 @@
+package reader
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/verdict"
+)
+
+func verifyNotice(cmd *cobra.Command, known knownHistory, file []byte) error {
+	n, err := notice.Verify(known.chain, file)
+	if err != nil {
+		return err
+	}
+	return output.Print(cmd, struct {
+		Valid bool   `json:"valid"`
+		Kind  string `json:"kind"`
+		*notice.Notice
+	}{true, "notice", n}, func(w io.Writer) { printNotice(w, n) })
+}
+
+func printNotice(w io.Writer, n *notice.Notice) {
+	fmt.Fprintf(w, "A valid notice of the recovery that opened epoch %d of %s.\nIt is for holder %s", n.Epoch, n.Registry, n.Holder)
+	if n.Exists {
+		fmt.Fprintf(w, ", %q.\n", n.Handle)
+	} else {
+		fmt.Fprintln(w, ", which does NOT EXIST in the recovered registry.")
+	}
+	for _, key := range n.LostKeys {
+		fmt.Fprintf(w, "LOST KEY: the trustees ruled %s stolen, and it is no longer a contact.\n", key)
+	}
+	if n.Keyless {
+		fmt.Fprintln(w, "At the recovery, this holder had too few keys to manage itself. Unless cadastre lookup now shows a new one, ask the registry for an order that gives it one.")
+	}
+	printGivenUp(w, n)
+	printNoticeSummary(w, n)
+	for _, routing := range n.Routing {
+		for _, line := range routing.Withdrawn {
+			fmt.Fprintln(w, "WITHDRAWN:", line)
+		}
+		for _, line := range routing.Restored {
+			fmt.Fprintf(w, "RESTORED to %.64q: %s\n", routing.Holder, line)
+		}
+		for _, line := range routing.NotRestored() {
+			fmt.Fprintln(w, "NOT RESTORED:", line)
+		}
+	}
+	printUndone(w, n)
+	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
+	if n.Complete {
+		fmt.Fprintln(w, "The list is complete: this recovery set aside no other change that names this holder.")
+	}
+	output.PrintList(w, "Not proven:", n.NotProven)
+}
+
+func printUndone(w io.Writer, n *notice.Notice) {
+	seen, left := map[kindUndone]int{}, 0
+	for _, u := range n.Undone {
+		kind := kindOfUndone(n.Holder, u)
+		if seen[kind]++; seen[kind] > shownOfEachKind && len(u.Drafts) == 0 && len(n.Undone) > shownWhole {
+			left++
+			continue
+		}
+		fmt.Fprintln(w)
+		printItem(w, u.Item)
+		fmt.Fprintf(w, "  why: %s\n", whyUndone(u.Verdict))
+		for _, id := range u.Drafts {
+			fmt.Fprintf(w, "  TO SIGN AGAIN: the file that ends in .%s.change, whose change is %s\n", id.Short(), id)
+		}
+		if len(u.Drafts) == 0 {
+			fmt.Fprintf(w, "  %s\n", noDraft(u))
+		}
+	}
+	if left > 0 {
+		fmt.Fprintf(w, "\n%s more of the same kinds are not shown. --json lists every one.\n", explain.Commas(left))
+	}
+}
+
+func printGivenUp(w io.Writer, n *notice.Notice) {
+	for _, g := range n.GivenUp {
+		for _, hole := range g.Entries {
+			fmt.Fprintf(w, "GIVEN UP: the recovery of epoch %d went without entries %d to %d.\n", g.Epoch, hole.First, hole.End-1)
+		}
+		for _, branch := range g.Branches {
+			fmt.Fprintf(w, "GIVEN UP: the recovery of epoch %d went without a branch of %d entries (root %s).\n", g.Epoch, branch.Size, branch.Root)
+		}
+	}
+	if len(n.GivenUp) > 0 {
+		fmt.Fprintln(w, "Any change of this holder's that was given up is undone, even if it has a receipt. Make it afresh.")
+	}
+	for _, m := range n.Moved {
+		switch {
+		case m.Holding == nil:
+			fmt.Fprintf(w, "MOVED: after the recovery, nobody holds %s.\n", m.Range)
+		case m.Holding.Holder == n.Holder:
+			fmt.Fprintf(w, "MOVED: after the recovery, this holder has %s.\n", m.Range)
+		default:
+			fmt.Fprintf(w, "MOVED: after the recovery, this holder does NOT have %s. Holder %s, %q, has it.\n", m.Range, m.Holding.Holder, m.Holding.Handle)
+		}
+	}
+}
+
+func whyUndone(v *verdict.Verdict) string {
+	if v.Class == verdict.Dependent {
+		return "it relied on a change that is set aside, and without that, " + v.Class.Reason(v.Fault)
+	}
+	return v.Class.Reason(v.Fault)
+}
+
+func noDraft(u notice.Undone) string {
+	switch {
+	case !u.Own:
+		return "No key that is now this holder's signed it. If it was yours all the same, make it afresh."
+	case u.Verdict.Class == verdict.Dependent:
+		return "This holder signed it, and no draft is offered: signing it again does not bring back what it relied on."
+	}
+	return "This holder signed it, and no draft is offered."
+}

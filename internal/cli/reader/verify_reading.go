@@ -1,0 +1,121 @@
+package reader
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/server/rdap"
+	"meridian.example/cadastre/internal/server/reading"
+	"meridian.example/cadastre/internal/server/whois"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/trust"
+)
+
+// verifierOf returns what checks file, or nil if it can only be a certificate.
+func verifierOf(file []byte) func(*cobra.Command, knownHistory, []byte) error {
+	switch {
+	case receipt.Is(file):
+		return verifyReceipt
+	case receipt.IsFork(file):
+		return verifyFork
+	case notice.Is(file):
+		return verifyNotice
+	case whois.Is(file):
+		return verifyReading("whois", whois.Verify)
+	case rdap.Is(file):
+		return verifyReading("rdap", rdap.Verify)
+	case history.Is(file):
+		return verifyHistory
+	}
+	return nil
+}
+
+func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, knownHistory, []byte) error {
+	return func(cmd *cobra.Command, known knownHistory, file []byte) error {
+		answers, err := verify(known.chain, file)
+		if err != nil {
+			return err
+		}
+		type judged struct {
+			reading.Proven
+			fate
+		}
+		var all []judged
+		var fates []fate
+		isPartial := slices.ContainsFunc(answers, func(a reading.Proven) bool { return a.Unproven != "" })
+		for _, a := range answers {
+			f := known.fateOfAnswers(a.Epoch, false, a.Answers...)
+			all, fates = append(all, judged{a, f}), append(fates, f)
+		}
+		result := map[string]any{"valid": !isPartial, "kind": kind, "answers": all}
+		err = output.Print(cmd, result, func(w io.Writer) {
+			for _, a := range all {
+				fmt.Fprint(w, known.describe(a.fate, true))
+				at := fmt.Sprintf("checkpoint %s of %s, cosigned as of %s", a.Checkpoint, a.Registry, a.Cosigned)
+				if a.Unproven == "" {
+					fmt.Fprintf(w, "Proven: this was the whole answer to %q at %s.\n", a.Request, at)
+				} else {
+					fmt.Fprintf(w, "UNDECIDED: this answer to %q is unaltered, and is from %s.\nIt is in an old wording, and does not prove %s.\n", a.Request, at, a.Unproven)
+				}
+				if a.Alarm != "" {
+					fmt.Fprintln(w, "ALARM:", a.Alarm)
+				}
+				if a.Warning != "" {
+					fmt.Fprintln(w, "WARNING:", a.Warning)
+				}
+				if a.LaterRecovery != 0 && (a.Standing == "" || a.LaterRecovery != known.recovery.Epoch) {
+					fmt.Fprintf(w, "The recovery that opened epoch %d came later. Its certificate says what it set aside.\n", a.LaterRecovery)
+				}
+			}
+			fmt.Fprintln(w, "Not proven: that it is what you asked, that it is still the answer, or that every change behind it was authorized.")
+		})
+		if err != nil {
+			return err
+		}
+		if err := known.outcome(fates...); err != nil || !isPartial {
+			return err
+		}
+		return oldWordingError{}
+	}
+}
+
+type oldWordingError struct{}
+
+func (oldWordingError) Error() string {
+	return "the answer is in an old wording, and says more than it proves: ask an up-to-date replica again"
+}
+
+func (oldWordingError) ExitCode() int { return statusUndecided }
+
+// hasLaterWord reports whether the certificate knows more of an item than its history, of an epoch, proves.
+func (h knownHistory) hasLaterWord(epoch uint64, item *history.Item) bool {
+	if h.recovery == nil || history.RecoveredBetween(h.chain, h.recovery.Epoch, epoch) {
+		return false
+	}
+	return h.recovery.Epoch > epoch || item.Standing == history.Unknown
+}
+
+func verifyHistory(cmd *cobra.Command, known knownHistory, file []byte) error {
+	h, err := history.Verify(known.chain, file)
+	if err != nil {
+		return err
+	}
+	known.chain = h.Chain()
+	for i := range h.Items {
+		item := &h.Items[i]
+		if known.hasLaterWord(h.Checkpoint.Epoch, item) {
+			item.Standing, item.Verdict = known.standing(h.Checkpoint.Epoch, item.Index, item.ID)
+		}
+	}
+	return output.Print(cmd, struct {
+		Valid bool   `json:"valid"`
+		Kind  string `json:"kind"`
+		*history.History
+	}{true, "history", h}, func(w io.Writer) { printHistory(w, h) })
+}

@@ -1,0 +1,11 @@
+// Package setup has the commands that make keys and trust files, and found a registry.
+package setup
+
+import (
+	"github.com/spf13/cobra"
+)
+
+// Commands builds the top-level commands of this package.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{importCommand(), initCommand(), keyGroup(), trustGroup()}
+}

@@ -1,0 +1,82 @@
+package setup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/importer"
+)
+
+func importCommand() *cobra.Command {
+	var dryRun bool
+	var out, custodian string
+	var options importer.Options
+	cmd := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Check a registry's published files, and make the manifest to found from",
+		Long: `Read delegated-extended files and RPSL dumps, plain or gzipped, check them against
+each other, and write one manifest for "cadastre init --import". Data is imported
+only at the founding. If anything conflicts, nothing is written. The same goes for
+data that would be lost, and for fields that are not known to be public, until a flag names them.`,
+		Example: "  cadastre import --dry-run delegated-extended.gz registry.db.gz\n  cadastre import --out import.manifest delegated-extended.gz registry.db.gz",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) (err error) {
+			if cmd.Flags().Changed("custodian") {
+				options.Custodian, err = input.ReadPublicKey(custodian)
+				if err = cmp.Or(err, options.Custodian.CheckUsable()); err != nil {
+					return fmt.Errorf("--custodian: %w", err)
+				}
+			}
+			return runImport(cmd, files, options, out, dryRun)
+		},
+	}
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "list every conflict, orphan and duplicate, and write nothing")
+	cmd.Flags().StringVar(&out, "out", "import.manifest", "the manifest `file` to write")
+	// --custodian is off because that one key can write for every holder. Turn it on to run beside the old database (journal/moving-in.md).
+	cmd.Flags().StringVar(&custodian, "custodian", "", "let this public `key` sign for each holder until its member claims it")
+	options.AddFlags(cmd.Flags())
+	return cmd
+}
+
+func runImport(cmd *cobra.Command, files []string, options importer.Options, out string, dryRun bool) error {
+	show := func(report *importer.Report, written string, err error) error {
+		value := struct {
+			*importer.Report
+			Written string `json:"written,omitempty"`
+			Error   string `json:"error,omitempty"`
+		}{Report: report, Written: written}
+		if err != nil {
+			value.Error = err.Error()
+		}
+		return errors.Join(err, output.Print(cmd, value, func(w io.Writer) {
+			if dryRun {
+				report.Print(w, len(report.Findings))
+			} else {
+				fmt.Fprint(w, report)
+			}
+			if written != "" {
+				fmt.Fprintf(w, "Wrote %s. Found the registry with: cadastre init --import %s\n", written, written)
+			}
+		}))
+	}
+	result, err := options.Load(files...)
+	if refusal, ok := errors.AsType[*importer.Refusal](err); ok {
+		return show(refusal.Report, "", err)
+	}
+	if err != nil {
+		return err
+	}
+	if dryRun {
+		return show(result.Report, "", nil)
+	}
+	if err := result.Save(out); err != nil {
+		return err
+	}
+	return show(result.Report, out, nil)
+}

@@ -1,0 +1,102 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+func keyGroup() *cobra.Command {
+	var plain bool
+	create := keyCommand("new FILE", "Make a key for any role, and print its public half", func(path string) (sig.PublicKey, error) { return newKey(path, plain) })
+	create.Flags().BoolVar(&plain, "plain", false, "save it with no passphrase, and do not ask")
+	return command.Group("key", "Make a key, protect it, or show its public half", create,
+		keyCommand("protect FILE", "Put a key's file under a passphrase, or under another", protectKey),
+		keyCommand("show FILE", "Print a key's public half", keyfile.ReadPublic))
+}
+
+// newKey offers a passphrase only to a person, so that a script which reads the public key is never held up.
+func newKey(path string, plain bool) (sig.PublicKey, error) {
+	key := sig.GenerateKey()
+	atTerminal := term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stdout.Fd()))
+	_, absent := os.Lstat(path) // if it exists, the write refuses
+	var text []byte
+	if !plain && absent != nil && (atTerminal || os.Getenv(keyfile.PassphraseVariable) != "") {
+		var err error
+		if text, err = lockKey(key, "Passphrase for the new key (empty for none): "); err != nil {
+			return sig.PublicKey{}, err
+		}
+	}
+	if text == nil {
+		return key.Public(), sig.WriteKeyFile(path, key)
+	}
+	return key.Public(), sig.WriteKeyText(path, text)
+}
+
+// lockKey returns nil if the person gives no passphrase.
+func lockKey(key *sig.PrivateKey, prompt string) ([]byte, error) {
+	passphrase, err := keyfile.NewPassphrase(prompt)
+	if err != nil || len(passphrase) == 0 {
+		return nil, err
+	}
+	return keyfile.Lock(key, passphrase)
+}
+
+// protectKey keeps the file's name, by which a trustee's ledger is found.
+func protectKey(path string) (sig.PublicKey, error) {
+	key, err := keyfile.ReadSecret(path)
+	if err != nil {
+		return sig.PublicKey{}, err
+	}
+	text, err := lockKey(key, "New passphrase: ")
+	if err == nil && text == nil {
+		err = errors.New("the passphrase is empty, so the file is unchanged")
+	}
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path) // or the secret would stay where the link led
+	}
+	if err != nil {
+		return sig.PublicKey{}, err
+	}
+	return key.Public(), durable.Reporting.WriteFile(path, text, 0o600)
+}
+
+func keyCommand(use, short string, get func(path string) (sig.PublicKey, error)) *cobra.Command {
+	var name string
+	cmd := &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if name != "" { // before a key is made, since its file is never replaced
+				if err := trust.CheckName(name); err != nil {
+					return err
+				}
+			}
+			key, err := get(args[0])
+			if err != nil {
+				return err
+			}
+			shown := key.String()
+			result := map[string]string{"file": args[0], "public_key": shown}
+			if name != "" {
+				shown = checkpoint.Key{Name: name, Type: checkpoint.CosignerKey, Public: key}.String()
+				result["vkey"] = shown
+			}
+			return output.Print(cmd, result, func(w io.Writer) { fmt.Fprintln(w, shown) })
+		},
+	}
+	cmd.Flags().StringVar(&name, "witness", "", "print it as the C2SP verifier key of a witness with this `name`")
+	return cmd
+}

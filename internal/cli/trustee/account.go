@@ -1,0 +1,131 @@
+package trustee
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// mostShown bounds each list that a trustee is shown.
+const mostShown = 5
+
+// writeAccount tells a trustee what a record does, and whether it is right.
+func writeAccount(w io.Writer, d *recheck.Decision, record *trust.Record, effect *explain.Impact) {
+	f := d.Audit.Findings
+	if len(d.FalseRoots) == 0 {
+		fmt.Fprintf(w, "RECOMPUTED on this machine: the log's %s give the record's state root and quarantine root.\n",
+			explain.Plural(int(f.Changes), "change"))
+	} else {
+		fmt.Fprintln(w, "WRONG: the record's roots do not follow from the log. A true record with its ruling would do this:")
+	}
+	effect.WriteText(w, mostShown)
+	writeRecordsRuling(w, f, record.Ruling)
+	writeLeftStanding(w, f, record)
+	writeFaults(w, d.Audit, record, d.Faults)
+	if f.Resumed > 0 {
+		fmt.Fprintf(w, "The first %d entries were read from %s on, and not again. They are taken from --dir, which must be your own.\n",
+			f.Resumed, f.ResumedRead.Format(time.RFC3339))
+	}
+}
+
+// writeRecordsRuling names every stolen key, and the index of every voided change.
+func writeRecordsRuling(w io.Writer, f *findings.Findings, ruling rules.Ruling) {
+	c := explain.NewCase(f)
+	if len(ruling.Stolen) > 0 {
+		fmt.Fprintf(w, "It rules %s stolen:\n", explain.Plural(len(ruling.Stolen), "key"))
+	}
+	for _, theft := range ruling.Stolen {
+		when := cmp.Or(explain.During(f.Calendar.When(theft.From)), "at no known time")
+		fmt.Fprintf(w, "  %.16s, %s, from entry %d, logged %s", theft.Key.String(), c.Role(theft.Key), theft.From, when)
+		if len(theft.Except) > 0 {
+			fmt.Fprintf(w, "; it still counts in entries %v", theft.Except)
+		}
+		fmt.Fprintln(w)
+	}
+	var described []*findings.Change
+	var others []uint64
+	for _, void := range ruling.Void {
+		if change := f.Skipped(void.Index); change != nil && len(described) < mostShown {
+			described = append(described, change)
+		} else {
+			others = append(others, void.Index)
+		}
+	}
+	if len(ruling.Void) > 0 {
+		fmt.Fprintf(w, "It voids %s by name:\n", explain.Plural(len(ruling.Void), "change"))
+		briefPrinter(w, f).Brief(described)
+	}
+	if len(others) > 0 {
+		fmt.Fprintf(w, "  and entries %v\n", others)
+	}
+}
+
+func briefPrinter(w io.Writer, f *findings.Findings) explain.Printer {
+	return explain.Printer{Case: explain.NewCase(f), W: w, Most: mostShown, Rest: "the report that --dir gives has more"}
+}
+
+// writeLeftStanding warns of what a right record may still leave to a thief.
+func writeLeftStanding(w io.Writer, f *findings.Findings, record *trust.Record) {
+	f.WriteRevived(w)
+	if f.StolenApprovals > 0 {
+		fmt.Fprintf(w, "It lets %s stand that a stolen key approved:\n", explain.Plural(f.StolenApprovals, "change"))
+		briefPrinter(w, f).Brief(explain.NewCase(f).LeftStanding())
+	}
+	if uint64(f.Irregulars.Kept) > record.KeptIrregular {
+		fmt.Fprintf(w, "WARNING: it lets %s stand, and admits to %d.\n", explain.Plural(f.Irregulars.Kept, "irregular change"), record.KeptIrregular)
+	}
+	named := slices.Clone(record.Ruling.Stolen)
+	for i := range f.Quarantine {
+		c := &f.Quarantine[i]
+		if f.Told(c) || c.Class != verdict.Unauthorized && c.Forged == rules.None {
+			continue
+		}
+		for _, key := range c.Signers {
+			owner, known := f.Owners[key]
+			if known && owner == entry.Pool && !slices.ContainsFunc(named, func(t rules.Theft) bool { return t.Key == key }) {
+				named = append(named, rules.Theft{Key: key})
+				fmt.Fprintf(w, "WARNING: the registrar's key %.16s signed the forgery at entry %d, and the record does not rule it stolen. "+
+					"All that it signed validly stands.\n", key.String(), c.Index)
+			}
+		}
+	}
+	if len(record.Ruling.Stolen)+len(record.Ruling.Void) == 0 && f.Reviewable > 0 {
+		fmt.Fprintf(w, "WARNING: the record has no ruling on any key or change. It keeps %s on the registrar's word alone: the report lists them for review.\n",
+			explain.Plural(int(f.Reviewable), "action"))
+	}
+}
+
+func writeFaults(w io.Writer, result *audit.Result, record *trust.Record, faults recheck.Faults) {
+	for _, warning := range faults.Warnings {
+		fmt.Fprintf(w, "WARNING: %s.\n", warning)
+	}
+	for _, reason := range faults.Wrong {
+		fmt.Fprintf(w, "WRONG: %s.\n", reason)
+	}
+	if len(faults.Wrong) > 0 {
+		return
+	}
+	fmt.Fprint(w, ceremony.DescribeDoubts(faults.Weight, record.Head))
+	const mostInDoubt = 30
+	reader, end := result.Head.Tree.NewReader(), min(record.Head.Size, faults.Weight.Witnessed+mostInDoubt)
+	for index := faults.Weight.Witnessed; index < end; index++ {
+		if change, err := entry.ParseChange(reader.Entry(index)); err == nil {
+			fmt.Fprintf(w, "  entry %d: change %s\n", index, change.ID())
+		}
+	}
+	if end < record.Head.Size {
+		fmt.Fprintf(w, "  and %d more entries: `cadastre explain INDEX` describes each\n", record.Head.Size-end)
+	}
+}

@@ -1,0 +1,270 @@
+package trustee
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/recheck"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// A recordCheck is what a trustee's own machine makes of a record. Its roots are the recomputed ones.
+type recordCheck struct {
+	Valid          bool            `json:"valid"`
+	Wrong          []string        `json:"wrong,omitempty"`
+	Epoch          uint64          `json:"epoch"`
+	Digest         entry.Hash      `json:"digest"`
+	StateRoot      entry.Hash      `json:"state_root"`
+	QuarantineRoot entry.Hash      `json:"quarantine_root"`
+	Quarantined    int             `json:"quarantined"`
+	Effect         *explain.Impact `json:"effect"`
+	KeyChanges     []string        `json:"key_changes"`
+	Signers        []string        `json:"signers"`
+	Description    string          `json:"description"`
+}
+
+// checkFlags are those of a trustee who recomputes a record.
+type checkFlags struct {
+	auditor audit.Auditor
+	signing signingFlags
+	earlier flagset.Certificates
+	revive  []string
+	// agreed has only what the trustee agrees to revive.
+	agreed ruling.Draft
+	wait   bool
+	ruling string
+}
+
+func trusteeCheckCommand() *cobra.Command {
+	var f checkFlags
+	cmd := &cobra.Command{
+		Use:   "check RECORD --trust FILE [--source DIR_OR_URL]... [--dir DIR] [--wait] [--key FILE]",
+		Short: "Recompute a recovery's record from the log, and say what it undoes",
+		Args:  cobra.ExactArgs(1),
+		Long: `Replay the log on this machine under the record's own ruling, and compare the roots with the
+record's. Then say what it undoes, for whom, and which keys it brings in. It reads from the
+mirrors and any --source, believes none of them, and stops nothing.
+
+Writes are stopped while trustees check, so start it early, with --wait. It then audits the log,
+follows it, and checks RECORD as soon as that file appears. In a --dir that has audited, it reads only new entries.
+
+With --key it goes on to sign a record that is right. The exit status is 4 for one that is wrong.`,
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	a := &f.auditor
+	cmd.Flags().StringArrayVar(&a.Sources.Locations, "source", nil, "a copy of the log, a `directory` or URL (repeatable; mirrors that answer are added)")
+	cmd.Flags().StringVar(&a.Dir, "dir", "", "a `directory` of your own, for the report and to spare the next check its time (default: none is kept)")
+	// --wait takes the download and the replay out of the time that writes are stopped. It is off because a
+	// mistyped name would be waited for. Give it until the record exists. See journal/prepared-directory.md.
+	cmd.Flags().BoolVar(&f.wait, "wait", false, "audit and follow the log until RECORD appears")
+	cmd.Flags().StringVar(&f.ruling, "ruling", "", "with --wait, get ready for the draft ruling in this `file`, whenever it appears or changes")
+	cmd.Flags().StringSliceVar(&f.revive, "revive", nil, "agree that the change at this `index` stands, though it is a forgery without the record's ruling (repeatable; @FILE has one index a line)")
+	cmd.Flags().BoolVar(&f.agreed.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
+	cmd.Flags().Var(flagset.CutAt{Tree: &a.CutAt}, "cut-at", cutAtHelp)
+	flagset.AddSkipMirror(cmd, &a.Sources.SkipMirrors)
+	f.earlier.Add(cmd)
+	f.signing.add(cmd)
+	return cmd
+}
+
+// read refuses every slip that it can without the record, since a replay can take minutes, and a wait days.
+func (f *checkFlags) read(cmd *cobra.Command, path string) (err error) {
+	a := &f.auditor
+	if f.ruling != "" && !f.wait {
+		return errors.New("--ruling goes with --wait: a record is always checked under its own ruling")
+	}
+	if f.agreed.Revive, err = input.ReadIndexes(f.revive); err != nil {
+		return fmt.Errorf("--revive: %w", err)
+	}
+	if !f.wait {
+		_, err = readRecovery(path)
+	} else if f.signing.key != "" {
+		_, err = keyfile.Read(f.signing.key)
+	}
+	if err = cmp.Or(err, f.earlier.Read(&a.Sources)); err != nil {
+		return err
+	}
+	trustFile, _ := cmd.Flags().GetString("trust")
+	if a.Chain, err = input.ReadTrust(trustFile); err != nil {
+		return err
+	}
+	if err := errors.Join(a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID()), refuseOperatorsDir(a.Dir)); err != nil {
+		return err
+	}
+	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr()), audit.ForTrustee
+	a.Learn(cmd.Context())
+	return flagset.CheckSkipped(a.Chain, a.Sources.SkipMirrors)
+}
+
+// refuseOperatorsDir keeps a check from believing the progress of whoever drafted the record.
+func refuseOperatorsDir(dir string) error {
+	if _, err := os.Lstat(filepath.Join(dir, workdir.AnswersFile)); dir != "" && err == nil {
+		return fmt.Errorf("`cadastre recover` has run in %s, and a check there would take the drafter's word: give --dir a directory that only you have audited in, or a new one", dir)
+	}
+	return nil
+}
+
+func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
+	if err := f.read(cmd, path); err != nil {
+		return err
+	}
+	a, kept := &f.auditor, f.auditor.Dir != ""
+	if !kept {
+		if a.Dir, err = os.MkdirTemp("", "cadastre-check-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(a.Dir)
+	}
+	lock, err := recovery.ClaimDir(a)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	standby := &recheck.Standby{Auditor: a, Draft: func() (ruling.Draft, error) { return draftIfAny(f.ruling) }}
+	defer standby.Wait()
+	if f.wait {
+		if err := followUntilFile(cmd.Context(), standby, path); err != nil {
+			return fmt.Errorf("nothing was checked, since %s had not appeared: %w", path, err)
+		}
+	}
+	review, d, err := f.decide(cmd, path)
+	if err != nil {
+		return err
+	}
+	if !kept {
+		return f.answer(cmd, path, review, newRecordCheck(review, d, ""))
+	}
+	check := newRecordCheck(review, d, fmt.Sprintf("Your own report is %s\n", filepath.Join(a.Dir, report.File)))
+	// Writes are stopped, so the signature waits for neither the report nor the progress.
+	var reporting errgroup.Group
+	reporting.Go(func() error { return cmp.Or(d.Audit.Findings.Write(a.Dir), report.Write(a.Dir, d.Audit.Findings)) })
+	err = f.answer(cmd, path, review, check)
+	standby.Wait()
+	if unsaved := errors.Join(reporting.Wait(), d.Audit.SaveKeepingLost(a.Dir)); unsaved != nil {
+		a.Log.Printf("WARNING: the check stands, but its report or its progress could not be saved: %v", unsaved)
+	}
+	return err
+}
+
+// decide recomputes the record in path, and notes the outcome beside the ledger.
+func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, *recheck.Decision, error) {
+	a := &f.auditor
+	record, err := readRecovery(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.wait && a.Chain.Epoch(record.Epoch-1) == nil {
+		a.Learn(cmd.Context())
+	}
+	review, err := recheck.Review(a, record)
+	if err == nil && f.signing.key != "" {
+		_, err = f.signing.prepare(cmd, review, path)
+	}
+	if err != nil {
+		return nil, nil, asWrongRecord(err)
+	}
+	a.Draft = f.agreed // whatever the file of --ruling agrees to, since the drafter may have written that
+	d, err := recheck.Decide(cmd.Context(), a, record)
+	err = asWrongRecord(err)
+	return review, d, errors.Join(err, noteCheck(f.signing.ledgerPath(), review, d, err))
+}
+
+// answer prints a check, and signs a record that is right if there is a key.
+func (f *checkFlags) answer(cmd *cobra.Command, path string, review *ceremony.Review, check *recordCheck) (err error) {
+	text := check.Description
+	if check.Valid && f.signing.key != "" {
+		if text, err = f.signing.sign(cmd, review, path, text, "yes"); err != nil {
+			return err
+		}
+	}
+	check.Signers = review.Signers()
+	err = output.Print(cmd, check, func(w io.Writer) { fmt.Fprint(w, text) })
+	if !check.Valid {
+		return errors.Join(wrongRecord{check.Wrong}, err)
+	}
+	return err
+}
+
+// noteCheck leaves beside a ledger, if there is one, the outcome of a check that ran to its end.
+func noteCheck(ledger string, review *ceremony.Review, d *recheck.Decision, failure error) error {
+	_, isWrong := errors.AsType[wrongRecord](failure)
+	switch {
+	case ledger == "" || failure != nil && !isWrong:
+		return nil
+	case isWrong || len(d.Wrong()) > 0:
+		return ceremony.NoteCheck(ledger, review.Statement, ceremony.CheckedWrong)
+	}
+	return ceremony.NoteCheck(ledger, review.Statement, ceremony.CheckedRight)
+}
+
+func readRecovery(path string) (*trust.Record, error) {
+	s, err := input.ReadStatement(path)
+	if err != nil {
+		return nil, err
+	}
+	record, ok := s.(*trust.Record)
+	if !ok || record.Kind != trust.Recovery {
+		return nil, fmt.Errorf("%s is not a recovery's record, so it has no state to recompute: `cadastre trustee show` checks all that it says", path)
+	}
+	return record, nil
+}
+
+// asWrongRecord gives the error of a wrong record its wording and its exit status.
+func asWrongRecord(err error) error {
+	if wrong, ok := errors.AsType[*recheck.WrongRecord](err); ok {
+		return wrongRecord{[]string{wrong.Reason}}
+	}
+	return err
+}
+
+// newRecordCheck puts a decision into words, which end with the note.
+func newRecordCheck(review *ceremony.Review, d *recheck.Decision, note string) *recordCheck {
+	record, f := review.Statement.(*trust.Record), d.Audit.Findings
+	check := &recordCheck{
+		Valid:          len(d.Wrong()) == 0,
+		Wrong:          d.Wrong(),
+		Epoch:          record.Epoch,
+		Digest:         record.Digest(),
+		Quarantined:    f.Quarantined,
+		KeyChanges:     review.Changes,
+		StateRoot:      d.StateRoot,
+		QuarantineRoot: f.QuarantineRoot,
+		Effect:         explain.NewCase(f).Impact(),
+	}
+	var text strings.Builder
+	writeAccount(&text, d, record, check.Effect)
+	check.Description = review.DescribeChecked(text.String() + note)
+	return check
+}
+
+// wrongRecord ends a check that ran to its end.
+type wrongRecord struct{ reasons []string }
+
+func (w wrongRecord) Error() string {
+	return "the record is WRONG, so do not sign it: " + strings.Join(w.reasons, "; ")
+}
+
+func (wrongRecord) ExitCode() int { return output.StatusFound }
