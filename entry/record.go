@@ -76,6 +76,25 @@ type RecordOp struct {
 	Fields Fields
 }
 
+// mergeFlag is the first field of a merge: the name "-merge", with no value. As a field,
+// and not an opcode, it lets programs that do not know it still read and report the change.
+const mergeFlag = "\x06-merge\x00"
+
+// IsMerge reports whether o is a creation that keeps the other fields of a record that
+// exists. That takes version 5 of the rules: before, a leader refuses it.
+func (o *RecordOp) IsMerge() bool { return o.Action == CodeCreateRecord && o.Fields.HasMergeFlag() }
+
+// Replaces reports whether o wipes the fields that it does not name.
+func (o *RecordOp) Replaces() bool { return o.Action != CodeEditRecord && !o.IsMerge() }
+
+// HasMergeFlag reports whether a creation with these fields is a merge.
+func (f Fields) HasMergeFlag() bool {
+	return len(f) >= len(mergeFlag) && string(f[:len(mergeFlag)]) == mergeFlag
+}
+
+// WithMergeFlag returns the fields of a merge that writes f.
+func (f Fields) WithMergeFlag() Fields { return append(Fields(mergeFlag), f...) }
+
 // Code implements Op.
 func (o *RecordOp) Code() Code { return o.Action }
 
@@ -121,8 +140,12 @@ func (o *RecordOp) String() string {
 		s += " at " + o.Addresses.String()
 	}
 	s += " for " + o.Holder.Short()
-	if len(o.Fields) > 0 {
-		s += ": " + o.Fields.String()
+	fields, keeps := o.Fields, ""
+	if o.IsMerge() {
+		fields, keeps = fields[len(mergeFlag):], " (keeps any other field)"
 	}
-	return s
+	if len(fields) > 0 {
+		s += ": " + fields.String()
+	}
+	return s + keeps
 }
