@@ -34,7 +34,7 @@ type pendingChunk struct {
 }
 
 // A chunkQueue is the chunks between the scan and the judge. It puts them in order, and
-// holds the scanners back when they take too much memory. It is a scan.Sink, Splitter and Rationer.
+// holds the scanners back when they take too much memory. It is a scan.Sink, Splitter and MemoryLimiter.
 type chunkQueue struct {
 	plan   *stage.Plan
 	budget int
@@ -160,7 +160,7 @@ func (q *chunkQueue) AwaitTurn(_ context.Context, c *stage.Chunk) {
 	q.await(func() bool { return q.done == c.First })
 }
 
-// AwaitRoom implements scan.Rationer.
+// AwaitRoom implements scan.MemoryLimiter.
 func (q *chunkQueue) AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -8,7 +8,7 @@
 //
 // A whole log is replayed in hash tables (bulk.go). A short tail is added to the
 // Merkle trie of an earlier result instead, which can also check seals (tail.go).
-// Under a draft ruling, the same scan feeds a second replay without it (second.go).
+// Under a draft ruling, the same scan feeds a second replay without it (second_replay.go).
 package replay
 
 import (

@@ -17,7 +17,7 @@ import (
 // is a replay's stage.Stored.
 type Fetcher struct {
 	// OneByOne, if set before the first use, has each node's chunk read by itself. It is for a caller that must
-	// know that Found.Source holds all of the chunk. See joint.go.
+	// know that Found.Source holds all of the chunk. See joint_read.go.
 	OneByOne bool
 
 	sources       []*Source

@@ -1,4 +1,3 @@
-// Package restore_test restores a registry that has lost every replica from its backups.
 package restore_test
 
 import (

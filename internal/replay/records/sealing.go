@@ -16,7 +16,7 @@ import (
 )
 
 // A sealer has a shard give all its writes to the trie, batch by batch, for a plan that checks seals.
-// A seal shows every record as it is just then, so the shard may put off no cut and no pruning (prompt.go).
+// A seal shows every record as it is just then, so the shard may put off no cut and no pruning (sealing_cuts.go).
 type sealer struct {
 	shard *Shard
 	state.Writer

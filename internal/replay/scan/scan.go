@@ -35,8 +35,8 @@ type Splitter interface {
 	PutPiece(ctx context.Context, c *stage.Chunk) error
 }
 
-// A Rationer is a Sink that must be asked for more memory than a chunk usually takes.
-type Rationer interface {
+// A MemoryLimiter is a Sink that must be asked for more memory than a chunk usually takes.
+type MemoryLimiter interface {
 	// AwaitRoom waits until c may take size bytes in all, and reports false if the replay has ended.
 	// The caller's oldest chunk that it has not put, which may be c, begins at oldest.
 	AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool
@@ -142,7 +142,7 @@ func (s *Scanner) awaitRoom(c *stage.Chunk, sink Sink, size int) error {
 	if len(s.unsettled) > 0 {
 		oldest = s.unsettled[0].First
 	}
-	if rationer, ok := sink.(Rationer); ok && !rationer.AwaitRoom(c, oldest, size) {
+	if limiter, ok := sink.(MemoryLimiter); ok && !limiter.AwaitRoom(c, oldest, size) {
 		return context.Canceled
 	}
 	return nil

@@ -1,0 +1,2 @@
+// Package restore restores a registry that has lost every replica from its backups.
+package restore
