@@ -212,10 +212,8 @@ func (m admission) handle(id entry.HolderID, handle string) error {
 	if other, taken := otherHolder(m.d, id, handle); taken {
 		return refuse(RefusedHandle, "handle %q belongs to holder %s", handle, other.Short())
 	}
-	if other := entry.ImportedOrganisation(handle); other != id {
-		if _, taken := m.d.Holder(other); taken {
-			return refuse(RefusedHandle, "handle %q is the key under which holder %s was imported", handle, other.Short())
-		}
+	if other, taken := importedAs(m.d, id, handle); taken {
+		return refuse(RefusedHandle, "handle %q is the key under which holder %s was imported", handle, other.Short())
 	}
 	return m.approved("an enrolment or a new handle")
 }

@@ -8,9 +8,6 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// Leaders up to release 0.7.0 logged what this file refuses, under the same version
-// of the rules. So such a change is no sign of a dishonest leader, and is not irregular.
-
 // RefusedValue is the code of a refusal to write a value that breaks its field's standard.
 const RefusedValue = "bad-value"
 
@@ -21,7 +18,7 @@ func admitFields(d *meter, a *Act, order bool) error {
 	case *entry.Enrol:
 		return checkValues(op.Fields, func(string, string) bool { return false })
 	case *entry.Transfer:
-		if !order && mayHaveNewCountry(d, op.To, a.Stamp) {
+		if !order && !d.Meta().since5() && mayHaveNewCountry(d, op.To, a.Stamp) {
 			return refuse(RefusedConflict, "the buyer may have changed its country, which these numbers would get, after this transfer was drafted: draft it again")
 		}
 	case *entry.SetFields:
@@ -29,7 +26,7 @@ func admitFields(d *meter, a *Act, order bool) error {
 		if err := checkValues(op.Fields, func(name, value string) bool { return holder.Fields.Get(name) == value }); err != nil {
 			return err
 		}
-		needsApproval = fields.HolderApproval(op, holder.Fields.Get, func() bool { return hasReceived(d, op.Holder) })
+		needsApproval = fields.HolderApproval(op, holder.Fields.Get)
 	case *entry.RecordOp:
 		stored := func(name, value string) bool {
 			return !slices.ContainsFunc(fields.Over(op.Addresses, facts{d}.Pieces(op.Name)), func(p fields.Piece) bool { return p.Get(name) != value })
@@ -65,15 +62,20 @@ type facts struct{ Reader }
 func (f facts) Pieces(name entry.Name) []fields.Piece { return livePieces(name, f.Record(name)) }
 
 func (f facts) Own(r number.Range) []fields.Piece {
+	_, pieces := f.ownRecord(r)
+	return pieces
+}
+
+func (f facts) ownRecord(r number.Range) (entry.Name, []fields.Piece) {
 	for name, rec := range f.Records(number.Single(r.Family, r.First)) {
-		if name.Kind != entry.KindHolding || rec.OnlyRouting(name) {
+		if name.Kind != entry.KindHolding {
 			continue
 		}
-		if pieces := livePieces(name, rec); fields.HasFirst(pieces, r) {
-			return pieces
+		if pieces := livePieces(name, rec); fields.HasFactsAtFirst(pieces, r) {
+			return name, pieces
 		}
 	}
-	return nil
+	return entry.Name{}, nil
 }
 
 func (f facts) Country(id entry.HolderID) string {
@@ -92,6 +94,7 @@ func livePieces(name entry.Name, rec Record) (pieces []fields.Piece) {
 
 // mayHaveNewCountry reports whether a holder may have set its country alone, after the registrar saw a
 // transfer to it. Its signer chooses a field's stamp, so only the holder's last write tells when.
+// Only a leader of a release up to 0.9.0 lets it, and none of those leads under version 5.
 func mayHaveNewCountry(d *meter, id entry.HolderID, drafted entry.Stamp) bool {
 	holder, _ := d.Holder(id)
 	if id == entry.Pool || holder.Last.Index < drafted.Seen {

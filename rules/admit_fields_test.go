@@ -14,9 +14,17 @@ func (l *leader) write(action entry.Code, kind entry.Kind, name string, values m
 	return op
 }
 
+func (l *leader) putVersion(version uint64) {
+	meta := *l.txn.Meta()
+	meta.Version = version
+	l.txn.PutMeta(meta)
+}
+
 // logUnchecked applies a change as a leader of an earlier release did.
 func (l *leader) logUnchecked(a *rules.Act) {
 	l.t.Helper()
+	defer l.putVersion(l.txn.Meta().Version)
+	l.putVersion(4)
 	a.Index = l.size
 	if kind := rules.Irregular(l.txn, a); kind != rules.Regular {
 		l.t.Errorf("%s is %s, though honest leaders logged the like", a.Op, kind)
@@ -135,13 +143,14 @@ func TestAnAssignmentCannotStandInForItsHoldingWithOtherFacts(t *testing.T) {
 
 func TestABuyerCannotChangeItsCountryOnceTheRegistrarHasSigned(t *testing.T) {
 	l := newLeader(t)
+	l.putVersion(4)
 	allocate := func() *rules.Act {
 		return l.draft(&entry.Transfer{From: entry.Pool, To: l.b, Range: block("10.1/16")}, registrar, bob)
 	}
 	backdated := l.draft(&entry.SetFields{Holder: l.b, Fields: entry.Fields{}.With("country", "US")}, bob)
 	l.want("", l.draft(l.record(entry.CodeEditRecord, "10.0.0/23", "second"), alice))
 	signed := allocate()
-	l.want("", backdated)
+	l.logUnchecked(backdated)
 	l.want(rules.RefusedConflict, signed)
 	l.want("", allocate())
 
@@ -154,19 +163,15 @@ func TestABuyerCannotChangeItsCountryOnceTheRegistrarHasSigned(t *testing.T) {
 	l.want("", signed)
 }
 
-func TestAHoldersNameAndTheCountryOfItsAllocationsNeedTheRegistrar(t *testing.T) {
+func TestAHoldersNameAndCountryNeedTheRegistrar(t *testing.T) {
 	l := newLeader(t)
 	set := func(id entry.HolderID, name, value string) *entry.SetFields {
 		return &entry.SetFields{Holder: id, Fields: entry.Fields{}.With(name, value)}
 	}
-	for _, name := range []string{"name", "org-name"} {
-		l.want(rules.RefusedApproval, l.draft(set(l.b, name, "A Central Bank"), bob))
-		l.want("", l.draft(set(l.b, name, "Beta"), bob, registrar))
-		l.want("", l.draft(set(l.b, name, "Beta"), bob))
+	for _, name := range []string{"name", "org-name", "country"} {
+		l.want(rules.RefusedApproval, l.draft(set(l.b, name, "US"), bob))
+		l.want("", l.draft(set(l.b, name, "KE"), bob, registrar))
+		l.want("", l.draft(set(l.b, name, "KE"), bob))
 		l.want(rules.RefusedApproval, l.draft(set(l.b, name, ""), bob))
 	}
-	l.want("", l.draft(set(l.b, "country", "KE"), bob))
-	l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.b, Range: block("10.1/16")}, registrar, bob))
-	l.want(rules.RefusedApproval, l.draft(set(l.b, "country", "US"), bob))
-	l.want("", l.draft(set(l.b, "country", "UG"), bob, registrar))
 }

@@ -32,34 +32,87 @@ func (rec Record) OnlyRouting(name entry.Name) bool {
 	})
 }
 
-// routing judges what a valid change would do to a holder's routes. Like admitFields, it makes nothing irregular.
+// Demand is how many of h's keys must sign a routing change.
+func (h Holder) Demand() int {
+	need, _ := routes.ParseThreshold(h.Fields.Get(routes.FieldThreshold))
+	return need
+}
+
+// A demand is how many of a holder's keys, in any role, must sign a change. The zero value asks for nothing.
+type demand struct {
+	holder entry.HolderID
+	need   int
+	what   string
+}
+
+// demandOn is given the record that a record change finds.
+func demandOn(k Keyring, op entry.Op, was Record) demand {
+	of := func(id entry.HolderID, what string) demand { return demand{id, k.Demand(id), what} }
+	switch op := op.(type) {
+	case *entry.RecordOp:
+		if changesRouting(op, was) {
+			return of(op.Holder, "a routing change")
+		}
+	case *entry.SetFields:
+		if value, named := fieldIn(op.Fields, routes.FieldThreshold); named {
+			// Raising it takes as many keys as it asks for, so that one key cannot lock the others out.
+			asked, _ := routes.ParseThreshold(value)
+			return demand{op.Holder, max(asked, k.Demand(op.Holder)), "a change to " + routes.FieldThreshold}
+		}
+	case *entry.AddContact: // or else one stolen key could make itself a second
+		return of(op.Holder, "a new contact")
+	case *entry.SetRole:
+		if op.Grant {
+			return of(op.Holder, "a new role")
+		}
+	case *entry.Transfer: // it may end routes, and a replay applies it without reading any record
+		return of(op.From, "a transfer by a holder with a "+routes.FieldThreshold)
+	}
+	return demand{}
+}
+
+func (d demand) isUnmet(k Keyring, a *Act) bool {
+	return d.need > 1 && countSigners(k, a, d.holder, entry.AllRoles) < d.need
+}
+
+func changesRouting(op *entry.RecordOp, was Record) bool {
+	if op.Name.Kind != entry.KindHolding {
+		return false
+	}
+	for name, _, rest := op.Fields.Cut(); len(name) > 0; name, _, rest = rest.Cut() {
+		if routes.IsField(string(name)) {
+			return true
+		}
+	}
+	if !op.Replaces() {
+		return false
+	}
+	_, stored := lastRouting(op.Name, was, op.Addresses)
+	return stored
+}
+
+// routing judges what a valid change would do to a holder's routes.
 func (m admission) routing() error {
+	var was Record
 	switch op := m.a.Op.(type) {
 	case *entry.RecordOp:
-		return m.routingRecord(op)
+		if err := m.routingRecord(op); err != nil || op.Name.Kind != entry.KindHolding {
+			return err
+		}
+		was = m.d.Record(op.Name)
 	case *entry.Enrol:
 		if op.Fields.Map()[routes.FieldThreshold] != "" {
 			return refuse(RefusedValue, "set %s after the enrolment, with as many keys as it demands", routes.FieldThreshold)
 		}
 	case *entry.SetFields:
-		if value, named := op.Fields.Map()[routes.FieldThreshold]; named {
-			need, err := routes.ParseThreshold(value)
-			if err != nil {
-				return refuse(RefusedValue, "%v", err)
-			}
-			// Raising it takes as many keys as it asks for, so that one key cannot lock the others out.
-			return m.routingKeys(op.Holder, need, "a change to "+routes.FieldThreshold)
+		if _, err := routes.ParseThreshold(op.Fields.Map()[routes.FieldThreshold]); err != nil {
+			return refuse(RefusedValue, "%v", err)
 		}
-	case *entry.AddContact: // or else one stolen key could make itself a second
-		return m.routingKeys(op.Holder, 1, "a new contact")
-	case *entry.SetRole:
-		if op.Grant {
-			return m.routingKeys(op.Holder, 1, "a new role")
-		}
-	case *entry.Transfer:
-		if err := m.routingKeys(op.From, 1, "a transfer that ends routes"); err != nil && hasRouting(m.d, op.Range) {
-			return err
-		}
+	}
+	keys := keyringOf(m.d)
+	if d := demandOn(keys, m.a.Op, was); d.isUnmet(keys, m.a) && !isOrder(authorityOf(m.d), m.a, d.holder) {
+		return refuse(RefusedRoutingKeys, "%s needs %d of the holder's keys, and has %d: give another --key, or pass a draft on with --out",
+			d.what, d.need, countSigners(keys, m.a, d.holder, entry.AllRoles))
 	}
 	return nil
 }
@@ -89,10 +142,7 @@ func (m admission) routingRecord(op *entry.RecordOp) error {
 	if stored && last >= m.a.Stamp.Seen && !m.order {
 		return refuse(RefusedConflict, "entry %d changed the routing of %s after this change was drafted: look again and sign afresh", last, op.Name.Range)
 	}
-	if !writes && !stored {
-		return nil
-	}
-	return m.routingKeys(op.Holder, 1, "a routing change")
+	return nil
 }
 
 // lastRouting returns the latest entry that wrote a piece of a record that lies in r and has routing fields.
@@ -103,32 +153,4 @@ func lastRouting(name entry.Name, rec Record, r number.Range) (index uint64, fou
 		}
 	}
 	return index, found
-}
-
-func hasRouting(d Reader, r number.Range) bool {
-	for name, rec := range d.Records(r) {
-		if _, found := lastRouting(name, rec, r); found && name.Kind == entry.KindHolding {
-			return true
-		}
-	}
-	return false
-}
-
-// routingKeys requires as many of a holder's contacts as it demands, and at least atLeast.
-func (m admission) routingKeys(id entry.HolderID, atLeast int, what string) error {
-	holder, _ := m.d.Holder(id)
-	need, _ := routes.ParseThreshold(holder.Fields.Get(routes.FieldThreshold))
-	if need = max(need, atLeast); need == 1 || isOrder(authorityOf(m.d), m.a, id) {
-		return nil
-	}
-	have := 0
-	for _, key := range m.a.Signers {
-		if m.d.Contact(id, key).Roles != 0 {
-			have++
-		}
-	}
-	if have >= need {
-		return nil
-	}
-	return refuse(RefusedRoutingKeys, "%s needs %d of the holder's keys, and has %d: give another --key, or pass a draft on with --out", what, need, have)
 }

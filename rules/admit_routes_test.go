@@ -56,7 +56,7 @@ func TestOneKeyGetsNoWayRoundADemandForTwo(t *testing.T) {
 			demand(l, ""), demand(l, "1"),
 			&entry.AddContact{Holder: l.a, Contact: entry.Contact{Key: bob, Roles: entry.RoleEdit}},
 			&entry.SetRole{Holder: l.a, Key: anna, Role: entry.RoleEdit, Grant: true},
-			&entry.Transfer{From: l.a, To: l.b, Range: block("10.0.8.7")},
+			&entry.Transfer{From: l.a, To: l.b, Range: block("10.0.8.7")}, &entry.Transfer{From: l.a, To: l.b, Range: block("10.0.9/24")},
 		}
 	}
 	for i := range ways(newLeader(t)) {
@@ -66,7 +66,6 @@ func TestOneKeyGetsNoWayRoundADemandForTwo(t *testing.T) {
 			l.want(rules.RefusedRoutingKeys, l.draft(demand(l, "2"), alice))
 			l.want("", l.draft(demand(l, "2"), alice, anna))
 			l.want("", l.draft(l.record(entry.CodeEditRecord, "10.0.0/23", "no route"), alice))
-			l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block("10.0.9/24")}, alice, bob, registrar))
 			op := ways(l)[i]
 			l.want(rules.RefusedRoutingKeys, l.draft(op, alice, bob, registrar))
 			if byOrder {

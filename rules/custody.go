@@ -66,6 +66,9 @@ func breaksCustody(r Reader, a *Act) string {
 
 // isIrregularCustody leaves out the members of a registry without a custodian, whose leaders up to release 0.8.0 logged any text.
 func isIrregularCustody(r Reader, a *Act) bool {
+	if op, ok := a.Op.(*entry.Enrol); ok && r.Meta().since5() && hidesCustody(r, op) {
+		return true
+	}
 	return breaksCustody(r, a) != "" && (len(Custodians(r)) > 0 || slices.Contains(a.Op.Parties(), entry.Pool))
 }
 
@@ -94,7 +97,10 @@ func (m admission) custody() error {
 	}
 	switch op := m.a.Op.(type) {
 	case *entry.Enrol:
-		return m.enrolsOutsideCustody(op)
+		if hidesCustody(m.d, op) {
+			return refuse(RefusedCustody, "only a custodial holder has a %s, or a custodian's key as its contact", fields.CustodyID)
+		}
+		return nil
 	case *entry.BindKeys:
 		return m.givesCustody(op.Bindings...)
 	case *entry.RemoveContact:
@@ -113,16 +119,13 @@ func (m admission) custody() error {
 	return m.custodianStillActs()
 }
 
-func (m admission) enrolsOutsideCustody(op *entry.Enrol) error {
-	written := op.Fields.Map()
-	if fields.IsCustodyMark(written[fields.Custody]) {
-		return nil
-	}
-	custodians := Custodians(m.d)
-	if written[fields.CustodyID] != "" || slices.ContainsFunc(op.Setup.Contacts, func(c entry.Contact) bool { return slices.Contains(custodians, c.Key) }) {
-		return refuse(RefusedCustody, "only a custodial holder has a %s, or a custodian's key as its contact", fields.CustodyID)
-	}
-	return nil
+// hidesCustody reports whether op gives a holder without a mark what only a custodial one has.
+func hidesCustody(r Reader, op *entry.Enrol) bool {
+	mark, _ := fieldIn(op.Fields, fields.Custody)
+	id, _ := fieldIn(op.Fields, fields.CustodyID)
+	custodians := Custodians(r)
+	isCustodian := func(c entry.Contact) bool { return slices.Contains(custodians, c.Key) }
+	return !fields.IsCustodyMark(mark) && (id != "" || slices.ContainsFunc(op.Setup.Contacts, isCustodian))
 }
 
 // givesCustody keeps a custodian from a holder that has left its custody. That holds for

@@ -1,9 +1,9 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
-	"slices"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -41,6 +41,12 @@ const (
 	SwellsAnswers Irregularity = 11
 	// BreaksCustody concerns only the marks of a custodian, which no earlier release wrote (custody.go).
 	BreaksCustody Irregularity = 12
+	// These hold from version 5 of the rules (irregular_keys.go).
+	UnapprovedFact Irregularity = 13
+	TooFewKeys     Irregularity = 14
+	BreaksPolicy   Irregularity = 15
+	// FalseClaim does too, and is found after a replay (irregular_facts.go).
+	FalseClaim Irregularity = 16
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -57,11 +63,17 @@ var irregularities = [...]struct{ name, meaning string }{
 	TooManyParts:    {"too-many-parts", fmt.Sprintf("it grows the parts of one record past %d bytes together, which swells other holders' answers", MaxRecord)},
 	SwellsAnswers:   {"swells-answers", "it grows the records that one answer must show past their limit, so that lookups there can fail"},
 	BreaksCustody:   {"breaks-custody", "it fakes or hides a custody, or gives a custodial holder a key that no registrar approved"},
+	UnapprovedFact:  {"unapproved-fact", "it changes the registry's facts about a holder or a holding, and no key of the registrar approved it"},
+	TooFewKeys:      {"too-few-keys", "fewer of the holder's keys signed it than the holder demands"},
+	BreaksPolicy:    {"breaks-policy", "too few of the registrar's keys approved it, or it enrols a holder without the last resort that the registry requires"},
+	FalseClaim:      {"false-claim", "it has an assignment state a fact that its holding does not have, and no key of the registrar approved it"},
 }
 
 // IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.
 // It cannot take those that are found only once the replay is over.
-func (i Irregularity) IsVoidedByStretch() bool { return i != Lapsed && i != SwellsAnswers }
+func (i Irregularity) IsVoidedByStretch() bool {
+	return i != Lapsed && i != SwellsAnswers && i != FalseClaim
+}
 
 func (i Irregularity) String() string {
 	if int(i) >= len(irregularities) {
@@ -104,18 +116,16 @@ func Irregular(d Directory, a *Act) Irregularity {
 	if found == Regular && isIrregularCustody(d, a) {
 		found = BreaksCustody
 	}
-	if found == Regular && !mayOutgrow {
+	lacking := irregularKeys(d, a)
+	if found == Regular && lacking == Regular && !mayOutgrow {
 		return Regular
 	}
 	t := &trial{Reader: d, act: a}
 	out := ApplyUpper(t, a)
-	switch {
-	case !out.Effect || out.Order:
+	if !out.Effect || out.Order {
 		return Regular
-	case found != Regular:
-		return found
 	}
-	return t.outgrown
+	return cmp.Or(found, t.outgrown, lacking)
 }
 
 // irregularIfApplied checks what can be told without applying a. It also reports
@@ -161,13 +171,7 @@ func NeedsApproval(op entry.Op) bool {
 	return false
 }
 
-// approved reports whether one of the registrar's keys signed a. A key that a
-// ruling discounts still counts, since the leader could not know of the theft.
-func approved(r Reader, a *Act) bool {
-	roles := authorityOf(r)
-	registrar := func(key sig.PublicKey) bool { return roles.Roles(entry.Pool, key)&entry.RoleTransfer != 0 }
-	return slices.ContainsFunc(a.Signers, registrar) || slices.ContainsFunc(a.Discounted, registrar)
-}
+func approved(r Reader, a *Act) bool { return isApproved(keyringOf(r), a) }
 
 // HasLapsed reports whether op may no longer be logged at that time.
 func HasLapsed(op *entry.Transfer, at time.Time) bool {
@@ -191,6 +195,9 @@ func irregularHandle(d Directory, a *Act, id entry.HolderID, handle string) Irre
 	if _, taken := otherHolder(d, id, handle); taken {
 		return TakenHandle
 	}
+	if _, taken := importedAs(d, id, handle); taken && d.Meta().since5() {
+		return TakenHandle
+	}
 	if !approved(d, a) {
 		return Unapproved
 	}
@@ -212,6 +219,18 @@ func otherHolder(d Directory, id entry.HolderID, handle string) (entry.HolderID,
 		}
 	}
 	return entry.HolderID{}, false
+}
+
+// importedAs returns the holder other than id whose organisation was imported with the handle as its key.
+// A Reader with an IsImported method is asked that, and not for the holder.
+func importedAs(r Reader, id entry.HolderID, handle string) (other entry.HolderID, found bool) {
+	other = entry.ImportedOrganisation(handle)
+	if imports, ok := r.(interface{ IsImported(entry.HolderID) bool }); ok {
+		found = imports.IsImported(other)
+	} else {
+		_, found = r.Holder(other)
+	}
+	return other, found && other != id
 }
 
 // hasNoRoom reports whether key would be one contact too many for the holder.

@@ -15,6 +15,8 @@ type RecordWrite struct {
 	Outcome *Outcome
 	// Meta is that of the state. If ReadsWholeRecord, Was must be exact at every number of its name.
 	Meta *Meta
+	// Keys is needed if Meta.CountsKeys.
+	Keys Keyring
 }
 
 // ReadsWholeRecord reports whether the test of a record change reads the record beyond the change's addresses.
@@ -23,7 +25,7 @@ func (m *Meta) ReadsWholeRecord() bool { return m.since4() }
 // MayBeIrregular is all that a replay need ask about an ordinary edit. is is the
 // record that op leaves.
 func MayBeIrregular(op *entry.RecordOp, is Record) bool {
-	return op.Action != entry.CodeEditRecord || len(is) > MaxTable
+	return op.Action != entry.CodeEditRecord || op.Name.Kind == entry.KindHolding || len(is) > MaxTable
 }
 
 // Irregular is the function of that name for a record change. others must yield
@@ -49,7 +51,7 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 	if w.Meta.ReadsWholeRecord() && outgrowsWhole(w.Op.Name, w.Act.Index, w.Was, w.Is) {
 		return TooManyParts
 	}
-	return Regular
+	return w.irregularKeys()
 }
 
 func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
@@ -57,7 +59,7 @@ func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
 	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
-	return RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out, Meta: r.Meta()}.Irregular(crowdOf(r, op.Name))
+	return RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out, Meta: r.Meta(), Keys: keyringOf(r)}.Irregular(crowdOf(r, op.Name))
 }
 
 // isLive reports whether rec exists at any of op's addresses.

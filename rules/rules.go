@@ -27,6 +27,7 @@ import (
 const Version = 4
 
 func (m *Meta) since4() bool { return m.Version >= 4 }
+func (m *Meta) since5() bool { return m.Version >= 5 }
 
 // Act is a change at its place in the log, after its signatures were checked.
 type Act struct {

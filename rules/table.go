@@ -31,13 +31,15 @@ func (t Table) Rows() iter.Seq[Field] {
 }
 
 // Get is the value of a field, or "".
-func (t Table) Get(name string) string {
+func (t Table) Get(name string) string { return string(t.value(name)) }
+
+func (t Table) value(name string) []byte {
 	for f := range t.Rows() {
 		if string(f.Name) == name {
-			return string(f.Value)
+			return f.Value
 		}
 	}
-	return ""
+	return nil
 }
 
 // Map is the fields that have a value.

@@ -61,6 +61,10 @@ func (d *Doubts) Skipped(op entry.Op) {
 			d.renamed.Set(op.Holder, true)
 			d.anyRenamed = true
 		}
+	case *entry.SetThreshold:
+		if op.Holder == entry.Pool {
+			d.holders.Set(entry.Pool, true)
+		}
 	case *entry.Transfer:
 		d.moved.set(d.trees, op.Range, 0)
 	case *entry.RecordOp:
@@ -97,7 +101,15 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	case rules.TakenHandle:
 		return d.renamed.Get(c.Rival) || c.Rival == entry.HolderID{} && d.anyRenamed
 	case rules.Unapproved:
-		return slices.ContainsFunc(c.Signers, func(key sig.PublicKey) bool { return d.registrars.Get(key) })
+		return d.mayBeRegistrar(c.Signers)
+	case rules.UnapprovedFact:
+		return d.mayBeRegistrar(c.Signers) || d.wroteObject(c.Op)
+	case rules.TooFewKeys:
+		return d.holders.Get(c.Op.Parties()[0]) || d.wroteObject(c.Op)
+	case rules.BreaksPolicy:
+		return d.holders.Get(entry.Pool) || d.wroteObject(c.Op)
+	case rules.FalseClaim:
+		return true // it is not judged by the state that the leader saw
 	case rules.Lapsed:
 		return true // an honest round can stall
 	case rules.SwellsAnswers:
@@ -105,7 +117,7 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	}
 	switch op := c.Op.(type) {
 	case *entry.Enrol:
-		return false
+		return c.Kind == rules.BreaksCustody && d.holders.Get(entry.Pool)
 	case *entry.SetFields:
 		return d.holders.Get(op.Holder)
 	case *entry.AddContact:
@@ -121,6 +133,21 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 		return d.records.Get(op.Name) || c.Kind == rules.Crowded && (d.prefixes.Get(prefix) || d.wasMoved(prefix))
 	}
 	return true
+}
+
+func (d *Doubts) mayBeRegistrar(signers []sig.PublicKey) bool {
+	return slices.ContainsFunc(signers, func(key sig.PublicKey) bool { return d.registrars.Get(key) })
+}
+
+// wroteObject reports whether the leader may have seen other fields on the holder or the record that op writes.
+func (d *Doubts) wroteObject(op entry.Op) bool {
+	switch op := op.(type) {
+	case *entry.SetFields, *entry.AddContact:
+		return d.holders.Get(op.Parties()[0])
+	case *entry.RecordOp:
+		return d.records.Get(op.Name) || d.wasMoved(op.Addresses)
+	}
+	return false
 }
 
 func (d *Doubts) wasMoved(r number.Range) bool {

@@ -39,7 +39,7 @@ func (r *Records) Pieces(name entry.Name) []fields.Piece { return r.pieces[name]
 // Own implements fields.Registry.
 func (r *Records) Own(numbers number.Range) []fields.Piece {
 	for _, name := range r.own {
-		if name.Range.Overlaps(numbers) && fields.HasFirst(r.pieces[name], numbers) {
+		if name.Range.Overlaps(numbers) && fields.HasFactsAtFirst(r.pieces[name], numbers) {
 			return r.pieces[name]
 		}
 	}

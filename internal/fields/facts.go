@@ -1,6 +1,9 @@
 package fields
 
 import (
+	"math/bits"
+	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -11,9 +14,63 @@ import (
 var (
 	// holdingFacts are those of a holding's own record.
 	holdingFacts = []string{"status", "country", "created", rpsl.FieldRegistry, rpsl.FieldCountry, rpsl.FieldDate, rpsl.FieldStatus, rpsl.FieldTail}
-	// holderFacts are a holder's legal name.
-	holderFacts = []string{"name", "org-name"}
+	// holderFacts are a holder's legal name, and the country that the statistics give the numbers which it receives.
+	holderFacts = []string{"name", "org-name", "country"}
 )
+
+// Facts is a set of a holding's facts. Its bits, in the order of holdingFacts, are part of a saved replay's format.
+type Facts uint8
+
+const (
+	statusFact Facts = 1 << iota
+	// CountryFact is a holding's country, which is its holder's unless its own record has one.
+	CountryFact
+	createdFact
+	rowFacts = ^(statusFact | CountryFact | createdFact)
+)
+
+// FactNamed returns the fact of that name, or none. A replay asks this of every field that a record change writes.
+func FactNamed(name []byte) Facts {
+	switch string(name) {
+	case "status":
+		return statusFact
+	case "country":
+		return CountryFact
+	case "created", rpsl.FieldRegistry, rpsl.FieldCountry, rpsl.FieldDate, rpsl.FieldStatus, rpsl.FieldTail:
+		return 1 << slices.Index(holdingFacts, string(name))
+	}
+	return 0
+}
+
+// NamesAFact reports whether any of the fields is one of a holding's facts.
+func NamesAFact(written entry.Fields) bool {
+	for name, _, rest := written.Cut(); len(name) > 0; name, _, rest = rest.Cut() {
+		if FactNamed(name) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func factsWhere(holds func(name string) bool) (facts Facts) {
+	for i, name := range holdingFacts {
+		if holds(name) {
+			facts |= 1 << i
+		}
+	}
+	return facts
+}
+
+func (f Facts) first() string { return holdingFacts[bits.TrailingZeros8(uint8(f))] }
+
+// statusIsGiven has givenByRegistry of everyday statuses as they are usually spelt, which spares parsing them.
+var statusIsGiven = func() map[string]bool {
+	known := map[string]bool{}
+	for _, word := range append([]string{"", "ASSIGNED"}, otherStatuses...) {
+		known[word], known[strings.ToLower(word)] = givenByRegistry(word), givenByRegistry(word)
+	}
+	return known
+}()
 
 // givenByRegistry reports whether a status says that the registry itself gave the numbers out.
 // Plain ASSIGNED does not, since it is also the status of every IPv6 assignment.

@@ -114,7 +114,9 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 	why.Voided = why.Irregular != rules.Regular && p.job.Pending.VoidIrregular.Contains(index)
 	act.Voided = act.Voided || why.Voided
 
+	stated := rules.Stated(p.txn, act)
 	out := rules.Apply(p.txn, act)
+	why.NoteStated(stated, &out)
 	if earlier != nil || !out.Clean() {
 		skip := verdict.Skip{Index: index, ID: act.ID, Op: c.Op}
 		var forged rules.Fault

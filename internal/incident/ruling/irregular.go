@@ -41,8 +41,9 @@ func findIrregular(r *replay.Result, first, lost uint64, lapsed *spill.Array[boo
 		nextLine, stop := iter.Pull(r.Ledger.Lines(0))
 		defer stop()
 		line, _ := nextLine()
+		isFalseClaim := r.FalseClaims(first)
 		for remark := range r.Remarks(first) {
-			kind := kindOf(remark, lapsed)
+			kind := kindOf(remark, lapsed, isFalseClaim)
 			if kind == rules.Regular {
 				continue
 			}
@@ -78,7 +79,7 @@ func findIrregular(r *replay.Result, first, lost uint64, lapsed *spill.Array[boo
 }
 
 // kindOf adds to the kinds that the rules define those that only an audit finds.
-func kindOf(remark *replay.Remark, lapsed *spill.Array[bool]) rules.Irregularity {
+func kindOf(remark *replay.Remark, lapsed *spill.Array[bool], isFalseClaim func(*replay.Remark) bool) rules.Irregularity {
 	switch {
 	case remark.Irregular != rules.Regular:
 		return remark.Irregular
@@ -86,6 +87,8 @@ func kindOf(remark *replay.Remark, lapsed *spill.Array[bool]) rules.Irregularity
 		return rules.Lapsed
 	case remark.Swells:
 		return rules.SwellsAnswers
+	case isFalseClaim(remark):
+		return rules.FalseClaim
 	}
 	return rules.Regular
 }

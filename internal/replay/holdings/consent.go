@@ -14,11 +14,13 @@ import (
 // place of the shard.
 type consent struct {
 	// signed has a bit for each signer with the role that the change needs.
-	signed             uint64
+	signed uint64
+	// contacts has one for each with any role, if the demand is more than 1.
+	contacts           uint64
 	number             uint32
 	exists, lastResort bool
-	// need is the transfer threshold.
-	need uint8
+	// need is the transfer threshold, and demand is the holder's.
+	need, demand uint8
 	// withdrawn has a bit for each kind of mark that the party put on the change.
 	withdrawn uint8
 }
@@ -38,6 +40,9 @@ func (v *view) consentTo(a *rules.Act, party *entry.HolderID) consent {
 		return consent{}
 	}
 	c := h.consent(v.signedAs(roleFor(a.Op), party, a.Signers))
+	if c.demand = h.demand; c.demand > 1 {
+		c.contacts = v.signedAs(entry.AllRoles, party, a.Signers)
+	}
 	for _, kind := range [...]rules.MarkKind{rules.MarkWithdrawn, rules.MarkWithdrawnByContact} {
 		if _, marked := s.marks[rules.Mark{Kind: kind, Holder: *party, Hash: a.ID}]; marked {
 			c.withdrawn |= 1 << kind
@@ -52,7 +57,7 @@ func (v *view) consentToRoutine(c *stage.Chunk, r *stage.Routine, n int) consent
 	party := c.Routines.Party(r, n)
 	signers := c.Routines.Signers(r)
 	_, h := v.find(party)
-	if h == nil || h.withdrew {
+	if h == nil || h.withdrew || h.demand > 1 {
 		return v.consentTo(c.Act(r), party)
 	}
 	if h.Transfer.Need == 1 && h.signerRoles&entry.RoleTransfer != 0 {

@@ -1,8 +1,6 @@
 package holdings
 
 import (
-	"slices"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/number"
@@ -40,7 +38,7 @@ func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer
 	index := c.Index(r.Place)
 	signers := rs.Signers(r)
 	documents := rs.Documents(r)
-	if !seller.allows() || !buyer.allows() || !same(&c.Context, &v.tables.meta.Context) || !v.isApproved(signers) {
+	if !seller.allows() || seller.demand > 1 || !buyer.allows() || !same(&c.Context, &v.tables.meta.Context) || !v.isApproved(signers) {
 		return false
 	}
 	if ap.plan.MayHaveLapsed(r.Expires, index) || ap.earlier.Find(index) != nil {
@@ -78,14 +76,18 @@ func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer
 	return true
 }
 
-// isApproved reports whether a registrar is among the signers. One mostly signs last.
+// isApproved reports whether enough of the registrar's keys signed a transfer to make it regular. Those mostly sign last.
 func (v *view) isApproved(signers []sig.PublicKey) bool {
-	for n := range slices.Backward(signers) {
+	missing := 1
+	if v.tables.meta.CountsKeys() {
+		missing = v.tables.quorum
+	}
+	for n := len(signers) - 1; n >= 0 && missing > 0; n-- {
 		if v.poolRoles(&signers[n])&entry.RoleTransfer != 0 {
-			return true
+			missing--
 		}
 	}
-	return false
+	return missing == 0
 }
 
 // wholeHolding returns the holding of exactly these numbers, or nil.

@@ -31,6 +31,10 @@ type Tables struct {
 	shards   [holderShards + 1]*holderShard
 	holdings [families]*spans.Map[holding]
 	handles  handles
+	// imported has the holders of the import, and quorum is the pool's transfer threshold.
+	// Only a chunk that is applied by one goroutine changes them.
+	imported map[entry.HolderID]struct{}
+	quorum   int
 }
 
 // A holderShard has all of some holders but their holdings.
@@ -41,6 +45,8 @@ type holderShard struct {
 	removed  table.Table[contactKey, tombstone]
 	marks    map[rules.Mark]struct{}
 	enrolled uint32
+	// nonEditors is nil until one of the holders demands a second key (keys.go).
+	nonEditors map[entry.HolderID]map[sig.PublicKey]entry.Roles
 }
 
 type holder struct {
@@ -49,6 +55,8 @@ type holder struct {
 	signerRoles entry.Roles
 	// withdrew says that it has withdrawn some transfer.
 	withdrew bool
+	// demand is its rules.Holder.Demand, or 0 if that was never more than 1.
+	demand uint8
 	// number is that by which effects name it, and staff counts its live contacts.
 	number, staff uint32
 	rules.Holder
@@ -77,7 +85,7 @@ func (s *holderShard) rolesOf(id *entry.HolderID, hash uint32, key *sig.PublicKe
 
 // NewTables returns the state before the founding.
 func NewTables() *Tables {
-	t := &Tables{meta: new(rules.Meta), orders: map[rules.Subject]entry.Stamp{}, handles: handles{}}
+	t := &Tables{meta: new(rules.Meta), orders: map[rules.Subject]entry.Stamp{}, handles: handles{}, imported: map[entry.HolderID]struct{}{}}
 	for i := range t.shards {
 		t.shards[i] = &holderShard{marks: map[rules.Mark]struct{}{}}
 	}

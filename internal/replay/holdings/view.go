@@ -151,9 +151,16 @@ func (v *view) PutHolder(id entry.HolderID, is rules.Holder) {
 		h.number = s.enrolled*uint32(len(v.tables.shards)) + uint32(v.lastShard)
 		s.enrolled++
 		v.note(stage.Effect{Kind: stage.Enrolled, Holder: h.number, Bytes: id[:], Flag: is.LastResort})
+		if is.Imported {
+			v.tables.imported[id] = struct{}{}
+		}
 	}
 	if !bytes.Equal(h.Fields, is.Fields) {
 		v.rename(id, h.Handle(), is.Handle())
+		v.noteDemand(&id, h, is.Demand())
+	}
+	if isPool(&id) {
+		v.tables.quorum = is.Need(entry.RoleTransfer)
 	}
 	if h.Holder = is; v.pairs != nil {
 		v.pairs.PutHolder(id, is)
@@ -260,6 +267,9 @@ func (v *view) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact)
 	was := &s.contacts.Get(hash, &k).Value
 	if (c.Roles^was.Roles)&entry.RoleEdit != 0 {
 		v.note(stage.Effect{Kind: stage.Edits, Holder: h.number, Bytes: key[:], Flag: c.Roles&entry.RoleEdit != 0})
+	}
+	if c.Roles != was.Roles {
+		v.noteRoles(s, h, &k, was.Roles, c.Roles)
 	}
 	if same(&h.signer, &key) {
 		h.signerRoles = c.Roles

@@ -20,7 +20,7 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 	if !r.isQuick() {
 		held = s.plainTitle(t, r, e)
 	}
-	if held == nil || e.holder != held.Value.holder {
+	if held == nil || e.holder != held.Value.holder || s.upper.mayNeedMoreKeys(t, e, fields, s.packedOf(r)) {
 		return false
 	}
 	stamp := entry.Stamp{Seen: index - uint64(t.Age), Seq: t.Seq}

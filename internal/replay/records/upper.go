@@ -21,6 +21,7 @@ type upper struct {
 	holders []holder
 	numbers map[entry.HolderID]uint32
 	editors editors
+	keyring keyring
 	titles  spans.Map[holding]
 	orders  map[rules.Subject]entry.Stamp
 	// pairs is nil unless the plan checks seals.
@@ -75,6 +76,8 @@ func (u *upper) follow(e *effect) {
 		} else {
 			u.editors.revoke(e.hash, &e.word)
 		}
+	case stage.Demands, stage.Serves:
+		u.followKeys(&e.Effect)
 	case stage.Added:
 		u.titles.Insert(e.Numbers, holding{holder: e.Holder})
 	case stage.Moved:

@@ -70,14 +70,18 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		s.plan.Brake.Spend(s.costOf(&op.Name, r, is, &s.outcome))
 	}
 	var why stage.Reasons
+	write := rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta, Keys: &s.upper}
 	if rules.MayBeIrregular(op, is) && (!s.plan.IgnoreIrregular || s.plan.VoidsIrregular(a.Index)) {
-		why.Irregular = rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta}.Irregular(s.crowd(&op.Name))
+		why.Irregular = write.Irregular(s.crowd(&op.Name))
 		why.Voided = why.Irregular != rules.Regular && s.plan.VoidsIrregular(a.Index)
 	}
 	if why.Voided {
 		out = rules.Outcome{Fault: rules.Voided}
 	}
 	if out.Effect {
+		if !s.plan.IgnoreIrregular {
+			why.NoteStated(write.Stated(), &s.outcome)
+		}
 		if r.tag == 0 {
 			s.claim(r, k, &op.Name)
 		}
@@ -86,7 +90,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		r.title = nil // the place is still anyone's
 	}
 	skipped := held || !out.Clean()
-	if !skipped && why.Irregular == rules.Regular {
+	if !skipped && why == (stage.Reasons{}) {
 		return
 	}
 	kept := *a
@@ -98,7 +102,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		}
 		s.skips = append(s.skips, skip)
 	}
-	if why.Irregular != rules.Regular {
+	if why != (stage.Reasons{}) {
 		s.skips = append(s.skips, stage.Skip{Act: &kept, Remark: new(why)})
 	}
 }

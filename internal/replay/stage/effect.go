@@ -36,6 +36,11 @@ const (
 	Enrolled
 	// Edits gives the key in Bytes the edit role if Flag is set, and otherwise takes it.
 	Edits
+	// Demands gives the holder's rules.Holder.Demand, as the one byte of Bytes.
+	Demands
+	// Serves gives the key in Bytes the roles in the byte after it. Only the pool's contacts have
+	// that effect, and those without the edit role of a holder that has ever had a Demands.
+	Serves
 	// Imported says that the import chunk at its index was applied. Its Holder is the
 	// period of the last change before it, as of which tombstones were pruned.
 	Imported

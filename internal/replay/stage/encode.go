@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	expiresFlag = 1 << iota
 	swellsFlag
+	// statedFlag says that a statement follows the rival. Only version 5 of the rules gives one.
+	statedFlag
 )
 
 // Append appends the reasons.
@@ -27,7 +30,11 @@ func (why *Reasons) Append(b []byte) []byte {
 	if why.Swells {
 		flags |= swellsFlag
 	}
-	return append(append(b, flags), why.Rival[:]...)
+	if why.Stated == (rules.Statement{}) {
+		return append(append(b, flags), why.Rival[:]...)
+	}
+	b = append(append(b, flags|statedFlag), why.Rival[:]...)
+	return codec.AppendBool(append(b, byte(why.Stated.Changed), byte(why.Stated.Claimed)), why.Stated.Legacy)
 }
 
 // ReadReasons reads what Append appended.
@@ -35,6 +42,9 @@ func ReadReasons(r *codec.Reader) Reasons {
 	why := Reasons{Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()), Voided: r.Bool(), Stolen: r.Bool()}
 	flags := r.Byte()
 	why.Expires, why.Swells, why.Rival = flags&expiresFlag != 0, flags&swellsFlag != 0, r.Hash()
+	if flags&statedFlag != 0 {
+		why.Stated = rules.Statement{Changed: fields.Facts(r.Byte()), Claimed: fields.Facts(r.Byte()), Legacy: r.Bool()}
+	}
 	return why
 }
 

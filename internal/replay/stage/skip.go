@@ -40,6 +40,15 @@ type Reasons struct {
 	// Forged is set for a voided change that would be unauthorized even if no ruling
 	// touched it. It is the fault that it would then have.
 	Forged rules.Fault
+	// Stated is for Result.FalseClaims, and no reason for people to look.
+	Stated rules.Statement
+}
+
+// NoteStated keeps as much of a change's statement as its outcome calls for.
+func (why *Reasons) NoteStated(s rules.Statement, out *rules.Outcome) {
+	if out.Effect && (!out.Order || s.Claimed == 0) {
+		why.Stated = s
+	}
 }
 
 // MostTried is the most holdings at which a voided change is tried, to tell a report whether

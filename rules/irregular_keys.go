@@ -1,0 +1,89 @@
+package rules
+
+import (
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/sig"
+)
+
+// Some changes need more keys than validity asks for: the registrar's, or more of their holder's.
+
+// CountsKeys reports whether a change that lacks those is irregular. Leaders up to release 0.8.0
+// admitted such changes, and only from version 5 on can none of them have led.
+func (m *Meta) CountsKeys() bool { return m.since5() }
+
+// A Keyring is all that counting those keys reads of the holders.
+type Keyring interface {
+	// HasRole reports whether key is a contact of the holder with any of the roles.
+	HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool
+	// Demand is Holder.Demand.
+	Demand(id entry.HolderID) int
+}
+
+func keyringOf(r Reader) Keyring {
+	if k, ok := r.(Keyring); ok {
+		return k
+	}
+	return stateKeyring{r}
+}
+
+type stateKeyring struct{ Reader }
+
+func (k stateKeyring) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool {
+	return k.Contact(id, key).Roles&roles != 0
+}
+
+func (k stateKeyring) Demand(id entry.HolderID) int {
+	holder, _ := k.Holder(id)
+	return holder.Demand()
+}
+
+// countSigners counts a's signers that are a holder's contacts with any of the roles. A key
+// that a ruling discounts still counts, since the leader could not know of the theft.
+func countSigners(k Keyring, a *Act, id entry.HolderID, roles entry.Roles) (n int) {
+	for _, keys := range [...][]sig.PublicKey{a.Signers, a.Discounted} {
+		for _, key := range keys {
+			if k.HasRole(id, key, roles) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// isApproved reports whether one of the registrar's keys signed a.
+func isApproved(k Keyring, a *Act) bool {
+	return countSigners(k, a, entry.Pool, entry.RoleTransfer) > 0
+}
+
+// irregularKeys is for any change but one to a record.
+func irregularKeys(r Reader, a *Act) Irregularity {
+	if !r.Meta().CountsKeys() {
+		return Regular
+	}
+	keys := keyringOf(r)
+	if op, ok := a.Op.(*entry.SetFields); ok {
+		holder, _ := r.Holder(op.Holder)
+		if fields.HolderApproval(op, holder.Fields.Get) != "" && !isApproved(keys, a) {
+			return UnapprovedFact
+		}
+	}
+	switch {
+	case demandOn(keys, a.Op, nil).isUnmet(keys, a):
+		return TooFewKeys
+	case lacksLastResort(r, a.Op) || lacksQuorum(r, a) != "":
+		return BreaksPolicy
+	}
+	return Regular
+}
+
+func (w RecordWrite) irregularKeys() Irregularity {
+	switch {
+	case w.Op.Name.Kind != entry.KindHolding || !w.Meta.CountsKeys():
+	case w.statement().Changed != 0 && !isApproved(w.Keys, w.Act):
+		return UnapprovedFact
+	case demandOn(w.Keys, w.Op, w.Was).isUnmet(w.Keys, w.Act):
+		return TooFewKeys
+	}
+	return Regular
+}
