@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -70,6 +71,32 @@ func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 }
 
 func (c *Client) lookup(ctx context.Context, q state.Query) (*Answer, error) {
+	answer, err := c.readAnswer(ctx, q)
+	if err == nil {
+		err = c.confirmCustody(ctx, answer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// confirmCustody asks for the pool, if an answer's proof leaves open whether its holder is custodial.
+func (c *Client) confirmCustody(ctx context.Context, answers ...*Answer) error {
+	if !slices.ContainsFunc(answers, func(a *Answer) bool { return a.Holder != nil && a.Holder.CustodyUnconfirmed }) {
+		return nil
+	}
+	pool, err := c.readAnswer(ctx, state.Query{Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1})
+	if err != nil {
+		return err
+	}
+	for _, a := range answers {
+		a.Holder.ConfirmCustody(pool.Holder)
+	}
+	return nil
+}
+
+func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error) {
 	if err := q.Check(); err != nil {
 		return nil, err
 	}
@@ -138,6 +165,9 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 			return nil, err
 		}
 		answers = append(answers, some...)
+	}
+	if err := c.confirmCustody(ctx, answers...); err != nil {
+		return nil, err
 	}
 	return answers, nil
 }

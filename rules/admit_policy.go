@@ -55,7 +55,7 @@ func needsQuorum(r Reader, op entry.Op) string {
 	case *entry.Transfer:
 		return "a transfer"
 	case *entry.AddContact:
-		if isCustodial(r, op.Holder) {
+		if hasGuardedMark(r, op.Holder) {
 			return "a claim"
 		}
 	}

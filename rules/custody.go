@@ -14,8 +14,28 @@ import (
 // RefusedCustody is the code of a refusal to give a custodian a power that it may not have, or to misstate one that it has.
 const RefusedCustody = "custody"
 
-// Custodial reports whether h is marked as a holder for which the registry's custodian signs.
-func (h Holder) Custodial() bool { return fields.IsCustodyMark(h.Fields.Get(fields.Custody)) }
+// Custodial reports whether h is marked as a holder for which the registry's custodian signs. A mark
+// comes with the holder, or by an order. One that a contact wrote, as leaders up to release 0.8.0 allowed, is only text.
+func (h Holder) Custodial() bool {
+	written, marked := h.custodyMark()
+	return marked && (written == entry.Stamp{} || written == highestAt(written.Seen))
+}
+
+// FoundedInCustody reports whether h has its mark from the import. That one counts
+// before a custodian is appointed, and any other only in a registry that has a custodian.
+func (h Holder) FoundedInCustody() bool {
+	written, marked := h.custodyMark()
+	return marked && h.Imported && written == entry.Stamp{}
+}
+
+func (h Holder) custodyMark() (written entry.Stamp, marked bool) {
+	for f := range h.Fields.Rows() {
+		if string(f.Name) == fields.Custody {
+			return f.Stamp, fields.IsCustodyMark(string(f.Value))
+		}
+	}
+	return written, false
+}
 
 // OtherRegistry returns the registry that h stands for, or "" if its numbers are this one's.
 func (h Holder) OtherRegistry() string {
@@ -38,9 +58,11 @@ func HasOwnKey(r Reader, id entry.HolderID, custodians []sig.PublicKey) bool {
 	return false
 }
 
-func isCustodial(r Reader, id entry.HolderID) bool {
+// hasGuardedMark reports whether a holder has a mark, other than a member's own text in a registry without a custodian.
+func hasGuardedMark(r Reader, id entry.HolderID) bool {
 	holder, _ := r.Holder(id)
-	return holder.Custodial()
+	_, marked := holder.custodyMark()
+	return marked && (id == entry.Pool || holder.FoundedInCustody() || len(Custodians(r)) > 0)
 }
 
 // breaksCustody says how a, unless it is an order, would fake or hide a custody. It returns "" if it would not.
@@ -57,7 +79,7 @@ func breaksCustody(r Reader, a *Act) string {
 	case *entry.SetFields:
 		return misstatesCustody(r, op)
 	case *entry.AddContact:
-		if isCustodial(r, op.Holder) && countRegistrars(r, slices.Concat(a.Signers, a.Discounted), Custodians(r)) == 0 {
+		if hasGuardedMark(r, op.Holder) && countRegistrars(r, slices.Concat(a.Signers, a.Discounted), Custodians(r)) == 0 {
 			return "a new key for a custodial holder also needs the signature of a current registrar key"
 		}
 	}
@@ -84,7 +106,7 @@ func misstatesCustody(r Reader, op *entry.SetFields) string {
 	switch {
 	case fields.IsCustodyMark(mark):
 		return "only the trustees' order puts an existing holder into custody"
-	case named && isCustodial(r, op.Holder) && slices.ContainsFunc(Custodians(r), isContact):
+	case named && hasGuardedMark(r, op.Holder) && slices.ContainsFunc(Custodians(r), isContact):
 		return "a holder is custodial for as long as the custodian is its contact: claim it with `cadastre holder claim`"
 	}
 	return ""
@@ -112,7 +134,7 @@ func (m admission) custody() error {
 			return err
 		}
 		// Or else a key that the registry added first could approve the member's claim, and outlast it.
-		if !m.order && isCustodial(m.d, op.Holder) && HasOwnKey(m.d, op.Holder, Custodians(m.d)) {
+		if !m.order && hasGuardedMark(m.d, op.Holder) && HasOwnKey(m.d, op.Holder, Custodians(m.d)) {
 			return refuse(RefusedCustody, "a key has begun to claim holder %s, and must finish with `cadastre holder claim` before another is added", op.Holder.Short())
 		}
 	}
@@ -136,7 +158,7 @@ func (m admission) givesCustody(bindings ...entry.Binding) error {
 		switch age := slices.Index(custodians, b.Key); {
 		case age > 0:
 			return refuse(RefusedCustody, "key %s is no longer the custodian", b.Key)
-		case age == 0 && (!isCustodial(m.d, b.Holder) || HasOwnKey(m.d, b.Holder, custodians)):
+		case age == 0 && (!hasGuardedMark(m.d, b.Holder) || HasOwnKey(m.d, b.Holder, custodians)):
 			return refuse(RefusedCustody, "holder %s signs for itself, so the custodian cannot become its contact: draft the change again without it", b.Holder.Short())
 		}
 	}
@@ -146,7 +168,7 @@ func (m admission) givesCustody(bindings ...entry.Binding) error {
 // custodianStillActs ends a custodian's power with the first change of a claim, and not only with the one that removes it.
 func (m admission) custodianStillActs() error {
 	for _, id := range m.a.Op.Parties() {
-		if m.order || !isCustodial(m.d, id) {
+		if m.order || !hasGuardedMark(m.d, id) {
 			continue
 		}
 		custodians := Custodians(m.d)

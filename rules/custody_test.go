@@ -89,10 +89,22 @@ func TestWhatAMemberWroteBeforeThereWereCustodiansIsRegular(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAMarkThatAMemberWroteUnderAnEarlierReleaseIsShown(t *testing.T) {
+func TestAMarkThatAMemberWroteUnderAnEarlierReleaseIsOnlyText(t *testing.T) {
 	l := newLeader(t)
 	l.logUnchecked(l.draft(setField(l.a, fields.Custody, fields.CustodyMark(alice)), alice))
 	if holder, _ := l.txn.Holder(l.a); holder.Custodial() {
-		t.Skip("known issue: the holder is shown as custodial in a registry that has no custodian")
+		t.Error("the holder is shown as custodial in a registry that has no custodian")
+	}
+	l.want("", l.draft(addKey(l.a, sig.PublicKey{0xa2}), alice))
+}
+
+func TestAnOrderPutsAHolderBackIntoCustody(t *testing.T) {
+	l := newLeader(t)
+	ward := l.withWard()
+	for _, mark := range []string{"", fields.CustodyMark(custodian)} {
+		l.want("", l.draft(setField(ward, fields.Custody, mark), trustee))
+		if holder, _ := l.txn.Holder(ward); holder.Custodial() != (mark != "") {
+			t.Errorf("with the mark %q, custodial is %t", mark, holder.Custodial())
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -97,8 +98,18 @@ type Holder struct {
 	LastResort        bool `json:"last_resort"`
 	// Custodial means that the registry's custodian signs for the holder, which vouches for nothing itself.
 	Custodial bool `json:"custodial,omitempty"`
+	// CustodyUnconfirmed means that Custodial holds only if the registry has a custodian, which the
+	// proof of one answer does not show. [Holder.ConfirmCustody] settles it, as clients do before they answer.
+	CustodyUnconfirmed bool `json:"custody_unconfirmed,omitempty"`
 	// Contacts is filled only by a QueryHolder.
 	Contacts []Contact `json:"contacts,omitempty"`
+}
+
+// ConfirmCustody settles h's custody, if it is unconfirmed, by the pool of the same registry. Either may be nil.
+func (h *Holder) ConfirmCustody(pool *Holder) {
+	if h != nil && h.CustodyUnconfirmed && pool != nil {
+		h.Custodial, h.CustodyUnconfirmed = len(fields.Custodians(pool.Fields[fields.CustodianKeys])) > 0, false
+	}
 }
 
 // A Contact is a key that acts for a holder.
@@ -233,10 +244,18 @@ func (w *walker) newHolding(it item, handle string) Holding {
 }
 
 func showHolder(id entry.HolderID, h rules.Holder) *Holder {
-	fields := h.Fields.Map()
+	fields, custodial := h.Fields.Map(), h.Custodial()
 	return &Holder{
 		ID: id, Handle: h.Handle(), Fields: fields, StaleDates: staleDatesOf(h.Fields, fields), Origin: originOf(h.Last, h.Imported, h.Floor),
-		TransferThreshold: int(h.Transfer.Need), ManageThreshold: int(h.Manage.Need), LastResort: h.LastResort, Custodial: h.Custodial(),
+		TransferThreshold: int(h.Transfer.Need), ManageThreshold: int(h.Manage.Need), LastResort: h.LastResort,
+		Custodial: custodial, CustodyUnconfirmed: custodial && !h.FoundedInCustody(),
+	}
+}
+
+func (s *State) confirmCustody(h *Holder) {
+	if h != nil && h.CustodyUnconfirmed {
+		pool, _ := s.Holder(entry.Pool)
+		h.ConfirmCustody(showHolder(entry.Pool, pool))
 	}
 }
 
@@ -262,6 +281,7 @@ func (s *State) ShowHolder(id entry.HolderID) *Holder {
 		return nil
 	}
 	h := showHolder(id, stored)
+	s.confirmCustody(h)
 	for key, c := range s.Contacts(id) {
 		h.Contacts = append(h.Contacts, showContact(key, c))
 	}

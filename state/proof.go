@@ -34,6 +34,7 @@ func (s *State) Lookup(q Query) (*Answer, error) {
 	if cut { // only the size of its proof tells which form the page has
 		return Verify(s.Root(), q, s.AppendProof(nil, q))
 	}
+	s.confirmCustody(answer.Holder)
 	return answer, nil
 }
 

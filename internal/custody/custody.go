@@ -30,7 +30,8 @@ func Named(s rules.Reader) (sig.PublicKey, error) {
 		return custodians[0], nil
 	}
 	for _, h := range s.Holders() {
-		if key, isMark := fields.FirstCustodian(h.Fields.Get(fields.Custody)); isMark && h.Imported && h.Last.Signer == 0 {
+		if h.FoundedInCustody() {
+			key, _ := fields.FirstCustodian(h.Fields.Get(fields.Custody))
 			return key, nil
 		}
 	}

@@ -47,7 +47,7 @@ func (st standing) chosenID(h rules.Holder) string {
 
 // standingFields names those of a holder that are no part of a dump. Where they mean nothing, they are its own words.
 func (st standing) standingFields(id entry.HolderID, h rules.Holder) (names []string) {
-	if st.hasCustodian || h.Custodial() || st.abroad[id] != "" {
+	if st.hasCustodian || h.FoundedInCustody() || st.abroad[id] != "" {
 		names = append(names, fields.Standing...)
 	}
 	if id == entry.Pool {

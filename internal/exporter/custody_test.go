@@ -22,7 +22,7 @@ func TestFieldsThatAMemberWroteUnderAnEarlierReleaseGainNoMeaning(t *testing.T) 
 			t.Errorf("with %v the rows are %q, want %q", written, after, before)
 		}
 		dump := r.export("rpsl", everything)
-		if !strings.Contains(dump, written[fields.OtherRegistry]) {
+		if !strings.Contains(dump, written[fields.OtherRegistry]+written[fields.Custody]) {
 			t.Errorf("the dump lacks %v", written)
 		}
 		if strings.Contains(dump, "ORG-FAKE") {

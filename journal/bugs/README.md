@@ -299,6 +299,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [many-checkpoints-push-out-a-saved-sale](many-checkpoints-push-out-a-saved-sale.md) | 3,600 checkpoints made the ruling on offer drop a saved sale |
 | [many-keys-end-unknown](many-keys-end-unknown.md) | Orders that bound many keys stopped all writes, and ended as unknown |
 | [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
+| [member-text-shown-as-custody](member-text-shown-as-custody.md) | A member's own text made answers call it custodial |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |

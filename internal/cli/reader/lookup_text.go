@@ -69,7 +69,9 @@ func printHolding(w io.Writer, h state.Holding) {
 
 func printHolder(w io.Writer, h *state.Holder, whole bool) {
 	fmt.Fprintf(w, "holder   %s  %s  (%s)\n", output.Printable(h.Handle), h.ID, describeOrigin(h.Origin))
-	if h.Custodial {
+	if h.CustodyUnconfirmed {
+		fmt.Fprintln(w, "custodial: if the registry has a custodian, which this answer does not show")
+	} else if h.Custodial {
 		fmt.Fprintln(w, "custodial: the registry's custodian signs for this holder, which has not claimed it")
 	}
 	fields := maps.Clone(h.Fields)

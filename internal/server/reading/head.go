@@ -43,6 +43,8 @@ type Head struct {
 	provenTime, cosignedInVersion1 string
 	// oldest is the first wording that a release which can serve the epoch writes, in a verifier.
 	oldest byte
+	// pool shows whether the registry has a custodian.
+	pool *state.Holder
 }
 
 func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
@@ -54,6 +56,9 @@ func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *sta
 		Packed:     packed,
 	}
 	h.provenTime = h.Cosigned
+	if pool != nil {
+		h.pool = pool.Holder
+	}
 	if fence != nil {
 		h.Warning = fence.Warning()
 	}

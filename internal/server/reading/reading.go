@@ -151,6 +151,7 @@ func (r *Reading) Ask(q state.Query) *state.Answer {
 	if r.err != nil {
 		return &state.Answer{Query: q}
 	}
+	answer.Holder.ConfirmCustody(r.pool)
 	return r.describing(answer)
 }
 
