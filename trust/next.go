@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,13 +44,16 @@ func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Rul
 	}
 	registrars := pool.Contacts
 	if len(registrars) == 0 {
-		registrars = c.Registrars().Contacts
+		roles := now.rolesBySecret()
+		registrars = slices.DeleteFunc(slices.Clone(c.Registrars().Contacts), func(r entry.Contact) bool {
+			secret := secretOf(r.Key)
+			_, sharedAlready := roles[secret]
+			roles[secret] = "a registrar"
+			return sharedAlready
+		})
 	}
-	for _, registrar := range registrars {
-		role := next.RoleOf(registrar.Key)
-		if role != "" && (len(pool.Contacts) > 0 || now.RoleOf(registrar.Key) == "") {
-			return fmt.Errorf("a registrar and %s have the same key: each needs its own", role)
-		}
+	if err := next.CheckRegistrars(registrars); err != nil {
+		return err
 	}
 	for _, contact := range pool.Contacts {
 		if err := contact.Key.CheckUsable(); err != nil {
@@ -66,11 +70,11 @@ func (c *Chain) checkNewKeys(next *Config) error {
 	for _, key := range c.Current().Config.keys() {
 		present[key] = true
 	}
-	lastUsed := map[sig.PublicKey]uint64{}
+	lastUsed := map[string]uint64{}
 	for _, e := range c.epochs {
-		lastUsed[e.Config.LogKey] = e.Number
+		lastUsed[secretOf(e.Config.LogKey)] = e.Number
 		for _, t := range e.Config.Trustees {
-			lastUsed[t.Key] = e.Number
+			lastUsed[secretOf(t.Key)] = e.Number
 		}
 	}
 	for _, key := range next.keys() {
@@ -80,7 +84,7 @@ func (c *Chain) checkNewKeys(next *Config) error {
 		if err := key.CheckUsable(); err != nil {
 			return fmt.Errorf("%s: %w", next.RoleOf(key), err)
 		}
-		if last, retired := lastUsed[key]; retired {
+		if last, retired := lastUsed[secretOf(key)]; retired {
 			return fmt.Errorf("the key %s was retired after epoch %d, and would be %s again: print the roster from the newest trust file, or make a new key",
 				key, last, next.RoleOf(key))
 		}
@@ -107,6 +111,9 @@ func (c *Config) urls() []string {
 	return urls
 }
 
+// numericHost matches what some resolvers read as an IPv4 address, such as 0xc0.0.513.
+var numericHost = regexp.MustCompile(`^((\d+|0x[0-9a-f]*)(\.|$))+$`)
+
 // CheckNewURL refuses an address that is secret or cannot work. No error quotes a password.
 func CheckNewURL(text string) error {
 	u, err := url.Parse(text)
@@ -122,6 +129,9 @@ func CheckNewURL(text string) error {
 	if host, err := netip.ParseAddr(u.Hostname()); u.Host != "" && u.Hostname() == "" || err == nil && host.IsUnspecified() {
 		return fmt.Errorf("%.200s is an address to listen on: write the one at which others reach it", text)
 	}
+	if _, err := netip.ParseAddr(hostOf(u)); err != nil && numericHost.MatchString(hostOf(u)) {
+		return fmt.Errorf("%.200s has an address that programs read in different ways: write four decimal numbers, with no leading zeros", text)
+	}
 	return nil
 }
 
@@ -129,7 +139,9 @@ func CheckNewURL(text string) error {
 // The intruder must be assumed to have those.
 func CheckNeverRegistrar(s rules.Reader, pool entry.Setup) error {
 	for _, contact := range pool.Contacts {
-		if s.Contact(entry.Pool, contact.Key) != (rules.Contact{}) {
+		negative := contact.Key // the only other usable key with the same secret
+		negative[len(negative)-1] ^= 0x80
+		if s.Contact(entry.Pool, contact.Key) != (rules.Contact{}) || s.Contact(entry.Pool, negative) != (rules.Contact{}) {
 			return fmt.Errorf("the key %s was the registrar's before: make a new one with `cadastre key new`", contact.Key)
 		}
 	}

@@ -2,11 +2,14 @@ package trust
 
 import (
 	"fmt"
+	"net/netip"
 	"net/url"
+	"path"
 	"strings"
 
 	"filippo.io/edwards25519"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 )
 
@@ -29,6 +32,37 @@ func (c *Config) CheckMargin(now *Config) error {
 		taken[s.identity] = s
 	}
 	return nil
+}
+
+// CheckRegistrars refuses a registrar's key that shares its secret with another of them, or with a
+// member of c, so that one theft would take both. Like CheckMargin, it is for those who draft or sign.
+func (c *Config) CheckRegistrars(registrars []entry.Contact) error {
+	roles := c.rolesBySecret()
+	for _, registrar := range registrars {
+		secret := secretOf(registrar.Key)
+		if role, shared := roles[secret]; shared {
+			return fmt.Errorf("a registrar and %s have the same key, or a key and its negative: each needs its own", role)
+		}
+		roles[secret] = "registrar " + registrar.Key.String()
+	}
+	return nil
+}
+
+// CheckFounding refuses a founding record whose roster counts one member twice. A chain opens on one all the same.
+func (r *Record) CheckFounding() error {
+	if err := r.Config.CheckMargin(nil); err != nil {
+		return err
+	}
+	return r.Config.CheckRegistrars(r.Pool.Contacts)
+}
+
+// rolesBySecret is RoleOf for the secretOf each key.
+func (c *Config) rolesBySecret() map[string]string {
+	roles := map[string]string{}
+	for _, key := range c.keys() {
+		roles[secretOf(key)] = c.RoleOf(key)
+	}
+	return roles
 }
 
 // A seat is one thing that only one member may have.
@@ -71,5 +105,11 @@ func serverOf(text string) string {
 	if port == "" {
 		port = map[string]string{"http": "80", "https": "443"}[u.Scheme]
 	}
-	return strings.Join([]string{strings.TrimSuffix(strings.ToLower(u.Hostname()), "."), port, u.Path}, " ")
+	host := hostOf(u)
+	if address, err := netip.ParseAddr(host); err == nil {
+		host = address.Unmap().WithZone("").String()
+	}
+	return strings.Join([]string{host, port, path.Clean("/" + u.Path)}, " ")
 }
+
+func hostOf(u *url.URL) string { return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".") }

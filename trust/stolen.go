@@ -34,8 +34,9 @@ func (c *Chain) CheckNoneStolen(next *Config, ruling rules.Ruling) error {
 	for _, e := range c.epochs {
 		thefts = append(thefts, e.Record.Ruling.Stolen...)
 	}
+	roles := next.rolesBySecret()
 	for _, theft := range thefts {
-		if role := next.RoleOf(theft.Key); role != "" {
+		if role := roles[secretOf(theft.Key)]; role != "" {
 			return fmt.Errorf("the key %s is ruled stolen, and would be %s in the next epoch: give a --roster in which it is replaced or left out", theft.Key, role)
 		}
 	}

@@ -57,7 +57,7 @@ func Draft(roster *Roster, chunks [][]byte) (*Founding, error) {
 	if err := r.Check(); err != nil {
 		return nil, err
 	}
-	if err := r.Config.CheckMargin(nil); err != nil {
+	if err := r.CheckFounding(); err != nil {
 		return nil, err
 	}
 	if err := r.Pool.CheckStaffed(); err != nil {

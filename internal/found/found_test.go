@@ -59,6 +59,7 @@ func TestRosterMistakesNameTheirLine(t *testing.T) {
 	if err != nil || r.Config.Witnesses.Quorum != 25 || r.Config.TrusteeQuorum != 3 || r.Config.Mirrors.Quorum != 1 {
 		t.Fatal(r, err)
 	}
+	logKeyAsRegistrar := "registrar-quorum 2\nregistrar " + tt.Key("log-1").Public().String()
 	for text, want := range map[string]string{
 		good + "witness-quorum 20\n":                                 "half or less",
 		good + "witness-quorum 0\n":                                  "half or less",
@@ -68,7 +69,7 @@ func TestRosterMistakesNameTheirLine(t *testing.T) {
 		"replica https://r.example:73810\n" + good:                   "ports run from",
 		"replica https://0.0.0.0:7380\n" + good:                      "address to listen on",
 		"registrar 58" + strings.Repeat("6", 61) + "7\n" + good:      "not a usable Ed25519 key",
-		good + "registrar " + tt.Key("log-1").Public().String():      "a registrar and the log have the same key",
+		good + logKeyAsRegistrar:                                     "a registrar and the log key have the same key",
 		good + "registrar " + tt.Key("second").Public().String():     `write "registrar-quorum 2"`,
 		"trustee t abc\n" + good:                                     "roster:1: \"abc\" is not a public key",
 		strings.ReplaceAll(good, "\n", "\r"):                         "CR alone",
@@ -76,7 +77,11 @@ func TestRosterMistakesNameTheirLine(t *testing.T) {
 		good[:strings.Index(good, "mirror")]:                         "lists no mirror",
 		strings.Replace(good, "witness witness-0 ", "witness w ", 1): "signs as witness-0",
 	} {
-		if _, err := readRoster(t, text); err == nil || !strings.Contains(err.Error(), want) {
+		r, err := readRoster(t, text)
+		if err == nil {
+			_, err = found.Draft(r, nil)
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -1,7 +1,6 @@
 package found
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -91,7 +90,7 @@ func ReadRoster(path string) (*Roster, error) {
 	c.Mirrors.Quorum = quorum("mirror", len(c.Mirrors.Members)/2+1)
 	r.Pool.TransferThreshold = uint8(quorum("registrar", 1))
 	r.Pool.ManageThreshold = r.Pool.TransferThreshold
-	if err := cmp.Or(c.Check(), r.checkSharing()); err != nil {
+	if err := c.Check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(r.Pool.Contacts) > 1 && !once["registrar-quorum"] {

@@ -24,24 +24,6 @@ func readKey(text string) (sig.PublicKey, error) {
 	return key, key.CheckUsable()
 }
 
-// checkSharing refuses a registrar's key that has a second role, so that one
-// theft would take both.
-func (r *Roster) checkSharing() error {
-	roles := map[sig.PublicKey]string{r.Config.LogKey: "the log"}
-	for _, t := range r.Config.Trustees {
-		roles[t.Key] = "trustee " + t.Name
-	}
-	for _, m := range r.Config.Cosigners() {
-		roles[m.Key] = m.Name
-	}
-	for _, registrar := range r.Pool.Contacts {
-		if other, shared := roles[registrar.Key]; shared {
-			return fmt.Errorf("a registrar and %s have the same key: each needs its own", other)
-		}
-	}
-	return nil
-}
-
 // CheckUndoesNothing refuses a config, from a roster that was printed for an earlier epoch, that
 // undoes a change made since. printedFor is 0 for a roster that names no epoch.
 func CheckUndoesNothing(next *trust.Config, printedFor uint64, chain *trust.Chain) error {

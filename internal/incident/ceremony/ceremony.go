@@ -35,6 +35,10 @@ type Review struct {
 // may chain be nil.
 func NewReview(s trust.Statement, chain *trust.Chain) (*Review, error) {
 	if r, ok := s.(*trust.Record); ok && r.Kind == trust.Founding {
+		// An approved founding may come from an earlier release, which took more rosters.
+		if err := r.CheckFounding(); err != nil && r.Config.Approved(r) != nil {
+			return nil, fmt.Errorf("founding record: %w", err)
+		}
 		return &Review{Statement: s, Config: &r.Config}, nil
 	}
 	if chain == nil {
