@@ -86,17 +86,27 @@ func (t *table) country(r row) string {
 	return cmp.Or(countryIn(r.fields), t.receiversCountry(r), unknownCountry)
 }
 
-// lines returns the ranges that r is written as. One record may describe several imported rows.
+// lines returns the ranges that r is written as. One record may describe several rows.
 func (t *table) lines(r row) (lines []number.Range) {
+	for _, part := range t.rowsWithin(r) {
+		lines = append(lines, blocks(part)...)
+	}
+	return lines
+}
+
+func (t *table) rowsWithin(r row) (parts []number.Range) {
+	if listed := rpsl.CutIntoRows(r.Range, r.registryValue(rpsl.FieldTail)); listed != nil {
+		return listed
+	}
 	imported := spans.Overlapping(t.founding.rows, r.Range)
 	if len(imported) < 2 || !r.imported {
-		return blocks(r.Range)
+		return []number.Range{r.Range}
 	}
 	for _, part := range imported {
 		within, _ := part.Intersect(r.Range)
-		lines = append(lines, blocks(within)...)
+		parts = append(parts, within)
 	}
-	return lines
+	return parts
 }
 
 // date is empty only for free numbers, and for a row that was imported without one.

@@ -49,6 +49,8 @@ type row struct {
 	source
 	// asImported says that nobody has written the record since the import.
 	asImported bool
+	// columnsApproved holds in a registry with a custodian, all of whose leaders have had the registrar approve a row's columns.
+	columnsApproved bool
 	// named is the range in the own record's name, which a transfer does not shorten.
 	named number.Range
 	// assigned is the parts of a row of AS numbers that assignments describe.
@@ -83,9 +85,9 @@ func (s source) importedValue(name string) string {
 	return ""
 }
 
-// registryValue returns a field only if it is the registry's word: imported, or the pool's.
+// registryValue returns a field only if it is the registry's word: imported, approved, or the pool's.
 func (r row) registryValue(name string) string {
-	if r.holder == entry.Pool {
+	if r.holder == entry.Pool || r.columnsApproved {
 		return r.fields.Get(name)
 	}
 	return r.importedValue(name)
@@ -195,7 +197,9 @@ func newTable(v View) *table {
 		}
 	}
 	for i := range t.rows {
-		if r := &t.rows[i]; t.mirrored[r.holder] {
+		r := &t.rows[i]
+		r.columnsApproved = t.hasCustodian
+		if t.mirrored[r.holder] {
 			r.mirrored, r.asImported = true, true
 		}
 	}

@@ -36,6 +36,14 @@ type founding struct {
 
 type span struct{ number.Range }
 
+// ImportedRows returns the holdings of the founding import, in order.
+func (v View) ImportedRows() (rows []number.Range) {
+	for _, row := range v.founding.rows {
+		rows = append(rows, row.Range)
+	}
+	return rows
+}
+
 // readFounding reads the manifest's holders and holdings, which come before its records.
 func (l *Log) readFounding() (founding, error) {
 	f := founding{names: map[string]entry.HolderID{}}

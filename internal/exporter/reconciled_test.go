@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/custody"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/reconcile"
 	"meridian.example/cadastre/internal/testenv"
@@ -33,7 +34,8 @@ var reconcilers = []*sig.PrivateKey{trusttest.Key("custodian"), trusttest.Key("r
 func (r *registry) plan(texts ...string) *reconcile.Plan {
 	s := r.txn.Commit()
 	r.txn = s.Begin()
-	return must(reconcile.Make(s, r.tree.Size, must(importer.Load(saved(r.t, texts...)...)).Chunks, must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
+	founded := View{founding: must(r.open().readFounding())}.ImportedRows()
+	return must(reconcile.Make(s, r.tree.Size, founded, must(importer.Load(saved(r.t, texts...)...)).Chunks, must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
 }
 
 func (r *registry) take(steps []reconcile.Step) {
@@ -196,10 +198,48 @@ func TestLeavingOutTheObjectsIsALargeLoss(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRowsThatALaterObjectSpansAreExportedAsOne(t *testing.T) {
-	r := newCustodial(t, twoAlike)
+// alikeRows is a delegated file that cuts A's numbers into rows of these sizes.
+func alikeRows(tail string, sizes []int) string {
+	text, at := fmt.Sprintf("2|example|1|%d|||+0000\n", len(sizes)), 0
+	for _, size := range sizes {
+		text += fmt.Sprintf("example|KE|ipv4|10.0.0.%d|%d|20200101|allocated|A%s\n", at, size, tail)
+		at += size
+	}
+	return text
+}
+
+func (r *registry) wantRows(delegated string) {
+	r.t.Helper()
+	if got := dataRows(r.export("delegated", everything))[3:]; !slices.Equal(got, dataRows(delegated)) {
+		r.t.Errorf("got rows %q, want %q", got, dataRows(delegated))
+	}
+}
+
+func TestRowsThatALaterObjectSpansStayApart(t *testing.T) {
+	r, holder := newCustodial(t, twoAlike), entry.ImportedHolder("A")
 	r.take(r.plan(twoAlike, "inetnum: 10.0.0.0/23\norg: A\nstatus: ALLOCATED PA\n").Steps)
-	if got := dataRows(r.export("delegated", everything))[3:]; !slices.Equal(got, dataRows(twoAlike)) {
-		t.Skipf("known issue: the rows are %q", got)
+	r.wantRows(twoAlike)
+	r.do(&entry.AddContact{Holder: holder, Contact: entry.Contact{Key: key("alice"), Roles: entry.AllRoles}}, "custodian", "registrar")
+	r.do(&entry.RemoveContact{Holder: holder, Key: key("custodian")}, "alice")
+	r.do(&entry.SetFields{Holder: holder, Fields: entry.Fields{}.With(fields.Custody, "")}, "alice")
+	r.wantRows(twoAlike)
+}
+
+func TestRowsThatAreRecutUnderOneObjectFollowTheDump(t *testing.T) {
+	const object = "inetnum: 10.0.0.0/24\norg: A\nstatus: ALLOCATED PA\n"
+	for _, tail := range []string{"", "|e-stats"} {
+		first := alikeRows(tail, []int{128, 128})
+		r := newCustodial(t, first, object)
+		if steps := r.plan(first, object).Steps; len(steps) > 0 {
+			t.Errorf("the founding's own files call for %v", steps)
+		}
+		for _, sizes := range [][]int{{256}, {64, 64, 128}, {100, 156}, {128, 128}} {
+			later := alikeRows(tail, sizes)
+			r.take(r.plan(later, object).Steps)
+			r.wantRows(later)
+			if again := r.plan(later, object); len(again.Steps)+len(again.Refused) > 0 {
+				t.Errorf("a further run finds %+v", again)
+			}
+		}
 	}
 }

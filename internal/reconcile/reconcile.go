@@ -94,7 +94,8 @@ func Signers(s rules.Reader, keys []*sig.PrivateKey) ([]*sig.PrivateKey, error) 
 }
 
 // Make compares the state of a log of this size with the chunks of an import. The keys are from Signers, and sign nothing here.
-func Make(s *state.State, size uint64, chunks [][]byte, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
+// importedRows are the holdings that the registry was founded with, in order.
+func Make(s *state.State, size uint64, importedRows []number.Range, chunks [][]byte, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
 	d, err := readDump(chunks)
 	if err != nil {
 		return nil, err
@@ -107,6 +108,7 @@ func Make(s *state.State, size uint64, chunks [][]byte, keys []*sig.PrivateKey, 
 	holders := matchHolders(t, d)
 	disputed := moveNumbers(t, holders, d.holdings)
 	t.plan.Moves = len(t.plan.Steps)
+	t.listRows(d, importedRows)
 	(&recordWriter{t, holders, disputed}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(d)

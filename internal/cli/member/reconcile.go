@@ -100,7 +100,7 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if keys, err = reconcile.Signers(view.State, keys); err != nil {
 		return err
 	}
-	plan, err := reconcile.Make(view.State, view.Checkpoint.Size, dump.Chunks, keys, time.Now())
+	plan, err := reconcile.Make(view.State, view.Checkpoint.Size, view.ImportedRows(), dump.Chunks, keys, time.Now())
 	if err != nil {
 		return err
 	}
