@@ -93,11 +93,6 @@ gives up a fetch at about the cost of the whole, and sends that. A false hint th
 
 The drill's hint is the state at the head, as after a clean stop. That of a killed replica is up to 200,000 entries older.
 
-## Not built: history in the seed
-
-`history` on a new replica still waits for its archive and its index. Filters from a suspect disk could hide entries. Making them during the replay would put that work where
-writes are stopped. Reading through the mirrors takes a round trip for each block, which is slower than filling the archive. Members get what was set aside at once from `watch`.
-
 ## Founding, import and export
 
 | 4 million records: peak GiB | 0.8.0 | Now | Now, at the pace of a large heap |

@@ -52,6 +52,9 @@ func LogDir(dir string) string { return filepath.Join(dir, "log") }
 // DocumentDir returns where it keeps its documents.
 func DocumentDir(dir string) string { return filepath.Join(dir, "documents") }
 
+// IndexDir returns where a node keeps its index for history.
+func IndexDir(dir string) string { return filepath.Join(dir, "history") }
+
 // StatePath returns where it keeps its state snapshot. The file may be shared
 // by hard link, so replace it with durable.Create.
 func StatePath(dir string) string { return filepath.Join(dir, "state") }

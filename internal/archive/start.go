@@ -133,6 +133,8 @@ func (a *Archive) adopt(dir string, seed *Proven) error {
 		}
 		return nil
 	})
+	// The disk may be an intruder's, whose filters could hide entries from a history.
+	parts.Go(func() error { return os.RemoveAll(IndexDir(a.Dir)) })
 	parts.Go(func() error { return copyQuarantine(dir, a.Dir, seed.Chain) })
 	if err := parts.Wait(); err != nil {
 		return err

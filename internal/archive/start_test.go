@@ -204,3 +204,17 @@ func TestAStartDoesNotWaitToCopyALargeStateThatTheNodeHasLoaded(t *testing.T) {
 		}
 	}
 }
+
+func TestASeedLeavesNothingOfTheOldEpochsIndex(t *testing.T) {
+	t.Parallel()
+	a, _ := history(t)
+	head := skeleton(t, a, 11).Tail
+	chain := recovered(t, treeOf(head))
+	seed := opening(t, chain, append(head, certificate.Entries(chain.Current().Record)...))
+	planted := filepath.Join(IndexDir(a.Dir), "000000.filter")
+	must(t, errors.Join(a.Close(), os.Mkdir(IndexDir(a.Dir), 0o755), os.WriteFile(planted, nil, 0o644)))
+	open(t, a.Dir, Options{Seed: seed})
+	if _, err := os.Stat(planted); err == nil {
+		t.Error("a filter that an intruder may have written is kept")
+	}
+}

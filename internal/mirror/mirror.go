@@ -35,6 +35,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/mirror/proof"
 	"meridian.example/cadastre/internal/operators"
+	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -67,6 +68,7 @@ type Config struct {
 type Mirror struct {
 	config    Config
 	archive   *archive.Archive
+	index     *logindex.Index
 	store     *witness.Store
 	operators operators.Set
 	fetching  atomic.Bool
@@ -114,6 +116,7 @@ func Open(config Config) (*Mirror, error) {
 	if m.store, err = witness.Open(filepath.Join(config.Dir, "cosigner"), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
+	m.index = logindex.New(config.Dir, m.archive.Log.Local())
 	m.learnRecords()
 	// A mirror outlives recoveries, and so do its flags. With no memory of a key, it takes it for the founding's.
 	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), 1, config.Logger)
@@ -196,6 +199,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		m.fetchSeed(ctx)
 		m.archive.Maintain(ctx)
 	})
+	wg.Go(func() { m.keepIndex(ctx) })
 	wg.Go(func() { m.keepVerdicts(ctx) })
 	wg.Go(func() { m.keepCertificates(ctx) })
 	client := cosign.NewClient(m.config.Dial)

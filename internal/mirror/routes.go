@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -60,6 +61,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("GET /metrics", m.metrics())
 	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)
 	mux.Handle("GET "+certificates.Path, certificates.Handler(m.config.Dir, m.store.Chain))
+	mux.Handle("GET "+logindex.Path, archive.NewGuard(m.mayRead).OnlyAt(m.config.Key.Public()).Require(m.index.Handler(m.store.Chain)))
 	mux.Handle("/log/", held)
 	mux.Handle("/archive/", held)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/statefile"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -85,7 +86,16 @@ func (r *Replica) meetPeers(chain *trust.Chain) {
 		r.keyless = chain
 		r.log.Warn("this replica cannot lead or fetch documents", "cause", err)
 	}
-	r.archive.SetPeers(r.copyURLs(chain), key)
+	r.setPeers(chain, key)
+}
+
+func (r *Replica) setPeers(chain *trust.Chain, logKey *sig.PrivateKey) {
+	r.archive.SetPeers(r.copyURLs(chain), logKey)
+	var mirrors []*archive.Remote
+	for _, url := range r.mirrorURLs(chain) {
+		mirrors = append(mirrors, archive.NewRemote(url, logKey, r.web))
+	}
+	r.index.SetMirrors(mirrors, chain.Current().Config.Mirrors.Quorum)
 }
 
 // awaitLogKey gives the archive a log key whose file comes after its epoch has begun.
@@ -95,7 +105,7 @@ func (r *Replica) awaitLogKey(ctx context.Context) {
 		if chain := r.keyless; chain != nil {
 			if key, err := r.logKeys.of(&chain.Current().Config); err == nil {
 				r.keyless = nil
-				r.archive.SetPeers(r.copyURLs(chain), key)
+				r.setPeers(chain, key)
 			}
 		}
 		r.meeting.Unlock()

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -77,7 +78,7 @@ func (s *Server) KeepIndex(ctx context.Context, complete func() bool) {
 		}
 		return 0
 	}
-	s.index.Maintain(ctx, indexPeriod, saved, func(err error) {
+	s.index.Maintain(ctx, logindex.Eager, indexPeriod, saved, func(err error) {
 		// Until then entries are still arriving, and the archive reports any that never do.
 		if complete() {
 			s.log.Warn("history will be slow for now", "cause", err)

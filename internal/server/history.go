@@ -1,7 +1,8 @@
 package server
 
 import (
-	"fmt"
+	"context"
+	"errors"
 
 	"github.com/valyala/fasthttp"
 
@@ -28,25 +29,50 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	if s.index == nil {
 		return ErrNotHeld
 	}
+	var page *history.Page
+	var read int
 	// The cost is known only afterwards, so it is the turn that protects others.
+	search := func() error {
+		return OnCore(ctx.Conn(), func() (err error) {
+			if !Spend(ctx.Conn(), costSlow) {
+				return errRate
+			}
+			page, read, err = s.index.Search(v.Chain, v.Number, q)
+			return NotHeld(err)
+		})
+	}
+	ask := func() error {
+		return onDisk(ctx, func() (err error) {
+			page, err = s.index.AskMirrors(context.Background(), v.Chain, v.Number, q)
+			return NotHeld(err)
+		})
+	}
+	first, second := search, ask
+	if s.index.PrefersMirrors(min(q.Before, v.Number.Size), v.Number.Size) {
+		first, second = ask, search
+	}
+	if err = first(); errors.Is(err, ErrNotHeld) {
+		err = second()
+	}
+	if err != nil {
+		return err
+	}
 	return OnCore(ctx.Conn(), func() error {
-		if !Spend(ctx.Conn(), costSlow) {
-			return errRate
-		}
-		page, read, err := s.index.Search(v.Chain, v.Number, q)
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrNotHeld, err)
-		}
-		cost := read / entriesPerLookup
-		for _, l := range page.Entries {
-			cost += costSlow + l.Quarantine.ListBytes()/verdictBytesPerLookup
-		}
-		if !Spend(ctx.Conn(), cost) {
+		if !Spend(ctx.Conn(), historyCost(page, read)) {
 			return errRate
 		}
 		v.markDoubts(ctx)
 		return writeJSON(ctx, page)
 	})
+}
+
+// historyCost is what a page counts as, in lookups, if so many entries were read for it.
+func historyCost(page *history.Page, read int) int {
+	cost := read / entriesPerLookup
+	for _, l := range page.Entries {
+		cost += costSlow + l.Quarantine.ListBytes()/verdictBytesPerLookup
+	}
+	return cost
 }
 
 func historyRequest(ctx *fasthttp.RequestCtx) (q logindex.Request, err error) {

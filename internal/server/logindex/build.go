@@ -27,15 +27,37 @@ const (
 	wordSize = 64
 )
 
+// A Pace is how much of the machine building filters may take.
+type Pace int
+
+// The paces.
+const (
+	// Eager is half a core, or half of all cores with a backlog. It is for a node whose readers wait.
+	Eager Pace = iota
+	// Gentle is a quarter of a core. It is for a mirror, for which writes wait.
+	Gentle
+)
+
+// share returns how many workers build so many absent filters, and how many times as long as they work they rest.
+func (p Pace) share(absent int) (workers int, restFactor time.Duration) {
+	switch {
+	case p == Gentle:
+		return 1, 3
+	case absent > backlog:
+		return max(1, runtime.GOMAXPROCS(0)/2), 0
+	}
+	return 1, 1
+}
+
 // Maintain builds the filters that are absent, until ctx ends. Size is that of the
 // saved log, or 0 until it is served. It looks once a period, and sooner while a new
 // replica fills up, but never in its first second of serving.
-func (x *Index) Maintain(ctx context.Context, period time.Duration, size func() uint64, failed func(error)) {
+func (x *Index) Maintain(ctx context.Context, pace Pace, period time.Duration, size func() uint64, failed func(error)) {
 	rest := func(d time.Duration) bool { return ctx.Err() == nil && (d == 0 || sleep.For(ctx, d)) }
 	for size() == 0 && rest(soon/10) {
 	}
 	for wait, warned := min(soon, period), false; rest(wait); {
-		built, err := x.buildAbsent(size(), rest)
+		built, err := x.buildAbsent(size(), pace, rest)
 		if err != nil && !warned {
 			failed(err)
 		}
@@ -55,11 +77,11 @@ func (x *Index) Maintain(ctx context.Context, period time.Duration, size func() 
 // each it calls rest with the time taken, and stops if that is false. With a backlog
 // it works on half the cores, and calls rest from each of them with no time.
 func (x *Index) Build(size uint64, rest func(time.Duration) bool) error {
-	_, err := x.buildAbsent(size, rest)
+	_, err := x.buildAbsent(size, Eager, rest)
 	return err
 }
 
-func (x *Index) buildAbsent(size uint64, rest func(time.Duration) bool) (int64, error) {
+func (x *Index) buildAbsent(size uint64, pace Pace, rest func(time.Duration) bool) (int64, error) {
 	absent := make(chan uint64, size/segment.ChunkSize)
 	for chunk := size / segment.ChunkSize; chunk > 0; {
 		chunk--
@@ -75,11 +97,8 @@ func (x *Index) buildAbsent(size uint64, rest func(time.Duration) bool) (int64, 
 	if err := durable.MkdirAll(x.dir, 0o755); err != nil {
 		return 0, err
 	}
-	hurry := len(absent) > backlog
-	errs := make([]error, 1)
-	if hurry {
-		errs = make([]error, max(1, runtime.GOMAXPROCS(0)/2))
-	}
+	count, restFactor := pace.share(len(absent))
+	errs := make([]error, count)
 	var built atomic.Int64
 	var workers sync.WaitGroup
 	for worker := range errs {
@@ -92,11 +111,7 @@ func (x *Index) buildAbsent(size uint64, rest func(time.Duration) bool) (int64, 
 				} else {
 					built.Add(1)
 				}
-				pause := time.Since(began)
-				if hurry {
-					pause = 0
-				}
-				if !rest(pause) {
+				if !rest(restFactor * time.Since(began)) {
 					return
 				}
 			}

@@ -51,7 +51,7 @@ func (x *Index) searchSetAside(chain *trust.Chain, page *history.Page, q Request
 		}
 		// A page ends with the first block that gives anything, which bounds its size.
 		if len(page.Entries) > 0 || read >= maxRead || time.Since(began) > maxPeriod {
-			return page, read, x.prove(chain, page)
+			return page, read, nil
 		}
 	}
 	page.Next = 0
@@ -67,4 +67,13 @@ func (x *Index) mayGiveHandles(verdicts verdict.Finder, first, end uint64) (inde
 		}
 	}
 	return indexes
+}
+
+// isKept reports whether the entry is known not to have been set aside by recovery, which may be nil.
+func (x *Index) isKept(recovery *trust.Record, index uint64) bool {
+	if recovery == nil {
+		return true
+	}
+	quarantine := x.Verdicts(recovery)
+	return quarantine != nil && quarantine.Finder().Next(index) != index
 }

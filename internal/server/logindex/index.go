@@ -5,7 +5,7 @@
 // pass. For those, a fine filter says the same of each block, so that an entry
 // that is found costs about one block. Filters are derived and never believed
 // beyond their checksum and their chunk's hash: one that is absent or damaged
-// costs time, and is built again.
+// costs time, and is built again. Where a replica has none yet, it asks the mirrors.
 package logindex
 
 import (
@@ -13,8 +13,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -35,7 +37,8 @@ type Index struct {
 	archive, dir string
 	log          Log
 	segments     *segment.Dir
-	idLists      sync.Map // by chunk
+	idLists      sync.Map                // by chunk
+	mirrors      atomic.Pointer[mirrors] // nil if there are too few
 
 	mu         sync.Mutex
 	quarantine *history.Quarantine
@@ -45,7 +48,7 @@ type Index struct {
 
 // New returns the index of the archive in dir. It reads and writes nothing yet.
 func New(dir string, log Log) *Index {
-	return &Index{archive: dir, dir: filepath.Join(dir, "history"), log: log, segments: segment.NewDir(archive.LogDir(dir))}
+	return &Index{archive: dir, dir: archive.IndexDir(dir), log: log, segments: segment.NewDir(archive.LogDir(dir))}
 }
 
 func (x *Index) path(chunk uint64) string {
@@ -84,11 +87,20 @@ func (x *Index) Verdicts(recovery *trust.Record) *history.Quarantine {
 		x.recovery = recovery
 		x.quarantine = nil
 		x.tried = time.Now()
-		if list := archive.ReadQuarantine(x.archive); list.Root() == recovery.QuarantineRoot {
+		if list := x.readVerdicts(recovery.QuarantineRoot); list != nil {
 			x.quarantine = &history.Quarantine{Store: list}
 		}
 	}
 	return x.quarantine
+}
+
+// readVerdicts looks where a replica keeps the latest list, and then where a mirror keeps them all.
+func (x *Index) readVerdicts(root entry.Hash) *verdict.Store {
+	if list := archive.ReadQuarantine(x.archive); list.Root() == root {
+		return list
+	}
+	list, _ := archive.LoadQuarantine(archive.KeptQuarantinePath(x.archive, root), x.archive, root)
+	return list
 }
 
 // PutVerdicts stores a quarantine that the archive lacked.

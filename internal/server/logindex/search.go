@@ -42,6 +42,14 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Search returns a page of history at a checkpoint, and how many entries it read.
 func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (page *history.Page, read int, err error) {
+	if page, read, err = x.find(chain, at, q); err != nil {
+		return nil, read, err
+	}
+	return page, read, x.prove(history.LatestRecovery(chain, at.Epoch), page)
+}
+
+// find is Search without the proofs.
+func (x *Index) find(chain *trust.Chain, at checkpoint.Number, q Request) (page *history.Page, read int, err error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	page = &history.Page{Checkpoint: at, Entries: []history.Logged{}, Next: min(q.Before, at.Size)}
@@ -56,6 +64,9 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 	full := func() bool { return len(page.Entries) == q.Limit || size > maxBytes }
 	for started := false; page.Next > 0 && !full() && (!started || read < maxRead && time.Since(began) < maxPeriod); started = true {
 		if chunk := (page.Next - 1) / segment.ChunkSize; chunk != passed {
+			if started && x.PrefersMirrors(page.Next, at.Size) {
+				break
+			}
 			mayName = x.filter(x.path(chunk), chunk, at.Size, s.filter[:])
 			if !mayName(wanted) {
 				page.Next = chunk * segment.ChunkSize
@@ -80,14 +91,14 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 			}
 		}
 	}
-	return page, read, x.prove(chain, page)
+	return page, read, nil
 }
 
-// prove leaves the rest to the next page if proofs take long, as on a cold disk, or
+// prove adds the proofs that a page lacks, and the verdicts of recovery, which may be nil.
+// It leaves the rest to the next page if proofs take long, as on a cold disk, or
 // take much room: each entry carries its neighbouring verdicts, with all their ranges.
-func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
+func (x *Index) prove(recovery *trust.Record, page *history.Page) (err error) {
 	began := time.Now()
-	recovery := history.LatestRecovery(chain, page.Checkpoint.Epoch)
 	verdictBytes := 0
 	for i := range page.Entries {
 		l := &page.Entries[i]
@@ -95,8 +106,10 @@ func (x *Index) prove(chain *trust.Chain, page *history.Page) (err error) {
 			page.Entries, page.Next = page.Entries[:i], l.Index+1
 			break
 		}
-		if l.Proof, err = merkle.ProveInclusion(x.log, l.Index, page.Checkpoint.Size); err != nil {
-			return err
+		if l.Proof == nil {
+			if l.Proof, err = merkle.ProveInclusion(x.log, l.Index, page.Checkpoint.Size); err != nil {
+				return err
+			}
 		}
 		if recovery == nil || l.Index >= recovery.Head.Size {
 			continue
