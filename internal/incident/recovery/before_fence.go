@@ -110,7 +110,12 @@ var errNewKeys = errors.New("the log rules out the new keys")
 
 // auditLive audits the running registry and holds the result. If keep is set, it also writes the findings and the progress.
 func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
-	a := r.liveAuditor()
+	a, isFirst := r.liveAuditor(), r.live == nil
+	if isFirst {
+		hinting, stop := context.WithCancel(ctx)
+		defer stop() // or a fence would wait for the hint, after an audit that failed
+		r.seed.sender.Hint(hinting, r.Sources.Locations)
+	}
 	var result *audit.Result
 	if keep {
 		result, err = a.Run(ctx)
@@ -120,7 +125,6 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 	if err != nil || result.Replay == nil {
 		return err
 	}
-	isFirst := r.live == nil
 	r.holdLive(ctx, result)
 	if isFirst && a.Sources.CopyLocal {
 		if err := r.copyDirectories(ctx, result); err != nil {
