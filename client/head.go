@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -42,6 +44,21 @@ func (h *Head) floor() string {
 
 // context is what changes must be signed for at h.
 func (h *Head) context() entry.Hash { return h.chain.Epoch(h.Number.Epoch).Context }
+
+// Merges reports whether the rules at h let a change write some of a record's fields
+// and keep the others, whether or not the record seems to exist.
+func (h *Head) Merges() bool { return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.MergeVersion }
+
+// Keeping returns the fields of a creation that writes values, of which an empty one removes a field. If h
+// [Head.Merges], the creation keeps the other fields of a record that a recovery brings back.
+func (h *Head) Keeping(values map[string]string) entry.Fields {
+	if h.Merges() {
+		return entry.NewFields(values).WithMergeFlag()
+	}
+	values = maps.Clone(values)
+	maps.DeleteFunc(values, func(_, value string) bool { return value == "" })
+	return entry.NewFields(values)
+}
 
 // receipt starts a receipt for an entry that proof places in h.
 func (h *Head) receipt(index uint64, logged []byte, proof []checkpoint.Hash) *receipt.Receipt {

@@ -33,6 +33,9 @@ func checkEffort(d Directory, a *Act) error {
 // record checks a change that would leave the record as is.
 func (m admission) record(op *entry.RecordOp, is Record) error {
 	was := m.d.Record(op.Name)
+	if err := m.asSeen(op, was); err != nil {
+		return err
+	}
 	exists := isLive(op, was)
 	for p := range was.Pieces(op.Name) {
 		// A tombstone counts only against bringing the record back.

@@ -134,7 +134,7 @@ func (m admission) routingRecord(op *entry.RecordOp) error {
 			return refuse(RefusedValue, "%s is about all of %s, so it cannot be written at a part", name, op.Name.Range)
 		}
 	}
-	if op.Name.Kind != entry.KindHolding || !writes && op.Action == entry.CodeEditRecord {
+	if op.Name.Kind != entry.KindHolding || !writes && !op.Replaces() {
 		return nil
 	}
 	last, stored := lastRouting(op.Name, m.d.Record(op.Name), op.Addresses)

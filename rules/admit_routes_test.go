@@ -21,7 +21,10 @@ func TestARoutingRecordNeedNotNestUntilItDescribesANetwork(t *testing.T) {
 	l.want("", l.draft(l.write(entry.CodeCreateRecord, entry.KindHolding, "10.0/16", named), alice))
 	l.want("", l.draft(l.route(entry.CodeCreateRecord, "10.0.0/20", "as1=max-length 24"), alice))
 	l.want(rules.RefusedOverlap, l.draft(l.write(entry.CodeEditRecord, entry.KindHolding, "10.0.0/24", named), alice))
+	l.adopt(4) // where a record outlives its last field
 	l.want(rules.RefusedOverlap, l.draft(l.route(entry.CodeEditRecord, "10.0.0/24", "as1="), alice))
+	l.adopt(rules.Version)
+	l.want("", l.draft(l.route(entry.CodeEditRecord, "10.0.0/24", "as1="), alice))
 	l.logUnchecked(l.draft(l.route(entry.CodeCreateRecord, "10.0.1/24", "as1=max-length 24"), alice))
 }
 

@@ -50,7 +50,7 @@ func (e *Editor) writePermitted(a *Act, op *entry.RecordOp, old Record, out *Out
 	var one [1]number.Range
 	return e.rewrite(op.Name, old, a.addresses(op.Addresses, one[:0]), a.Index, func(p Piece) {
 		used := len(e.cells)
-		cell, fresh := e.written(op.Action, op.Fields, a.Stamp, a.write(out.Order), p.Cell)
+		cell, fresh := e.written(op.Action, op.Name.Kind, op.Fields, a.Stamp, a.write(out.Order), p.Cell)
 		for part, held := range partition(p.Range, e.held) {
 			switch {
 			case !fresh:
@@ -105,22 +105,22 @@ func (e *Editor) writeWhole(a *Act, op *entry.RecordOp, old Record, order bool) 
 	if !e.covers(a, op) {
 		return nil, false
 	}
-	return e.WriteWhole(old, op.Action, op.Fields, a.Stamp, a.write(order), e.meta)
+	return e.WriteWhole(old, op.Action, op.Name.Kind, op.Fields, a.Stamp, a.write(order), e.meta)
 }
 
 // WriteWhole is Write for a change that is known to be permitted at every number of its record's
 // name. It reports false if the record is split, or if the change does not succeed.
-func (e *Editor) WriteWhole(old Record, action entry.Code, fields entry.Fields, stamp entry.Stamp, w Write, meta *Meta) (Record, bool) {
+func (e *Editor) WriteWhole(old Record, action entry.Code, kind entry.Kind, fields entry.Fields, stamp entry.Stamp, w Write, meta *Meta) (Record, bool) {
 	was := old.whole()
 	if len(was) == 0 && len(old) > 0 {
 		return nil, false
 	}
 	e.meta = meta
 	e.beginWhole()
-	if action == entry.CodeEditRecord && e.editQuickly(was, fields, stamp, w) {
+	if action == entry.CodeEditRecord && !MayEmpty(kind, fields) && e.editQuickly(was, fields, stamp, w) {
 		return e.endWhole(), true
 	}
-	cell, fresh := e.written(action, fields, stamp, w, was)
+	cell, fresh := e.written(action, kind, fields, stamp, w, was)
 	if !fresh || cell == nil {
 		return nil, false
 	}
@@ -145,10 +145,18 @@ func (e *Editor) endWhole() Record {
 
 // written is the cell that a change makes of old, or nil if it edits what is not
 // there. fresh is false if its stamp is too low.
-func (e *Editor) written(action entry.Code, fields entry.Fields, stamp entry.Stamp, w Write, old Cell) (cell Cell, fresh bool) {
-	if action == entry.CodeEditRecord {
+func (e *Editor) written(action entry.Code, kind entry.Kind, fields entry.Fields, stamp entry.Stamp, w Write, old Cell) (cell Cell, fresh bool) {
+	switch {
+	case action == entry.CodeEditRecord && kind == entry.KindHolding && e.meta.since5():
+		return e.editedHolding(old, fields, stamp, w)
+	case action == entry.CodeEditRecord, old.Live() && fields.HasMergeFlag() && e.meta.since5():
 		return e.edited(old, fields, stamp, w)
 	}
+	return e.replaced(action, fields, stamp, w, old)
+}
+
+// replaced is written for a creation or a deletion.
+func (e *Editor) replaced(action entry.Code, fields entry.Fields, stamp entry.Stamp, w Write, old Cell) (cell Cell, fresh bool) {
 	start := len(e.cells)
 	if action == entry.CodeCreateRecord {
 		e.cells = appendTable(appendLive(e.cells, stamp, false, w), fields)

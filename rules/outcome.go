@@ -129,11 +129,12 @@ func (o *Outcome) Err() error {
 	case o.Fault != None:
 		return &Refusal{o.Fault.String(), o.Fault.Meaning()}
 	case len(o.Misses) > 0:
-		m := o.Misses[0]
-		return refuse(m.Fault.String(), "at %s, %s", m.Range, m.Fault.Meaning())
+		return o.Misses[0].err()
 	}
 	return nil
 }
+
+func (m Miss) err() error { return refuse(m.Fault.String(), "at %s, %s", m.Range, m.Fault.Meaning()) }
 
 func (o *Outcome) miss(r number.Range, fault Fault) {
 	if n := len(o.Misses) - 1; n >= 0 && o.Misses[n].Fault == fault && o.Misses[n].Range.Abuts(r) {

@@ -22,9 +22,9 @@ import (
 )
 
 // Version is the newest version of the rules. Version 2 changed only how a skipped
-// change is explained. Versions 3 and 4 changed validity, which therefore follows
+// change is explained. Versions 3 to 5 changed validity, which therefore follows
 // the version in the state's Meta.
-const Version = 4
+const Version = 5
 
 func (m *Meta) since4() bool { return m.Version >= 4 }
 func (m *Meta) since5() bool { return m.Version >= 5 }

@@ -53,6 +53,15 @@ func (t Table) Map() map[string]string {
 	return m
 }
 
+func (t Table) hasValue() bool {
+	for f := range t.Rows() {
+		if len(f.Value) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Outdated reports whether another field was written or removed after the one of that name.
 func (t Table) Outdated(name string) bool {
 	for f := range t.Rows() {

@@ -134,6 +134,21 @@ type Record struct {
 	// split has every piece of the extent, if there are several. They are
 	// decoded at once, since a proof's memory is reused for the next.
 	split []Record
+	// merged is a copy of the cell, if a merge has written over it.
+	merged string
+}
+
+// MergedSince reports whether r is older than the entry at index, and has taken a merge that was drafted
+// after it. It then returns r with only the fields written since, as it would be had that entry deleted it.
+func (r Record) MergedSince(index uint64) (Record, bool) {
+	cell, fields := rules.Cell(r.merged).Open(), map[string]string{}
+	for f := range cell.Fields.Rows() {
+		if f.Stamp.Seen > index {
+			fields[string(f.Name)] = string(f.Value)
+		}
+	}
+	r.Fields, r.split = fields, nil
+	return r, entry.NewFields(fields).HasMergeFlag()
 }
 
 // Extent is the unbroken run of live pieces that r belongs to.
@@ -203,6 +218,9 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 				Origin:     originOf(c.Last, c.Imported, c.Floor),
 				extent:     extent,
 			})
+			if c.Fields.IsMerged() {
+				pieces[len(pieces)-1].merged = string(p.Cell)
+			}
 		}
 	}
 	return appendOverlapping(list, pieces, r)

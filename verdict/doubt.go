@@ -69,7 +69,7 @@ func (d *Doubts) Skipped(op entry.Op) {
 		d.moved.set(d.trees, op.Range, 0)
 	case *entry.RecordOp:
 		d.records.Set(op.Name, true)
-		if op.Action == entry.CodeDeleteRecord {
+		if op.Action == entry.CodeDeleteRecord || rules.MayEmpty(op.Name.Kind, op.Fields) {
 			d.prefixes.Set(rules.CoveringPrefix(op.Name.Range), true)
 		}
 	}

@@ -106,8 +106,9 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 			t.Errorf("a second run would send %s", again.Steps[0].Op)
 		}
 	}
+	const keeps = " (keeps any other field)"
 	sync("range,a,b\n10.1.0.0/16,whole,\n10.1.0.0/24,1,2\n10.1.1.0/24,3,4\n", false,
-		`create assignment 10.1.0.0/16: a="whole"`, `create assignment 10.1.0.0/24: a="1", b="2"`, `create assignment 10.1.1.0/24: a="3", b="4"`)
+		`create assignment 10.1.0.0/16: a="whole", b=""`+keeps, `create assignment 10.1.0.0/24: a="1", b="2"`+keeps, `create assignment 10.1.1.0/24: a="3", b="4"`+keeps)
 	sync("range,a\n10.1.0.0/24,\n10.1.1.0/24,3\n", false, `edit assignment 10.1.0.0/24: a=""`)
 
 	for file, want := range map[string]string{
@@ -131,7 +132,7 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 		t.Error("an empty export would delete everything")
 	}
 	sync("range,b\n10.1.0.0/16,\n10.1.0.128-10.1.1.3,5\n", true,
-		"delete assignment 10.1.0.0/24", "delete assignment 10.1.1.0/24", `create assignment 10.1.0.128-10.1.1.3: b="5"`)
+		"delete assignment 10.1.0.0/24", "delete assignment 10.1.1.0/24", `create assignment 10.1.0.128-10.1.1.3: b="5"`+keeps)
 
 	// A colleague's edit between the plan and its application is not overwritten.
 	p := must(plan("range,b\n10.1.0.0/16,mine\n", false))

@@ -166,7 +166,7 @@ func (p *Plan) edits(found matching, rows []Row, sent unsettled, options Options
 			}
 		}
 		if len(pieces) == 0 {
-			steps = append(steps, p.step(row.Line, entry.CodeCreateRecord, row.name(), row.Range, differences(nil, want)))
+			steps = append(steps, p.step(row.Line, entry.CodeCreateRecord, row.name(), row.Range, p.head.Keeping(want).Map()))
 		}
 		if len(steps) == before && !p.restored[row.name()] {
 			p.Unchanged++

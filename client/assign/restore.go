@@ -52,7 +52,7 @@ func (p *Plan) restore(row Row, want map[string]string, pieces []state.Record) [
 		markers = append(markers, p.addSpecial(row.Line, entry.CodeEditRecord, row.name(), piece.Range, marker(piece),
 			special{stamp: entry.Stamp{Seen: p.head.Tree.Size, Seq: 1}}))
 	}
-	p.addSpecial(row.Line, entry.CodeCreateRecord, row.name(), row.Range, fields,
+	p.addSpecial(row.Line, entry.CodeCreateRecord, row.name(), row.Range, p.head.Keeping(want).Map(),
 		special{stamp: entry.Stamp{Seen: p.head.Tree.Size, Seq: 2}, needs: markers, replaces: pieces})
 	return []state.Record{{Name: row.name(), Range: row.Range, Fields: fields}}
 }
@@ -77,7 +77,7 @@ func checkUnchanged(ctx context.Context, c *client.Client, op *entry.RecordOp, r
 	}
 	for _, piece := range pieces {
 		alike := slices.DeleteFunc(slices.Clone(read), func(was state.Record) bool { return !maps.Equal(was.Fields, piece.Fields) })
-		if piece.Name == op.Name && len(gapsIn(piece.Range, alike)) > 0 && !maps.Equal(piece.Fields, op.Fields.Map()) {
+		if piece.Name == op.Name && len(gapsIn(piece.Range, alike)) > 0 && !maps.Equal(piece.Fields, differences(nil, op.Fields.Map())) {
 			return notSent(fmt.Sprintf("entry %d changed the record after it was read", piece.Index))
 		}
 	}

@@ -116,7 +116,7 @@ func threatened(late noted, pieces []kept) (kept, bool) {
 			continue
 		}
 		if op.Action != entry.CodeEditRecord {
-			if op.Action == entry.CodeDeleteRecord || regrows || !maps.Equal(piece.Fields, sent) {
+			if op.Action == entry.CodeDeleteRecord || regrows || !maps.Equal(piece.Fields, differences(nil, sent)) {
 				return piece, true
 			}
 			continue

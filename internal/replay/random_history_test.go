@@ -109,7 +109,7 @@ func (h *history) found() {
 			panic(err)
 		}
 	}
-	e := rules.Epoch{Version: pick[uint64](h.dice, 2, rules.Version, rules.Version), Context: entry.Hash{1}, Pool: setupOf(h.registrar)}
+	e := rules.Epoch{Version: pick[uint64](h.dice, 2, 4, rules.Version, rules.Version), Context: entry.Hash{1}, Pool: setupOf(h.registrar)}
 	e.Import, h.imports = manifest.Finish()
 	h.open(e)
 	h.importMore()

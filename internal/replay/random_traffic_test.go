@@ -59,9 +59,12 @@ func (h *history) overfill() {
 
 func (h *history) recordChange() {
 	name, op := h.focus, h.recordOp(entry.CodeEditRecord, nil)
-	live := false
+	live, blanks := false, map[string]string{}
 	for piece := range h.txn.Record(name).Pieces(name) {
 		live = live || piece.Cell.Live()
+		for field := range piece.Cell.Open().Fields.Map() {
+			blanks[field] = ""
+		}
 	}
 	switch {
 	case !live && !h.oneIn(4) || h.oneIn(12):
@@ -71,6 +74,12 @@ func (h *history) recordChange() {
 	}
 	if op.Action != entry.CodeDeleteRecord {
 		op.Fields = h.fields(h.fieldNames, slices.Contains(h.names[:h.bigNames], name))
+	}
+	switch {
+	case op.Action == entry.CodeCreateRecord && h.oneIn(2):
+		op.Fields = op.Fields.WithMergeFlag()
+	case op.Action == entry.CodeEditRecord && len(blanks) > 0 && h.oneIn(12):
+		op.Fields = entry.NewFields(blanks) // which ends a holding's own record
 	}
 	if h.oneIn(h.partOdds) {
 		op.Addresses = h.partOf(name.Range)

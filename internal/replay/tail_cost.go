@@ -94,7 +94,7 @@ func (m *meter) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 			}
 		}
 		var created int64
-		if op.Action == entry.CodeCreateRecord {
+		if op.Action == entry.CodeCreateRecord || op.Name.Kind == entry.KindHolding && m.Meta().Version >= rules.MergeVersion {
 			created = int64(len(m.runs)) * m.fields
 		}
 		m.mayGrow(created)

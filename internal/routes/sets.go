@@ -37,6 +37,15 @@ func IsPageField(name string) bool {
 	return name == FieldPageOf || slices.Contains(pageFields[:], name)
 }
 
+// BlankPage returns all the fields of a page, with no values.
+func BlankPage() map[string]string {
+	blank := map[string]string{FieldPageOf: ""}
+	for _, name := range pageFields {
+		blank[name] = ""
+	}
+	return blank
+}
+
 const hashDigits = 32
 
 func hashOf(text string) string {

@@ -54,7 +54,9 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		d.replaces = replace
 		if d.err == nil && action == entry.CodeCreateRecord && !replace {
 			d.keeps = true
-			d.fail(checkFieldsKept(d.ctx, d.client, op))
+			if d.fail(checkFieldsKept(d.ctx, d.client, op)); d.err == nil {
+				op.Fields = d.client.Head().Keeping(op.Fields.Map())
+			}
 		}
 		return op
 	})

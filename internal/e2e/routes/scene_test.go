@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/rules"
 )
 
 func TestMain(m *testing.M) { site.Main(m) }
@@ -51,7 +52,9 @@ type scene struct {
 	work string
 }
 
-func newScene(t *testing.T) *scene {
+func newScene(t *testing.T) *scene { return newSceneUnder(t, rules.Version) }
+
+func newSceneUnder(t *testing.T, version uint32) *scene {
 	testenv.Slow(t)
 	t.Parallel()
 	s := &scene{work: t.TempDir()}
@@ -62,7 +65,7 @@ func newScene(t *testing.T) *scene {
 	if err := os.WriteFile(s.path("dump"), file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	s.Site = site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Followers: 1, Imports: []string{s.path("dump")}, Prepare: func(n *cluster.Node, cmd *exec.Cmd) {
+	s.Site = site.FoundWith(t, cluster.Options{Rules: version, Replicas: 1, Witnesses: 7, Quorum: 5, Followers: 1, Imports: []string{s.path("dump")}, Prepare: func(n *cluster.Node, cmd *exec.Cmd) {
 		if n.Role == cluster.Follower {
 			cmd.Args = append(cmd.Args, "--feeds", s.work, "--zone", "10.in-addr.arpa", "--zone-ns", "ns.registry.example")
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -108,14 +107,10 @@ func TestAStolenBlocksRouteNeverReachesARouterThroughAFollower(t *testing.T) {
 
 // forgeField has the replica serve a field in one of the victim's records that the victim did not sign.
 func (s *scene) forgeField(numbers, name, value string) {
-	s.StopReplicas()
-	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
-		site.Must(in.Log(&entry.RecordOp{
-			Action: entry.CodeEditRecord, Holder: entry.ImportedHolder("VICTIM"), Name: inforce.Name(site.Block(numbers)), Addresses: site.Block(numbers),
-			Fields: entry.Fields{}.With(name, value),
-		}, site.Keys{s.Registrar()}))
+	s.forge(&entry.RecordOp{
+		Action: entry.CodeEditRecord, Holder: victim, Name: inforce.Name(site.Block(numbers)), Addresses: site.Block(numbers),
+		Fields: entry.Fields{}.With(name, value),
 	})
-	s.StartReplicas()
 }
 
 func TestAHoldersLaterRouteDoesNotSaveAForgedOne(t *testing.T) {
@@ -156,36 +151,4 @@ func TestALargeAdditionSparesThePagesThatAForgeryHid(t *testing.T) {
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	s.Expect(s.run("route as-set show", forged.Name), "AS100399\nAS200000\n", "!AS64666")
-}
-
-func routeAddedAfterAForgedDeletion(t *testing.T) *scene {
-	s := newScene(t)
-	block := site.Block("10.1.0.0/16")
-	s.run("route reverse 10.1.0.0/16 ns.victim.example --key victim.key")
-	s.StopReplicas()
-	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
-		site.Must(in.Log(&entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: entry.ImportedHolder("VICTIM"), Name: inforce.Name(block), Addresses: block}, site.Keys{s.Registrar()}))
-	})
-	s.StartReplicas()
-	s.run("route add 10.1.0.0/16 AS64496 --key victim.key")
-	return s
-}
-
-func TestAHolderIsToldOfARecordThatARecoveryDoesNotRestore(t *testing.T) {
-	s := routeAddedAfterAForgedDeletion(t)
-	s.refused("audit --dir audit", "DOES NOT RESTORE the fields that the record of 10.1.0.0/16 had")
-	s.Recover(0, "--source", s.Disk)
-	s.Expect(string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, report.File)))), "Not restored: the fields")
-	s.Serve()
-	s.run("notices --out notices --dir", s.AuditDir)
-	s.Expect(s.run("verify", site.Must(filepath.Glob(s.path("notices/VICTIM-*.notice")))...), "NOT RESTORED: the fields", "!RESTORED to")
-}
-
-func TestKnownIssueARouteAddedAfterAForgedDeletionReplacesTheDeletedRecord(t *testing.T) {
-	s := routeAddedAfterAForgedDeletion(t)
-	s.Recover(0, "--source", s.Disk)
-	s.Serve()
-	if answer := s.run("lookup 10.1.0.0/16"); !strings.Contains(answer, "ns.victim.example") || !strings.Contains(answer, "OURS") {
-		t.Skipf("known issue: after the recovery the record has only the new route:\n%s", answer)
-	}
 }

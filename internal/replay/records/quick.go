@@ -24,7 +24,7 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 		return false
 	}
 	stamp := entry.Stamp{Seen: index - uint64(t.Age), Seq: t.Seq}
-	is, ok := s.editor.WriteWhole(s.packedOf(r), t.Action, fields, stamp, rules.Write{Index: index, Signer: e.signer}, &s.upper.meta)
+	is, ok := s.editor.WriteWhole(s.packedOf(r), t.Action, t.Kind, fields, stamp, rules.Write{Index: index, Signer: e.signer}, &s.upper.meta)
 	if !ok || len(is) > mostQuick {
 		return false
 	}
@@ -35,7 +35,11 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 	if r.title != held { // writing a pointer is slow while the collector runs
 		r.title = held
 	}
-	s.storeKnown(r, is, index, t.Action != entry.CodeDeleteRecord)
+	if rules.MayEmpty(t.Kind, fields) {
+		s.store(r, is)
+	} else {
+		s.storeKnown(r, is, index, t.Action != entry.CodeDeleteRecord)
+	}
 	return true
 }
 

@@ -38,6 +38,7 @@ type Record struct {
 	routes.Data
 	holder entry.HolderID
 	pieces []state.Record
+	head   *client.Head
 }
 
 // Open looks up the record for some of a holder's numbers.
@@ -46,7 +47,7 @@ func Open(ctx context.Context, c *client.Client, holder entry.HolderID, numbers 
 	if err != nil {
 		return nil, err
 	}
-	r := &Record{Data: routes.Data{Numbers: numbers}, holder: holder, pieces: piecesIn(answer)}
+	r := &Record{Data: routes.Data{Numbers: numbers}, holder: holder, pieces: piecesIn(answer), head: c.Head()}
 	if len(r.pieces) > 0 { // the leader refuses the change unless the holder has all the numbers
 		r.Data = inforce.Of(r.pieces[0], holder, func(number.Range) bool { return true })
 	}
@@ -65,19 +66,31 @@ func (r *Record) Write(ctx context.Context, c *client.Client, values map[string]
 			return nil, err
 		}
 	}
+	switch {
+	case !r.head.Merges():
+		return op, r.fitOlderRules(ctx, c, op)
+	case len(r.pieces) == 0:
+		op.Action, op.Fields = entry.CodeCreateRecord, r.head.Keeping(values)
+	}
+	return op, nil
+}
+
+// fitOlderRules turns an edit into a creation where the record seems absent, and into a deletion where nothing would
+// be left. Either wipes fields that a forgery has hidden, but before version 5 the rules offer nothing else.
+func (r *Record) fitOlderRules(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
 	left := r.Fields()
-	maps.Copy(left, values)
+	maps.Insert(left, op.Fields.All())
 	maps.DeleteFunc(left, func(_, value string) bool { return value == "" })
 	described := inforce.Describing(r.pieces)
 	isWhole := len(r.pieces) > 0
 	switch {
 	case !isWhole:
 		op.Action, op.Fields = entry.CodeCreateRecord, entry.NewFields(left)
-		return op, keepDescription(ctx, c, op)
+		return keepDescription(ctx, c, op)
 	case len(left) == 0 && len(described) == 0 && r.pieces[0].Fields[routes.FieldPageOf]+r.pieces[0].Fields[routes.FieldAliases] == "":
 		op.Action, op.Fields = entry.CodeDeleteRecord, nil
 	}
-	return op, nil
+	return nil
 }
 
 // keepDescription makes a creation keep the other fields of a record that a sale has cut. Once

@@ -110,7 +110,7 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 	}
 	was, _ := r.Set(given.Name)
 	change := &SetChange{set: given.Name, Values: map[string]string{}}
-	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, holder: r.holder, set: given.Name, free: routes.PageAddresses(held, mostPageAddresses)}
+	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, free: routes.PageAddresses(held, mostPageAddresses)}
 	hasAddresses := len(pages.free) > 0
 	deletions := pages.reserve(was, held)
 	if verb == Replace {
@@ -179,6 +179,7 @@ func (r *Record) noRoom(verb Verb) error {
 // A pagePlacer finds addresses for the pages of one set.
 type pagePlacer struct {
 	pageReader
+	head    *client.Head
 	holder  entry.HolderID
 	set     string
 	free    []number.Range
@@ -191,6 +192,20 @@ func (p *pagePlacer) op(action entry.Code, at number.Range, fields entry.Fields)
 	return &entry.RecordOp{Action: action, Holder: p.holder, Name: inforce.Name(at), Addresses: at, Fields: fields}
 }
 
+// creation and removal name every field of a page, and no other: a forgery may have hidden a route for its address.
+func (p *pagePlacer) creation(at number.Range, fields entry.Fields) entry.Op {
+	values := routes.BlankPage()
+	maps.Insert(values, fields.All())
+	return p.op(entry.CodeCreateRecord, at, p.head.Keeping(values))
+}
+
+func (p *pagePlacer) removal(at number.Range) entry.Op {
+	if !p.head.Merges() {
+		return p.op(entry.CodeDeleteRecord, at, nil)
+	}
+	return p.op(entry.CodeEditRecord, at, entry.NewFields(routes.BlankPage()))
+}
+
 // reserve keeps new pages off those that the set has, and returns the changes that would delete them.
 func (p *pagePlacer) reserve(set routes.Set, held []number.Range) (deletions []entry.Op) {
 	pages, taken := slices.Clone(set.Pages), map[number.Range]bool{}
@@ -199,7 +214,7 @@ func (p *pagePlacer) reserve(set routes.Set, held []number.Range) (deletions []e
 	}
 	for _, page := range pages {
 		if !taken[page.At] && isOnlyPageOf(p.set, p.fieldsAt(page.At)) && len(spans.Overlapping(held, page.At)) > 0 {
-			deletions, taken[page.At] = append(deletions, p.op(entry.CodeDeleteRecord, page.At, nil)), true
+			deletions, taken[page.At] = append(deletions, p.removal(page.At)), true
 		}
 	}
 	p.free = slices.DeleteFunc(p.free, func(at number.Range) bool { return taken[at] })
@@ -212,7 +227,7 @@ func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
 		p.free = p.free[1:]
 		// A page that the set does not list was left by a command that did not finish, or is of a list that a recovery will bring back.
 		if there := p.fieldsAt(at); there == nil || p.replacing && isOnlyPageOf(p.set, there) {
-			p.created = append(p.created, p.op(entry.CodeCreateRecord, at, fields))
+			p.created = append(p.created, p.creation(at, fields))
 			return at, nil
 		}
 	}

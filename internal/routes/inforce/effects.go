@@ -22,7 +22,7 @@ func After(d routes.Data, op entry.Op) routes.Data {
 			return d
 		}
 		was, is := d.Fields(), map[string]string{}
-		if op.Action == entry.CodeEditRecord {
+		if !op.Replaces() {
 			maps.Copy(is, was)
 		}
 		maps.Insert(is, op.Fields.All())

@@ -89,7 +89,7 @@ func NewUndoing(fallen Fallen) *Undoing {
 // routingChange returns op if it can write or wipe routing fields.
 func routingChange(v *verdict.Verdict, op entry.Op) *entry.RecordOp {
 	record, ok := op.(*entry.RecordOp)
-	if !ok || record.Name.Kind != entry.KindHolding || v.Class == verdict.Superseded || record.Action == entry.CodeEditRecord && !HasFields(record.Fields.Map()) {
+	if !ok || record.Name.Kind != entry.KindHolding || v.Class == verdict.Superseded || !record.Replaces() && !HasFields(record.Fields.Map()) {
 		return nil
 	}
 	return record
@@ -137,6 +137,8 @@ func (u *Undoing) In(s *state.State) []Undone {
 type comparison struct {
 	holder            string
 	recovered, served routes.Data
+	// since is what counted once the entry at an index had ended the record, if its holder then merged into it.
+	since func(index uint64) (routes.Data, bool)
 	// dropped is the index of the last fallen transfer that would have dropped the record.
 	dropped uint64
 	// ended is that of the last fallen deletion before written, the oldest write that the recovered record shows.
@@ -170,7 +172,11 @@ func (u *Undoing) Among(answers iter.Seq[*state.Answer]) (all []Undone) {
 
 func (c *comparison) apply(index uint64, op *entry.RecordOp) {
 	if op.Action == entry.CodeDeleteRecord && index < c.written {
-		c.served, c.ended = c.recovered, index
+		if served, merged := c.since(index); merged {
+			c.served = served
+		} else {
+			c.served, c.ended = c.recovered, index
+		}
 		return
 	}
 	c.served = After(c.served, op)
@@ -188,7 +194,13 @@ func (u *Undoing) compare(a *state.Answer) *comparison {
 	written := uint64(math.MaxUint64)
 	for _, piece := range a.Records {
 		if piece.Name == Name(numbers) && piece.Index < written {
-			c.recovered, written = Of(piece, a.Holder.ID, func(number.Range) bool { return true }), piece.Index
+			holdsAll := func(number.Range) bool { return true }
+			c.recovered, written = Of(piece, a.Holder.ID, holdsAll), piece.Index
+			holder := a.Holder.ID
+			c.since = func(index uint64) (routes.Data, bool) {
+				later, merged := piece.MergedSince(index)
+				return Of(later, holder, holdsAll), merged
+			}
 		}
 	}
 	if c.holder = a.Holder.Handle; written > c.dropped {
@@ -196,6 +208,9 @@ func (u *Undoing) compare(a *state.Answer) *comparison {
 	}
 	if written != math.MaxUint64 && written > c.dropped {
 		c.written = written
+		if served, merged := c.since(c.dropped); merged && c.dropped > 0 {
+			c.served = served
+		}
 	}
 	return c
 }

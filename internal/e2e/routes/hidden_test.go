@@ -1,0 +1,121 @@
+package routes
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/report"
+	"meridian.example/cadastre/internal/routes"
+)
+
+var victim, other = entry.ImportedHolder("VICTIM"), entry.ImportedHolder("OTHER")
+
+// forge has the replica serve the effects of changes that only the registrar's key signed.
+func (s *scene) forge(ops ...entry.Op) {
+	s.StopReplicas()
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		for _, op := range ops {
+			site.Must(in.Log(op, site.Keys{s.Registrar()}))
+		}
+	})
+	s.StartReplicas()
+}
+
+// hiding removes some fields of one of the victim's records, or deletes it if none is named.
+func hiding(kind entry.Kind, numbers string, fields ...string) *entry.RecordOp {
+	op := &entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: victim, Name: entry.Name{Kind: kind, Range: site.Block(numbers)}, Addresses: site.Block(numbers)}
+	for _, name := range fields {
+		op.Action, op.Fields = entry.CodeEditRecord, op.Fields.With(name, "")
+	}
+	return op
+}
+
+func sale(from, to entry.HolderID, numbers string) entry.Op {
+	return &entry.Transfer{From: from, To: to, Range: site.Block(numbers)}
+}
+
+func (s *scene) victimsNotice() string {
+	s.run("notices --out notices --dir", s.AuditDir)
+	return s.run("verify", site.Must(filepath.Glob(s.path("notices/VICTIM-*.notice")))...)
+}
+
+func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
+	s := newScene(t)
+	const deleted, soldAndBack, partSold, emptied, invented = "10.1.0.0/16", "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
+	const top = "2001:db8:ffff:ffff:ffff:ffff:ffff:ffff/128" // where the first page of a set goes
+	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, top} {
+		s.run("route add --key victim.key", prefix, "AS1")
+	}
+	s.run("route add --key victim.key", emptied, "AS2")
+	s.run("route reverse 10.1.0.0/16 ns.victim.example --key victim.key")
+	s.run("route providers AS64496 AS64500 --key victim.key")
+	invention := hiding(entry.KindHolding, invented)
+	invention.Action, invention.Fields = entry.CodeCreateRecord, entry.Fields{}.With("route-as64666", "max-length 24")
+	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, top), invention,
+		sale(victim, other, soldAndBack), sale(other, victim, soldAndBack), sale(victim, other, "10.1.2.0/25"), sale(other, victim, "10.1.2.0/25"),
+		hiding(entry.KindHolding, emptied, "route-as1"))
+
+	for _, prefix := range []string{deleted, soldAndBack, partSold, invented} {
+		s.run("route add --key victim.key", prefix, "AS2")
+		s.Expect(s.run("lookup", prefix), "route "+prefix+" AS2", "!route "+prefix+" AS1")
+	}
+	s.run("route remove --key victim.key", emptied, "AS2")
+	var members []string
+	for n := range 400 {
+		members = append(members, routes.ASN(100_000+n).String())
+	}
+	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", members...)
+	s.Expect(s.run("lookup --json", top), routes.FieldPageOf)
+
+	s.refused("audit --dir audit", "RESTORES route 10.1.0.0/16 AS1")
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	for _, prefix := range []string{deleted, soldAndBack, partSold} {
+		s.Expect(s.run("lookup", prefix), "route "+prefix+" AS1", "route "+prefix+" AS2")
+	}
+	s.Expect(s.run("lookup", deleted), "ns.victim.example", "OURS")
+	s.Expect(s.run("lookup", emptied), "route "+emptied+" AS1", "!route "+emptied+" AS2")
+	s.Expect(s.run("lookup", invented), "route "+invented+" AS2", "!AS64666")
+	s.Expect(s.run("lookup AS64496"), "AS64500", "AS-VICTIM")
+	s.Expect(s.run("route as-set show AS64496:AS-CUSTOMERS"), "AS100399")
+	s.Expect(s.run("lookup", top), "/128 AS1")
+	s.Expect(s.victimsNotice(), "!NOT RESTORED", "RESTORED.*ns.victim.example", "RESTORED.*10.1.1.0/24 AS1", `!RESTORED.* 10\.1\.[012]\.0/\d+ AS2`)
+}
+
+func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
+	s := newScene(t)
+	const created, replaced, synced, restored = "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
+	for _, prefix := range []string{created, replaced, synced, restored} {
+		s.run("record create --key victim.key", prefix, "netname=OLD", "descr=Saved")
+	}
+	cut := hiding(entry.KindAssignment, restored)
+	cut.Addresses = site.Block("10.1.4.0/25")
+	s.forge(hiding(entry.KindAssignment, created), hiding(entry.KindAssignment, replaced), hiding(entry.KindAssignment, synced),
+		hiding(entry.KindAssignment, restored, "descr"), cut)
+	s.run("record create --key victim.key", created, "netname=NEW")
+	s.run("record create --key victim.key --replace", replaced, "netname=NEW")
+	s.run("record sync --key victim.key VICTIM", s.write("rows.csv", "range,netname\n"+synced+",NEW\n"+restored+",NEW\n"))
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	for _, prefix := range []string{created, synced, restored} {
+		s.Expect(s.run("lookup", prefix), "NEW", "Saved", "!OLD\n")
+	}
+	s.Expect(s.run("lookup", replaced), "NEW", "!Saved")
+	s.Expect(s.run("history", created), `create assignment 10.1.1.0/24 for \w+: netname="NEW" \(keeps any other field\)`)
+}
+
+func TestAHolderIsToldOfARecordThatARecoveryDoesNotRestore(t *testing.T) {
+	s := newSceneUnder(t, 4)
+	s.run("route reverse 10.1.0.0/16 ns.victim.example --key victim.key")
+	s.forge(hiding(entry.KindHolding, "10.1.0.0/16"))
+	s.run("route add 10.1.0.0/16 AS64496 --key victim.key")
+	s.refused("audit --dir audit", "DOES NOT RESTORE the fields that the record of 10.1.0.0/16 had")
+	s.Recover(0, "--source", s.Disk)
+	s.Expect(string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, report.File)))), "Not restored: the fields")
+	s.Serve()
+	s.Expect(s.victimsNotice(), "NOT RESTORED: the fields", "!RESTORED to")
+}

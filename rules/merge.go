@@ -1,0 +1,59 @@
+package rules
+
+import (
+	"meridian.example/cadastre/entry"
+)
+
+// A signer sees the replicas' state, in which a forgery may have deleted, created or dropped a record.
+// If "write these fields" had to be a creation where the record seems absent, and a deletion where it
+// seems to have no others, it would wipe the true record once a replay set the forgery aside.
+// So a creation can be a merge, and a holding's own record comes and goes with its fields.
+
+// MergeVersion is the first version of the rules in which that is so.
+const MergeVersion = 5
+
+// MayEmpty reports whether an edit with these fields can leave a tombstone.
+func MayEmpty(kind entry.Kind, edits entry.Fields) bool {
+	return kind == entry.KindHolding && emptiesAField(edits)
+}
+
+// IsMerged reports whether a merge has written to t, which then has its flag as a removed field. A row begins as a field does.
+func (t Table) IsMerged() bool { return entry.Fields(t).HasMergeFlag() }
+
+// editedHolding is written for an edit of a holding's own record.
+func (e *Editor) editedHolding(old Cell, edits entry.Fields, stamp entry.Stamp, w Write) (cell Cell, fresh bool) {
+	start := len(e.cells)
+	if old.Live() {
+		cell, fresh = e.edited(old, edits, stamp, w)
+	} else {
+		cell, fresh = e.replaced(entry.CodeCreateRecord, edits, stamp, w, old)
+	}
+	if !fresh || cell.Open().Fields.hasValue() {
+		return cell, fresh
+	}
+	floor := cell.Open().highest()
+	e.cells = appendWriter(appendTombstone(e.cells[:start], floor), w)
+	return e.cells[start:], true
+}
+
+// asSeen refuses what is valid only so that it can outlast a replay. In the state that its signer
+// saw, an edit has a record to edit, and a merge comes after every write to the record, as any creation does.
+func (m admission) asSeen(op *entry.RecordOp, was Record) error {
+	if op.Action == entry.CodeEditRecord && !was.whole().Live() {
+		if gaps := op.Addresses.Without(liveRuns(op.Name, was)); len(gaps) > 0 {
+			return Miss{gaps[0], NoRecord}.err()
+		}
+	}
+	if !op.IsMerge() {
+		return nil
+	}
+	if version := m.d.Meta().Version; version < MergeVersion {
+		return refuse(RefusedVersion, "a creation that keeps other fields needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre operator upkeep --newest-rules`", MergeVersion, version)
+	}
+	for p := range was.Pieces(op.Name) {
+		if at, ok := p.Range.Intersect(op.Addresses); ok && !m.order && !p.Cell.Open().highest().Less(m.a.Stamp) {
+			return Miss{at, Superseded}.err()
+		}
+	}
+	return nil
+}
