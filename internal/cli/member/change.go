@@ -213,7 +213,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			return s.run(checkStillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, drop))
 		},
 	}
-	flags.add(cmd)
+	flags.Add(cmd)
 	// --drop-assignments is off because the signers saw a lower count. Turn it on once they agree to the new one.
 	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
 	// --replace is off because the signers may not have seen what exists. Turn it on for a draft that was made with it and lacks the note.

@@ -77,7 +77,7 @@ Without KEY it is the present custodian, or the one that the import named. Runni
 			return passOnCustody(cmd, &flags.Client, file, flags.keyFiles, out)
 		},
 	}
-	flags.add(cmd)
+	flags.Add(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "write the orders to this `file` for the trustees to sign, and submit nothing")
 	cmd.MarkFlagsOneRequired("key", "out")
 	return cmd

@@ -62,7 +62,7 @@ func changeCommand(cmd *cobra.Command, build func(*drafting) entry.Op) *cobra.Co
 }
 
 func (f *draftFlags) addAll(cmd *cobra.Command) {
-	f.add(cmd)
+	f.Add(cmd)
 	cmd.Flags().StringVar(&f.out, "out", "", "write the change to this `file` for others to sign, and submit nothing")
 	// --afresh is off so that running a command again is safe. Turn it on to make the same change twice.
 	cmd.Flags().BoolVar(&f.afresh, "afresh", false, "make a new change, although the same command has sent one whose outcome is unknown")
@@ -177,7 +177,7 @@ type signerFlags struct {
 	receipt  string
 }
 
-func (f *signerFlags) add(cmd *cobra.Command) {
+func (f *signerFlags) Add(cmd *cobra.Command) {
 	f.Client.Add(cmd)
 	flagset.AddKey(cmd, &f.keyFiles)
 	cmd.Flags().StringVar(&f.receipt, "receipt", "", "save the receipt in this `file`")

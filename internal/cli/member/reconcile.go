@@ -33,7 +33,7 @@ type stateFlags struct {
 	dir      string
 }
 
-func (f *stateFlags) add(cmd *cobra.Command) {
+func (f *stateFlags) Add(cmd *cobra.Command) {
 	f.Client.Add(cmd)
 	flagset.AddKey(cmd, &f.keyFiles)
 	cmd.Flags().StringVar(&f.dir, "dir", "", "a `directory` for progress, as an export has, so that the next run replays only what is new")
@@ -66,7 +66,7 @@ there, 2 if a change is refused, and 3 if an outcome is unknown.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    flags.run,
 	}
-	flags.add(cmd)
+	flags.Add(cmd)
 	flags.files.AddFlags(cmd.Flags())
 	cmd.Flags().Lookup("accept-loss").Usage += "; or " + reconcile.LossLarge + " or " + reconcile.LossNewer
 	cmd.Flags().BoolVar(&flags.dryRun, "dry-run", false, "list the changes, and send nothing")
