@@ -1,6 +1,8 @@
 package state
 
 import (
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -96,6 +98,30 @@ func (s Skimmer) Interval(cuts Cuts, n int, visit func(entry.Name, rules.Record)
 	return s.of.Each(in, func(_ trie.Key, b []byte) {
 		for name, rec := range bucket(b).records {
 			visit(name, rec)
+		}
+	})
+}
+
+// Overlapping visits the names of the records that have any of these numbers.
+func (s Skimmer) Overlapping(r number.Range, visit func(entry.Name)) error {
+	inBucket := func(_ trie.Key, b []byte) {
+		for name := range bucket(b).records {
+			if name.Range.Overlaps(r) {
+				visit(name)
+			}
+		}
+	}
+	// A bucket's prefix either has the first number, or begins at one of the others.
+	first, last := new(keyBuffer).numbers(number.Single(r.Family, r.First)), new(keyBuffer).numbers(number.Single(r.Family, r.Last))
+	return errors.Join(s.of.Path(first, inBucket), s.of.Each(trie.Interval{After: &first, UpTo: &last}, inBucket))
+}
+
+// Expiries visits each record that has a tombstone, with the period in which the first of those expires.
+func (s Skimmer) Expiries(visit func(period uint64, name entry.Name)) error {
+	return s.of.Each(trie.Interval{After: new(new(keyBuffer).space(spaceExpiry))}, func(k trie.Key, _ []byte) {
+		if k.Bytes[0] == spaceExpiry && len(k.Bytes) > 9 {
+			name, _ := decodeName(k.Bytes[9:])
+			visit(binary.BigEndian.Uint64(k.Bytes[1:]), name)
 		}
 	})
 }

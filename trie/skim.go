@@ -49,6 +49,32 @@ func (s *Skimmer) Get(k Key) ([]byte, error) {
 	return nil, err
 }
 
+// Path visits the pairs whose keys are prefixes of k, k included, shortest first.
+func (s *Skimmer) Path(k Key, visit func(Key, []byte)) error {
+	for n := s.root; n != nil && k.HasPrefix(n.key()); n = n.child[k.bit(int(n.bits))] {
+		if n.flags&stored != 0 {
+			return s.eachStored(n, k.HasPrefix, visit)
+		}
+		if n.flags&valued != 0 {
+			visit(n.key(), n.value())
+		}
+		if int(n.bits) == k.Bits {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *Skimmer) eachStored(n *node, wanted func(Key) bool, visit func(Key, []byte)) error {
+	pairs, err := s.read(n)
+	for p, rest, ok := cutPair(pairs); ok; p, rest, ok = cutPair(rest) {
+		if wanted(p.key) {
+			visit(p.key, p.value)
+		}
+	}
+	return err
+}
+
 // Each visits the pairs in an interval, in order.
 func (s *Skimmer) Each(in Interval, visit func(Key, []byte)) error {
 	return s.each(s.root, in, visit)
@@ -59,13 +85,7 @@ func (s *Skimmer) each(n *node, in Interval, visit func(Key, []byte)) error {
 		return nil
 	}
 	if n.flags&stored != 0 {
-		pairs, err := s.read(n)
-		for p, rest, ok := cutPair(pairs); ok; p, rest, ok = cutPair(rest) {
-			if in.contains(p.key) {
-				visit(p.key, p.value)
-			}
-		}
-		return err
+		return s.eachStored(n, in.contains, visit)
 	}
 	if n.flags&valued != 0 && in.contains(n.key()) {
 		visit(n.key(), n.value())

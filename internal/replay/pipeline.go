@@ -115,6 +115,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 			}
 		}
 		clear(c.shardSkips)
+		clear(c.writes)
 		q.finish(c)
 	}
 	filling.Wait()
@@ -204,6 +205,9 @@ func (p *pipeline) reportDocuments(c *stage.Chunk, documents []Document) {
 // noteSkips takes those of the nth applier.
 func (c *pendingChunk) noteSkips(n int, skips []stage.Skip, applied chan<- *pendingChunk, q *chunkQueue) {
 	c.shardSkips[n] = skips
+	if c.writes[n] != nil {
+		q.chargeMore(c, c.writes[n].Memory())
+	}
 	if len(skips) > 0 {
 		q.chargeSkips(c, len(skips))
 	}

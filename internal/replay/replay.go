@@ -137,11 +137,6 @@ type Job struct {
 	sealsFrom uint64
 	// sealsInBulk lets a job with onlySeals check them in tables, which may stop short of its Size.
 	sealsInBulk bool
-	// turn is set for one of the turns of CheckSeals. liveHeap, unless nil, replaces memory.Live there.
-	turn     *sealTurn
-	liveHeap func() uint64
-	// storesState has even a short tail replayed in tables, so that none of the state stays in memory.
-	storesState bool
 	// onlyAuthority is as in stage.Plan.
 	onlyAuthority bool
 }
@@ -189,6 +184,8 @@ type Result struct {
 	cost, judgingCost Cost
 	// count is nil unless RunWithin gave the result. With it, judgingCost is saved.
 	count *count
+	// trieRoom is that of the tails that State has had. It is not saved.
+	trieRoom trieRoom
 	// fork is as in TakeFork. It is not saved.
 	fork *Fork
 }
@@ -342,7 +339,7 @@ type run struct {
 // core, than its whole state is taken apart and built again, on all.
 func (r *run) isShortTail(base *Result) bool {
 	forks := r.Second != nil && r.forksAfter(base.Size)
-	return r.Shards == 0 && !r.storesState && r.allowance == nil && !forks && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
+	return r.Shards == 0 && r.allowance == nil && !forks && r.Size-base.Size <= max(ChunkSize, base.Size/uint64(64*r.Workers))
 }
 
 // version is that of the rules by which the entry at index is judged: those of

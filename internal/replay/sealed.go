@@ -20,7 +20,7 @@ type Start struct {
 // recovery the caller must compare the result with the root that the trustees signed.
 func RunAfter(ctx context.Context, job Job, start Start) (*Result, error) {
 	job.From = &Result{Size: start.Size, State: start.State, Tally: holdings.Tally{Opened: start.Opened}}
-	job.IgnoreExpiries = true
+	job.IgnoreExpiries, job.ForLookups = true, true
 	r, err := newRun(job)
 	if err != nil {
 		return nil, err

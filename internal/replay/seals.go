@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 
 	"meridian.example/cadastre/rules"
@@ -41,7 +40,6 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 	start := first
 	// Where the tables give up, the trie takes over, which holds only one change's writes at a time.
 	// Each of its turns is twice as long as the last, since going back costs a load of the tables.
-	// A turn of either kind ends early if it fills the memory.
 	inBulk, turn := true, max(ChunkSize, job.Size/256)
 	for ; first < job.Size; inBulk = !inBulk {
 		base, err := job.stateAt(ctx, first, before)
@@ -53,16 +51,13 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 			end, turn = min(end, first+turn), 2*turn
 		}
 		check := job.EndingAt(end).sealsAfter(base, first, start)
-		check.sealsInBulk, check.turn = inBulk, job.newSealTurn()
+		check.sealsInBulk = inBulk
 		result, err := Run(ctx, check)
 		if err != nil {
 			return FalseSeals{}, err
 		}
 		found.Join(result.FalseSeals)
 		before, first = base, max(first, result.Size)
-		if job.storesState = check.turn.full; job.storesState {
-			runtime.GC() // or the next turn would go by a heap that has this one's
-		}
 	}
 	return found, nil
 }
@@ -120,7 +115,7 @@ func (job Job) upTo(size uint64) Job {
 // stateAt replays the first size entries. It goes on from known, which may be nil, if it can.
 func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result, error) {
 	part := job.upTo(size)
-	part.allowance, part.CountFrom, part.storesState = job.allowance, job.CountFrom, job.storesState
+	part.allowance, part.CountFrom = job.allowance, job.CountFrom
 	if job.From != nil {
 		part.From = job.From.signaturesUpTo(size)
 	}

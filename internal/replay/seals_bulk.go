@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,14 +16,14 @@ import (
 // checksSealsInBulk reports whether the job allows that, and the entries after base are too many for its trie.
 // That takes about 15 µs for each, on one core, where loading the tables takes 1 µs for each key.
 func (r *run) checksSealsInBulk(base *Result) bool {
-	return r.sealsInBulk && (r.Shards > 0 || r.Size-base.Size > max(ChunkSize, base.Size/256)) && r.turn.admitsTables(base.State)
+	return r.sealsInBulk && (r.Shards > 0 || r.Size-base.Size > max(ChunkSize, base.Size/256))
 }
 
 // checkSealsInBulk replays the entries after base in tables, and compares each seal from
 // index first on with the root of the writes so far. The result has only FalseSeals, and
-// the Size up to which those were sought. That is less than the job's if a chunk wrote too much, or memory ran short.
+// the Size up to which those were sought. That is less than the job's if a chunk wrote too much.
 func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) (*Result, error) {
-	check := &sealCheck{first: first, taken: base.Size, tree: roots.New(r.Workers), window: new(roots.Window)}
+	check := &sealCheck{first: first, taken: base.Size, tree: roots.New(r.Workers, r.heapRoom()/3, r.Scratch), window: new(roots.Window)}
 	if err := check.load(base.State); err != nil {
 		return nil, err
 	}
@@ -30,11 +31,12 @@ func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) 
 	const mostPairBytes = 32 << 20 // a chunk of nothing but sales has 20 MB
 	p.sealCheck, p.tables.PairLimit.Bytes = check, int(min(mostPairBytes, r.heapRoom()))
 	_, err := p.complete(p.play(ctx))
-	if err == nil || errors.Is(err, errTooManyPairs) || errors.Is(err, errTurnIsFull) {
+	if err == nil || errors.Is(err, errTooManyPairs) {
 		err = nil
 		check.apply()
 	}
-	if check.applying.Wait(); err != nil {
+	check.applying.Wait()
+	if err = cmp.Or(err, check.applyErr); err != nil {
 		return nil, err
 	}
 	return &Result{Size: check.taken, FalseSeals: check.found}, nil
@@ -47,12 +49,9 @@ func (p *pipeline) checkSealsOf(c *pendingChunk) error {
 	if p.tables.PairLimit.PassedBy(c.End) {
 		return errTooManyPairs
 	}
-	if p.turn.endsAt(p.sealCheck.taken, p.sealCheck.first) {
-		return errTurnIsFull
-	}
 	p.sealCheck.take(c.Seals, c.writes...)
 	p.sealCheck.taken = c.End
-	return nil
+	return p.sealCheck.err
 }
 
 // A sealCheck gathers the shards' writes into windows. One is applied while the next fills.
@@ -62,11 +61,14 @@ type sealCheck struct {
 	seals []stage.Seal
 	// taken is the end of the chunks that it has.
 	taken uint64
+	// err is applyErr as of the last window but one.
+	err error
 
 	applying sync.WaitGroup
 	tree     *roots.Tree
 	first    uint64
 	found    FalseSeals
+	applyErr error
 }
 
 // load makes a state the one that the writes are to.
@@ -101,8 +103,9 @@ func (c *sealCheck) apply() {
 	window, seals := c.window, c.seals
 	c.window, c.seals = new(roots.Window), slices.Grow([]stage.Seal(nil), len(seals)*9/8)
 	c.applying.Wait()
+	c.err = c.applyErr
 	c.applying.Go(func() {
-		c.tree.Apply(window, len(seals), func(batch int, root roots.Hash) {
+		c.applyErr = c.tree.Apply(window, len(seals), func(batch int, root roots.Hash) {
 			if seal := &seals[batch]; seal.Root != root && seal.Index >= c.first {
 				c.found.Join(FalseSeals{First: seal.Index, Last: seal.Index, Count: 1})
 			}

@@ -69,7 +69,7 @@ func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
 				job = replay.InPieces(job, 20_000)
 			}
 			if fillsMemory {
-				job = replay.FillingMemory(job, 2+int((job.Size-min(first, job.Size))>>12))
+				job = replay.InRoom(job, pick[int64](h.dice, 3000, 100_000, 1<<20))
 			}
 			if got, err := replay.CheckSeals(t.Context(), job, first, nil); err != nil || got != want {
 				t.Errorf("from entry %d in %d shards it finds %+v, not %+v (%v)", first, job.Shards, got, want, err)

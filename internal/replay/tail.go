@@ -17,7 +17,7 @@ import (
 func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	t := &tail{Txn: base.State.Begin(), checked: checked, bulky: buckets{}, turn: r.turn, stop: stop}
+	t := &tail{Txn: base.State.Begin(), checked: checked, bulky: buckets{}, run: r, room: base.trieRoom, stop: stop}
 	plan := r.newPlan(0)
 	p := r.newPipeline(base, plan, holdings.NewSequence(plan, t, base.Tally))
 	if r.allowance != nil {
@@ -28,16 +28,13 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 		t.ceiling.Store, t.meter.Store = t, t.ceiling
 	}
 	result, err := p.complete(p.play(ctx))
-	if errors.Is(err, errTurnIsFull) || err == nil && t.turn.hasEnded() {
-		return &Result{Size: t.turn.end, FalseSeals: t.found}, nil
-	}
 	if errors.Is(err, ErrTooWide) && r.onlySeals != nil {
 		return &Result{Size: t.last, FalseSeals: t.found}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	result.FalseSeals, result.weighed = t.found, len(t.bulky) == 0
+	result.FalseSeals, result.weighed, result.trieRoom = t.found, len(t.bulky) == 0, t.room
 	if !result.weighed && base.bulky != nil {
 		maps.Copy(t.bulky, base.bulky)
 		result.bulky = t.bulky
@@ -60,18 +57,17 @@ type tail struct {
 	last  uint64
 	// ceiling, unless nil, stands between the meter and the state.
 	ceiling *ceiling
-	// turn is the job's, and stop ends the replay.
-	turn *sealTurn
+
+	run  *run
+	room trieRoom
+	// stop ends the replay.
 	stop context.CancelCauseFunc
 }
 
-// leaves reports whether the entry at index is for a later turn of a check of seals.
-func (t *tail) leaves(index uint64) bool {
-	ends := t.turn.endsAt(index, t.checked)
-	if ends {
-		t.stop(errTurnIsFull)
+func (t *tail) makeRoom(index uint64) {
+	if err := t.room.makeRoom(t.run, index, t.Txn); err != nil {
+		t.stop(err)
 	}
-	return ends
 }
 
 func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
@@ -82,7 +78,7 @@ func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
 func (t *tail) OpenEpoch(e rules.Epoch) { rules.OpenEpoch(t.Txn, e) }
 
 func (t *tail) Apply(a *rules.Act) rules.Outcome {
-	t.leaves(a.Index) // the replay stops only between two changes
+	t.makeRoom(a.Index)
 	if t.meter == nil {
 		return rules.Apply(t, a)
 	}
@@ -94,7 +90,7 @@ func (t *tail) Apply(a *rules.Act) rules.Outcome {
 }
 
 func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
-	if t.leaves(index) || t.meter != nil && t.meter.brake.Stopped() {
+	if t.makeRoom(index); t.meter != nil && t.meter.brake.Stopped() {
 		return rules.None
 	}
 	root, seal := entry.ParseSeal(b)

@@ -1,9 +1,11 @@
 package records
 
 import (
+	"cmp"
 	"unsafe"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -15,6 +17,9 @@ import (
 func (s *Shard) rebase(base *state.State) {
 	s.table, s.arena, s.base = recordTable{}, arena{}, nil
 	s.reserve(0, 0)
+	if s.sealer != nil {
+		s.sealer.names.Clear()
+	}
 	if base.Root() != state.Empty().Root() {
 		s.base = new(base.Skimmer())
 	}
@@ -23,7 +28,7 @@ func (s *Shard) rebase(base *state.State) {
 // memory is about the bytes that the shard's records take.
 func (s *Shard) memory() int64 {
 	const eachOdd = 160 // in the list and in the map
-	return s.arena.memory() + s.ragged.memory() + int64(len(s.table.records))*int64(unsafe.Sizeof(record{})) + int64(len(s.odd))*eachOdd
+	return s.sealer.memory() + s.arena.memory() + s.ragged.memory() + int64(len(s.table.records))*int64(unsafe.Sizeof(record{})) + int64(len(s.odd))*eachOdd
 }
 
 // find returns a name's record, or else the empty place where it belongs. It may move the others.
@@ -33,11 +38,22 @@ func (s *Shard) find(name *entry.Name) (*record, key) {
 	if r.tag != 0 || s.base == nil {
 		return r, k
 	}
-	if err := s.base.Bucket(name.Range, s.adopt); err != nil {
-		s.baseErr = err
-	}
+	s.noteBaseErr(s.base.Bucket(name.Range, s.adopt))
 	k = s.keyOf(name)
 	return s.seek(k), k
+}
+
+func (s *Shard) noteBaseErr(err error) { s.baseErr = cmp.Or(s.baseErr, err) }
+
+// adoptBucket sees to it that the table has all the records with a covering prefix. It may move the others.
+func (s *Shard) adoptBucket(prefix *number.Range) {
+	if s.base == nil {
+		return
+	}
+	for range s.bucket(prefix) {
+		return
+	}
+	s.noteBaseErr(s.base.Bucket(*prefix, s.adopt))
 }
 
 // adoptAll takes all the shard's records from its base, and then goes without that.
@@ -46,11 +62,11 @@ func (s *Shard) adoptAll() {
 	if s.base = nil; base == nil {
 		return
 	}
-	s.baseErr = base.Interval(state.Cuts{}, 0, func(name entry.Name, value rules.Record) {
+	s.noteBaseErr(base.Interval(state.Cuts{}, 0, func(name entry.Name, value rules.Record) {
 		if s.plan.ShardOfRange(name.Range) == s.number {
 			s.adopt(name, value)
 		}
-	})
+	}))
 }
 
 // adopt adds a record of the base. It reports false if that is there already, and so is all of its bucket.
@@ -62,7 +78,8 @@ func (s *Shard) adopt(name entry.Name, value rules.Record) bool {
 		return false
 	}
 	s.claim(r, k, &name)
-	s.store(r, value)
+	last, isWhole := value.LastWrite()
+	s.place(r, value, last.Index, isWhole)
 	if s.base != nil {
 		r.flags |= inBase
 	}

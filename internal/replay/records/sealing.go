@@ -49,7 +49,7 @@ func (m member) compare(other member) int { return m.name.Compare(other.name) }
 // keySeed shares out the keys that are no bucket's.
 var keySeed = maphash.MakeSeed()
 
-// startSealing gives each shard a sealer. That needs all of the shard's records at hand, so the check of seals watches the memory.
+// startSealing gives each shard a sealer.
 func (all *Set) startSealing() {
 	var holdings []rules.Holding
 	for _, family := range number.Families {
@@ -63,9 +63,12 @@ func (all *Set) startSealing() {
 				z.holdings[rules.CoveringPrefix(h.Range)] = state.HoldingItem(h.Range, state.AppendHoldingBody(nil, h))
 			}
 		}
+		s.noteBaseErr(all.base.Skimmer().Expiries(func(period uint64, name entry.Name) {
+			if s.plan.ShardOfRange(name.Range) == s.number {
+				z.expiring[period] = append(z.expiring[period], name)
+			}
+		}))
 	})
-	all.gauge.room = math.MaxInt64
-	all.adoptAll()
 }
 
 func (z *sealer) begin(c *stage.Chunk) {
@@ -126,6 +129,7 @@ func (z *sealer) follow(e *stage.Effect) {
 // putHolding removes the holding if its body is empty.
 func (z *sealer) putHolding(r number.Range, body []byte) {
 	prefix := rules.CoveringPrefix(r)
+	z.shard.adoptBucket(&prefix)
 	was, had := z.holdings[prefix]
 	if len(body) > 0 {
 		z.holdings[prefix] = state.HoldingItem(r, append(was.Body[:0], body...))
@@ -168,16 +172,11 @@ func (z *sealer) noteStore(r *record, value rules.Record) {
 	z.shard.nameOf(r, &name)
 	before, expired := z.shard.packedOf(r).Expiry(name)
 	period, expires := value.Expiry(name)
-	if expires && period != before {
-		z.expiring[period] = append(z.expiring[period], name)
-	}
-	if z.writes == nil { // it is the base's
-		return
-	}
 	if expired && period != before {
 		z.ListExpiry(before, name, false)
 	}
 	if expires && period != before {
+		z.expiring[period] = append(z.expiring[period], name)
 		z.ListExpiry(period, name, true)
 	}
 	if r.is(shared) {

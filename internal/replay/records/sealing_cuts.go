@@ -36,6 +36,8 @@ type sale struct {
 	whole *title
 }
 
+func (s *sale) drops(kind entry.Kind) bool { return kind != entry.KindAssignment || s.dropsAssignments }
+
 func newPrompt() prompt {
 	less := func(a, b entry.Name) bool {
 		if a.Range.First != b.Range.First && a.Range.Family == b.Range.Family {
@@ -44,6 +46,15 @@ func newPrompt() prompt {
 		return a.Compare(b) < 0
 	}
 	return prompt{names: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true, Degree: 16}), expiring: map[uint64][]entry.Name{}}
+}
+
+// memory is about the bytes of its names. z may be nil.
+func (z *sealer) memory() int64 {
+	const eachName = 80
+	if z == nil {
+		return 0
+	}
+	return int64(z.names.Len()) * eachName
 }
 
 func (z *sealer) index(name *entry.Name) {
@@ -83,10 +94,10 @@ func (z *sealer) cutSold(index uint64) {
 	}
 	z.sale.numbers = number.Range{}
 	for _, name := range z.overlapping(&sale) {
-		if name.Kind == entry.KindAssignment && !sale.dropsAssignments {
+		if !sale.drops(name.Kind) {
 			continue
 		}
-		r := s.seek(s.keyOf(&name))
+		r, _ := s.find(&name)
 		if part, _ := name.Range.Intersect(sale.numbers); r.size > 0 {
 			s.storeIfChanged(r, s.reader.current(r, s.packedOf(r), &name, &part))
 		}
@@ -99,7 +110,7 @@ func (s *Shard) storeIfChanged(r *record, value rules.Record) {
 	}
 }
 
-// overlapping lists the names that have any of a sale's numbers.
+// overlapping lists the names that have any of a sale's numbers. It may leave out those that the sale keeps.
 func (z *sealer) overlapping(sale *sale) []entry.Name {
 	s, r := z.shard, sale.numbers
 	z.sold = z.sold[:0]
@@ -129,6 +140,13 @@ func (z *sealer) overlapping(sale *sale) []entry.Name {
 		}
 		return within
 	})
+	if s.base != nil {
+		s.noteBaseErr(s.base.Overlapping(r, func(name entry.Name) {
+			if sale.drops(name.Kind) && s.plan.ShardOfRange(name.Range) == s.number && s.seek(s.keyOf(&name)).tag == 0 {
+				z.sold = append(z.sold, name)
+			}
+		}))
+	}
 	return z.sold
 }
 
@@ -146,7 +164,7 @@ func (z *sealer) prune(index uint64) {
 		}
 		delete(z.expiring, period)
 		for _, name := range names {
-			if r := s.seek(s.keyOf(&name)); r.size > 0 && !r.is(whole) {
+			if r, _ := s.find(&name); r.size > 0 && !r.is(whole) {
 				s.storeIfChanged(r, s.editor.Prune(name, s.packedOf(r), index))
 			}
 		}

@@ -21,7 +21,10 @@ func newSealingShard(brake *stage.Brake) *Shard {
 // joinCrowd adds the nth of many records with one covering prefix, in no order, and returns that.
 func joinCrowd(s *Shard, n int) number.Range {
 	name := entry.Name{Kind: entry.KindAssignment, Range: number.Range{Family: number.IPv4, First: number.From64(uint64(n * 1237 % 4096)), Last: number.From64(5000)}}
-	s.adopt(name, s.editor.Import(entry.Imported{Name: name, Fields: entry.Fields{}.With("descr", "x")}, nil, 1))
+	s.reserve(1, 0)
+	r, k := s.find(&name)
+	s.claim(r, k, &name)
+	s.store(r, s.editor.Import(entry.Imported{Name: name, Fields: entry.Fields{}.With("descr", "x")}, nil, 1))
 	return rules.CoveringPrefix(name.Range)
 }
 
@@ -70,5 +73,25 @@ func TestKnownIssueEachSealHashesAllOfACrowdedBucket(t *testing.T) {
 	}
 	if small, large := hashed(10), hashed(40); large > 8*small {
 		t.Skipf("known issue: four times the seals hash %d records, and not four times %d", large, small)
+	}
+}
+
+func TestAStateThatDoesNotFitIsNotLoadedToCheckSeals(t *testing.T) {
+	const count = 2000
+	b := state.NewBuilder()
+	for n := range uint64(count) {
+		name := entry.Name{Kind: entry.KindAssignment, Range: number.Single(number.IPv4, number.From64(n))}
+		b.PutRecord(name, new(rules.Editor).Import(entry.Imported{Name: name, Fields: entry.Fields{}.With("descr", "x")}, nil, 1))
+	}
+	base, err := b.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for room, want := range map[int64]int{100 * count: 0, 1 << 40: count} {
+		plan := &stage.Plan{Size: 10, Shards: 1, Seals: true, Ruled: []rules.Epoch{{}}}
+		all := NewSet(plan.Prepare(), base, nil, room, nil)
+		if all.Expect(count); all.Shard(0).table.count != want {
+			t.Errorf("with room for %d bytes it loads %d records", room, all.Shard(0).table.count)
+		}
 	}
 }

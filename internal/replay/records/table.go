@@ -178,6 +178,11 @@ func (s *Shard) storeKnown(r *record, value rules.Record, last uint64, isWhole b
 	if s.sealer != nil {
 		s.sealer.noteStore(r, value)
 	}
+	s.place(r, value, last, isWhole)
+}
+
+// place is storeKnown for a value that the state may have already.
+func (s *Shard) place(r *record, value rules.Record, last uint64, isWhole bool) {
 	r.packed, r.size = s.arena.resize(r.packed, int(r.size), len(value)), uint16(min(len(value), math.MaxUint16))
 	copy(s.arena.bytes(r.packed, len(value)), value)
 	r.lastLow, r.lastHigh, r.flags = uint32(last), uint16(last>>32), r.flags&^whole

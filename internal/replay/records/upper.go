@@ -45,7 +45,7 @@ type holder struct {
 // addresses, and a record catches up when it is next read.
 type holding struct {
 	holder uint32
-	// bounded says that no record reaches into it from below. Only a sealer sets it.
+	// bounded says that no record of the shard's table reaches into it from below. Only a sealer sets it.
 	bounded bool
 	dropped [2]uint64
 }

@@ -2,6 +2,7 @@ package roots
 
 import (
 	"math"
+	"math/bits"
 	"sort"
 	"sync"
 )
@@ -15,15 +16,21 @@ type version struct {
 // A history is the versions of a value or a subtree, at ascending times. The first is from before the window.
 type history []version
 
-var spareHistories = sync.Pool{New: func() any { return new(history) }}
+// spareHistories are by the logarithm of their capacity. In one pool, each would in time be as long as the root's.
+var spareHistories [33]sync.Pool
 
-func newHistory(first version) *history {
-	h := spareHistories.Get().(*history)
-	*h = append((*h)[:0], first)
+// newHistory returns one with so many versions, which hold anything.
+func newHistory(length int) *history {
+	class := bits.Len(uint(length - 1))
+	h, _ := spareHistories[class].Get().(*history)
+	if h == nil {
+		h = new(make(history, 1<<class))
+	}
+	*h = (*h)[:length]
 	return h
 }
 
-func (h *history) free() { spareHistories.Put(h) }
+func (h *history) free() { spareHistories[bits.Len(uint(cap(*h)-1))].Put(h) }
 
 // during returns the versions from one time up to another, after the one before them.
 func (h *history) during(from, until uint32) history {
@@ -34,7 +41,7 @@ func (h *history) during(from, until uint32) history {
 
 // join returns the history of a node with many writes, and frees those of its value and children.
 // Near the root nearly every batch makes a version, so stretches of time go to different cores.
-func (p pass) join(n *node, before Hash, value, low, high *history) *history {
+func (p pass) join(b *branch, before Hash, value, low, high *history) *history {
 	const each = 1024
 	longest := *value
 	for _, other := range []history{*low, *high} {
@@ -50,7 +57,7 @@ func (p pass) join(n *node, before Hash, value, low, high *history) *history {
 	starts = append(starts, math.MaxUint32)
 	hashStretch := func(i int) {
 		from, until, h := starts[i], starts[i+1], <-p.hashers
-		stretches[i] = h.applyToOne(n, before, value.during(from, until), low.during(from, until), high.during(from, until))
+		stretches[i] = h.applyToOne(b, before, value.during(from, until), low.during(from, until), high.during(from, until))
 		p.hashers <- h
 	}
 	var wait sync.WaitGroup
@@ -59,13 +66,26 @@ func (p pass) join(n *node, before Hash, value, low, high *history) *history {
 	}
 	hashStretch(0)
 	wait.Wait()
-	all := stretches[0]
-	for _, later := range stretches[1:] {
-		*all = append(*all, (*later)[1:]...)
-		later.free()
-	}
 	value.free()
 	low.free()
 	high.free()
+	return chain(stretches)
+}
+
+// chain makes one history of consecutive ones, which it frees.
+func chain(stretches []*history) *history {
+	if len(stretches) == 1 {
+		return stretches[0]
+	}
+	length := 1
+	for _, stretch := range stretches {
+		length += len(*stretch) - 1
+	}
+	all := newHistory(length)
+	*all = append((*all)[:0], (*stretches[0])[0])
+	for _, stretch := range stretches {
+		*all = append(*all, (*stretch)[1:]...)
+		stretch.free()
+	}
 	return all
 }

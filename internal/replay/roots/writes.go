@@ -3,6 +3,7 @@ package roots
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
 	"meridian.example/cadastre/internal/multihash"
 	"meridian.example/cadastre/trie"
@@ -37,6 +38,11 @@ func NewWrites() *Writes { return spareWrites.Get().(*Writes) }
 
 // Len is the number of writes.
 func (w *Writes) Len() int { return len(w.list) }
+
+// Memory is about the bytes that they take.
+func (w *Writes) Memory() int {
+	return cap(w.list)*int(unsafe.Sizeof(write{})) + cap(w.keys) + cap(w.hashes)*len(Hash{}) + cap(w.data)
+}
 
 func (w *Writes) add(k trie.Key, value int) {
 	w.list = append(w.list, write{uint32(len(w.keys)), uint32(value), uint32(w.Batch), uint16(k.Bits)})
@@ -91,9 +97,9 @@ func (w *Window) Add(writes *Writes, first int) {
 func (w *Window) IsFull() bool { return w.count >= 1<<19 || len(w.lists) >= 1<<10 }
 
 func (w *Window) reset() {
-	const usualData = 1 << 20
+	const usualSize = 2 << 20 // an import's are far larger
 	for _, l := range w.lists {
-		if l.Batch, l.list, l.keys, l.hashes = 0, l.list[:0], l.keys[:0], l.hashes[:0]; cap(l.data) <= usualData {
+		if l.Batch, l.list, l.keys, l.hashes = 0, l.list[:0], l.keys[:0], l.hashes[:0]; l.Memory() <= usualSize {
 			spareWrites.Put(l.Writes)
 		}
 	}
