@@ -88,11 +88,24 @@ func (m *Manifest) Add(item Imported) error {
 // Finish returns the entries, and the hash of the first, or zero if there are none.
 func (m *Manifest) Finish() (first Hash, chunks [][]byte) {
 	for _, chunk := range slices.Backward(m.chunks) {
-		chunk[0] = byte(TypeImport)
-		copy(chunk[1:], first[:])
-		first = ImportHash(chunk)
+		first = LinkImport(chunk, first)
 	}
 	return first, m.chunks
+}
+
+// TakeFull removes and returns the chunks that Add will not extend, for a manifest too large
+// for memory. They come before those of Finish, and the caller must link them with [LinkImport].
+func (m *Manifest) TakeFull() (chunks [][]byte) {
+	full := max(0, len(m.chunks)-1)
+	chunks, m.chunks = m.chunks[:full:full], m.chunks[full:]
+	return chunks
+}
+
+// LinkImport makes a Manifest's chunk name the next, and returns the chunk's own hash.
+func LinkImport(chunk []byte, next Hash) Hash {
+	chunk[0] = byte(TypeImport)
+	copy(chunk[1:], next[:])
+	return ImportHash(chunk)
 }
 
 // ParseImport reads a chunk: the hash of the next, zero in the last, and its

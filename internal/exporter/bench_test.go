@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -44,7 +45,7 @@ func BenchmarkFiles(b *testing.B) {
 	}
 	txn := state.Empty().Begin()
 	rules.OpenEpoch(txn, rules.Epoch{Import: imported.First, Pool: new(entry.Setup)})
-	for i, chunk := range imported.Chunks {
+	for i, chunk := range slices.Collect(imported.Chunks) {
 		rules.Import(txn, uint64(i), chunk)
 	}
 	view := View{State: txn.Commit()}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/keyfile"
@@ -39,20 +41,24 @@ const (
 type Founding struct {
 	Record *trust.Record
 
-	chunks [][]byte
+	chunks iter.Seq[[]byte]
 	state  *state.State
 }
 
 // Draft builds the starting state from the import's chunks, of which there may be
 // none, and the record that commits to both.
-func Draft(roster *Roster, chunks [][]byte) (*Founding, error) {
+func Draft(roster *Roster, chunks iter.Seq[[]byte]) (*Founding, error) {
 	r := &trust.Record{
 		Registry: roster.Registry, Epoch: 1, Kind: trust.Founding, Head: checkpoint.EmptyTree(), V2: true,
 		Config: roster.Config.Clone(), Pool: roster.Pool,
 		StateRoot: trust.Hash{1}, // stands in until the root is known
 	}
-	if len(chunks) > 0 {
-		r.Import = entry.ImportHash(chunks[0])
+	if chunks == nil {
+		chunks = slices.Values([][]byte{})
+	}
+	for first := range chunks {
+		r.Import = entry.ImportHash(first)
+		break
 	}
 	if err := r.Check(); err != nil {
 		return nil, err
@@ -74,15 +80,16 @@ func Draft(roster *Roster, chunks [][]byte) (*Founding, error) {
 // After each storeEvery bytes of an import, its state is put away as plain bytes. Those beyond stateRoom go to a temporary file.
 const storeEvery, stateRoom = 4 << 20, 64 << 20
 
-func importedState(r *trust.Record, chunks [][]byte) (*state.State, error) {
+func importedState(r *trust.Record, chunks iter.Seq[[]byte]) (*state.State, error) {
 	defer memory.Frugal()()
 	txn, storage := state.Empty().Begin(), spill.NewBytes("", stateRoom)
 	rules.OpenEpoch(txn, r.Effect())
-	first, unstored := recordParts(r), 0
-	for i, chunk := range chunks {
-		if fault := rules.Import(txn, uint64(first+i), chunk); fault != rules.None {
-			return nil, fmt.Errorf("import chunk %d of %d is damaged or out of order: %v", i+1, len(chunks), fault)
+	first, count, unstored := recordParts(r), 0, 0
+	for chunk := range chunks {
+		if fault := rules.Import(txn, uint64(first+count), chunk); fault != rules.None {
+			return nil, fmt.Errorf("import chunk %d is damaged or out of order: %v", count+1, fault)
 		}
+		count++
 		if unstored += len(chunk); unstored >= storeEvery {
 			if err := txn.Store(storage); err != nil {
 				return nil, fmt.Errorf("keeping the state in a temporary file; set TMPDIR to a directory with more room: %w", err)
@@ -91,7 +98,7 @@ func importedState(r *trust.Record, chunks [][]byte) (*state.State, error) {
 		}
 	}
 	if !txn.Meta().NextImport.IsZero() {
-		return nil, fmt.Errorf("the import ends early, after %d chunks", len(chunks))
+		return nil, fmt.Errorf("the import ends early, after %d chunks", count)
 	}
 	return txn.Commit(), nil
 }
@@ -167,13 +174,7 @@ func (f *Founding) writeSeed(seed string) error {
 	if err != nil {
 		return err
 	}
-	entries := slices.Concat(entry.EpochParts(f.Record.Marshal()), f.chunks, [][]byte{entry.Seal(f.Record.StateRoot)})
-	for some := range slices.Chunk(entries, segment.BlockSize) { // one append would copy them all
-		if err == nil {
-			err = a.Log.Append(some)
-		}
-	}
-	if err := errors.Join(err, a.PutRecord(1, f.Record.Marshal()), a.Close()); err != nil {
+	if err := errors.Join(f.writeLog(a.Log), a.PutRecord(1, f.Record.Marshal()), a.Close()); err != nil {
 		return err
 	}
 	if err := durable.Stream(archive.StatePath(draft), 0o644, f.state.WriteSnapshot); err != nil {
@@ -183,6 +184,28 @@ func (f *Founding) writeSeed(seed string) error {
 		return err
 	}
 	return os.RemoveAll(work)
+}
+
+// writeLog appends the record, the import and the seal, a block at a time.
+func (f *Founding) writeLog(log *logstore.Log) error {
+	block, want := entry.EpochParts(f.Record.Marshal()), f.Record.Import
+	for chunk := range f.chunks {
+		// The chunks may come from a file. One that differs now would be in the log for ever, and fail every audit.
+		if entry.ImportHash(chunk) != want {
+			return errors.New("the import reads differently a second time: check the disk of TMPDIR")
+		}
+		want = entry.Hash(chunk[1:])
+		if block = append(block, chunk); len(block) >= segment.BlockSize {
+			if err := log.Append(block); err != nil {
+				return err
+			}
+			block = block[:0]
+		}
+	}
+	if !want.IsZero() {
+		return errors.New("the import ends early when it is read a second time: check the disk of TMPDIR")
+	}
+	return log.Append(append(block, entry.Seal(f.Record.StateRoot)))
 }
 
 // SignWith signs the record with trustees' key files that are at hand.

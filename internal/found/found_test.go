@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -114,7 +115,7 @@ func checkSeed(t *testing.T, dir string, chain *trust.Chain) {
 func TestNothingIsWrittenBeforeAQuorumSigns(t *testing.T) {
 	roster, err := readRoster(t, rosterText(4))
 	must(t, err)
-	f, err := found.Draft(roster, chunks(t, 3000))
+	f, err := found.Draft(roster, slices.Values(chunks(t, 3000)))
 	must(t, err)
 	dir := t.TempDir()
 	f.Record.Sign(tt.Key("trustee-0"))
@@ -140,10 +141,10 @@ func TestNothingIsWrittenBeforeAQuorumSigns(t *testing.T) {
 func TestSpareSignaturesDoNotShiftTheImport(t *testing.T) {
 	roster, err := readRoster(t, rosterText(4))
 	must(t, err)
-	f, err := found.Draft(roster, chunks(t, 1))
+	f, err := found.Draft(roster, slices.Values(chunks(t, 1)))
 	must(t, err)
 	roster.Config.Replicas[0] += "/" + strings.Repeat("x", entry.MaxSize-100-len(tt.Approve(f.Record).Marshal()))
-	f, err = found.Draft(roster, chunks(t, 1))
+	f, err = found.Draft(roster, slices.Values(chunks(t, 1)))
 	must(t, err)
 	tt.Approve(f.Record).Sign(tt.Key("trustee-3"))
 	if len(entry.EpochParts(f.Record.Marshal())) != 2 {
@@ -171,7 +172,7 @@ func TestBrokenImportIsNeverDrafted(t *testing.T) {
 	must(t, err)
 	all := chunks(t, 3000)
 	for _, broken := range [][][]byte{all[:1], {all[0], all[2]}, {{1, 2}}} {
-		if _, err := found.Draft(roster, broken); err == nil {
+		if _, err := found.Draft(roster, slices.Values(broken)); err == nil {
 			t.Errorf("drafted from %d chunks", len(broken))
 		}
 	}
@@ -220,7 +221,7 @@ func TestALargeImportThatIsPutAwayAsItGoesHasTheRootOfAPlainOne(t *testing.T) {
 	_, imported := m.Finish()
 	roster, err := readRoster(t, rosterText(7))
 	must(t, err)
-	f, err := found.Draft(roster, imported)
+	f, err := found.Draft(roster, slices.Values(imported))
 	must(t, err)
 	plain := state.Empty().Begin()
 	rules.OpenEpoch(plain, f.Record.Effect())
@@ -229,5 +230,21 @@ func TestALargeImportThatIsPutAwayAsItGoesHasTheRootOfAPlainOne(t *testing.T) {
 	}
 	if plain.Root() != f.Record.StateRoot {
 		t.Error("the roots differ")
+	}
+}
+
+func TestAnImportThatReadsDifferentlyASecondTimeFoundsNothing(t *testing.T) {
+	roster, err := readRoster(t, rosterText(4))
+	must(t, err)
+	imported := chunks(t, 100)
+	f, err := found.Draft(roster, slices.Values(imported))
+	must(t, err)
+	for _, trustee := range []string{"trustee-0", "trustee-1", "trustee-2"} {
+		f.Record.Sign(tt.Key(trustee))
+	}
+	imported[1][50] ^= 1
+	dir := t.TempDir()
+	if _, err := f.Finish(dir); err == nil || !strings.Contains(err.Error(), "reads differently") || found.Founded(dir) {
+		t.Errorf("it ends with: %v", err)
 	}
 }

@@ -42,7 +42,9 @@ func (l *loader) resolveAbuseContacts() {
 		l.orgs[i].fields = l.withoutOmittedLinks(l.withNamedMailbox(l.orgs[i].fields, l.orgs[i].at))
 	}
 	for i := range l.objects {
-		l.objects[i].fields = l.withoutOmittedLinks(l.withNamedMailbox(l.objects[i].fields, l.objects[i].at))
+		if o := &l.objects[i]; o.hasLinks {
+			l.setFields(o, l.withoutOmittedLinks(l.withNamedMailbox(l.fieldsOf(o), o.at)))
+		}
 	}
 }
 
@@ -82,12 +84,12 @@ func (l *loader) withNamedMailbox(fields entry.Fields, at Place) entry.Fields {
 func (l *loader) inheritAbuseContacts(holdings []holding, paired map[string]*holder) {
 	for i := range l.objects {
 		o := &l.objects[i]
-		org := l.organisation(get(o.fields, "org"), paired)
-		if org == nil || get(org.fields, abuseField) == "" || get(o.fields, abuseField) != "" {
+		org := l.organisation(l.orgOf(o), paired)
+		if org == nil || get(org.fields, abuseField) == "" || get(l.fieldsOf(o), abuseField) != "" {
 			continue
 		}
 		if over := spans.Overlapping(holdings, o.Range); len(over) > 0 && over[0].holder != org {
-			o.fields = l.withMailbox(o.fields, org.fields.Map()[abuseField], o.at)
+			l.setFields(o, l.withMailbox(l.fieldsOf(o), org.fields.Map()[abuseField], o.at))
 		}
 	}
 }

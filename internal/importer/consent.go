@@ -105,7 +105,7 @@ func subjectOf(item entry.Imported) fields.Subject {
 func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) {
 	for name, value := range written.All() {
 		// The objects inside that field are counted under their own attributes' names.
-		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) {
+		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) && len(l.personal[name]) < mostStrays {
 			l.personal[name] = append(l.personal[name], at)
 		}
 		if err := fields.Check(name, value); err != nil {
@@ -117,6 +117,9 @@ func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) 
 // strayShare is how many values a field must have for each personal one, for those to be
 // slips of typing and not what the field is used for.
 const strayShare = 10_000
+
+// mostStrays is more than that share of a billion values. Only strays are listed by place.
+const mostStrays = 1 << 17
 
 // checkClasses adds a conflict if whole classes of objects would be lost without consent.
 func (l *loader) checkClasses() {

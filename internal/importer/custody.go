@@ -9,11 +9,11 @@ import (
 // Custodian returns the key into whose custody the manifest gives its holders, or zero.
 // All holders have the same mark, and a manifest starts with one of them.
 func (r *Result) Custodian() (key sig.PublicKey) {
-	if len(r.Chunks) == 0 {
-		return key
-	}
-	if _, items, _ := entry.ParseImport(r.Chunks[0]); len(items) > 0 {
-		key, _ = fields.FirstCustodian(items[0].Fields.Map()[fields.Custody])
+	for chunk := range r.Chunks {
+		if _, items, _ := entry.ParseImport(chunk); len(items) > 0 {
+			key, _ = fields.FirstCustodian(items[0].Fields.Map()[fields.Custody])
+		}
+		break
 	}
 	return key
 }

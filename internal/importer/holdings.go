@@ -40,27 +40,27 @@ func (h *holding) describe() string {
 	return h.holder.String()
 }
 
-func direct(o *object) bool { return rpsl.Direct(get(o.fields, "status")) }
+func (l *loader) direct(o *object) bool { return rpsl.Direct(l.statusOf(o)) }
 
 // rival reports whether inner is a delegation to another organisation than org.
-func rival(inner *object, org string) bool {
-	other := get(inner.fields, "org")
-	return other != "" && !strings.EqualFold(other, org) && rpsl.Delegation(get(inner.fields, "status"))
+func (l *loader) rival(inner *object, org string) bool {
+	other := l.orgOf(inner)
+	return other != "" && !strings.EqualFold(other, org) && rpsl.Delegation(l.statusOf(inner))
 }
 
 // registryBlock reports whether the first of the sorted objects stands for a
 // registry's own stock, out of which others were delegated.
-func registryBlock(objects []object, org string) bool {
+func (l *loader) registryBlock(objects []object, org string) bool {
 	o := &objects[0]
 	if o.Range == o.Family.All() {
 		return true
 	}
 	large := o.Family == number.IPv4 && o.CommonBits() <= 8 || o.Family == number.IPv6 && o.CommonBits() <= 23
-	if !large && !strings.EqualFold(get(o.fields, "status"), "ALLOCATED UNSPECIFIED") {
+	if !large && !strings.EqualFold(l.statusOf(o), "ALLOCATED UNSPECIFIED") {
 		return false
 	}
 	for i := 1; i < len(objects) && o.Overlaps(objects[i].Range); i++ {
-		if objects[i].Range != o.Range && rival(&objects[i], org) {
+		if objects[i].Range != o.Range && l.rival(&objects[i], org) {
 			return true
 		}
 	}
@@ -73,21 +73,21 @@ func (l *loader) holdingsOfObjects(holderOf func(org string, at Place) *holder) 
 	var found []holding
 	for i := range l.objects {
 		o := &l.objects[i]
-		org := get(o.fields, "org")
+		org := l.orgOf(o)
 		if org == "" || len(spans.Overlapping(l.rows, o.Range)) > 0 {
 			continue
 		}
 		if n := len(found); n > 0 && found[n-1].Contains(o.Range) {
 			outer := &found[n-1]
-			unranked := o.Range == outer.Range && (o.Family == number.ASN || get(o.fields, "status") == get(outer.own.fields, "status"))
-			if outerOrg := get(outer.own.fields, "org"); rival(o, outerOrg) || unranked && !strings.EqualFold(org, outerOrg) {
+			unranked := o.Range == outer.Range && (o.Family == number.ASN || l.statusOf(o) == l.statusOf(outer.own))
+			if outerOrg := l.orgOf(outer.own); l.rival(o, outerOrg) || unranked && !strings.EqualFold(org, outerOrg) {
 				l.twoHolders(outer, &holding{Range: o.Range, holder: holderOf(org, o.at), at: o.at})
 			}
 			continue
 		}
 		if err := CheckID(org); err != nil {
 			l.report.add(o.at, Conflict, "%v", err)
-		} else if !registryBlock(l.objects[i:], org) {
+		} else if !l.registryBlock(l.objects[i:], org) {
 			found = append(found, holding{Range: o.Range, holder: holderOf(org, o.at), at: o.at, own: o})
 		}
 	}
@@ -104,7 +104,7 @@ func (l *loader) pairOrganisations() map[string]*holder {
 	mixed := map[any]bool{}
 	for i := range l.objects {
 		o := &l.objects[i]
-		org := strings.ToUpper(get(o.fields, "org"))
+		org := strings.ToUpper(l.orgOf(o))
 		if org == "" || i > 0 && l.objects[i-1].Range == o.Range {
 			continue
 		}
@@ -112,14 +112,14 @@ func (l *loader) pairOrganisations() map[string]*holder {
 		if homeless(o, rows) != "" || rows[0].First != o.First || rows[len(rows)-1].Last != o.Last || rows[0].holder == nil {
 			continue
 		}
-		if len(rows) > 1 && !l.joinsRows(o, rows) && !direct(o) { // it may be a customer's
+		if len(rows) > 1 && !l.joinsRows(o, rows) && !l.direct(o) { // it may be a customer's
 			continue
 		}
 		h := rows[0].holder
 		if other := l.holders[org]; other != nil && other != h {
 			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and %s at %s, which is the one that counts", o.Range, other, h, rows[0].at)
 		} else if known, ok := holders[org]; ok && known != h && !mixed[org] && other == nil {
-			l.report.add(o.at, Note, "%s has objects for the rows of both %s and %s, so it describes neither; check that both files are of the same day", get(o.fields, "org"), known, h)
+			l.report.add(o.at, Note, "%s has objects for the rows of both %s and %s, so it describes neither; check that both files are of the same day", l.orgOf(o), known, h)
 		}
 		if known, ok := holders[org]; ok && known != h {
 			mixed[org] = true
@@ -142,9 +142,9 @@ func (l *loader) pairOrganisations() map[string]*holder {
 func (l *loader) checkFreeRows(paired map[string]*holder) {
 	for i := range l.objects {
 		o := &l.objects[i]
-		org := strings.ToUpper(get(o.fields, "org"))
+		org := strings.ToUpper(l.orgOf(o))
 		h := l.holders[org]
-		if h == nil && direct(o) {
+		if h == nil && l.direct(o) {
 			h = paired[org]
 		}
 		if rows := spans.Overlapping(l.rows, o.Range); h != nil && len(rows) == 1 && rows[0].Range == o.Range && rows[0].holder == nil {
@@ -162,14 +162,14 @@ func (l *loader) checkInnerObjects(holdings []holding, paired map[string]*holder
 	}
 	for i := range l.objects {
 		o := &l.objects[i]
-		if get(o.fields, "org") == "" || !rpsl.NamesHolder(o.Range, get(o.fields, "status")) {
+		if l.orgOf(o) == "" || !rpsl.NamesHolder(o.Range, l.statusOf(o)) {
 			continue
 		}
 		over := spans.Overlapping(holdings, o.Range)
 		if homeless(o, over) != "" || over[0].holder == nil {
 			continue
 		}
-		orgs := slices.DeleteFunc(strings.Split(o.fields.Map()["org"], "\n"), func(line string) bool { return rpsl.Uncomment(line) == "" })
+		orgs := slices.DeleteFunc(strings.Split(l.fieldsOf(o).Map()["org"], "\n"), func(line string) bool { return rpsl.Uncomment(line) == "" })
 		if over[0].Range == o.Range && (i == 0 || l.objects[i-1].Range != o.Range) {
 			orgs = orgs[1:] // that of a holding's own object has been checked
 		}

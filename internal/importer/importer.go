@@ -16,6 +16,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"os"
 	"regexp"
 	"strings"
@@ -31,8 +32,8 @@ import (
 type Result struct {
 	// First is the hash of the first chunk, which the founding record signs.
 	First entry.Hash
-	// Chunks are the entries that follow the founding record.
-	Chunks [][]byte
+	// Chunks are the entries that follow the founding record. They may be read many times.
+	Chunks iter.Seq[[]byte]
 	Report *Report
 }
 
@@ -75,6 +76,7 @@ type loader struct {
 	holders map[string]*holder // by upper-case id, as RPSL ignores case
 	rows    []holding
 	objects []object
+	store   *fieldStore
 	orgs    []organisation
 	routing []routingObject
 	sets    []setObject
@@ -112,7 +114,7 @@ func newLoader(o Options) *loader {
 	return &loader{
 		report:  &Report{Findings: []Finding{}, Public: []fields.PublicField{}, NotImported: map[string]int{}},
 		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, firstOfClass: map[string]Place{},
-		options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
+		store: newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,7 +59,7 @@ func contentsWith(t *testing.T, o Options, texts ...string) (map[string]string, 
 		t.Fatal(err)
 	}
 	items, handles := map[string]string{}, map[entry.HolderID]string{entry.Pool: "pool"}
-	for _, chunk := range result.Chunks {
+	for chunk := range result.Chunks {
 		_, list, _ := entry.ParseImport(chunk)
 		for _, item := range list {
 			switch item.What {
@@ -262,7 +263,7 @@ func TestSavedManifestIsTheSameImportOrIsRefused(t *testing.T) {
 		t.Error("the manifest replaced its own source")
 	}
 	saved, _ := os.ReadFile("m")
-	if again, err := Load("m"); err != nil || !reflect.DeepEqual(again.Chunks, result.Chunks) || again.Report.Holdings != 8 {
+	if again, err := Load("m"); err != nil || !reflect.DeepEqual(slices.Collect(again.Chunks), slices.Collect(result.Chunks)) || again.Report.Holdings != 8 {
 		t.Fatalf("got %v", err)
 	}
 	good := string(saved)

@@ -35,8 +35,11 @@ func (r *Result) Save(path string) error {
 	}
 	return outfile.Stream(path, 0o644, func(w io.Writer) error {
 		_, err := w.Write(append([]byte(manifestVersion), r.First[:]...))
-		for i := 0; i < len(r.Chunks) && err == nil; i++ {
-			_, err = w.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(r.Chunks[i]))), r.Chunks[i]...))
+		for chunk := range r.Chunks {
+			if err != nil {
+				break
+			}
+			_, err = w.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(chunk))), chunk...))
 		}
 		return err
 	})
@@ -58,7 +61,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		entry.ImportHolding: &report.Holdings,
 		entry.ImportRecord:  &report.Records,
 	}
-	result := &Result{First: first, Report: report}
+	chunks := newChunkList()
 	var public fields.Disclosure
 	for want := first; !want.IsZero(); {
 		var size uint16
@@ -80,12 +83,15 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 			}
 		}
 		want = next
-		result.Chunks = append(result.Chunks, chunk)
+		chunks.add(chunk)
 	}
 	if _, err := in.ReadByte(); err == nil {
 		return nil, damaged
 	}
 	report.Public = public.Fields()
 	report.Files = []File{{path, "manifest", report.Holders + report.Holdings + report.Records}}
-	return result, nil
+	if err := chunks.list.Err(); err != nil {
+		return nil, inTemporaryFile(err)
+	}
+	return &Result{first, chunks.all, report}, nil
 }

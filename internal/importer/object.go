@@ -17,9 +17,30 @@ import (
 // An object is an inetnum, inet6num or aut-num.
 type object struct {
 	number.Range
-	fields entry.Fields
 	at     Place
+	stored storedFields
+	// These spare most passes over the objects from reading their fields.
+	hasOrg, hasLinks bool
 }
+
+func (l *loader) fieldsOf(o *object) entry.Fields { return l.store.get(o.stored) }
+
+func (l *loader) setFields(o *object, fields entry.Fields) {
+	o.stored, o.hasOrg, o.hasLinks = l.store.put(fields), false, false
+	for name, _, rest := fields.Cut(); len(name) > 0; name, _, rest = rest.Cut() {
+		o.hasOrg = o.hasOrg || string(name) == "org"
+		o.hasLinks = o.hasLinks || slices.Contains(contactLinks, string(name))
+	}
+}
+
+func (l *loader) orgOf(o *object) string {
+	if !o.hasOrg {
+		return ""
+	}
+	return get(l.fieldsOf(o), "org")
+}
+
+func (l *loader) statusOf(o *object) string { return get(l.fieldsOf(o), "status") }
 
 type organisation struct {
 	id     string
@@ -101,7 +122,9 @@ func (l *loader) addParagraph(p *paragraph) {
 	case class == "organisation":
 		l.orgs = append(l.orgs, organisation{key, fields, p.at})
 	default:
-		l.objects = append(l.objects, object{r, fields, p.at})
+		o := object{Range: r, at: p.at}
+		l.setFields(&o, fields)
+		l.objects = append(l.objects, o)
 	}
 }
 

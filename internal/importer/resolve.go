@@ -19,9 +19,12 @@ import (
 // finish checks the files against each other and makes the manifest.
 func (l *loader) finish() (*Result, error) {
 	l.checkDisjoint(l.rows)
-	var m entry.Manifest
+	chunks := newChunkList()
 	if l.report.Count(Conflict) == 0 {
-		l.resolve(&m)
+		l.resolve(chunks)
+	}
+	if err := cmp.Or(l.store.err, chunks.list.Err()); err != nil {
+		return nil, inTemporaryFile(err)
 	}
 	if l.report.Count(Conflict) == 0 {
 		l.checkConsent()
@@ -30,12 +33,11 @@ func (l *loader) finish() (*Result, error) {
 	if l.report.Count(Conflict) > 0 {
 		return nil, &Refusal{l.report}
 	}
-	first, chunks := m.Finish()
-	l.report.Manifest = first
-	return &Result{first, chunks, l.report}, nil
+	l.report.Manifest = chunks.link()
+	return &Result{l.report.Manifest, chunks.all, l.report}, nil
 }
 
-func (l *loader) resolve(m *entry.Manifest) {
+func (l *loader) resolve(chunks *chunkList) {
 	l.resolveAbuseContacts()
 	l.sortObjects()
 	slices.SortStableFunc(l.orgs, func(a, b organisation) int { return strings.Compare(a.id, b.id) })
@@ -62,12 +64,14 @@ func (l *loader) resolve(m *entry.Manifest) {
 	assignments := l.placeObjects(holdings)
 	routing := l.placeRouting(holdings, paired)
 
+	var m entry.Manifest
 	add := func(at Place, count *int, item entry.Imported) {
 		*count++
 		l.disclose(subjectOf(item), item.Fields, at)
 		if err := m.Add(item); err != nil {
 			l.report.add(at, Conflict, "it cannot be stored: %v", err)
 		}
+		chunks.add(m.TakeFull()...)
 	}
 	for _, key := range slices.Sorted(maps.Keys(l.holders)) {
 		h := l.holders[key]
@@ -102,10 +106,11 @@ func (l *loader) resolve(m *entry.Manifest) {
 		add(o.at, &l.report.Records, entry.Imported{
 			What:   entry.ImportRecord,
 			Name:   entry.Name{Kind: entry.KindAssignment, Range: o.Range},
-			Fields: o.fields,
+			Fields: l.fieldsOf(o),
 		})
-		o.fields = nil // or else all records would be in memory twice
 	}
+	_, last := m.Finish()
+	chunks.add(last...)
 }
 
 // sortObjects puts objects in order of range, and those with one range outermost first.
@@ -123,17 +128,17 @@ func (l *loader) sortObjects() {
 			continue
 		}
 		files := slices.Collect(runs(group, func(a, b *object) bool { return a.at.File == b.at.File }))
-		slices.SortFunc(files, func(a, b []object) int { return slices.CompareFunc(a, b, compareContent) })
+		slices.SortFunc(files, func(a, b []object) int { return slices.CompareFunc(a, b, l.compareContent) })
 		copy(group, slices.Concat(files...))
 	}
 }
 
 // compareContent puts first what the registry itself gave out.
-func compareContent(a, b object) int {
+func (l *loader) compareContent(a, b object) int {
 	switch {
-	case direct(&a) == direct(&b):
-		return bytes.Compare(a.fields, b.fields)
-	case direct(&a):
+	case l.direct(&a) == l.direct(&b):
+		return bytes.Compare(l.fieldsOf(&a), l.fieldsOf(&b))
+	case l.direct(&a):
 		return -1
 	}
 	return 1
@@ -183,7 +188,7 @@ func (l *loader) describeHolders(holderOf func(string, Place) *holder) {
 func (l *loader) ownFields(h *holding) entry.Fields {
 	fields := h.row.Map()
 	if h.own != nil {
-		maps.Insert(fields, h.own.fields.All())
+		maps.Insert(fields, l.fieldsOf(h.own).All())
 	} else if h.holder != nil {
 		// Give readers what an object would have told them.
 		fields["org"], fields["status"] = cmp.Or(get(h.holder.fields, rpsl.FieldOrganisation), h.holder.id), fields[rpsl.FieldStatus]
@@ -192,7 +197,7 @@ func (l *loader) ownFields(h *holding) entry.Fields {
 		}
 	}
 	if h.around != nil {
-		maps.Insert(fields, h.around.fields.All())
+		maps.Insert(fields, l.fieldsOf(h.around).All())
 		delete(fields, rpsl.FieldDuplicates)
 	}
 	return entry.NewFields(fields)
@@ -256,7 +261,7 @@ func (l *loader) repeatsRow(o *object, h *holding, source string) bool {
 	if !rpsl.AutNums(h.Range) || h.Range == o.Range || h.own != nil || h.holder == nil {
 		return false
 	}
-	said, known := o.fields.Map(), l.ownFields(h).Map()
+	said, known := l.fieldsOf(o).Map(), l.ownFields(h).Map()
 	if said["source"] == source || said["source"] == strings.ToUpper(h.issuer) {
 		delete(said, "source")
 	}
@@ -291,12 +296,13 @@ func (l *loader) distinct(group []object) []object {
 	seen := map[string]Place{}
 	var kept []object
 	for _, o := range group {
-		if at, ok := seen[string(o.fields)]; ok {
+		content := string(l.fieldsOf(&o))
+		if at, ok := seen[content]; ok {
 			l.report.add(o.at, Duplicate, "%s repeats %s exactly", o.Range, at)
 			l.report.Objects.Duplicates++
 			continue
 		}
-		seen[string(o.fields)] = o.at
+		seen[content] = o.at
 		kept = append(kept, o)
 	}
 	return kept
@@ -313,17 +319,18 @@ func (l *loader) fold(group []object) *object {
 	for _, o := range group[:len(group)-1] {
 		l.report.add(o.at, Duplicate, "%s is also at %s, and is kept in that record's %s field", o.Range, last.at, rpsl.FieldDuplicates)
 		l.report.Objects.Duplicates++
-		l.disclose(subjectOf(entry.Imported{What: entry.ImportRecord}), o.fields, o.at)
+		fields := l.fieldsOf(&o)
+		l.disclose(subjectOf(entry.Imported{What: entry.ImportRecord}), fields, o.at)
 		var text []string
-		for name, value := range o.fields.All() {
+		for name, value := range fields.All() {
 			for line := range strings.SplitSeq(value, "\n") {
 				text = append(text, name+": "+line)
 			}
 		}
 		texts = append(texts, strings.Join(text, "\n"))
 	}
-	fields := last.fields.Map()
+	fields := l.fieldsOf(last).Map()
 	fields[rpsl.FieldDuplicates] = strings.Join(texts, "\n\n")
-	last.fields = l.trim(fields, last.at)
+	l.setFields(last, l.trim(fields, last.at))
 	return last
 }

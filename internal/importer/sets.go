@@ -86,7 +86,7 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 			l.report.add(set.at, Conflict, "%s has other members at %s; remove one", set.name, first.at)
 		}
 	}
-	p.readAutNums(l.objects, byName)
+	p.readAutNums(l.objects, l.store, byName)
 	for i := range l.sets {
 		if set := &l.sets[i]; byName[set.name] == set {
 			if err := p.place(set, l.organisation(set.org, paired)); err != nil {
@@ -97,12 +97,12 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 }
 
 // readAutNums notes who maintains each, and adds it to the sets that admit it.
-func (p *setPlacer) readAutNums(objects []object, sets map[string]*setObject) {
+func (p *setPlacer) readAutNums(objects []object, store *fieldStore, sets map[string]*setObject) {
 	for _, o := range objects {
 		if o.Family != number.ASN || o.First != o.Last {
 			continue
 		}
-		fields := o.fields.Map()
+		fields := store.get(o.stored).Map()
 		maintainers := names(fields["mnt-by"])
 		for _, maintainer := range maintainers {
 			p.maintained[maintainer] = append(p.maintained[maintainer], o.Range)

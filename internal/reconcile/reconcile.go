@@ -9,6 +9,7 @@ package reconcile
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -95,7 +96,7 @@ func Signers(s rules.Reader, keys []*sig.PrivateKey) ([]*sig.PrivateKey, error) 
 
 // Make compares the state of a log of this size with the chunks of an import. The keys are from Signers, and sign nothing here.
 // importedRows are the holdings that the registry was founded with, in order.
-func Make(s *state.State, size uint64, importedRows []number.Range, chunks [][]byte, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
+func Make(s *state.State, size uint64, importedRows []number.Range, chunks iter.Seq[[]byte], keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
 	d, err := readDump(chunks)
 	if err != nil {
 		return nil, err
@@ -177,10 +178,10 @@ type holding struct {
 	holder entry.HolderID
 }
 
-func readDump(chunks [][]byte) (d *dump, err error) {
+func readDump(chunks iter.Seq[[]byte]) (d *dump, err error) {
 	d = new(dump)
 	var items []entry.Imported
-	for _, chunk := range chunks {
+	for chunk := range chunks {
 		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
@@ -40,7 +41,7 @@ func Manifest(records, holders int, seed uint64) (*importer.Result, error) {
 		w.holder(fmt.Sprintf("MEMBER-%d", i+1), count)
 	}
 	first, chunks := w.manifest.Finish()
-	return &importer.Result{First: first, Chunks: chunks}, w.err
+	return &importer.Result{First: first, Chunks: slices.Values(chunks)}, w.err
 }
 
 // shares returns each holder's number of records, the largest first.

@@ -26,7 +26,7 @@ func TestCountsAreExactAndRepeat(t *testing.T) {
 			t.Fatal(err)
 		}
 		names, holders := map[entry.Name]bool{}, 0
-		for _, chunk := range first.Chunks {
+		for chunk := range first.Chunks {
 			_, items, err := entry.ParseImport(chunk)
 			if err != nil {
 				t.Fatal(err)
