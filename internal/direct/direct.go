@@ -83,9 +83,12 @@ func NewTransport(o Options) *Transport {
 // RoundTrip implements http.RoundTripper.
 func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Scheme != "https" && CarriesDocuments(req.URL.Path) {
-		return t.loopback.RoundTrip(req)
+		return roundTripAlone(t.loopback, req)
 	}
-	return t.anywhere.RoundTrip(req)
+	if req.URL.Scheme == "https" && t.anywhere.ForceAttemptHTTP2 { // There a cancellation ends only its own stream.
+		return t.anywhere.RoundTrip(req)
+	}
+	return roundTripAlone(t.anywhere, req)
 }
 
 // CloseIdleConnections is what [http.Client.CloseIdleConnections] calls.

@@ -2,15 +2,11 @@ package retry
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
 )
-
-// mostStrayCancels is how often a try is repeated for a cancellation that was not its own.
-const mostStrayCancels = 3
 
 // firstPatience is how many usual limits the first try gets.
 const firstPatience = 4
@@ -34,18 +30,12 @@ func Beside[T any](ctx context.Context, usual time.Duration, try func(context.Co
 	defer cancel()
 	results := make(chan result, 2)
 	repeat := func(limit time.Duration, doubling bool) {
-		for strays := 0; ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			limited, cancel := context.WithTimeout(ctx, limit)
 			value, err := try(limited)
 			// A socket can notice the deadline before the context does.
 			deadline, _ := limited.Deadline()
 			cancel()
-			// Package net/http pools a connection before it hands over a reply that has no body. If that
-			// request is cancelled just then, the next one on the connection fails with its cancellation.
-			if errors.Is(err, context.Canceled) && strays < mostStrayCancels {
-				strays++
-				continue
-			}
 			if err == nil || time.Now().Before(deadline) {
 				results <- result{value, err}
 				return

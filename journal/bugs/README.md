@@ -334,6 +334,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
 | [one-peer-keeps-a-replica-behind](one-peer-keeps-a-replica-behind.md) | One false or slow peer kept a replica behind |
 | [cut-off-id-names-another-holder](cut-off-id-names-another-holder.md) | A cut-off last line gave its row to another holder |
+| [one-requests-cancellation-fails-another](one-requests-cancellation-fails-another.md) | One request's cancellation failed another, so a live node looked down |
 | [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
 | [roster-takes-a-registrars-negative](roster-takes-a-registrars-negative.md) | A roster still counted one registrar, or one server, as two |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
