@@ -149,8 +149,10 @@ func (e *Editor) written(action entry.Code, kind entry.Kind, fields entry.Fields
 	switch {
 	case action == entry.CodeEditRecord && kind == entry.KindHolding && e.meta.since5():
 		return e.editedHolding(old, fields, stamp, w)
-	case action == entry.CodeEditRecord, old.Live() && fields.HasMergeFlag() && e.meta.since5():
+	case action == entry.CodeEditRecord:
 		return e.edited(old, fields, stamp, w)
+	case fields.HasMergeFlag() && e.meta.since5():
+		return e.merged(kind, fields, stamp, w, old)
 	}
 	return e.replaced(action, fields, stamp, w, old)
 }

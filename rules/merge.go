@@ -17,8 +17,24 @@ func MayEmpty(kind entry.Kind, edits entry.Fields) bool {
 	return kind == entry.KindHolding && emptiesAField(edits)
 }
 
-// IsMerged reports whether a merge has written to t, which then has its flag as a removed field. A row begins as a field does.
+// IsMerged reports whether t has a merge's flag as a removed field. A row begins as a field does.
 func (t Table) IsMerged() bool { return entry.Fields(t).HasMergeFlag() }
+
+// merged is written for a merge. With nothing to keep it is a creation, which leaves the same cell
+// at every number. Cells with different stamps would stay pieces, and be shown as separate objects.
+func (e *Editor) merged(kind entry.Kind, fields entry.Fields, stamp entry.Stamp, w Write, old Cell) (cell Cell, fresh bool) {
+	was := old.Open()
+	switch {
+	case was.Fields.hasValueBeyond(fields):
+		return e.edited(old, fields, stamp, w)
+	case kind != entry.KindHolding:
+		return e.replaced(entry.CodeCreateRecord, fields, stamp, w, old)
+	}
+	start := len(e.cells)
+	flag, _, _ := fields.Cut()
+	e.cells = appendTable(appendRow(appendLive(e.cells, stamp, false, w), flag, nil, stamp), fields)
+	return e.cells[start:], was.highest().Less(stamp)
+}
 
 // editedHolding is written for an edit of a holding's own record.
 func (e *Editor) editedHolding(old Cell, edits entry.Fields, stamp entry.Stamp, w Write) (cell Cell, fresh bool) {
@@ -28,7 +44,7 @@ func (e *Editor) editedHolding(old Cell, edits entry.Fields, stamp entry.Stamp, 
 	} else {
 		cell, fresh = e.replaced(entry.CodeCreateRecord, edits, stamp, w, old)
 	}
-	if !fresh || cell.Open().Fields.hasValue() {
+	if !fresh || cell.Open().Fields.hasValueBeyond(nil) {
 		return cell, fresh
 	}
 	floor := cell.Open().highest()

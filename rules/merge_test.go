@@ -49,6 +49,18 @@ func TestAMergeKeepsOtherFieldsFromVersion5(t *testing.T) {
 	}
 }
 
+func TestAMergeWithNothingToKeepMakesASplitRecordWhole(t *testing.T) {
+	for _, kind := range []entry.Kind{entry.KindHolding, entry.KindAssignment} {
+		l := newLeader(t)
+		l.replays(l.write(entry.CodeCreateRecord, kind, "10.0.4/24", map[string]string{"descr": "D", "netname": "N"}), "[map[descr:D netname:N]]")
+		cut := l.write(entry.CodeDeleteRecord, kind, "10.0.4/24", nil)
+		cut.Addresses = block("10.0.4.0/25")
+		l.replays(cut, "[map[descr:D netname:N]]")
+		l.replays(merging(l.write(entry.CodeCreateRecord, kind, "10.0.4/24", map[string]string{"netname": "M"})), "[map[netname:M] map[descr:D netname:M]]")
+		l.replays(merging(l.write(entry.CodeCreateRecord, kind, "10.0.4/24", map[string]string{"descr": "", "netname": "M"})), "[map[netname:M]]")
+	}
+}
+
 func TestAHoldingsRecordComesAndGoesWithItsFieldsFromVersion5(t *testing.T) {
 	const routed = "[map[route-as1:max-length 24]]"
 	for version, want := range map[uint64]struct{ edited, emptied string }{4: {"[]", "[map[]]"}, 5: {routed, "[]"}} {

@@ -53,9 +53,14 @@ func (t Table) Map() map[string]string {
 	return m
 }
 
-func (t Table) hasValue() bool {
+// hasValueBeyond reports whether t has a value in any field but those named.
+func (t Table) hasValueBeyond(named entry.Fields) bool {
+	name, _, rest := named.Cut()
 	for f := range t.Rows() {
-		if len(f.Value) > 0 {
+		for len(name) > 0 && bytes.Compare(name, f.Name) < 0 {
+			name, _, rest = rest.Cut()
+		}
+		if len(f.Value) > 0 && !bytes.Equal(name, f.Name) {
 			return true
 		}
 	}

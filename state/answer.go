@@ -134,16 +134,16 @@ type Record struct {
 	// split has every piece of the extent, if there are several. They are
 	// decoded at once, since a proof's memory is reused for the next.
 	split []Record
-	// merged is a copy of the cell, if a merge has written over it.
+	// merged is a copy of the cell, if a merge has written to it.
 	merged string
 }
 
-// MergedSince reports whether r is older than the entry at index, and has taken a merge that was drafted
-// after it. It then returns r with only the fields written since, as it would be had that entry deleted it.
+// MergedSince reports whether r, a holding's own record, has taken a merge that was drafted after the entry
+// at index. It then returns r with only the fields written since, as it would be had that entry deleted it.
 func (r Record) MergedSince(index uint64) (Record, bool) {
 	cell, fields := rules.Cell(r.merged).Open(), map[string]string{}
 	for f := range cell.Fields.Rows() {
-		if f.Stamp.Seen > index {
+		if f.Stamp.Max(cell.Floor).Seen > index {
 			fields[string(f.Name)] = string(f.Value)
 		}
 	}

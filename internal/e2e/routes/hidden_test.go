@@ -46,8 +46,9 @@ func (s *scene) victimsNotice() string {
 func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s := newScene(t)
 	const deleted, soldAndBack, partSold, emptied, invented = "10.1.0.0/16", "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
+	const signedAgain = "10.1.5.0/24"
 	const top = "2001:db8:ffff:ffff:ffff:ffff:ffff:ffff/128" // where the first page of a set goes
-	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, top} {
+	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, top, signedAgain} {
 		s.run("route add --key victim.key", prefix, "AS1")
 	}
 	s.run("route add --key victim.key", emptied, "AS2")
@@ -55,7 +56,7 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s.run("route providers AS64496 AS64500 --key victim.key")
 	invention := hiding(entry.KindHolding, invented)
 	invention.Action, invention.Fields = entry.CodeCreateRecord, entry.Fields{}.With("route-as64666", "max-length 24")
-	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, top), invention,
+	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, top), hiding(entry.KindHolding, signedAgain), invention,
 		sale(victim, other, soldAndBack), sale(other, victim, soldAndBack), sale(victim, other, "10.1.2.0/25"), sale(other, victim, "10.1.2.0/25"),
 		hiding(entry.KindHolding, emptied, "route-as1"))
 
@@ -64,6 +65,7 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 		s.Expect(s.run("lookup", prefix), "route "+prefix+" AS2", "!route "+prefix+" AS1")
 	}
 	s.run("route remove --key victim.key", emptied, "AS2")
+	s.run("route add --key victim.key", signedAgain, "AS1")
 	var members []string
 	for n := range 400 {
 		members = append(members, routes.ASN(100_000+n).String())
