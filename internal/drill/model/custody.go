@@ -9,21 +9,23 @@ import (
 // breaksCustody tests a, which would leave the state after.
 func (s *State) breaksCustody(a Act, after *State) bool {
 	custodians, forPool := s.custodians(), a.Op != Enrol && a.Holder == Pool
+	key, writesMark := custodyMark(a.Fields["custody"])
+	if s.Version >= 5 && a.Op == Enrol && !writesMark {
+		return a.Fields["custody-id"] != "" || Count(a.Setup.Members, func(m Member) bool { return slices.Contains(custodians, m.Key) }) > 0
+	}
 	if len(custodians) == 0 && !forPool {
 		return false
 	}
-	key, writesMark := custodyMark(a.Fields["custody"])
 	_, hasMark := custodyMark(s.Holders[a.Holder].Fields["custody"].Value)
-	names := func(field string) bool { _, ok := a.Fields[field]; return ok }
 	switch a.Op {
 	case Enrol:
 		proper := key == custodians[0] && len(a.Setup.Members) == 1 && a.Setup.Members[0].Key == key && a.Flag
 		return writesMark && !proper
 	case SetFields:
 		isContact := func(k Key) bool { return s.Contacts[Seat{a.Holder, k}].Live }
-		return writesMark || names("custody-id") ||
-			names("custody") && hasMark && Count(custodians, isContact) > 0 ||
-			names("custodian-keys") && forPool && len(custodians)+len(after.custodians()) > 0
+		return writesMark || a.names("custody-id") ||
+			a.names("custody") && hasMark && Count(custodians, isContact) > 0 ||
+			a.names("custodian-keys") && forPool && len(custodians)+len(after.custodians()) > 0
 	case AddContact:
 		approves := func(k Key) bool { return !slices.Contains(custodians, k) && s.Has(Pool, k, RoleTransfer) }
 		return hasMark && Count(slices.Concat(a.Keys, a.discounted), approves) == 0

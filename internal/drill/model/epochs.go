@@ -27,7 +27,7 @@ func LatestRecovery(epochs []Epoch) (size uint64) {
 }
 
 // Newest is the newest version of the rules.
-const Newest = 4
+const Newest = 5
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.
@@ -117,7 +117,7 @@ func (s *State) Load(index uint64, c *chunk) bool {
 		overlaps := Count(atoms, func(a Range) bool { _, held := s.Holdings[a]; return held }) > 0
 		switch {
 		case it.what == importHolder && !exists:
-			h := Holder{Object: newObject(stamp, it.fields), LastResort: true}
+			h := Holder{Object: newObject(stamp, it.fields), LastResort: true, Imported: true}
 			h.setThresholds(Setup{Transfer: 1, Manage: 1}, stamp)
 			s.Holders[it.holder] = h
 		case it.what == importHolding && exists && !overlaps:

@@ -48,16 +48,15 @@ func (s *State) irregularity(a Act) string {
 	}
 	handle, namesHandle := a.Fields["handle"]
 	handled := a.Op == Enrol || a.Op == SetFields && namesHandle
-	approves := func(k Key) bool { return s.Has(Pool, k, RoleTransfer) }
 	overfull := func(atom Range) bool { return len(after.Holdings[atom].Evidence) > 256 }
 	live := func(atom Range) bool { return s.Cells[Place{a.Name, atom}].Live }
-	start := (a.Op == CreateRecord || a.Op == DeleteRecord) && Count(named, live) == 0
+	start := a.Op >= CreateRecord && Count(named, live) == 0
 	switch {
 	case handled && (!wellFormedHandle.MatchString(handle) || readsAsNumbers(handle)):
 		return "bad-handle"
 	case handled && s.taken(handle, holder):
 		return "taken-handle"
-	case (handled || a.Op == Move) && Count(slices.Concat(a.Keys, a.discounted), approves) == 0:
+	case (handled || a.Op == Move) && s.registrars(a) == 0:
 		return "unapproved"
 	case a.Op == Enrol && len(a.Setup.Members) > 256,
 		a.Op == AddContact && !s.Contacts[a.Seat()].Live && s.contacts(holder) >= 256:
@@ -77,14 +76,21 @@ func (s *State) irregularity(a Act) string {
 		return "too-large"
 	case a.Op >= CreateRecord && s.Version >= 4 && tooManyParts(s.Whole(a.Name, a.At), after.Whole(a.Name, a.At)):
 		return "too-many-parts"
+	case s.Version >= 5 && s.unapprovedFact(a):
+		return "unapproved-fact"
+	case s.Version >= 5 && s.tooFewKeys(a):
+		return "too-few-keys"
+	case s.Version >= 5 && s.breaksPolicy(a, holder):
+		return "breaks-policy"
 	}
 	return ""
 }
 
 func (s *State) taken(handle string, by Hash) bool {
 	upper := strings.ToUpper(handle)
+	organisation := Digest("cadastre/imported-holder/v1", []byte("organisation "+upper))
 	for id, h := range s.Holders {
-		if id != by && strings.ToUpper(h.Fields["handle"].Value) == upper {
+		if id != by && (strings.ToUpper(h.Fields["handle"].Value) == upper || s.Version >= 5 && id == organisation) {
 			return true
 		}
 	}

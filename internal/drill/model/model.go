@@ -108,6 +108,7 @@ type Holder struct {
 	Object
 	Thresholds [RoleManage + 1]Threshold
 	LastResort bool
+	Imported   bool
 }
 
 func (h *Holder) setThresholds(s Setup, stamp Stamp) {

@@ -41,13 +41,16 @@ func (s *State) faultAt(a Act, atom Range) Fault {
 		fresh = cell.freshFor(a.rank.judged, a.Fields)
 	case CreateRecord, DeleteRecord:
 		fresh = a.rank.judged.exceeds(cell.highest())
+		if s.mergesInto(a.Change, cell) {
+			fresh = cell.freshFor(a.rank.judged, a.Fields)
+		}
 	}
 	switch {
 	case !fresh:
 		return superseded
 	case a.Op != AddNumbers && (!held || h.Holder != a.Holder):
 		return notHeld
-	case a.Op == EditRecord && !cell.Live:
+	case a.Op == EditRecord && !cell.Live && !s.editsHolding(a.Change):
 		return noRecord
 	}
 	return none
@@ -78,19 +81,8 @@ func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
 		h := s.Holdings[atom]
 		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.Hash), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
-	case CreateRecord:
-		s.Cells[place] = Cell{Object: newObject(a.rank.judged, a.Fields), Live: true, Write: s.write(a)}
-	case EditRecord:
-		cell := s.Cells[place]
-		cell.Object, cell.Write = cell.with(a.rank.judged, a.Fields), s.write(a)
-		s.Cells[place] = cell
-	case DeleteRecord:
-		cell := Cell{Object: Object{Floor: a.rank.judged}}
-		if s.Version >= 4 {
-			cell.Write = s.write(a)
-			cell.Write.Order = false // a tombstone has the flags 0
-		}
-		s.Cells[place] = cell
+	default:
+		s.Cells[place] = s.written(a, s.Cells[place])
 	}
 }
 

@@ -146,7 +146,7 @@ func stateFacts(s *state.State, atoms model.Atoms) facts {
 			model.RoleEdit:     {Need: 1},
 			model.RoleTransfer: {Need: int(h.Transfer.Need), Stamp: model.Stamp(h.Transfer.Stamp)},
 			model.RoleManage:   {Need: int(h.Manage.Need), Stamp: model.Stamp(h.Manage.Stamp)},
-		}, LastResort: h.LastResort}, "holder %v", model.Hash(id))
+		}, LastResort: h.LastResort, Imported: h.Imported}, "holder %v", model.Hash(id))
 		contacts := maps.Collect(s.Tombstones(id))
 		maps.Insert(contacts, s.Contacts(id))
 		for k, c := range contacts {

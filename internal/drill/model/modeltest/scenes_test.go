@@ -134,7 +134,7 @@ func TestLinksAndCausesAreCutAlike(t *testing.T) {
 		return theirRange(model.Range{Family: 1, First: model.Number{15: first}, Last: model.Number{15: last}})
 	}
 	write := func(r number.Range, action entry.Code) {
-		s.do(&entry.RecordOp{Action: action, Name: entry.Name{Range: span(0, 99)}, Addresses: r, Fields: entry.Fields{}.With("a", "x")}, memberKeys[0])
+		s.do(&entry.RecordOp{Action: action, Name: entry.Name{Kind: entry.KindAssignment, Range: span(0, 99)}, Addresses: r, Fields: entry.Fields{}.With("a", "x")}, memberKeys[0])
 	}
 	for i := range byte(100) {
 		s.do(&entry.AddNumbers{Range: span(99-i, 99-i)}, memberKeys[1])
