@@ -49,8 +49,8 @@ A threshold on edits needs new rules, and the state keeps only a change's first 
 
 Comparing with the replicas' state would believe a suspect disk, and a second replay would cost the whole log. So the fallen changes are applied to the few records that they touch.
 
-One loss remains. After a forged deletion the replicas accept only a creation, whose stamp must exceed the deletion's, so it also replaces the legitimate record in a replay.
-No client can avoid that. It needs an operation that creates or edits, and so new rules. Until then the audit and the notice name the record.
+Under version 4 of the rules one loss remains. After a forged deletion the replicas accept only a creation, whose stamp must exceed the deletion's, so it also replaces the legitimate record in a replay.
+The audit and the notice then name the record. [Version 5](merges.md) ends the loss.
 
 The comparison runs beside the dating of causes, and a trustee's check leaves it out.
 
