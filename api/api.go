@@ -29,6 +29,9 @@ const (
 // HealthStalled is the reply to PathHealth with the query HealthWrites, from a replica that would set [SubmitReply.Stalled].
 const HealthWrites, HealthStalled = "writes", "stalled\n"
 
+// StatusBrief, as the query of PathStatus, leaves the cosigners out. A new leader takes up to 500 ms to report on those.
+const StatusBrief = "brief"
+
 // HeaderFenced is on the reply to a lookup or a history whose epoch the trustees have closed. Its
 // value is the epoch's number, and PathFence gives the order that proves it.
 const HeaderFenced = "Cadastre-Fenced"

@@ -97,9 +97,12 @@ func isSwamped(e *endpoint, replicas []*endpoint) bool {
 func (t *failover) fail(e *endpoint, err error) {
 	t.failed = append(t.failed, failure{e, err})
 	if !hasCode(err, api.CodeNotFound, api.CodeForbidden) {
-		e.shunned.Store(momentOf(time.Now().Add(shunTime)))
+		e.shun()
 	}
 }
+
+// shun puts e last for other calls, until it answers one.
+func (e *endpoint) shun() { e.shunned.Store(momentOf(time.Now().Add(shunTime))) }
 
 // forgive lets e be asked again in this round.
 func (t *failover) forgive(e *endpoint) {

@@ -72,6 +72,10 @@ func (s *sender) deliver(ctx context.Context, t *failover, e *endpoint, r *write
 // awaitStandIn returns a replica that is doing better than e, or nil once ctx ends.
 // It is one that the failover has yet to ask, so a round still sends each replica one request at most.
 func (s *sender) awaitStandIn(ctx context.Context, t *failover, e *endpoint) *endpoint {
+	// A replica that has said nothing since the last comparison would only fail the next too, a round later.
+	if last := e.compared.Load(); last != nil && last.standIn != nil && time.Since(last.at) < min(standInWait, e.heard.since()) && !t.hasFailed(last.standIn) && ctx.Err() == nil {
+		return last.standIn
+	}
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -93,6 +97,9 @@ func (s *sender) standInFor(e *endpoint) *comparison {
 		return last
 	}
 	standIn := s.findBetter(e)
+	if standIn != nil { // so that new writes need not be late there first
+		e.shun()
+	}
 	found := &comparison{at: time.Now(), standIn: standIn}
 	e.compared.Store(found)
 	return found
@@ -195,7 +202,7 @@ func (t *failover) noteReport(r report) {
 }
 
 func (e *endpoint) status(patience time.Duration) (status api.Status, err error) {
-	err = e.exchange(e.reads, api.PathStatus, nil, time.Now().Add(patience), func(body []byte) error {
+	err = e.exchange(e.reads, api.PathStatus+"?"+api.StatusBrief, nil, time.Now().Add(patience), func(body []byte) error {
 		return decodeReply(body, &status)
 	})
 	return status, err

@@ -98,6 +98,14 @@ func name(id uint64) string {
 
 // Status implements server.Backend.
 func (r *Replica) Status() api.Status {
+	s := r.briefStatus()
+	if l := r.leader.Load(); l != nil {
+		l.describeCosigners(&s)
+	}
+	return s
+}
+
+func (r *Replica) briefStatus() api.Status {
 	raft := r.raftStatus()
 	s := api.Status{
 		Name:    name(r.group.Self()),
@@ -121,16 +129,15 @@ func (r *Replica) Status() api.Status {
 		s.Problem = errNoLeader.Error()
 	}
 	if l := r.leader.Load(); l != nil {
-		l.describe(&s)
+		s.Pending = l.pending()
+		if _, problem := l.standing(); problem != nil {
+			s.Problem = problem.Error()
+		}
 	}
 	return s
 }
 
-func (l *leader) describe(s *api.Status) {
-	s.Pending = l.pending()
-	if _, problem := l.standing(); problem != nil {
-		s.Problem = problem.Error()
-	}
+func (l *leader) describeCosigners(s *api.Status) {
 	if a := l.asking.Load(); a != nil {
 		// Until a new leader has tried its cosigners, none would seem to be signing.
 		ctx, cancel := context.WithDeadline(l.ctx, l.began.Add(newestTimeout))

@@ -154,13 +154,14 @@ func (r *Replica) run(ctx context.Context) (err error) {
 	private := r.privateRoutes()
 	tasks.Go(func() error { return r.group.Serve(listening, r.cfg.Private, private, r.log) })
 	srv := server.New(r, server.Config{
-		TLS:     r.cfg.TLS,
-		Proxies: r.cfg.Proxies,
-		Limits:  r.cfg.Limits,
-		Logger:  r.log,
-		Metrics: r.metrics.registry,
-		Index:   r.index,
-		Holds:   r.holdsShown,
+		TLS:         r.cfg.TLS,
+		Proxies:     r.cfg.Proxies,
+		Limits:      r.cfg.Limits,
+		Logger:      r.log,
+		Metrics:     r.metrics.registry,
+		Index:       r.index,
+		Holds:       r.holdsShown,
+		BriefStatus: r.briefStatus,
 	})
 	tasks.Go(func() error { return r.servePublic(listening, srv) })
 	if r.cfg.Metrics != nil {

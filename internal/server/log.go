@@ -123,7 +123,11 @@ func (s *Server) status(ctx *fasthttp.RequestCtx) error {
 	if !Spend(ctx.Conn(), costSlow) {
 		return errRate
 	}
-	status := s.backend.Status()
+	describe := s.backend.Status
+	if s.brief != nil && ctx.QueryArgs().Has(api.StatusBrief) {
+		describe = s.brief
+	}
+	status := describe()
 	if v, err := s.Current(); err == nil {
 		status.Serving = true
 		status.Checkpoint = v.Number

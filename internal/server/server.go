@@ -41,6 +41,8 @@ type Config struct {
 	Index *logindex.Index
 	// Holds, if set, returns the operators' holds that are in force. It runs once per lookup.
 	Holds func() []api.Hold
+	// BriefStatus, if set, is the backend's Status without the cosigners.
+	BriefStatus func() api.Status
 }
 
 // A Server answers the public API from a Backend.
@@ -49,6 +51,7 @@ type Server struct {
 	writer   Backend // nil on a follower
 	index    *logindex.Index
 	holds    func() []api.Hold
+	brief    func() api.Status
 	limits   Limits
 	tls      *tls.Config
 	proxies  direct.Proxies
@@ -81,6 +84,7 @@ func New(backend Backend, config Config) *Server {
 		writer:   backend,
 		index:    config.Index,
 		holds:    config.Holds,
+		brief:    config.BriefStatus,
 		limits:   limits,
 		tls:      config.TLS,
 		proxies:  config.Proxies,
