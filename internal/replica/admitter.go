@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,8 +96,17 @@ func (m *admitter) pending() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n := len(m.next.entries)
-	if m.sealed.size() > m.line.Load().base().size() {
-		n += len(m.sealed.changes)
+	for _, p := range m.openRounds() {
+		n += len(p.changes)
 	}
 	return n
+}
+
+// openRounds returns the sealed states that are not saved, with any that is being proposed. The caller holds m.mu.
+func (m *admitter) openRounds() []*sealedState {
+	line := *m.line.Load()
+	if m.sealed.size() > line.base().size() && line.find(m.sealed.tree) < 0 {
+		return append(slices.Clone(line[1:]), m.sealed)
+	}
+	return line[1:]
 }

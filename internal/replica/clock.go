@@ -48,24 +48,31 @@ func (m *admitter) witnessedNow() time.Time {
 // awaitClocks holds new changes until this leader has read the witnesses' clocks, or turns
 // changes away. That delays none of them, since nothing is sealed before the first quorum, and
 // then not before the caller has admitted them and called done.
-func (m *admitter) awaitClocks(ctx context.Context, changes []logged, decisions []decision) (done func()) {
+func (m *admitter) awaitClocks(ctx context.Context, b *pendingBatch) (done func()) {
 	m.held.Add(1)
-	m.mu.Lock()
-	isNew := false
-	for i, c := range changes {
-		_, placed := m.placeOf(c)
-		isNew = isNew || !placed && decisions[i].Outcome == ""
-	}
-	wait := isNew && m.closed() == nil && m.clocks.Load() == nil
-	changed := m.run.changed // at the first quorum, or when the leader refuses writes or ends
-	m.mu.Unlock()
-	if wait {
+	if changed := m.awaitsClocks(b); changed != nil {
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
 	return sync.OnceFunc(func() { m.held.Add(-1) })
+}
+
+// awaitsClocks returns nil unless b has a new change, which only the lack of clocks keeps out.
+// The channel is closed once they are read, or when the leader refuses writes or ends.
+func (m *admitter) awaitsClocks(b *pendingBatch) <-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed() != nil || m.clocks.Load() != nil {
+		return nil
+	}
+	for i, c := range b.changes {
+		if _, placed := m.placeOf(c); !placed && b.decisions[i].Outcome == "" {
+			return m.run.changed
+		}
+	}
+	return nil
 }
 
 // awaitHeld lets the changes that waited for the first quorum into the first round. Otherwise

@@ -67,13 +67,16 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
 		StockLast: true, // unless push has the mirrors wait
 	}
+	if line := *l.line.Load(); len(line) > 1 && line[len(line)-2].epoch().Number == epoch.Number {
+		options.Before = signer.Sign(line[len(line)-2].tree)
+	}
 	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options)}
 	l.asking.Swap(a).close()
 	return a, nil
 }
 
 // collect returns tip's fully cosigned checkpoint. While there is no quorum it
-// refuses writes, and returns early if an upkeep record arrives.
+// refuses writes. It returns none if an upkeep record arrives, or if it has sealed the next round.
 func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, error) {
 	a, err := l.askerFor(tip.chain)
 	if err != nil {
@@ -85,13 +88,26 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		sleep.For(l.ctx, time.Second)
 		return nil, nil, err
 	}
-	defer l.metrics.time("cosign")()
+	round, err := a.Begin(a.signer.Sign(tip.tree))
+	if err != nil {
+		return nil, nil, err
+	}
 	scouting, stop := context.WithCancel(l.ctx)
 	defer stop()
 	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
-	for signed := a.signer.Sign(tip.tree); ; {
+	for inLastStep := false; ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
-		note, err := a.Collect(ctx, signed)
+		if !inLastStep {
+			var sealed bool
+			if inLastStep, err = l.reachLastStep(ctx, a, round); inLastStep {
+				sealed, err = l.sealAhead()
+			}
+			if sealed || err != nil {
+				cancel()
+				return nil, nil, err
+			}
+		}
+		note, err := a.Await(ctx, round)
 		cancel()
 		switch {
 		case err == nil:
@@ -109,7 +125,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		l.refuse(stalled(err))
 		switch {
 		case steps.Reclaim:
-			note, moved := l.reclaimUntilQuorum(a, signed)
+			note, moved := l.reclaimUntilQuorum(a, round)
 			if moved {
 				return nil, nil, errLineMoved
 			}
@@ -131,13 +147,13 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	}
 }
 
-// reclaimUntilQuorum looks for a lost round, but stops if signed gets its quorum after all.
+// reclaimUntilQuorum looks for a lost round, but stops if round gets its quorum after all.
 // A question to cosigners that were silent can outlast their outage by longestLimit.
-func (l *leader) reclaimUntilQuorum(a *asker, signed *checkpoint.Signed) (note *checkpoint.Signed, moved bool) {
+func (l *leader) reclaimUntilQuorum(a *asker, round *cosign.Round) (note *checkpoint.Signed, moved bool) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if note, _ = a.Collect(ctx, signed); note != nil {
+		if note, _ = a.Await(ctx, round); note != nil {
 			cancel()
 		}
 	})

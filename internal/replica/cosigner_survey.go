@@ -18,7 +18,7 @@ const (
 	surveyTimeout = 2 * time.Second
 	fetchTimeout  = 5 * time.Second
 	// maxLostEntries bounds the entries beyond the newest checkpoint that any copy
-	// proves saved. A mirror is at most two rounds beyond its own.
+	// proves saved. A mirror is at most three rounds beyond its own.
 	maxLostEntries = 4 * maxRoundChanges
 	// maxLostBytes is several times what those rounds can hold, and ends a flood.
 	maxLostBytes = 256 << 20
@@ -118,9 +118,13 @@ func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also 
 	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(found.took, longestLimit/2))
 	s.count(heard)
 	s.saved = heard.Saved(epoch)
-	// Only an honest leader saves one round before it seals the next, and a fence is how an intrusion ends.
+	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.
 	if s.fenced && mirrorsBelow(epoch, heard, s.saved) {
 		s.saved = 0
+	}
+	// Liars can vote for a round and withhold their cosignatures from the one before. Both then stay open.
+	if line := r.line.Load(); s.saved < line.tip().size() {
+		s.saved = min(s.saved, line.base().size())
 	}
 	return s
 }

@@ -119,11 +119,12 @@ func (m *admitter) decideParcel(ctx context.Context, p parcel) {
 	batches := make([]*pendingBatch, len(p.batches))
 	for i, batch := range p.batches {
 		batches[i] = m.newPendingBatch(p.attempt, batch, changes[:len(batch)], bad[:len(batch)])
+		batches[i].number = i
 		changes, bad = changes[len(batch):], bad[len(batch):]
 	}
 	m.admitPlain(ctx, batches)
 	var admitting, deciding sync.WaitGroup
-	for i, b := range batches {
+	start := func(b *pendingBatch) {
 		stepAside := func() {}
 		if b.next < len(b.changes) {
 			admitting.Add(1)
@@ -132,17 +133,34 @@ func (m *admitter) decideParcel(ctx context.Context, p parcel) {
 		deciding.Go(func() {
 			m.contain(b, func() { m.decide(ctx, b, stepAside) })
 			stepAside()
-			p.decided(i, b.decisions)
+			p.decided(b.number, b.decisions)
 		})
+	}
+	var early []*pendingBatch // these await a new leader's clocks together, and are admitted together
+	for _, b := range batches {
+		if b.plain && b.next == 0 && len(b.changes) <= admitAtOnce && m.awaitsClocks(b) != nil {
+			early = append(early, b)
+		} else {
+			start(b)
+		}
 	}
 	admitting.Wait()
 	p.admitted()
+	if early != nil {
+		inFirstRound := m.awaitClocks(ctx, early[0])
+		m.admitPlain(ctx, early)
+		inFirstRound()
+	}
+	for _, b := range early {
+		start(b)
+	}
 	deciding.Wait()
 }
 
 // A pendingBatch is one request's changes, on their way through admission.
 type pendingBatch struct {
 	attempt    attempt
+	number     int // in its parcel
 	changes    []logged
 	prepared   []submission
 	admissions []admission
@@ -215,7 +233,7 @@ func (m *admitter) decide(ctx context.Context, b *pendingBatch, stepAside func()
 	inFirstRound := func() {}
 	if m.clocks.Load() == nil {
 		stepAside()
-		inFirstRound = m.awaitClocks(ctx, b.changes, b.decisions)
+		inFirstRound = m.awaitClocks(ctx, b)
 	}
 	m.admitRest(ctx, b, func() { inFirstRound(); stepAside() })
 	leads := sync.OnceValue(m.raft.Confirm)

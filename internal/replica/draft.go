@@ -204,3 +204,14 @@ func (m *admitter) accept(saved *sealedState) {
 	m.proven.Store(true)
 	m.run.reach(saved.size())
 }
+
+// noteEarlier notes a saved size that came with no quorum of votes, and wakes the changes that await
+// the clocks. Until a leader has had such a quorum, that size lets no refusal stand.
+func (m *admitter) noteEarlier(saved uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.proven.Load() {
+		saved = 0
+	}
+	m.run.reach(saved)
+}

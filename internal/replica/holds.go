@@ -68,8 +68,8 @@ func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey) {
 }
 
 // awaitHolds returns nil once this leader knows the holds. It asked the witnesses beside its first round, so that takes no further trip.
-func (l *leader) awaitHolds() error {
-	ctx, cancel := context.WithTimeout(l.ctx, holdsPatience)
+func (l *leader) awaitHolds(patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
 	return l.keeper.Load().AwaitHeard(ctx)
 }
@@ -179,9 +179,9 @@ func (m *admitter) awaitCovered(ctx context.Context, list holds.List) error {
 func (m *admitter) unsaved() [][]byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	entries, line := slices.Clone(m.next.entries), *m.line.Load()
-	for _, p := range append(slices.Clone(line), m.sealed) {
-		if p.size() > line.base().size() && p.round != nil {
+	entries := slices.Clone(m.next.entries)
+	for _, p := range m.openRounds() {
+		if p.round != nil {
 			entries = append(entries, p.round.entries...)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/lead"
@@ -31,10 +32,12 @@ type leader struct {
 	replica *Replica
 	pace    *rate.Limiter
 	upkeeps chan upkeepRequest
-	asking  atomic.Pointer[asker]
-	keeper  atomic.Pointer[holds.Keeper]
-	began   time.Time
-	watch   *lead.Watch // belongs to the goroutine that runs the rounds
+	// upkeepsWaiting counts the senders on upkeeps, which is not read while rounds overlap.
+	upkeepsWaiting atomic.Int32
+	asking         atomic.Pointer[asker]
+	keeper         atomic.Pointer[holds.Keeper]
+	began          time.Time
+	watch          *lead.Watch // belongs to the goroutine that runs the rounds
 }
 
 // lead runs rounds until the leadership ends, or until the line moves under it.
@@ -102,13 +105,19 @@ func (l *leader) nextRound() error {
 		return err
 	}
 	l.awaitHeld()
+	_, err := l.sealAndPropose()
+	return err
+}
+
+// sealAndPropose commits the draft as a round, unless it is empty.
+func (l *leader) sealAndPropose() (sealed bool, _ error) {
 	d, p, err := l.seal()
 	if d == nil {
-		return err
+		return false, err
 	}
 	err = l.propose(p)
 	d.end(err)
-	return err
+	return true, err
 }
 
 // propose commits the round that makes p.
@@ -167,15 +176,17 @@ func (l *leader) saveTip() error {
 		if err != nil {
 			return err
 		}
-		unheard := l.awaitHolds()
+		if note == nil { // the next round has begun, and saves this one on its way
+			continue
+		}
+		l.metrics.observe("cosign", took)
+		unheard := l.awaitHolds(holdsPatience)
 		if unheard == nil { // nothing is admitted before the clocks are read
 			l.readClocks(note)
 		}
-		done := l.metrics.time("commit_cosignatures")
-		if err := l.commit(tip.size(), cosignedCommand(note)); err != nil {
+		if err := l.commitNote(note); err != nil {
 			return err
 		}
-		done()
 		if unheard != nil {
 			l.refuse(stalled(unheard))
 			continue
@@ -184,6 +195,11 @@ func (l *leader) saveTip() error {
 		l.watch.Saved(l.age(), took)
 		return nil
 	}
+}
+
+func (l *leader) commitNote(note *checkpoint.Signed) error {
+	defer l.metrics.time("commit_cosignatures")()
+	return l.commit(note.Size, cosignedCommand(note))
 }
 
 // stalled turns the reason why a round has no quorum into the reason for refusing writes.

@@ -37,8 +37,8 @@ func (p *sealedState) number() checkpoint.Number {
 
 // A line is the newest saved state, then the open ones. It never changes.
 //
-// There is at most one open round, except that an upkeep record can follow a
-// round that its fence left open. The first state lacks cosignatures only when
+// There are at most two open rounds, except that an upkeep record can follow
+// those that its fence left open. The first state lacks cosignatures only when
 // it is a seed's opening, which the trustees' record vouches for.
 type line []*sealedState
 

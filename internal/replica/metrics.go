@@ -81,8 +81,12 @@ func signing(cosigners []api.Cosigner) (n float64) {
 
 // time starts timing a step, and returns the function that ends it.
 func (m *metrics) time(step string) func() {
-	timer := prometheus.NewTimer(m.steps.WithLabelValues(step))
-	return func() { timer.ObserveDuration() }
+	began := time.Now()
+	return func() { m.observe(step, time.Since(began)) }
+}
+
+func (m *metrics) observe(step string, took time.Duration) {
+	m.steps.WithLabelValues(step).Observe(took.Seconds())
 }
 
 func (m *metrics) handler() http.Handler {

@@ -21,6 +21,8 @@ func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record) error {
 		return err
 	}
 	u := upkeepRequest{record, make(chan error, 1)}
+	l.upkeepsWaiting.Add(1)
+	defer l.upkeepsWaiting.Add(-1)
 	select {
 	case l.upkeeps <- u:
 	case <-l.ctx.Done():

@@ -68,6 +68,9 @@ func (a *asker) advanceRequest(r *Round, wants tally.Wants, need []uint64) (req 
 	if escrow == nil && r.earlier != nil && !a.whereabouts.HasCosigned(r.earlier.Size) {
 		escrow = r.earlier
 	}
+	if before := r.before.Load(); before != nil { // an earlier leader may have shown it
+		a.whereabouts.Sent(before.Signed.Size)
+	}
 	sizes, term := a.whereabouts.Below(r.Signed.Size), a.term
 	if escrow != nil {
 		a.whereabouts.Sent(escrow.Size)
@@ -110,6 +113,10 @@ func (a *asker) takeProgress(r *Round, got gate.Progress, asked time.Time) {
 	a.mu.Lock()
 	a.whereabouts.Heard(got.Last.Size, got.Voted.Size, got.Need)
 	a.mu.Unlock()
+	if before := r.before.Load(); got.Cosignature != nil && before != nil && got.Last == before.Signed.Tree {
+		before.note(func(t *tally.Tally) { t.Escrow(got.Escrow) })
+		a.take(before, *got.Cosignature, asked)
+	}
 	if got.Cosignature != nil && got.Last == r.Signed.Tree {
 		a.take(r, *got.Cosignature, asked)
 	}

@@ -47,6 +47,9 @@ type Options struct {
 	// Saved is the newest fully cosigned checkpoint, or nil. Most witnesses are at its size, and
 	// it brings the others there.
 	Saved *checkpoint.Signed
+	// Before is the checkpoint that precedes the first to be collected, with the log's signature only, or nil.
+	// The first round overlaps it, since an earlier leader may have left it in its last step.
+	Before *checkpoint.Signed
 	// Term, unless it is 0, is signed with LogKey and sent with each request. A
 	// cosigner that has had one refuses those of earlier terms.
 	Term   uint64
@@ -134,12 +137,25 @@ func (c *Collector) Close() {
 // its quorum waits on the same round, and a call for one that has it gets fresh
 // timestamps.
 func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpoint.Signed, error) {
+	r, err := c.Begin(s)
+	if err != nil {
+		return nil, err
+	}
+	return c.Await(ctx, r)
+}
+
+// Begin is the first half of Collect, and does not wait.
+func (c *Collector) Begin(s *checkpoint.Signed) (*Round, error) {
 	logSignature, err := c.epoch.CheckLog(s)
 	if err != nil {
 		return nil, err
 	}
 	// Stock witnesses cap a request at 10 KiB, so send the log's signature only.
-	r := c.begin(c.epoch.Signed(s.Tree, logSignature), c.escrowIn(s))
+	return c.begin(c.epoch.Signed(s.Tree, logSignature), c.escrowIn(s)), nil
+}
+
+// Await is the second half of Collect.
+func (c *Collector) Await(ctx context.Context, r *Round) (_ *checkpoint.Signed, err error) {
 	select {
 	case <-r.reached[tally.Saved]:
 		r.awaitTimely()
@@ -150,10 +166,10 @@ func (c *Collector) Collect(ctx context.Context, s *checkpoint.Signed) (*checkpo
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
-	if full := r.result(); full != nil {
+	if full := r.deliver((*tally.Tally).SavedNote); full != nil {
 		return full, nil
 	}
-	return nil, fmt.Errorf("%w: checkpoint %d:%d has %s: %w", ErrNoQuorum, c.epoch.Number, s.Size, read(r, (*tally.Tally).Shortfall), err)
+	return nil, fmt.Errorf("%w: checkpoint %d:%d has %s: %w", ErrNoQuorum, c.epoch.Number, r.Signed.Size, read(r, (*tally.Tally).Shortfall), err)
 }
 
 // begin returns the round for s, whose escrowed note may be nil.
@@ -178,6 +194,14 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	if c.escrow != nil && c.escrow.Size < s.Size {
 		r.earlier = c.escrow
 	}
+	switch {
+	case refresh || !plan.Escrows:
+	case last.Signed == nil && c.options.Before != nil:
+		r.before.Store(newRound(c.options.Before, plan))
+	case last.Signed != nil && !last.delivered():
+		r.before.Store(last)
+	}
+	last.before.Store(nil) // or every round would stay in memory
 	c.round = r
 	close(last.superseded)
 	time.AfterFunc(tally.StockPatience, func() { r.note(func(t *tally.Tally) { t.Elapsed(time.Since(plan.Began)) }) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -20,7 +21,10 @@ type Round struct {
 
 	plan       tally.Plan
 	reached    [tally.Milestones]chan struct{}
+	mirrored   chan struct{} // see [tally.Tally.Mirrored]
 	superseded chan struct{}
+	// before is the round that this one overlaps, or nil.
+	before atomic.Pointer[Round]
 	// earlier is the escrowed note of the round before, or nil. It releases a witness that missed it.
 	earlier *checkpoint.Signed
 	// refresh says that the round before had this checkpoint fully cosigned.
@@ -36,7 +40,7 @@ type Round struct {
 }
 
 func newRound(s *checkpoint.Signed, plan tally.Plan) *Round {
-	r := &Round{Signed: s, plan: plan, tally: tally.New(s, plan), superseded: make(chan struct{})}
+	r := &Round{Signed: s, plan: plan, tally: tally.New(s, plan), mirrored: make(chan struct{}), superseded: make(chan struct{})}
 	for m := range r.reached {
 		r.reached[m] = make(chan struct{})
 	}
@@ -54,6 +58,9 @@ func (r *Round) note(event func(*tally.Tally)) {
 			close(r.reached[m])
 		}
 	}
+	if !isClosed(r.mirrored) && r.tally.Mirrored() {
+		close(r.mirrored)
+	}
 }
 
 // read asks the round's tally a question.
@@ -63,14 +70,7 @@ func read[T any](r *Round, question func(*tally.Tally) T) T {
 	return question(r.tally)
 }
 
-func (r *Round) has(m tally.Milestone) bool {
-	select {
-	case <-r.reached[m]:
-		return true
-	default:
-		return false
-	}
-}
+func (r *Round) has(m tally.Milestone) bool { return isClosed(r.reached[m]) }
 
 // await reports whether the round reached m before the next one came.
 func (r *Round) await(ctx context.Context, m tally.Milestone) bool {
@@ -139,7 +139,6 @@ func (r *Round) awaitTimely() {
 	select {
 	case <-r.reached[tally.Timely]:
 	case <-r.reached[tally.AllTried]:
-	case <-r.superseded:
 	case <-timer.C:
 	}
 }
@@ -152,11 +151,11 @@ func (r *Round) noteAhead(witness trust.Cosigner) {
 	}
 }
 
-// result returns the fully cosigned checkpoint, or nil.
-func (r *Round) result() *checkpoint.Signed {
+// deliver returns the fully cosigned checkpoint that note gives, or nil.
+func (r *Round) deliver(note func(*tally.Tally) *checkpoint.Signed) *checkpoint.Signed {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	full := r.tally.SavedNote()
+	full := note(r.tally)
 	r.returned = full != nil
 	return full
 }

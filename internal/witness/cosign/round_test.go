@@ -46,7 +46,7 @@ func TestQuickLiarsCannotMakeACheckpointLookOld(t *testing.T) {
 		default:
 			t.Errorf("%s: the round still waits after %d answers", name, c.answers)
 		}
-		note := r.result()
+		note := r.deliver((*tally.Tally).SavedNote)
 		v, err := e.Verify(note)
 		if err != nil || len(v.Witnesses) != 25 || v.Time.Unix() != r.plan.Began.Add(c.honest).Unix() {
 			t.Errorf("%s: %+v, %v", name, v, err)

@@ -134,7 +134,7 @@ func (s Survey) Floor(e *trust.Epoch) checkpoint.Tree {
 }
 
 // Saved returns a size that an honest witness has signed and then gone beyond, or 0.
-// A leader seals a round only once the one before it in that epoch is saved.
+// The next round needed a quorum, and a leader asks each witness to cosign one round before it asks about the next.
 func (s Survey) Saved(e *trust.Epoch) uint64 {
 	var passed []uint64
 	for _, w := range e.Config.Witnesses.Members {

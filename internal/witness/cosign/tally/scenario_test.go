@@ -44,6 +44,7 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 	case "note":
 		return signers(map[string]*checkpoint.Signed{
 			"votes": s.tally.Votes(), "escrowed": s.tally.EscrowedNote(), "witnessed": s.tally.WitnessedNote(), "saved": s.tally.SavedNote(),
+			"cosigned": s.tally.CosignedNote(),
 		}[a.Words[0]])
 	case "short":
 		return s.tally.Shortfall()

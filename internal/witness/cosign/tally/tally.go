@@ -94,7 +94,7 @@ func (t *Tally) Reached(m Milestone) bool {
 		if t.plan.Escrows {
 			return t.stockReleased || t.escrow != nil
 		}
-		return t.stockReleased || !t.plan.StockLast || t.mirrored()
+		return t.stockReleased || !t.plan.StockLast || t.Mirrored()
 	case Witnessed:
 		return len(t.witnesses) == t.plan.Witnesses.Quorum
 	case Timely:
@@ -102,14 +102,15 @@ func (t *Tally) Reached(m Milestone) bool {
 	case Saved:
 		// Witnesses cosign an escrowed note for anyone, so only their votes show that they have shut earlier
 		// leaders out, and hold no lost round. An old escrow does not show that the mirrors are alive.
-		return t.Reached(Voted) && t.Reached(Witnessed) && t.mirrored()
+		return t.Reached(Voted) && t.Reached(Witnessed) && t.Mirrored()
 	case AllTried:
 		return t.allTried()
 	}
 	return false
 }
 
-func (t *Tally) mirrored() bool { return len(t.mirrors) == t.plan.Mirrors.Quorum }
+// Mirrored reports whether a quorum of mirrors has cosigned in reply to this round's calls.
+func (t *Tally) Mirrored() bool { return len(t.mirrors) == t.plan.Mirrors.Quorum }
 
 // Wants says what to ask a witness for, unless it is a stock one. The cosignature does
 // not wait for the witness's own vote, which may be late or refused.
@@ -145,11 +146,11 @@ func (t *Tally) Cosign(line checkpoint.Signature, stock bool) {
 
 // Mirror takes a mirror's cosignature.
 func (t *Tally) Mirror(line checkpoint.Signature) {
-	if t.cosigned[line.Name] || t.mirrored() {
+	if t.cosigned[line.Name] || t.Mirrored() {
 		return
 	}
 	t.cosigned[line.Name] = true
-	if t.mirrors = append(t.mirrors, line); t.mirrored() {
+	if t.mirrors = append(t.mirrors, line); t.Mirrored() {
 		t.Escrow(t.signed.With(t.mirrors...))
 	}
 }
@@ -198,6 +199,14 @@ func (t *Tally) SavedNote() *checkpoint.Signed {
 		return nil
 	}
 	return t.signed.With(slices.Concat(t.witnesses, t.mirrors)...)
+}
+
+// CosignedNote is SavedNote for a round that has a successor, whose votes and mirrors stand in for its own.
+func (t *Tally) CosignedNote() *checkpoint.Signed {
+	if !t.Reached(Witnessed) || t.escrow == nil {
+		return nil
+	}
+	return t.signed.With(slices.Concat(t.witnesses, t.escrow.Signatures[1:])...)
 }
 
 // Shortfall says how far the round is from being saved. It names the first step that lacks
