@@ -80,11 +80,13 @@ func TestOneKeyGetsNoWayRoundADemandForTwo(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTheLogKeyAndOneEditKeyGetRoundADemandForTwo(t *testing.T) {
+func TestTheLogKeyAndOneEditKeyDoNotGetRoundADemandForTwo(t *testing.T) {
 	l := newLeader(t)
 	l.want("", l.draft(&entry.SetFields{Holder: l.a, Fields: entry.Fields{}.With(routes.FieldThreshold, "2")}, alice, anna))
 	alone := l.draft(l.route(entry.CodeCreateRecord, "10.0.8/24", "as1=max-length 24"), alice)
-	if l.want(rules.RefusedRoutingKeys, alone); rules.Irregular(l.txn, alone) == rules.Regular {
-		t.Skip("known issue: if a leader logs it all the same, no audit lists it")
+	l.want(rules.RefusedRoutingKeys, alone)
+	if kind := rules.Irregular(l.txn, alone); kind != rules.TooFewKeys {
+		t.Errorf("if a leader logs it all the same, it is %s", kind)
 	}
+	l.logUnchecked(alone)
 }

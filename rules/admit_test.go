@@ -69,8 +69,16 @@ func (l *leader) draft(op entry.Op, signers ...sig.PublicKey) *rules.Act {
 	return &rules.Act{ID: c.ID(), Stamp: c.Stamp, Op: op, Signers: signers}
 }
 
+// wouldList reports whether an audit would list a, if it were logged next.
+func (l *leader) wouldList(a *rules.Act) bool {
+	op, isRecord := a.Op.(*entry.RecordOp)
+	isFalse := isRecord && !rules.IsOrder(l.txn, a) && rules.IsFalseClaim(l.txn, a.Index, op, rules.Stated(l.txn, a), nil, false)
+	return isFalse || rules.Irregular(l.txn, a) != rules.Regular
+}
+
 // want requires a refusal with this code that changes nothing or, with no
-// code, a clean application after which the change is refused.
+// code, a clean application after which the change is refused. An audit must list
+// what is refused for want of keys, and nothing that is admitted.
 func (l *leader) want(code string, a *rules.Act) entry.ID {
 	l.t.Helper()
 	a.Index = l.size
@@ -78,6 +86,10 @@ func (l *leader) want(code string, a *rules.Act) entry.ID {
 	refusal := new(rules.Refusal)
 	if errors.As(rules.Admit(l.txn, a, now), &refusal); refusal.Code != code || l.txn.Root() != before {
 		l.t.Fatalf("%s: got %q (%s), want %q and no change", a.Op, refusal.Code, refusal.Reason, code)
+	}
+	lacksKeys := code == rules.RefusedApproval || code == rules.RefusedRoutingKeys || code == rules.RefusedPolicy
+	if (lacksKeys || code == "") && l.wouldList(a) != lacksKeys {
+		l.t.Fatalf("%s: admission says %q, and an audit disagrees", a.Op, code)
 	}
 	if code != "" {
 		return a.ID

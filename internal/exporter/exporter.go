@@ -123,9 +123,31 @@ func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row
 	return slices.Concat(found...)
 }
 
+// belowFacts cuts the records that have no facts down to the numbers for which no other has any. It takes
+// no registrar to create one, and no replay sees that it overlaps another, so it must not hide that one's facts.
+func belowFacts(own []row) []row {
+	var blank []row
+	var stated []number.Range
+	own = slices.DeleteFunc(own, func(r row) bool {
+		if r.fields.HasFacts() {
+			stated = append(stated, r.Range)
+			return false
+		}
+		blank = append(blank, r)
+		return true
+	})
+	stated = number.Union(stated...)
+	for _, r := range blank {
+		for _, r.Range = range r.Without(spans.Overlapping(stated, r.Range)) {
+			own = append(own, r)
+		}
+	}
+	return own
+}
+
 // rows returns a family's rows, which are disjoint and in order.
 func rows(s *state.State, f number.Family, holdings []rules.Holding) []row {
-	own := ownRecords(s, f, holdings)
+	own := belowFacts(ownRecords(s, f, holdings))
 	byRange := func(a, b row) int { return a.Compare(b.Range) }
 	slices.SortStableFunc(own, byRange)
 

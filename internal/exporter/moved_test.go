@@ -58,6 +58,17 @@ func TestAHolderAloneChangesNoRow(t *testing.T) {
 	}
 }
 
+func TestARecordWithoutFactsHidesNoneOfThoseBelowIt(t *testing.T) {
+	r := newRegistry(t, samples...)
+	r.do(&entry.Transfer{From: r.bob, To: r.alice, Range: parse("192.0.2.0/24")}, "alice", "bob")
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindHolding, "192.0.2.128/25", map[string]string{"country": "UG"}), "alice")
+	before := dataRows(r.export("delegated", everything))
+	r.do(write(entry.CodeCreateRecord, r.alice, entry.KindHolding, "192.0.2.0/24", map[string]string{"netname": "OVER"}), "alice")
+	if after := dataRows(r.export("delegated", everything)); !slices.Equal(after, before) {
+		t.Errorf("the rows were\n%s\nand are\n%s", strings.Join(before, "\n"), strings.Join(after, "\n"))
+	}
+}
+
 func TestRowsThatShareARecordGoOutAsTheyCame(t *testing.T) {
 	const rows = "2|example|1|3|20100101|20260101|+0000\nexample|KE|ipv4|10.0.0.0|128|20200101|allocated|F36B9F4B\n" +
 		"example|KE|ipv4|10.0.0.128|64|20200101|allocated|F36B9F4B\nexample|KE|ipv4|10.1.0.0|256|20200101|allocated|310248\n"

@@ -19,7 +19,14 @@ func (s *script) remarksOf(r *Result) map[string]string {
 		labels[index] = label
 	}
 	all := map[string]string{}
+	isFalseClaim := r.FalseClaims(0)
 	for remark := range r.Remarks(0) {
+		if isFalseClaim(remark) {
+			remark.Irregular = rules.FalseClaim
+		}
+		if remark.Reasons == (Reasons{Stated: remark.Stated}) {
+			continue
+		}
 		label, ok := labels[remark.Index]
 		if !ok {
 			label = fmt.Sprint("entry ", remark.Index)

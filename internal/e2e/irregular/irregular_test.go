@@ -160,7 +160,11 @@ func TestVoidLeavesAChangeThatLooksIrregularOnlyOnceAForgeryIsGone(t *testing.T)
 
 func TestTheMonitorRaisesAnAlarmAtAnIrregularChange(t *testing.T) {
 	for kind, forge := range map[string]func(*scene){
-		"unapproved": func(s *scene) { s.forge(s.sale("10.200.0.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey) },
+		"unapproved":      func(s *scene) { s.forge(s.sale("10.200.0.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey) },
+		"unapproved-fact": func(s *scene) { s.forge(s.rename("A Central Bank"), s.acmeKey) },
+		"false-claim": func(s *scene) {
+			s.forge(s.create(entry.KindAssignment, "10.200.0.0/22", "status", "LEGACY"), s.acmeKey)
+		},
 		"lapsed": func(s *scene) {
 			// It was still good at the last checkpoint, and lapses while the log is idle.
 			sale := s.sale("10.200.0.0/24", time.Now())

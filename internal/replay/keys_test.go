@@ -1,0 +1,126 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/rules"
+)
+
+// tooFewKeys has, after a "?", the kind of each change that is irregular under the newest rules.
+const tooFewKeys = `
+	registrar add 10/8
+	registrar add AS1-AS9
+	a+registrar enrol alpha a
+	b+registrar enrol beta b
+	registrar+a transfer pool alpha 10.0/13
+	registrar+a transfer pool alpha AS1-AS9
+
+	a set alpha name=Bank                                 ? unapproved-fact
+	b set beta country=US                                 ? unapproved-fact
+	a+registrar set alpha country=KE
+	a set alpha country=KE
+	a create alpha own:10.4/16 status=LEGACY              ? unapproved-fact
+	a+registrar create alpha own:10.5/16 country=KE
+	a edit alpha own:10.5/16 descr=ours country=KE
+	a edit alpha own:10.5/16 country=US                   ? unapproved-fact
+	a delete alpha own:10.5/16                            ? unapproved-fact
+	t1+t2 create alpha own:10.6/16 status=LEGACY
+	a create alpha own:10.6/16 descr=blank                ? unapproved-fact
+
+	a+registrar create alpha own:10.1/16 status=LEGACY
+	a+registrar create alpha own:10.2/16 status=LEGACY
+	a create alpha 10.1.0/17 status=LEGACY
+	a edit alpha 10.1.0/17 country=UG
+	a create alpha 10.1.128/24 status=legacy
+	a create alpha 10.2.0/24 status=LEGACY
+	a create alpha AS2 country=KE
+	a create alpha AS3 created=1985-01-01                 ? false-claim
+	a create alpha 10.3/16 status=LEGACY                  ? false-claim
+	a+registrar create alpha 10.7.0/24 status=LEGACY
+	t1+t2 create alpha 10.7.1/24 status=LEGACY
+	a edit alpha 10.7.1/24 country=US                     ? false-claim
+	# None of these makes an honest claim look false, or hides a false one.
+	a+b+registrar transfer alpha beta 10.1.128/17 keep
+	a+b+registrar transfer alpha beta 10.3.255/24 keep
+	a+registrar edit alpha own:10.2/16 status=ALLOCATED
+	a+registrar set alpha country=UG
+
+	a contact alpha early manage
+	a set alpha routing-threshold=3                       ? too-few-keys
+	t1+t2 set alpha routing-threshold=
+	a create alpha own:10.0.0/24 as1=x
+	a+early set alpha routing-threshold=2
+	a+early contact alpha late transfer
+	a+early create alpha own:10.0.1/24 as1=x
+	a+late edit alpha own:10.0.1/24 as2=x
+	a edit alpha own:10.0.1/24 descr=ours
+	a+b edit alpha own:10.0.1/24 as3=x                    ? too-few-keys
+	a delete alpha own:10.0.0/24                          ? too-few-keys
+	a remove alpha late
+	a+late edit alpha own:10.0.1/24 as1=                  ? too-few-keys
+	a contact alpha thief edit                            ? too-few-keys
+	a grant alpha early edit                              ? too-few-keys
+	a+b+registrar transfer alpha beta 10.0.1/24           ? too-few-keys
+	a+early+b+registrar transfer alpha beta 10.0.2/24
+	b+a+registrar transfer beta alpha 10.0.2/24
+	a+b+registrar transfer alpha beta 10.0.2/24           ? too-few-keys
+
+	registrar contact pool second transfer
+	b+second set beta name=Beta
+	b+second create beta own:10.3.255/24 country=KE
+	registrar threshold pool transfer 2
+	registrar+second+b transfer pool beta 10.9/16
+	b+a+registrar transfer beta alpha 10.9/16             ? breaks-policy
+	b+registrar set beta handle=OTHER-REGISTRY-X          ? breaks-policy
+	registrar remove pool second
+	b+second edit beta own:10.3.255/24 country=US         ? unapproved-fact
+	a create alpha own:10.0.3/24 as1=x                    ? too-few-keys
+	a set alpha routing-threshold=                        ? too-few-keys
+`
+
+func TestAChangeWithTooFewKeysIsIrregularOnlyUnderTheNewestRules(t *testing.T) {
+	for _, how := range []string{"kept", "voided", "version 4"} {
+		for _, spaced := range []bool{false, true} {
+			t.Run(fmt.Sprint(how, " ", spaced), func(t *testing.T) {
+				var text strings.Builder
+				if how == "version 4" {
+					text.WriteString("upkeep 4\n")
+				}
+				want := map[string]string{}
+				for n, line := range strings.Split(tooFewKeys, "\n") {
+					line, kind, _ := strings.Cut(line, "? ")
+					if label := fmt.Sprint("line", n); kind != "" && how != "version 4" {
+						line, want[label] = label+": "+line, kind
+						if how == "voided" && kind != "false-claim" {
+							line, want[label] = line+" => voided voided", kind+" voided"
+						}
+					}
+					text.WriteString(line + "\n")
+				}
+				s := parseSpaced(t, text.String(), spaced)
+				var ruling rules.Ruling
+				if how == "voided" {
+					ruling.VoidIrregular = &rules.Stretch{End: s.size()}
+				}
+				s.checkEveryWay(ruling, want)
+			})
+		}
+	}
+}
+
+func TestAKeyThatIsRuledStolenLaterStillCountsAsASecond(t *testing.T) {
+	for _, spaced := range []bool{false, true} {
+		s := parseSpaced(t, `
+			registrar add 10/8
+			a+registrar enrol alpha a other
+			b+registrar enrol beta b
+			registrar+a transfer pool alpha 10.0/16
+			a+other set alpha routing-threshold=2
+			route: a+other create alpha own:10.0.0/24 as1=x
+			sale: other+a+b+registrar transfer alpha beta 10.0.1/24
+			stolen other route`, spaced)
+		s.checkEveryWay(s.ruling, map[string]string{"sale": "regular stolen"})
+	}
+}
