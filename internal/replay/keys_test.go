@@ -40,7 +40,7 @@ const tooFewKeys = `
 	a create alpha 10.3/16 status=LEGACY                  ? false-claim
 	a+registrar create alpha 10.7.0/24 status=LEGACY
 	t1+t2 create alpha 10.7.1/24 status=LEGACY
-	a edit alpha 10.7.1/24 country=US                     ? false-claim
+	a edit alpha 10.7.1/24 created=1985-01-01             ? false-claim
 	# None of these makes an honest claim look false, or hides a false one.
 	a+b+registrar transfer alpha beta 10.1.128/17 keep
 	a+b+registrar transfer alpha beta 10.3.255/24 keep
@@ -50,16 +50,16 @@ const tooFewKeys = `
 	a contact alpha early manage
 	a set alpha routing-threshold=3                       ? too-few-keys
 	t1+t2 set alpha routing-threshold=
-	a create alpha own:10.0.0/24 as1=x
+	a create alpha own:10.0.0/24 route-as1=x
 	a+early set alpha routing-threshold=2
 	a+early contact alpha late transfer
-	a+early create alpha own:10.0.1/24 as1=x
-	a+late edit alpha own:10.0.1/24 as2=x
+	a+early create alpha own:10.0.1/24 route-as1=x
+	a+late edit alpha own:10.0.1/24 route-as2=x
 	a edit alpha own:10.0.1/24 descr=ours
-	a+b edit alpha own:10.0.1/24 as3=x                    ? too-few-keys
+	a+b edit alpha own:10.0.1/24 route-as3=x              ? too-few-keys
 	a delete alpha own:10.0.0/24                          ? too-few-keys
 	a remove alpha late
-	a+late edit alpha own:10.0.1/24 as1=                  ? too-few-keys
+	a+late edit alpha own:10.0.1/24 route-as1=            ? too-few-keys
 	a contact alpha thief edit                            ? too-few-keys
 	a grant alpha early edit                              ? too-few-keys
 	a+b+registrar transfer alpha beta 10.0.1/24           ? too-few-keys
@@ -76,7 +76,7 @@ const tooFewKeys = `
 	b+registrar set beta handle=OTHER-REGISTRY-X          ? breaks-policy
 	registrar remove pool second
 	b+second edit beta own:10.3.255/24 country=US         ? unapproved-fact
-	a create alpha own:10.0.3/24 as1=x                    ? too-few-keys
+	a create alpha own:10.0.3/24 route-as1=x              ? too-few-keys
 	a set alpha routing-threshold=                        ? too-few-keys
 `
 
@@ -118,7 +118,7 @@ func TestAKeyThatIsRuledStolenLaterStillCountsAsASecond(t *testing.T) {
 			b+registrar enrol beta b
 			registrar+a transfer pool alpha 10.0/16
 			a+other set alpha routing-threshold=2
-			route: a+other create alpha own:10.0.0/24 as1=x
+			route: a+other create alpha own:10.0.0/24 route-as1=x
 			sale: other+a+b+registrar transfer alpha beta 10.0.1/24
 			stolen other route`, spaced)
 		s.checkEveryWay(s.ruling, map[string]string{"sale": "regular stolen"})

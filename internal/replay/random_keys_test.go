@@ -12,7 +12,7 @@ import (
 
 // guardedChange writes a fact, a route or a demand for keys, with or without the keys that it needs.
 func (h *history) guardedChange() {
-	field := pick(h.dice, [2]string{"status", "LEGACY"}, [2]string{"status", "ASSIGNED PA"}, [2]string{"country", "KE"}, [2]string{"country", ""}, [2]string{"as1", "x"})
+	field := pick(h.dice, [2]string{"status", "LEGACY"}, [2]string{"status", "ASSIGNED PA"}, [2]string{"country", "KE"}, [2]string{"country", ""}, [2]string{"route-as1", "x"})
 	var op entry.Op = h.recordOp(pick(h.dice, entry.CodeCreateRecord, entry.CodeEditRecord), entry.Fields{}.With(field[0], field[1]))
 	holder := op.Parties()[0]
 	if h.oneIn(5) && holder != entry.Pool {

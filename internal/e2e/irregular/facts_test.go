@@ -22,9 +22,9 @@ func TestWhatTheLogKeyAndOneEditKeyForgeIsListedAndVoided(t *testing.T) {
 	second := sig.GenerateKey()
 	s.forge(&entry.AddContact{Holder: s.acme, Contact: entry.Contact{Key: second.Public(), Roles: entry.RoleManage}}, s.acmeKey)
 	s.forge(&entry.SetFields{Holder: s.acme, Fields: entry.Fields{}.With(routes.FieldThreshold, "2")}, s.acmeKey, second)
-	s.forge(s.create(entry.KindHolding, "10.200.0.0/24", "as1", "max-length 24"), s.acmeKey, second)
+	s.forge(s.create(entry.KindHolding, "10.200.0.0/24", "route-as1", "max-length 24"), s.acmeKey, second)
 
-	route := s.forge(s.create(entry.KindHolding, "10.200.1.0/24", "as2", "max-length 24"), s.acmeKey)
+	route := s.forge(s.create(entry.KindHolding, "10.200.1.0/24", "route-as2", "max-length 24"), s.acmeKey)
 	name := s.forge(s.rename("A Central Bank"), s.acmeKey)
 	country := s.forge(s.create(entry.KindHolding, "10.200.2.0/24", "country", "US"), s.acmeKey)
 	claim := s.forge(s.create(entry.KindAssignment, "10.200.3.0/24", "status", "LEGACY"), s.acmeKey)

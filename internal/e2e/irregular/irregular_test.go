@@ -160,12 +160,12 @@ func TestVoidLeavesAChangeThatLooksIrregularOnlyOnceAForgeryIsGone(t *testing.T)
 
 func TestTheMonitorRaisesAnAlarmAtAnIrregularChange(t *testing.T) {
 	for kind, forge := range map[string]func(*scene){
-		"unapproved":      func(s *scene) { s.forge(s.sale("10.200.0.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey) },
-		"unapproved-fact": func(s *scene) { s.forge(s.rename("A Central Bank"), s.acmeKey) },
-		"false-claim": func(s *scene) {
+		"unapproved: transfer": func(s *scene) { s.forge(s.sale("10.200.0.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey) },
+		"unapproved-fact: set": func(s *scene) { s.forge(s.rename("A Central Bank"), s.acmeKey) },
+		"false-claim: create": func(s *scene) {
 			s.forge(s.create(entry.KindAssignment, "10.200.0.0/22", "status", "LEGACY"), s.acmeKey)
 		},
-		"lapsed": func(s *scene) {
+		"lapsed: transfer": func(s *scene) {
 			// It was still good at the last checkpoint, and lapses while the log is idle.
 			sale := s.sale("10.200.0.0/24", time.Now())
 			time.Sleep(time.Until(time.Unix(int64(sale.Expires)+1, 0)))
@@ -186,7 +186,7 @@ func TestTheMonitorRaisesAnAlarmAtAnIrregularChange(t *testing.T) {
 			forge(s)
 			said = site.Must(io.ReadAll(output))
 			_ = monitor.Wait() // the status says it all
-			if monitor.ProcessState.ExitCode() != findings.FoundStatus || !strings.Contains(string(said), ", "+kind+": transfer") {
+			if monitor.ProcessState.ExitCode() != findings.FoundStatus || !strings.Contains(string(said), ", "+kind) {
 				t.Fatalf("status %d: %s", monitor.ProcessState.ExitCode(), said)
 			}
 			s.Refused(findings.UndecidedIrregular, []string{"Nothing has been fenced"})

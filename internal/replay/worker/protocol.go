@@ -39,7 +39,7 @@ import (
 
 // The version in the paths covers the formats of entries and of package wire too.
 const (
-	prefix    = "/worker/v5/"
+	prefix    = "/worker/v6/"
 	helloPath = prefix + "hello" // answered with a greeting
 	pingPath  = prefix + "ping"
 	// A replay's calls are under its ID, and a disk's under its number.

@@ -7,11 +7,12 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/rules"
 )
 
 // Fields' values are over half of a batch, and all but a few in a hundred are overwritten.
-// The rules read only a value's length. So values stay on the machine that scanned them,
+// Unless it is a fact's, the rules read only a value's length. So values stay on the machine that scanned them,
 // and a shard works with placeholders of the same length, which say where they are. Only
 // those in its skips and its final records are ever fetched. See journal/shuffle.md.
 
@@ -65,14 +66,24 @@ func AppendRecordBlanks(blanks []Blank, name entry.Name, record rules.Record) []
 }
 
 // An outline stands for some fields. It has, for each, a slot for its name, the name if
-// spelledOut is added to that, and the value's length. A short value follows.
+// spelledOut is added to that, and the value's length. A short value follows, and so does a fact's.
 const (
 	nameSlots  = 128
 	spelledOut = nameSlots
 )
 
 // names has the name that each slot last stood for, with its length.
-type names [nameSlots][]byte
+type names [nameSlots]slotName
+
+type slotName struct {
+	name   []byte
+	isFact bool
+}
+
+func newSlotName(name []byte) slotName { return slotName{name, fields.FactNamed(name[1:]) != 0} }
+
+// carries reports whether an outline has the value itself.
+func (n *slotName) carries(length uint64) bool { return length < placeholderSize || n.isFact }
 
 func slotOf(name []byte) byte {
 	mixed := uint32(name[0]) | uint32(name[1])<<8 | uint32(name[len(name)/2])<<16 | uint32(name[len(name)-1])<<24
@@ -85,14 +96,15 @@ func (p *Packer) outline(fields []byte) []byte {
 	for len(fields) > 0 {
 		name := fields[:1+int(fields[0])]
 		start, end := codec.BytesAt(fields, len(name))
-		if slot := slotOf(name); string(p.names[slot]) == string(name) {
+		slot := slotOf(name)
+		if string(p.names[slot].name) == string(name) {
 			out = append(out, slot)
 		} else {
-			p.names[slot] = name
+			p.names[slot] = newSlotName(name)
 			out = append(append(out, slot+spelledOut), name...)
 		}
 		out = binary.AppendUvarint(out, uint64(end-start))
-		if end-start < placeholderSize {
+		if p.names[slot].carries(uint64(end - start)) {
 			out = append(out, fields[start:end]...)
 		} else {
 			values = append(values, fields[start:end]...)
@@ -116,17 +128,18 @@ func (s *Batches) expand(outline []byte) ([]byte, error) {
 			if end > len(outline) {
 				return nil, errOutline
 			}
-			s.names[slot-spelledOut], at = outline[at:end], end
+			s.names[slot-spelledOut], at = newSlotName(outline[at:end]), end
 		}
 		length, end := codec.UintAt(outline, at)
-		if length < placeholderSize {
+		name := &s.names[slot%nameSlots]
+		if name.carries(length) {
 			end += int(length)
 		}
 		if end > len(outline) || length > entry.MaxFieldValue {
 			return nil, errOutline
 		}
-		fields, at = append(append(fields, s.names[slot%nameSlots]...), outline[at:end]...), end
-		if length >= placeholderSize {
+		fields, at = append(append(fields, name.name...), outline[at:end]...), end
+		if !name.carries(length) {
 			start := len(fields)
 			fields = slices.Grow(fields, int(length))[:start+int(length)]
 			le.PutUint64(fields[start:], uint64(s.next)<<8|placeholderMark)
