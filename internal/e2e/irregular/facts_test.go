@@ -16,6 +16,10 @@ func (s *scene) create(kind entry.Kind, numbers, field, value string) *entry.Rec
 	return &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.acme, Name: entry.Name{Kind: kind, Range: r}, Addresses: r, Fields: entry.Fields{}.With(field, value)}
 }
 
+func (s *scene) rename(name string) *entry.SetFields {
+	return &entry.SetFields{Holder: s.acme, Fields: entry.Fields{}.With("name", name)}
+}
+
 func TestWhatTheLogKeyAndOneEditKeyForgeIsListedAndVoided(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()

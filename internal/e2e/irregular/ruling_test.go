@@ -49,15 +49,15 @@ func (s *scene) plant(op entry.Op, named []sig.PublicKey, signers ...*sig.Privat
 	return index
 }
 
-func (s *scene) rename(name string) *entry.SetFields {
-	return &entry.SetFields{Holder: s.acme, Fields: entry.Fields{}.With("name", name)}
+func (s *scene) describe(text string) *entry.SetFields {
+	return &entry.SetFields{Holder: s.acme, Fields: entry.Fields{}.With("descr", text)}
 }
 
 func TestAFalseSignatureBeforeTheTrueOneHidesNoTheft(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
 	key := s.acmeKey.Public()
-	stolen := s.plant(s.rename("Stolen"), []sig.PublicKey{key}, s.acmeKey)
+	stolen := s.plant(s.describe("Stolen"), []sig.PublicKey{key}, s.acmeKey)
 	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
 	ruling := s.rule(filepath.Join(t.TempDir(), "ruling.json"), "stolen", "key:"+key.String(), "--from", fmt.Sprint(stolen))
 	if from := *ruling.Stolen[0].From; from != stolen {
@@ -69,14 +69,14 @@ func TestARulingExceptsNoChangeThatOnlyNamesTheKey(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
 	key := s.buyerKey.Public()
-	named := s.plant(s.rename("Named"), []sig.PublicKey{key}, s.acmeKey)
+	named := s.plant(s.describe("Named"), []sig.PublicKey{key}, s.acmeKey)
 	s.says(1, "signed no change there", s.auditArgs("--ruling", s.Ruling(theft(key, fmt.Sprintf(`"from": 0, "except": [%d]`, named))))...)
 }
 
 func TestNoExceptionIsUndoneByAnotherItemOnTheSameKey(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
-	genuine := s.forge(s.rename("Genuine"), s.acmeKey)
+	genuine := s.forge(s.describe("Genuine"), s.acmeKey)
 	againFrom := func(index uint64) []string {
 		const items = `{"stolen": [{"key": %[1]q, "from": %[2]d, "except": [%[2]d]}, {"key": %[1]q, "from": %[3]d}]}`
 		return s.auditArgs("--ruling", s.Ruling(fmt.Sprintf(items, s.acmeKey.Public(), genuine, index)))
@@ -220,7 +220,7 @@ func TestDigitsNameAKeyThatIsNoLongerAContact(t *testing.T) {
 	addContact(removed)
 	s.forge(&entry.RemoveContact{Holder: s.acme, Key: removed.Public()}, s.acmeKey)
 	stolenFrom := addContact(added)
-	s.forge(s.rename("By the thief's own key"), added)
+	s.forge(s.describe("By the thief's own key"), added)
 	s.Recover(0, "--ruling", s.Ruling(theft(s.acmeKey.Public(), fmt.Sprintf(`"from": %d`, stolenFrom))))
 	s.Serve()
 	s.says(0, "Replayed:", s.auditArgs()...)
@@ -236,7 +236,7 @@ func TestARulingIsTriedOnTheEvidenceOfTheAudit(t *testing.T) {
 	s.Check(os.WriteFile(receiptFile, s.Allocate(s.Client(), s.buyer, s.buyerKey, "10.201.0.0/24").Marshal(), 0o644))
 	s.StopReplicas()
 	unapproved := s.forge(s.sale("10.200.1.0/24", time.Now().AddDate(1, 0, 0)), s.acmeKey, s.buyerKey)
-	renamed := s.forge(s.rename("Stolen"), s.acmeKey)
+	renamed := s.forge(s.describe("Stolen"), s.acmeKey)
 	skipped := s.Founding.Current().Config.Mirrors.Members[0]
 	s.Text(s.auditArgs("--skip-mirror", skipped.Name, "--receipt", receiptFile, "--irregular", "void")...)
 	s.Check(os.Remove(receiptFile))
@@ -252,7 +252,7 @@ func TestARulingIsTriedOnTheEvidenceOfTheAudit(t *testing.T) {
 func TestARulingIsDraftedInTheDirectoryOfAnEarlierRecovery(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
-	renamed := s.forge(s.rename("Stolen"), s.acmeKey)
+	renamed := s.forge(s.describe("Stolen"), s.acmeKey)
 	s.Recover(0)
 	s.says(0, "Replayed:", s.auditArgs()...)
 	s.rule(filepath.Join(t.TempDir(), "ruling.json"), "void", fmt.Sprint(renamed))
@@ -269,7 +269,7 @@ func TestOnlyAChangedRulingIsTriedWithoutReadingTheOlderEntries(t *testing.T) {
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
 		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(s.findings().HeadStateRoot)}, 1<<18)...))
 	})
-	ruling := s.Ruling(theft(s.buyerKey.Public(), fmt.Sprintf(`"from": %d`, s.forge(s.rename("Later"), s.acmeKey))))
+	ruling := s.Ruling(theft(s.buyerKey.Public(), fmt.Sprintf(`"from": %d`, s.forge(s.describe("Later"), s.acmeKey))))
 	s.says(0, "Replayed:", s.auditArgs("--scan")...)
 	const rehash = "checking that the sources still hold"
 	if text := s.says(command.UnfinishedStatus, "Trial:", s.auditArgs("--ruling", ruling)...); strings.Contains(text, rehash) {
