@@ -5,9 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
-	"strings"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
 
@@ -15,8 +14,8 @@ func allowed() uint64 {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system)                              // fails only on a bad pointer
 	least := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // narrower on some systems
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")    // absent or "max" outside a container
-	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+	// That of a container or a systemd unit. Outside those there is none to be read.
+	if limit, err := memlimit.FromCgroup(); err == nil {
 		least = min(least, limit)
 	}
 	// The runtime reserves over a gigabyte of addresses that it never uses.
