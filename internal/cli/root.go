@@ -15,15 +15,15 @@ import (
 	"meridian.example/cadastre/internal/cli/reader"
 	"meridian.example/cadastre/internal/cli/setup"
 	"meridian.example/cadastre/internal/cli/trustee"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/trie"
 )
 
 // Main runs the command line and returns the exit status.
 func Main() int {
 	memory.Confine()
-	trie.OnStorageFailure(endForUnreadableState)
+	trie.OnStorageFailure(spill.Lost)
 	for _, cmd := range slices.Concat(
 		setup.Commands(), node.Commands(), operator.Commands(), member.Commands(),
 		reader.Commands(), incident.Commands(), trustee.Commands(),
@@ -31,8 +31,4 @@ func Main() int {
 		output.Program.Register(func() *cobra.Command { return cmd })
 	}
 	return output.Program.Main()
-}
-
-func endForUnreadableState(err error) {
-	durable.Exit("the disk did not give back the state that was put on it; check the disk, then run the command again", "error", err)
 }

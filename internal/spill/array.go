@@ -2,7 +2,6 @@ package spill
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"unsafe"
@@ -100,7 +99,7 @@ func (a *Array[T]) read(p *page[T], number uint64) {
 	}
 	// A page past the end of the file was never written, and stays zero.
 	if _, err := a.file.ReadAt(p.bytes(), int64(number)*pageBytes); err != nil && !errors.Is(err, io.EOF) {
-		panic(fmt.Errorf("the disk does not return what was just written to it: %w", err)) // as in List.block
+		Lost(err)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"os"
 	"slices"
 	"sort"
+
+	"meridian.example/cadastre/internal/durable"
 )
 
 const (
@@ -140,10 +142,15 @@ func (t *List) block(n int, buffer *[]byte) []byte {
 	}
 	b := (*buffer)[:to-from]
 	if _, err := t.file.ReadAt(b, from); err != nil {
-		// The file stands in for memory, and no answer is right without it.
-		panic(fmt.Errorf("the disk does not return what was just written to it: %w", err))
+		Lost(err)
 	}
 	return b
+}
+
+// Lost ends the process for a disk that did not give back what was put on it. Such a file stands
+// in for memory: no answer is right without it, and it is read on any goroutine by code that cannot fail.
+func Lost(err error) {
+	durable.Exit("the disk did not give back what was put on it; check the disk, then run the command again", "error", err)
 }
 
 // A Cursor is a place in a list, for one goroutine.
