@@ -51,13 +51,12 @@ func TestOneRequestsCancellationFailsNoOther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			client, handOver := piped(t, "HTTP/1.1 204 No Content\r\n\r\n"), make(chan struct{})
 			ctx, cancel := context.WithCancelCause(t.Context())
-			first := begin(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{PutIdleConn: func(error) { <-handOver }}), client)
+			begin(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{PutIdleConn: func(error) { <-handOver }}), client)
 			reused := false
 			second := begin(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { reused = got.Reused }}), client)
 			cancel(cause)
 			synctest.Wait()
 			close(handOver)
-			<-first
 			if err := <-second; err != nil || !reused {
 				t.Errorf("the second request had the connection of the first: %t; it gave %v", reused, err)
 			}
