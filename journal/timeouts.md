@@ -58,7 +58,7 @@ An audit's 15 s for a tile was the one most likely to be met, and [now grows](bu
 | `pendingLife` | 5 s | Another branch may be offered. The upload still counts. |
 | `sealingWait` | 2 s | The feed goes on. |
 | `witness.TakeTurn` | 4 s | 429, and the caller tries again. |
-| A witness's or mirror's server | 5 s for a handshake or header, 60 s for a request, 70 s for a reply, 60 s idle | **Never**, as promised against floods. Uploads of entries and streams resume. A document goes whole, so a mirror needs about 1.1 Mbit/s from the leader. |
+| A witness's or mirror's server | 5 s for a handshake or header, 60 s for a request, 70 s for a reply, 60 s idle | **Never**, as promised against floods. Uploads of entries, streams and reads of chunks resume. A document goes whole, so a mirror needs about 1.1 Mbit/s from the leader. |
 
 ## Between replicas
 

@@ -29,10 +29,9 @@ func (l *Log) Meter(ctx context.Context, step string, first uint64) *progress.Me
 func (l *Log) meter(ctx context.Context, step string, work progress.Work, chunks []uint64) *progress.Meter {
 	out := l.Progress
 	distant := slices.DeleteFunc(slices.Clone(chunks), func(n uint64) bool { return out == nil || !l.isDistant(n) })
+	nodes := stored.NewFetcher(storedSources(l.Tree.Sources()), l.ChunkHash)
 	if len(distant) > fewChunks {
-		before := l.downloaded()
-		work.Bytes = stored.NewFetcher(storedSources(l.Tree.Sources()), l.ChunkHash).Bytes(ctx, distant)
-		work.Downloaded = func() uint64 { return l.downloaded() - before }
+		work.Bytes = nodes.Bytes(ctx, distant)
 	}
 	own, size := keeperAmong(l.Tree.Sources()), humanize.Bytes(work.Bytes)
 	switch {
@@ -45,7 +44,26 @@ func (l *Log) meter(ctx context.Context, step string, work progress.Work, chunks
 		out.Printf("%s: downloading about %s. WARNING: %s has room for only the newest %s, so later commands may download the rest again: free some disk, or raise any %s",
 			step, size, own.Name(), humanize.Bytes(own.Room(l.Tree.Size())), owncopy.LimitVariable)
 	}
+	if scanned := l.scannedBytes(ctx, nodes, chunks); scanned > work.Bytes {
+		work.Bytes = scanned
+		out.Printf("%s: the scan reads each node's copy, which makes about %s in all", step, humanize.Bytes(scanned))
+	}
+	if work.Bytes > 0 {
+		before := l.downloaded()
+		work.Downloaded = func() uint64 { return l.downloaded() - before }
+	}
 	return out.Follow(step, work)
+}
+
+// scannedBytes returns about how much a scan downloads for these chunks, or 0 if that is not worth telling.
+func (l *Log) scannedBytes(ctx context.Context, nodes *stored.Fetcher, chunks []uint64) (bytes uint64) {
+	for source, end := range l.ScanTo {
+		scanned := slices.DeleteFunc(slices.Clone(chunks), func(n uint64) bool { return !l.isWhole(n) || l.Tree.ChunkSpan(n).End > end })
+		if l.Progress != nil && len(scanned) > fewChunks && asNode(l.Tree.Sources()[source]) != nil {
+			bytes += nodes.Bytes(ctx, scanned)
+		}
+	}
+	return bytes
 }
 
 // isDistant reports whether the nth chunk is whole, and only a node can have it.

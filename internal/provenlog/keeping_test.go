@@ -290,6 +290,18 @@ func TestALongReadSaysWhatItWillDownload(t *testing.T) {
 	}
 }
 
+func TestAScanSaysThatItDownloadsEveryCopy(t *testing.T) {
+	t.Parallel()
+	var out strings.Builder
+	m := newMirrors(t, 3*stitch.ChunkSize)
+	l := m.open(t, Sources{})
+	l.Progress, l.ScanTo = progress.New(&out), slices.Repeat([]uint64{l.Tree.Size()}, len(m.nodes))
+	must(t, l.ProveRest(t.Context()))
+	if text := out.String(); !strings.Contains(text, " MB in all") {
+		t.Errorf("it said %q", text)
+	}
+}
+
 func TestWhatAMonitorHasFollowedIsNotFetchedAgain(t *testing.T) {
 	t.Parallel()
 	m, own := newMirrors(t, 50_000), Sources{OwnCopy: t.TempDir()}

@@ -338,6 +338,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
 | [roster-takes-a-registrars-negative](roster-takes-a-registrars-negative.md) | A roster still counted one registrar, or one server, as two |
 | [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
+| [scan-refetches-on-a-narrow-link](scan-refetches-on-a-narrow-link.md) | On a narrow link, `audit --scan` dropped large chunks and fetched them again |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [one-sale-renames-the-export](one-sale-renames-the-export.md) | One member's IPv6 sale renamed the whole export |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |

@@ -3,6 +3,7 @@ package stored
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -20,7 +21,7 @@ func TestANarrowLinkCarriesEachChunkOnceAndNoSourceIsBlamed(t *testing.T) {
 	dir := write(t, s.segment, nil)
 	synctest.Test(t, func(t *testing.T) {
 		ctx, narrow := fetch.Share(t.Context()), fetchtest.New(192<<10)
-		narrow.Spares = func(req *http.Request) bool { return !strings.HasSuffix(req.URL.Path, segment.Name(0)) }
+		narrow.Spares = func(req *http.Request) bool { return !isForChunks(req) }
 		var sources []*Source
 		for i := range 3 {
 			sources = append(sources, Node(fmt.Sprintf("http://mirror%d.example", i), fetch.NewRoute(ctx, narrow.Client(Handler(dir)))))
@@ -48,4 +49,40 @@ func TestANarrowLinkCarriesEachChunkOnceAndNoSourceIsBlamed(t *testing.T) {
 			}
 		}
 	})
+}
+
+// cutOff ends each reply of chunks after so many bytes, as a server's limit on time does on a narrow link.
+func cutOff(next http.Handler, bytes int) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		whole := httptest.NewRecorder()
+		next.ServeHTTP(whole, r)
+		if isForChunks(r) {
+			whole.Body.Truncate(min(bytes, whole.Body.Len()))
+		}
+		w.WriteHeader(whole.Code)
+		_, _ = whole.Body.WriteTo(w)
+	})
+}
+
+func isForChunks(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, segment.Name(0)) }
+
+func TestAReplyThatBreaksOffGoesOnFromTheSameByte(t *testing.T) {
+	t.Parallel()
+	s := load(t)
+	dir := write(t, s.segment, nil)
+	for _, oneByOne := range []bool{false, true} {
+		for bytes, wantFound := range map[int]bool{300 << 10: true, 2000: false} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, narrow := fetch.Share(t.Context()), fetchtest.New(1<<20)
+				narrow.Spares = func(r *http.Request) bool { return !isForChunks(r) }
+				f := s.fetcher(Node("http://mirror.example", fetch.NewRoute(ctx, narrow.Client(cutOff(Handler(dir), bytes)))))
+				f.OneByOne = oneByOne
+				held := false
+				found := f.Find(ctx, 0, isTrue, func(found Found) { held = f.Holds(ctx, 0, 0, found.Packed) })
+				if pulled := narrow.Bytes.Load(); found != wantFound || held != wantFound || pulled > 2*int64(len(s.segment))/chunks*11/10 {
+					t.Errorf("one by one: %t; cut at %d bytes: found: %t, held: %t, for %d bytes", oneByOne, bytes, found, held, pulled)
+				}
+			})
+		}
+	}
 }

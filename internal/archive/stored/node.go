@@ -33,40 +33,37 @@ func (d node) open(ctx context.Context, resource string) (io.ReadCloser, error) 
 	return body, err
 }
 
-// get lets read take what it needs of a reply, so that a flood costs nothing.
-func (d node) get(ctx context.Context, resource string, read func(io.Reader) error) error {
-	body, err := d.open(ctx, resource)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	return read(body)
-}
-
-func rangeOf(name string, at segment.Extent) string {
-	return fmt.Sprintf("%s?at=%d&length=%d", name, at.Offset, at.Length)
+// openRange returns the bytes of an extent of a file, from an offset within the extent.
+func (d node) openRange(ctx context.Context, name string, at segment.Extent, from int) (io.ReadCloser, error) {
+	return fetch.Resuming(ctx, from, at.Length, func(ctx context.Context, from int) (io.ReadCloser, error) {
+		return d.open(ctx, fmt.Sprintf("%s?at=%d&length=%d", name, at.Offset+int64(from), at.Length-from))
+	})
 }
 
 // offer returns some bytes of segment n at a node that has a route.
 func (s *Source) offer(n uint64, at segment.Extent) fetch.Offer {
 	return fetch.Offer{Route: s.route, Length: at.Length, Open: func(ctx context.Context, from int) (io.ReadCloser, error) {
-		rest := segment.Extent{Offset: at.Offset + int64(from), Length: at.Length - from}
-		return s.files.(node).open(ctx, rangeOf(segment.Name(n), rest))
+		return s.files.(node).openRange(ctx, segment.Name(n), at, from)
 	}}
 }
 
-func (d node) index(ctx context.Context, n uint64) (x *segment.Index, err error) {
-	err = d.get(ctx, indexName(n), func(body io.Reader) error {
-		x, err = segment.ReadIndex(body)
-		return err
-	})
-	return x, err
+// index, like read, takes only what it needs of the reply, so that a flood costs nothing.
+func (d node) index(ctx context.Context, n uint64) (*segment.Index, error) {
+	body, err := d.open(ctx, indexName(n))
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return segment.ReadIndex(body)
 }
 
 func (d node) read(ctx context.Context, name string, at segment.Extent, buf []byte) ([]byte, error) {
+	body, err := d.openRange(ctx, name, at, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
 	buf = buf[:at.Length:at.Length]
-	return buf, d.get(ctx, rangeOf(name, at), func(body io.Reader) error {
-		_, err := io.ReadFull(body, buf)
-		return err
-	})
+	_, err = io.ReadFull(body, buf)
+	return buf, err
 }
