@@ -108,3 +108,14 @@ func TestAnOrderPutsAHolderBackIntoCustody(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnrolmentThatHidesItsCustodyIsIrregular(t *testing.T) {
+	l := newLeader(t)
+	l.withWard()
+	hidden := l.draft(enrol("HIDDEN", custodian), custodian, registrar)
+	l.want(rules.RefusedCustody, hidden)
+	if kind := rules.Irregular(l.txn, hidden); kind != rules.BreaksCustody {
+		t.Errorf("if a leader logs it all the same, it is %s", kind)
+	}
+	l.logUnchecked(hidden)
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/rules"
 )
 
@@ -122,5 +123,18 @@ func TestAKeyThatIsRuledStolenLaterStillCountsAsASecond(t *testing.T) {
 			sale: other+a+b+registrar transfer alpha beta 10.0.1/24
 			stolen other route`, spaced)
 		s.checkEveryWay(s.ruling, map[string]string{"sale": "regular stolen"})
+	}
+}
+
+func TestAHandleThatIsAnImportedOrganisationsKeyIsTaken(t *testing.T) {
+	var manifest entry.Manifest
+	if err := manifest.Add(entry.Imported{What: entry.ImportHolder, Holder: entry.ImportedOrganisation("ORG-A"), Fields: entry.Fields{}.With(entry.FieldHandle, "F36B")}); err != nil {
+		t.Fatal(err)
+	}
+	first, chunks := manifest.Finish()
+	for _, spaced := range []bool{false, true} {
+		s := parseSpaced(t, "import: junk chunk\nb+registrar enrol org-b b\nsquatter: a+registrar enrol org-a a", spaced)
+		s.epochs[0].Import, s.log[s.labels["import"]] = first, chunks[0]
+		s.checkEveryWay(rules.Ruling{}, map[string]string{"squatter": "taken-handle"})
 	}
 }

@@ -110,7 +110,7 @@ func TestVoidNamesASelectedChangeThatFallsOnlyForNow(t *testing.T) {
 	block := site.Block("10.200.0.0/25")
 	record := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.buyer, Name: entry.Name{Kind: entry.KindAssignment, Range: block}, Addresses: block}
 	relying := s.forge(record, s.buyerKey)
-	s.forge(&entry.SetFields{Holder: s.buyer, Fields: entry.Fields{}.With("name", "Buyer")}, s.buyerKey)
+	s.forge(&entry.SetFields{Holder: s.buyer, Fields: entry.Fields{}.With("descr", "Buyer")}, s.buyerKey)
 	s.says(0, "Replayed:", s.auditArgs()...)
 
 	file := filepath.Join(t.TempDir(), "ruling.json")
