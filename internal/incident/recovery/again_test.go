@@ -104,7 +104,7 @@ func (s *scene) followHonestRound(in *intruder.Intruder) {
 }
 
 func (s *scene) rename(name string) entry.Op {
-	return &entry.SetFields{Holder: s.Probe.Holder, Fields: entry.Fields{}.With("name", name)}
+	return &entry.SetFields{Holder: s.Probe.Holder, Fields: entry.Fields{}.With("netname", name)}
 }
 
 func TestASecondRecoveryKeepsTheFirstsQuarantineAndNoErasedData(t *testing.T) {
