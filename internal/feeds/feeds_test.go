@@ -125,6 +125,15 @@ func TestWhatAdmissionWouldRefuseIsNothingInAFeed(t *testing.T) {
 	}
 }
 
+func TestAS0IsNoCustomerInAFeed(t *testing.T) {
+	w := newWorld("AS0-AS1")
+	w.apply(w.create(1, block("AS0"), routes.FieldProviders, "AS2"), w.create(1, block("AS1"), routes.FieldProviders, "AS3 AS2 AS3"))
+	var file strings.Builder
+	if _, err := (Feed{Index: NewIndex(w.State)}).WriteVRP(&file); err != nil || !strings.HasSuffix(file.String(), "\"aspas\":[\n{\"customer_asid\":1,\"providers\":[2,3]}\n]}\n") {
+		t.Fatalf("%v:\n%s", err, &file)
+	}
+}
+
 func TestNoHolderTakesAnothersSetName(t *testing.T) {
 	w := newWorld("AS1")
 	own, others := routes.Set{Name: "AS1:AS-X", Members: []string{"AS1"}}, routes.Set{Name: "AS2:AS-X", Members: []string{"AS1"}}

@@ -77,7 +77,8 @@ func (x *Index) replace(was, is routes.Data) {
 			x.byOrigin.Set(r)
 		}
 	}
-	if !slices.Equal(was.Providers, is.Providers) {
+	// The ASPA profile allows no customer AS0, though a registry could give that number a holder.
+	if !slices.Equal(was.Providers, is.Providers) && is.Numbers != routes.ASN(0).Range() {
 		x.ofOrigins++
 		setOrDelete(x.customers, routes.Data{Numbers: is.Numbers, Providers: is.Providers}, len(is.Providers) > 0)
 	}
