@@ -28,7 +28,7 @@ type incidentFlags struct {
 	rehearsal.IncidentOptions
 	operatorMachine, trusteeMachine, memberMachine string
 	operatorLink, memberLink                       string
-	trusteeLinks                                   []string
+	trusteeLinks, homes                            []string
 }
 
 func benchIncidentCommand() *cobra.Command {
@@ -67,6 +67,8 @@ func benchIncidentCommand() *cobra.Command {
 	flags.StringSliceVar(&f.trusteeLinks, "trustee-links", nil,
 		fmt.Sprintf("one `MBIT@ROUND-TRIP` for all trustees, or three with commas (default %v, and prepared %v)", coldLinks, preparedLinks))
 	flags.StringVar(&f.memberLink, "member-link", "15@80ms", "the member's `MBIT@ROUND-TRIP`")
+	flags.StringSliceVar(&f.homes, "homes", nil, "`directories` on other disks, with commas, in which the operator and then each trustee in turn work (default: D/run)")
+	flags.BoolVar(&f.LinkCopies, "link-copies", false, "to spare the disk, replace each finished segment of an unbounded copy of the log by a link to the mirrors'")
 	command.Require(cmd, "dir")
 	return cmd
 }
@@ -90,6 +92,13 @@ func (f *incidentFlags) parseMeans() (err error) {
 	f.Operator, f.Member = parse(f.operatorMachine, f.operatorLink), parse(f.memberMachine, f.memberLink)
 	for i := range f.Trustees {
 		f.Trustees[i] = parse(f.trusteeMachine, links[i%len(links)])
+	}
+	parties := []*rehearsal.Means{&f.Operator, &f.Trustees[0], &f.Trustees[1], &f.Trustees[2]}
+	if len(f.homes) > len(parties) {
+		return errors.New("--homes takes at most four directories: the operator's, and one for each trustee")
+	}
+	for i, dir := range f.homes {
+		parties[i].Under = dir
 	}
 	return err
 }
@@ -120,10 +129,10 @@ func describeIncident(w io.Writer, r *rehearsal.IncidentResult) {
 			fmt.Fprintf(table, "\t%.1f", float64(s.Pulled[p.Name])/mb)
 		}
 	}
-	fmt.Fprintln(table, "\n\nparty\tlink\tMB pulled\tlogs\tMB after the fence\tpeak MiB\tof\tCPU s")
+	fmt.Fprintln(table, "\n\nparty\tlink\tMB pulled\tlogs\tMB after the fence\tpeak MiB\tof\tpeak MB on disk\tCPU s")
 	for _, p := range r.Parties {
-		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.2f\t%.1f\t%d\t%d\t%.1f\n", p.Name, p.Link, float64(p.Pulled)/mb, float64(p.Pulled)/float64(r.LogBytes),
-			float64(p.PulledAfterFence)/mb, p.PeakMemory>>20, p.MemoryLimit>>20, p.CPUSeconds)
+		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.2f\t%.1f\t%d\t%d\t%d\t%.1f\n", p.Name, p.Link, float64(p.Pulled)/mb, float64(p.Pulled)/float64(r.LogBytes),
+			float64(p.PulledAfterFence)/mb, p.PeakMemory>>20, p.MemoryLimit>>20, p.PeakDisk/mb, p.CPUSeconds)
 	}
 	_ = table.Flush()
 	fmt.Fprintf(w, "\nOf %d verdicts, %d are wrong.\n", r.Quarantined, r.WrongVerdicts)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -33,10 +34,37 @@ func keepToCores(cmd *exec.Cmd, cores []int) error {
 	return unix.SchedSetaffinity(0, &set)
 }
 
-// peakSoFar is 0 for a process that has ended.
-func peakSoFar(pid int) (bytes uint64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, line, _ := strings.Cut(string(status), "VmHWM:")
+func peakSoFar(pid int) uint64 { return memoryOf(fmt.Sprint("/proc/", pid), "VmHWM:") }
+
+// memoryOf is 0 for a process that has ended.
+func memoryOf(process, field string) (bytes uint64) {
+	status, _ := os.ReadFile(process + "/status")
+	_, line, _ := strings.Cut(string(status), field)
 	_, _ = fmt.Sscan(line, &bytes)
 	return bytes << 10
+}
+
+// HeldUnder looks at this process's children that have a file open under dir. It returns
+// the bytes of those files that have no name, which DiskUsed misses, and the children's memory.
+func HeldUnder(dir string) (unnamed, resident uint64) {
+	lists, _ := filepath.Glob("/proc/self/task/*/children") // these patterns are valid
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // any thread, process or file may be gone by now
+		for _, pid := range strings.Fields(string(children)) {
+			descriptors, _ := filepath.Glob("/proc/" + pid + "/fd/*")
+			var memory uint64
+			for _, fd := range descriptors {
+				if path, _ := os.Readlink(fd); !strings.HasPrefix(path, dir+"/") {
+					continue
+				}
+				memory = memoryOf("/proc/"+pid, "VmRSS:")
+				var stat unix.Stat_t
+				if unix.Stat(fd, &stat) == nil && stat.Nlink == 0 {
+					unnamed += uint64(stat.Size)
+				}
+			}
+			resident += memory
+		}
+	}
+	return unnamed, resident
 }

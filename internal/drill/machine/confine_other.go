@@ -10,3 +10,6 @@ func ownCores() []int { return firstCores() }
 func keepToCores(*exec.Cmd, []int) error { return nil }
 
 func peakSoFar(int) uint64 { return 0 }
+
+// HeldUnder knows of nothing here.
+func HeldUnder(string) (unnamed, resident uint64) { return 0, 0 }

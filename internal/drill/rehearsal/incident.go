@@ -12,7 +12,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 )
 
@@ -40,6 +38,8 @@ type IncidentOptions struct {
 	Replicas int
 	// WatchLimit, unless 0, is when the member gives up.
 	WatchLimit time.Duration
+	// LinkCopies spares the disk: see linkCopies.
+	LinkCopies bool
 
 	Operator, Member Means
 	Trustees         [history.TrusteeQuorum]Means
@@ -154,18 +154,22 @@ func (in *incident) perform(ctx context.Context) (err error) {
 	if err := in.cast(in.options); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer in.background.Wait()
+	defer stop(nil)
+	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
+	in.abort = stop
+	in.background.Go(func() { in.watchParties(ctx) })
 	if in.options.Prepared {
 		if err := in.prepare(ctx); err != nil {
 			return err
 		}
 	}
-	if err := machine.Evict(string(in.Dir)); err != nil {
-		return fmt.Errorf("emptying the page cache: %w", err)
+	for _, dir := range in.disks() {
+		if err := machine.Evict(dir); err != nil {
+			return fmt.Errorf("emptying the page cache: %w", err)
+		}
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer in.background.Wait()
-	defer stop()
-	in.background.Go(func() { in.reportProgress(ctx) })
 	start := time.Now()
 	if in.result.Steps, err = in.follow(ctx, in.runbook()); err != nil {
 		return err
@@ -251,16 +255,6 @@ func (in *incident) pulled() map[string]uint64 {
 		pulled[p.name] = p.link.Pulled()
 	}
 	return pulled
-}
-
-func (in *incident) reportProgress(ctx context.Context) {
-	for sleep.For(ctx, 10*time.Second) {
-		var each []string
-		for _, p := range in.parties() {
-			each = append(each, fmt.Sprintf("%s %d", p.name, p.link.Pulled()/1e6))
-		}
-		in.Log.Printf("MB pulled: %s", strings.Join(each, ", "))
-	}
 }
 
 // awaitCommands returns once all have ended, and so the report on documents is final.

@@ -46,6 +46,8 @@ func ParseComputer(text string) (Computer, error) {
 type Means struct {
 	Computer
 	Link link.Shape
+	// Under, unless empty, is the directory in which the party gets its home, as on another disk.
+	Under string
 }
 
 // PartyResult is what one party had and used.
@@ -58,6 +60,7 @@ type PartyResult struct {
 	Pulled           uint64  `json:"pulled_bytes"`
 	PulledAfterFence uint64  `json:"pulled_after_fence_bytes"`
 	PeakMemory       uint64  `json:"peak_memory_bytes"`
+	PeakDisk         uint64  `json:"peak_disk_bytes"`
 	CPUSeconds       float64 `json:"cpu_s"`
 }
 
@@ -78,14 +81,14 @@ type party struct {
 	// waiting is its command that waits for the others, or nil.
 	waiting *waitingCommand
 
-	beforeFence uint64
-	mu          sync.Mutex
-	peak        uint64
-	cpuSeconds  float64
+	beforeFence    uint64
+	mu             sync.Mutex
+	peak, peakDisk uint64
+	cpuSeconds     float64
 }
 
 func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
-	home, err := filepath.Abs(r.scratch(name))
+	home, err := r.makeHome(name, means.Under)
 	if err != nil {
 		return nil, err
 	}
@@ -105,10 +108,7 @@ func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
 			p.cosigners[n.Name] = "http://" + address
 		}
 	}
-	if err := os.MkdirAll(home, 0o700); err != nil {
-		return nil, err
-	}
-	log, err := os.Create(p.file("log"))
+	log, err := os.Create(p.logFile())
 	if err != nil {
 		return nil, err
 	}
@@ -119,6 +119,9 @@ func (r *run) newParty(name string, means Means, cores []int) (*party, error) {
 func (p *party) file(parts ...string) string {
 	return filepath.Join(append([]string{p.home}, parts...)...)
 }
+
+// logFile outlasts a home on another disk.
+func (p *party) logFile() string { return p.stage.scratch(p.name, "log") }
 
 func (p *party) trust() string { return p.file("trust") }
 
@@ -167,7 +170,7 @@ func (p *party) runWatched(ctx context.Context, out io.Writer, watch func(line s
 		p.peak, p.cpuSeconds = max(p.peak, peak), p.cpuSeconds+(ended.UserTime()+ended.SystemTime()).Seconds()
 	}
 	if err := output.failure(cmd, err); err != nil {
-		return fmt.Errorf("%w (see %s)", err, p.file("log"))
+		return fmt.Errorf("%w (see %s)", err, p.logFile())
 	}
 	return nil
 }
@@ -176,6 +179,6 @@ func (p *party) runWatched(ctx context.Context, out io.Writer, watch func(line s
 func (p *party) result() PartyResult {
 	return PartyResult{
 		Name: p.name, Cores: len(p.share.Cores), MemoryLimit: p.share.Memory, Link: p.shape.String(),
-		Pulled: p.link.Pulled(), PulledAfterFence: p.link.Pulled() - p.beforeFence, PeakMemory: p.peak, CPUSeconds: p.cpuSeconds,
+		Pulled: p.link.Pulled(), PulledAfterFence: p.link.Pulled() - p.beforeFence, PeakMemory: p.peak, PeakDisk: p.peakDisk, CPUSeconds: p.cpuSeconds,
 	}
 }

@@ -37,6 +37,8 @@ type run struct {
 	relays map[string]string
 	// nodes may set how many replicas there are, and alter the nodes' commands.
 	nodes cluster.Options
+	// abort ends an incident as soon as any party has failed.
+	abort context.CancelCauseFunc
 }
 
 func (r *run) scratch(parts ...string) string {

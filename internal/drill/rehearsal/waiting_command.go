@@ -31,6 +31,9 @@ func (p *party) start(ctx context.Context, background *sync.WaitGroup, isAwaited
 				c.hasSaid.Store(isAwaited(line))
 			}
 		}, args)
+		if c.err != nil {
+			p.stage.abort(fmt.Errorf("%s: %w", p.name, c.err))
+		}
 	})
 	return c
 }

@@ -1,0 +1,114 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/sleep"
+)
+
+// A borrowedDir is removed when the run ends.
+type borrowedDir string
+
+func (d borrowedDir) Close() error { return os.RemoveAll(string(d)) }
+
+// makeHome returns a party's home. It is in the run's own directory unless another is named.
+func (r *run) makeHome(name, under string) (home string, err error) {
+	home = r.scratch(name)
+	if err := os.MkdirAll(home, 0o700); err != nil {
+		return "", err
+	}
+	if under != "" {
+		if home, err = os.MkdirTemp(under, name+"-"); err != nil {
+			return "", fmt.Errorf("making a home for the %s: %w", name, err)
+		}
+		r.closers = append(r.closers, borrowedDir(home))
+	}
+	return filepath.Abs(home)
+}
+
+// disks are the directories that the clock must find uncached.
+func (in *incident) disks() []string {
+	dirs := []string{string(in.Dir)}
+	for _, p := range in.readers() {
+		dirs = append(dirs, p.home)
+	}
+	return dirs
+}
+
+// watchParties measures the parties' disks, and says now and then how far they are, so that a long run that will fail shows it early.
+func (in *incident) watchParties(ctx context.Context) {
+	const reportEvery = 10
+	linked := map[*party]uint64{}
+	for turn := 1; sleep.For(ctx, time.Second); turn++ {
+		var each []string
+		for _, p := range in.readers() {
+			if in.options.LinkCopies && p.disk == "" {
+				bytes, err := linkCopies(archive.LogDir(filepath.Join(p.dir(), workdir.CopyDir)), archive.LogDir(in.Dir.Copy(history.Name("mirror", 0))), time.Now().Add(-time.Second))
+				if linked[p] += bytes; err != nil {
+					in.abort(fmt.Errorf("linking the %s's copy: %w", p.name, err))
+				}
+			}
+			named, _ := machine.DiskUsed(p.home) // what it could not read is left out
+			unnamed, resident := machine.HeldUnder(p.home)
+			disk := named + unnamed + linked[p]
+			p.peakDisk = max(p.peakDisk, disk)
+			each = append(each, fmt.Sprintf("%s %d, %d, %d", p.name, p.link.Pulled()/1e6, resident>>20, disk/1e6))
+		}
+		if turn%reportEvery == 0 {
+			in.Log.Printf("MB pulled, MiB of memory, MB on disk: %s", strings.Join(each, "; "))
+		}
+	}
+}
+
+// linkCopies replaces each full segment that a party wrote before some time by a link to the mirrors', if that
+// has the same chunks, and returns the bytes that it freed. The party has still downloaded and written them all.
+func linkCopies(own, mirrors string, before time.Time) (freed uint64, err error) {
+	if mirrors, err = filepath.Abs(mirrors); err != nil {
+		return 0, err
+	}
+	files, _ := os.ReadDir(own) // there may be none yet
+	for _, f := range files {
+		n, isSegment := segment.Number(f.Name())
+		if !isSegment || !f.Type().IsRegular() {
+			continue
+		}
+		ours, held, unread := segment.NewDir(own).Roots(n)
+		theirs, _, lacking := segment.NewDir(mirrors).Roots(n)
+		info, gone := f.Info()
+		if errors.Join(unread, lacking, gone) != nil || ours != theirs || slices.Contains(held[:], false) || !info.ModTime().Before(before) {
+			continue
+		}
+		for _, name := range []string{f.Name(), strings.TrimSuffix(f.Name(), filepath.Ext(f.Name())) + ".hints"} {
+			bytes, err := replaceByLink(filepath.Join(own, name), filepath.Join(mirrors, name))
+			if freed += bytes; err != nil {
+				return freed, err
+			}
+		}
+	}
+	return freed, nil
+}
+
+// replaceByLink does nothing unless both files exist.
+func replaceByLink(path, target string) (freed uint64, _ error) {
+	info, err := os.Stat(path)
+	if err != nil || !fileExists(target) {
+		return 0, nil
+	}
+	link := filepath.Join(filepath.Dir(path), ".link")
+	if err := os.Symlink(target, link); err != nil {
+		return 0, err
+	}
+	return uint64(info.Size()), os.Rename(link, path)
+}
