@@ -39,12 +39,21 @@ func OnStorageFailure(end func(error)) { storageFailed.Store(&end) }
 // highest, so that no pack takes it in.
 type storedNode struct {
 	node
-	extent
+	place
 	// opened is its pack, until the collector finds that unused.
 	opened atomic.Pointer[weak.Pointer[node]]
 }
 
-// An extent is where the pairs of a subtree lie.
+// A place is where the pairs of a subtree lie.
+type place struct {
+	kept extent
+	// like, unless nil, is the part of a Reference against which the bytes are compressed.
+	like *extent
+	// size is that of the pairs.
+	size uint32
+}
+
+// An extent is some bytes of a Storage.
 type extent struct {
 	storage        io.ReaderAt
 	offset         int64
@@ -56,8 +65,12 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // pairBuffers are for the pairs of one stored node.
 var pairBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func newStored(k Key, hash Hash, at extent) *storedNode {
-	s := &storedNode{extent: at}
+func extentOf(b []byte, storage io.ReaderAt, offset int64) extent {
+	return extent{storage, offset, uint32(len(b)), crc32.Checksum(b, castagnoli)}
+}
+
+func newStored(k Key, hash Hash, p place) *storedNode {
+	s := &storedNode{place: p}
 	s.data = freeze(s.setKey(k, nil))
 	s.hash, s.weight, s.flags = hash, math.MaxUint16, stored|hashed|shared
 	return s
@@ -66,7 +79,14 @@ func newStored(k Key, hash Hash, at extent) *storedNode {
 func (n *node) asStored() *storedNode { return (*storedNode)(unsafe.Pointer(n)) }
 
 // appendPairs appends the encoded pairs, once it has checked them.
-func (e *extent) appendPairs(b []byte) ([]byte, error) {
+func (p *place) appendPairs(b []byte) ([]byte, error) {
+	if p.like != nil {
+		return p.appendDecoded(b)
+	}
+	return p.kept.appendBytes(b)
+}
+
+func (e *extent) appendBytes(b []byte) ([]byte, error) {
 	start := len(b)
 	b = slices.Grow(b, int(e.size))[:start+int(e.size)]
 	if n, err := e.storage.ReadAt(b[start:], e.offset); n < int(e.size) {
@@ -114,7 +134,7 @@ func (s *storedNode) read() (_ *node, err error) {
 			return r.root, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: the %d bytes at offset %d are not those that were hashed", ErrStorage, s.size, s.offset)
+	return nil, fmt.Errorf("%w: the %d bytes at offset %d are not those that were hashed", ErrStorage, s.kept.size, s.kept.offset)
 }
 
 // lightSubtrees appends the slots of the largest subtrees that a pack has room for, in key order.
@@ -140,16 +160,24 @@ func store(slots []**node, storage Storage) error {
 	}
 	b := blocks.Get().(*[]byte)
 	defer blocks.Put(b)
+	pairs := pairBuffers.Get().(*[]byte)
+	defer pairBuffers.Put(pairs)
 	*b = (*b)[:0]
 	for _, slot := range slots {
-		n, start := *slot, len(*b)
-		*b = n.appendSubtree(*b)
-		at := extent{storage, int64(start), uint32(len(*b) - start), crc32.Checksum((*b)[start:], castagnoli)}
-		*slot = &newStored(n.key(), n.hash, at).node
+		n := *slot
+		var p place
+		*pairs = n.appendSubtree((*pairs)[:0])
+		*b, p = referenceOf(storage).encode(*b, n.key(), *pairs)
+		*slot = &newStored(n.key(), n.hash, p).node
+	}
+	if d, ok := storage.(differences); ok {
+		storage = d.Storage // or each tree would keep the one before it alive
 	}
 	offset, err := storage.Append(*b)
 	for _, slot := range slots {
-		(*slot).asStored().offset += offset
+		if at := &(*slot).asStored().kept; at.storage == nil {
+			at.storage, at.offset = storage, at.offset+offset
+		}
 	}
 	return err
 }

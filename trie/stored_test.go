@@ -29,7 +29,11 @@ func heavyModel(rng *rand.Rand, n int) model {
 
 // buildStored adds half of the keys beforehand, and the rest by interval. Half of the bytes go to disk.
 func (m model) buildStored(t *testing.T, rng *rand.Rand) (Tree, Cuts) {
-	b := Builder{Storage: spilling.NewBytes(t.TempDir(), 600*int64(len(m)))}
+	return m.buildIn(t, rng, spilling.NewBytes(t.TempDir(), 600*int64(len(m))))
+}
+
+func (m model) buildIn(t testing.TB, rng *rand.Rand, storage Storage) (Tree, Cuts) {
+	b := Builder{Storage: storage}
 	var later []string
 	for _, k := range slices.Sorted(maps.Keys(m)) {
 		if rng.IntN(2) == 0 {

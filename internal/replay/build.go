@@ -16,16 +16,15 @@ func (r *run) heapRoom() int64 { return cmp.Or(r.room, allowedHeap()) }
 
 func allowedHeap() int64 { return int64(memory.Allowed() / 8 * 5) }
 
-// newStorage returns one that goes to disk early, since a replay under a ruling has several at once.
-func (r *run) newStorage() *spill.Bytes {
-	const mostInMemory = 192 << 20
-	return spill.NewBytes(r.Scratch, min(r.heapRoom()/32, mostInMemory))
-}
+// storageRoom is small, since a replay under a ruling has several states at once.
+func storageRoom(heapRoom int64) int64 { return min(heapRoom/32, 192<<20) }
+
+func (r *run) newStorage() *spill.Bytes { return spill.NewBytes(r.Scratch, storageRoom(r.heapRoom())) }
 
 // newBuilder returns one whose state keeps its subtries as bytes.
-func (r *run) newBuilder() *state.Builder {
+func (r *run) newBuilder(s sharing) *state.Builder {
 	b := state.NewBuilder()
-	b.StoreIn(r.newStorage())
+	b.StoreIn(s.over(r.newStorage()))
 	return b
 }
 
@@ -37,7 +36,7 @@ func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Table
 		collecting.Go(runtime.GC)
 		defer memory.Growing()()
 	}
-	builder := r.newBuilder()
+	builder := r.newBuilder(result.sharing)
 	if r.ForLookups {
 		builder = state.NewBuilder()
 	}
@@ -45,6 +44,9 @@ func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Table
 	tables.Put(builder)
 	collecting.Wait()
 	result.State, err = builder.BuildWith(records)
+	if err == nil && !r.ForLookups {
+		result.sharing.follow(result.State)
+	}
 	result.FalseSeals, result.bulky, result.weighed = FalseSeals{}, builder.Bulky(), false
 	return err
 }

@@ -37,7 +37,7 @@ func (r *run) loadTables(base *Result, plan *stage.Plan) *pipeline {
 	tables := holdings.NewTables()
 	effects := tables.Load(base.State, base.Opened)
 	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
-	p.tables, p.shards = tables, records.NewSet(plan, base.State, effects, r.heapRoom(), r.newBuilder)
+	p.tables, p.shards = tables, records.NewSet(plan, base.State, effects, r.heapRoom(), func() *state.Builder { return r.newBuilder(p.result.sharing) })
 	p.shards.Expect(r.Size - base.Size)
 	return p
 }

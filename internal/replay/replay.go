@@ -186,6 +186,8 @@ type Result struct {
 	count *count
 	// trieRoom is that of the tails that State has had. It is not saved.
 	trieRoom trieRoom
+	// sharing says where the bulk of a large State lies.
+	sharing sharing
 	// fork is as in TakeFork. It is not saved.
 	fork *Fork
 }

@@ -24,11 +24,13 @@ import (
 // A saved result is this line, the 8-byte length and the SHA-256 of a summary,
 // the summary, the lists of the ledger, the repairs, the remarks and the changes to review,
 // and a state snapshot. In version 6 that is indexed, and the summary has the bulky buckets.
+// Version 7 is the same, but that the name of a reference file follows those, and the state is indexed against it.
 // Version 4 had only the newest changes to review, in its summary,
 // and no remarks on swollen answers.
 // Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists, and held the
 // other lists in its summary. Those three are read only to explain old findings.
 const (
+	sharingHeader = "cadastre replay 7\n"
 	indexedHeader = "cadastre replay 6\n"
 	savedHeader   = "cadastre replay 5\n"
 	savedHeaderV4 = "cadastre replay 4\n"
@@ -38,13 +40,9 @@ const (
 )
 
 // Save writes r for Load.
-func (r *Result) Save(w io.Writer) error { return r.save(w, savedHeader) }
+func (r *Result) Save(w io.Writer) error { return r.save(w, savedHeader, "", r.State.WriteSnapshot) }
 
-// SaveIndexed is Save for the end of a file that Load will be given as an *io.SectionReader. The state
-// is then not hashed, and stays in that file, which must stay open and unchanged.
-func (r *Result) SaveIndexed(w io.Writer) error { return r.save(w, indexedHeader) }
-
-func (r *Result) save(w io.Writer, header string) error {
+func (r *Result) save(w io.Writer, header, reference string, writeState func(io.Writer) error) error {
 	if r.outdated {
 		return errors.New("a replay that an earlier release saved can be read, but not saved again")
 	}
@@ -66,8 +64,11 @@ func (r *Result) save(w io.Writer, header string) error {
 		b = binary.AppendUvarint(b, m.Index)
 	}
 	b = append(codec.AppendBool(b, r.forgot), 0) // an empty list, where version 4 had the changes to review
-	if b = r.Gaps.AppendTo(b); header == indexedHeader {
+	if b = r.Gaps.AppendTo(b); header >= indexedHeader {
 		b = r.bulky.appendTo(b)
+	}
+	if header == sharingHeader {
+		b = codec.AppendBytes(b, []byte(reference))
 	}
 	b = r.appendCount(b)
 	sum := sha256.Sum256(b)
@@ -78,10 +79,7 @@ func (r *Result) save(w io.Writer, header string) error {
 	if err := cmp.Or(r.Ledger.Save(w), r.repairs.Save(w), r.remarks.Save(w), r.review.save(w)); err != nil {
 		return err
 	}
-	if header == indexedHeader {
-		return r.State.WriteIndexed(w)
-	}
-	return r.State.WriteSnapshot(w)
+	return writeState(w)
 }
 
 func (b buckets) appendTo(summary []byte) []byte {
@@ -104,7 +102,7 @@ func readBuckets(summary *codec.Reader) buckets {
 }
 
 // openState opens the indexed state that ends a file, of which so many bytes have been read ahead.
-func openState(from io.Reader, ahead int) (*state.State, error) {
+func openState(from io.Reader, ahead int, reference io.ReaderAt) (*state.State, error) {
 	file, ok := from.(*io.SectionReader)
 	if !ok {
 		return nil, errors.New("an indexed one can be read only from a file")
@@ -113,7 +111,7 @@ func openState(from io.Reader, ahead int) (*state.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := state.OpenIndexed(file, offset, file.Size()-offset)
+	s, err := state.OpenIndexedAgainst(reference, file, offset, file.Size()-offset)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +121,7 @@ func openState(from io.Reader, ahead int) (*state.State, error) {
 // Load reads what Save wrote. It notices damage, but trusts the writer.
 func Load(in io.Reader) (*Result, error) { return LoadInto(in, "") }
 
-// LoadInto is Load, with a directory like Job.Scratch.
+// LoadInto is Load, with a directory like Job.Scratch, which has any reference file that the state needs.
 func LoadInto(in io.Reader, scratch string) (*Result, error) { return loadSaved(in, scratch, true) }
 
 // LoadWithoutState is LoadInto for a Job.From that is to spare only the checks of signatures.
@@ -146,7 +144,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 		return nil, err
 	}
 	header := string(head[:len(savedHeader)])
-	if !slices.Contains([]string{indexedHeader, savedHeader, savedHeaderV4, savedHeaderV3, savedHeaderV2, savedHeaderV1}, header) {
+	if !slices.Contains([]string{sharingHeader, indexedHeader, savedHeader, savedHeaderV4, savedHeaderV3, savedHeaderV2, savedHeaderV1}, header) {
 		return nil, fmt.Errorf("it does not begin with %q", savedHeader)
 	}
 	head = head[len(savedHeader):]
@@ -179,8 +177,12 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	if !result.outdated {
 		result.Gaps = stage.ReadGaps(&r)
 	}
-	if header == indexedHeader {
+	if header >= indexedHeader {
 		result.bulky = readBuckets(&r)
+	}
+	var reference string
+	if header == sharingHeader {
+		reference = string(r.Bytes())
 	}
 	if header >= savedHeader {
 		result.readCount(&r)
@@ -202,9 +204,12 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 			result.Disputes.Add(opOf(line.action))
 		}
 	}
-	if header == indexedHeader {
-		result.State, err = openState(from, in.Buffered())
-	} else {
+	switch header {
+	case sharingHeader:
+		err = result.openShared(from, in.Buffered(), scratch, reference)
+	case indexedHeader:
+		result.State, err = openState(from, in.Buffered(), nil)
+	default:
 		result.State, err = state.ReadSnapshot(in)
 	}
 	if err != nil {

@@ -90,7 +90,7 @@ type secondReplay struct {
 func (p *pipeline) fork(ctx context.Context, size uint64) error {
 	base, err := p.playUpTo(ctx, size)
 	if err == nil {
-		err = p.putState(ctx, base, nil)
+		err = p.putWaypointState(ctx, base)
 	}
 	if err != nil {
 		return err

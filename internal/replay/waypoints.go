@@ -19,6 +19,9 @@ type Waypoints interface {
 // shortestWithWaypoints is the size below which a whole replay takes no longer than a waypoint.
 var shortestWithWaypoints uint64 = 1 << 21
 
+// mostWaypointBytes is the size of a state above which a replay keeps only the last of its waypoints.
+const mostWaypointBytes = 1 << 30
+
 // base returns the longest earlier result that this run can go on from, or nil.
 func (r *run) base() *Result {
 	if r.From != nil && r.fits(r.From) {
@@ -71,15 +74,21 @@ func (r *run) newWaypoints(start uint64) (sizes []uint64) {
 // begins, and goes on with the same tables and shards: loading them again would take longer than all the rest.
 func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
 	fork, forks := forkSize(p.Pending.Reach()), p.Second != nil && p.forksAfter(base.Size)
-	for _, size := range p.newWaypoints(base.Size) {
+	sizes := p.newWaypoints(base.Size)
+	for i, size := range sizes {
 		if forks && size == fork {
 			break
 		}
 		waypoint, err := p.playUpTo(ctx, size)
-		if err == nil {
-			err = p.putState(ctx, waypoint, nil)
-		}
 		if err != nil {
+			return err
+		}
+		if (forks || i < len(sizes)-1) && p.stateBytes() > mostWaypointBytes {
+			continue
+		}
+		// Differences grow with the distance, so each of these is a reference of its own.
+		waypoint.sharing = sharing{}
+		if err := p.putWaypointState(ctx, waypoint); err != nil {
 			return err
 		}
 		p.keepWaypoint(waypoint)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"syscall"
 
 	"meridian.example/cadastre/internal/durable"
@@ -13,7 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
 )
 
 // tryAll tries what could stop the record, or keep its epoch from opening. A fence cannot be lifted, and
@@ -165,10 +164,7 @@ const leastRoom = 1 << 20
 
 // checkDisk wants room for a seed. Its state is about as large as the progress of an audit, if there has been one.
 func (r *recovery) checkDisk() error {
-	need := uint64(leastRoom)
-	if info, err := os.Stat(r.dir.path(workdir.ProgressFile)); err == nil {
-		need += uint64(info.Size())
-	}
+	need := leastRoom + saved.Bytes(r.Dir)
 	if free, err := durable.Free(r.Dir); err == nil && free < need && !r.FenceAnyway { // some file systems do not say
 		return fmt.Errorf("nothing was fenced, since the seed needs about %d MiB, and %d are free: %w", need>>20, free>>20, syscall.ENOSPC)
 	}

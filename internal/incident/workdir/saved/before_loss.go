@@ -31,5 +31,8 @@ func (s *Progress) KeepBeforeLoss(dir string, f *findings.Findings, head *stitch
 	if err := durable.MkdirAll(kept, 0o755); err != nil {
 		return err
 	}
+	if err := linkReference(dir, kept); err != nil {
+		return err
+	}
 	return durable.Link(filepath.Join(dir, workdir.ProgressFile), filepath.Join(kept, workdir.ProgressFile))
 }

@@ -45,6 +45,9 @@ type Progress struct {
 	// Reach is the entry from which Unruled is counted.
 	Reach uint64 `json:"reach,omitempty"`
 
+	// Reference names the file that has the bulk of a large state. Only Peek gives it.
+	Reference string `json:"reference,omitempty"`
+
 	Replay *replay.Result `json:"-"`
 	// Unruled, the replay without the ruling, and Named each have a file of their own, and may be nil.
 	Unruled *replay.Result  `json:"-"`
@@ -58,13 +61,22 @@ type Progress struct {
 
 // Write keeps it in dir.
 func (s *Progress) Write(dir, name string) error {
-	line, err := json.Marshal(s)
+	defer dropUnusedReferences(dir)
+	naming.RLock()
+	defer naming.RUnlock()
+	reference, save, err := s.Replay.SaveIndexed(dir)
+	if err != nil {
+		return err
+	}
+	header := *s
+	header.Reference = reference
+	line, err := json.Marshal(header)
 	if err != nil {
 		return err
 	}
 	return durable.Stream(filepath.Join(dir, name), 0o644, func(w io.Writer) error {
 		_, err := io.WriteString(w, progressHeader+durable.Stamp(string(line)))
-		return errors.Join(err, s.Replay.SaveIndexed(w))
+		return errors.Join(err, save(w))
 	})
 }
 
@@ -142,6 +154,7 @@ func readBy(load ReplayLoader, dir, name string) (_ *Progress, err error) {
 	if err = cmp.Or(err, unknown, lost); err != nil {
 		return nil, err
 	}
+	s.Reference = "" // which is no part of its fingerprint
 	if s.Read.IsZero() {
 		s.Read = info.ModTime().UTC().Truncate(time.Second)
 	}

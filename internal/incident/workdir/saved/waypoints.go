@@ -154,6 +154,7 @@ func (w *Waypoints) AdoptProgress() {
 func (w *Waypoints) added(size uint64, err error) {
 	for sizes := w.Sizes(); err == nil && len(sizes) > mostWaypoints; sizes = w.Sizes() {
 		err = os.Remove(filepath.Join(w.Dir, waypointName(leastMissed(sizes, size, w.Tree.Size()))))
+		dropUnusedReferences(w.Dir)
 	}
 	if err != nil {
 		w.Log.Printf("trying a ruling will take longer, since %s could not be kept: %v", waypointName(size), err)
