@@ -88,7 +88,7 @@ func (s *State) breaksPolicy(a Act, holder Hash) bool {
 	_, hasMark := custodyMark(fields["custody"].Value)
 	fromImport := s.Holders[holder].Imported && fields["custody"].Stamp == Stamp{}
 	custodial := hasMark && (holder == Pool || fromImport || len(s.custodians()) > 0)
-	foreign := func(handle string) bool { return strings.HasPrefix(strings.ToUpper(handle), "OTHER-REGISTRY") }
+	foreign := func(handle string) bool { return strings.HasPrefix(handle, "OTHER-REGISTRY") }
 	guarded := a.names("last-resort-policy") ||
 		(foreign(fields["handle"].Value) || foreign(a.Fields["handle"])) && Count([]string{"handle", "other-registry", "other-registry-rdap"}, a.names) > 0
 	needsThreshold := a.Op == Move || a.Op == AddContact && custodial || (a.Op == Enrol || a.Op == SetFields) && guarded

@@ -11,10 +11,16 @@ import (
 
 // Under version 3, an order that was overtaken has only its own stamp, so this holds from version 4.
 func TestNoContactBlocksOrdersThatArriveInAnyOrder(t *testing.T) {
+	for _, c := range []course{underFour, underFive} {
+		t.Run(c.name, func(t *testing.T) { noContactBlocksShuffledOrders(t, c) })
+	}
+}
+
+func noContactBlocksShuffledOrders(t *testing.T, course course) {
 	var seen tally
 	Seeds(t, 32, func(t *testing.T, seed uint64) {
 		var effective []*model.Change // the orders that were applied, if only in part
-		underFour.fight(t, &seen, seed, true, func(d *duel, b []byte) {
+		course.fight(t, &seen, seed, true, func(d *duel, b []byte) {
 			c := model.ParseChange(b)
 			op := entry.Code(c.Op)
 			if !slices.Contains(rankedOps, op) {

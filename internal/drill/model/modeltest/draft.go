@@ -110,7 +110,15 @@ func (g *tangle) op() entry.Op {
 	if op.Action != model.DeleteRecord {
 		op.Fields = g.fields(int(op.Action - model.CreateRecord))
 	}
+	if op.Action == model.CreateRecord && g.merges.percent(50) {
+		op.Fields = merging(op.Fields)
+	}
 	return op
+}
+
+// merging puts a merge's flag before the fields.
+func merging(f entry.Fields) entry.Fields {
+	return slices.Concat(entry.Fields{}.With(model.MergeFlag, ""), f)
 }
 
 func (g *tangle) stamp() entry.Stamp {

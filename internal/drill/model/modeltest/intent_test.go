@@ -15,8 +15,8 @@ import (
 // This test judges the rules themselves, against a ground truth that they cannot see.
 func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 	var seen tally
-	judge := func(t *testing.T, seed uint64) {
-		w := corrupted(seed)
+	judge := func(t *testing.T, seed, version uint64) {
+		w := corrupted(seed, version)
 		l, job := model.Read(w.Entries), w.Job(w.Size, len(w.Epochs))
 		agreed(t, "a corrupted registry", l, job)
 		s, q := expect(l, job)
@@ -54,10 +54,10 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 			}
 		}
 	}
-	Seeds(t, 40, judge)
+	Seeds(t, 40, func(t *testing.T, seed uint64) { judge(t, seed, model.Newest) })
 	// In each, a key signs a transfer for one party after a skipped change took its role at the other.
 	for _, seed := range []uint64{463, 1066, 1233} {
-		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed) })
+		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed, 4) })
 	}
 	seen.require(t, "forged, class 1", "forged, class 2", "forged, class 3", "forged, class 4", "honest, applied", "honest, partly applied",
 		"honest, dependent, no-authority", "honest, dependent, no-contact", "honest, dependent, not-held", "honest, dependent, no-record")

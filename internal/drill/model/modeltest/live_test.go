@@ -50,8 +50,8 @@ func newLive(seed, version uint64) *live {
 	return w
 }
 
-func corrupted(seed uint64) *live {
-	w := newLive(seed, model.Newest)
+func corrupted(seed, version uint64) *live {
+	w := newLive(seed, version)
 	for range 100 {
 		w.behave()
 	}
@@ -120,6 +120,13 @@ func (w *live) op(text string, own []model.Key) entry.Op {
 	op := &entry.RecordOp{Action: oneOf[entry.Code](w.dice, 32, 32, 33, 33, 33, 34), Holder: owner, Name: theirName(name), Addresses: r}
 	if op.Action != model.DeleteRecord {
 		op.Fields = fields
+	}
+	switch {
+	case w.Epochs[0].Version < 5:
+	case op.Action == model.CreateRecord && w.percent(50):
+		op.Fields = merging(fields)
+	case op.Action == model.EditRecord && w.percent(25):
+		op.Fields = entry.Fields{}.With(oneOf(w.dice, "a", "b"), "")
 	}
 	return op
 }

@@ -126,8 +126,12 @@ func (f *splinter) compare(t *testing.T) {
 
 func TestTheLimitOnARecordsPartsDoesNotDiffer(t *testing.T) {
 	var seen tally
-	Seeds(t, 12, func(t *testing.T, seed uint64) {
-		f := newSplinter(seed, 64, []uint64{4, 4, 3}[seed%3], &seen)
+	Seeds(t, 15, func(t *testing.T, seed uint64) {
+		version := []uint64{4, 4, 3}[seed%3]
+		if seed%15 >= 12 {
+			version = 5
+		}
+		f := newSplinter(seed, 64, version, &seen)
 		sales, deletions := oneOf(f.dice, 0, 6, 12), oneOf(f.dice, 1, 8)
 		for i := range 400 {
 			if i == 150 && f.believed.Version < 4 {

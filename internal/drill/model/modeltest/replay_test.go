@@ -136,6 +136,8 @@ func everyCase() []string {
 	cases = append(cases, forEachRankedOp("a %v order does not prevail")...)
 	add("%s", "adoption", "a contact replaced", "a contact spared", "an order older than a replacement", "a withdrawal outranked", "details' stamp kept")
 	add("%s", "a removed field freed", "a claim ended by a replacement", "an upkeep from version 3 to 4", "a recovery of version 3, then one of 4")
+	add("%s", "an upkeep from version 4 to 5", "a recovery of version 4, then one of 5")
+	cases = append(cases, mergeCases...)
 	add("irregular, %s", "bad-handle", "taken-handle", "unapproved", "part-of-name")
 	add("link to class %d", 1, 2, 3, 4)
 	add("applied %v", codes(1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 18, 19, 32, 33, 34)...)
@@ -154,7 +156,7 @@ func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Resu
 
 func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 	var seen tally
-	Seeds(t, 60, func(t *testing.T, seed uint64) {
+	Seeds(t, 72, func(t *testing.T, seed uint64) {
 		h, d := Tangled(seed, seed%6 == 0 || seed%30 == 2), dice{rand.New(rand.NewPCG(seed, 2))}
 		if seed%5 == 1 {
 			h.Punch(d.Rand)

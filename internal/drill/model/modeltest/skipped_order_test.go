@@ -52,7 +52,7 @@ func governed(seed, version uint64) (w *live, orders []rules.Void) {
 }
 
 func TestSkippingOneOrderTakesOnlyWhatReliedOnIt(t *testing.T) {
-	for _, version := range []uint64{3, 4} {
+	for _, version := range []uint64{3, 4, 5} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			var seen tally
 			Seeds(t, 8, func(t *testing.T, seed uint64) {

@@ -70,6 +70,7 @@ type tangle struct {
 	forgery  int // percent
 	seq      uint64
 	versions dice // apart, so that versions and stretches do not change a seed's entries
+	merges   dice // apart too
 	// In a contested history, half the changes are orders, on few keys, and
 	// many are held back, repeated or overtaken.
 	contested bool
@@ -86,7 +87,7 @@ type tangle struct {
 func newTangle(seed uint64) *tangle {
 	g := &tangle{History: History{Entries: map[uint64][]byte{}}, dice: dice{rand.New(rand.NewPCG(seed, 1))}, holders: []model.Hash{model.Pool}}
 	g.forgery, g.versions = oneOf(g.dice, 2, 6, 15), dice{rand.New(rand.NewPCG(seed, 7))}
-	g.contested = seed%3 == 2
+	g.contested, g.merges = seed%3 == 2, dice{rand.New(rand.NewPCG(seed, 11))}
 	// Single numbers at each end and around the middle of a space, and the vast gaps between.
 	var singles []model.Range
 	for _, family := range oneOf(g.dice, []byte{1}, []byte{4}, []byte{6}, []byte{1, 4, 6}) {
@@ -137,7 +138,7 @@ func (g *tangle) either(ordinary, contested int) int {
 // version returns a new epoch's version of the rules. Nothing keeps it from falling.
 func (g *tangle) version() uint64 {
 	if g.contested && len(g.Epochs) > 0 && g.versions.percent(75) {
-		return oneOf[uint64](g.versions, model.Ranked, model.Newest)
+		return oneOf[uint64](g.versions, model.Ranked, 4, model.Newest)
 	}
 	return 1 + g.versions.Uint64N(model.Newest)
 }
