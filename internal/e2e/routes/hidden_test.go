@@ -3,6 +3,7 @@ package routes
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -38,6 +39,19 @@ func sale(from, to entry.HolderID, numbers string) entry.Op {
 	return &entry.Transfer{From: from, To: to, Range: site.Block(numbers)}
 }
 
+// firstPage returns the address of the first page of one of the victim's sets.
+func (s *scene) firstPage(set string) string {
+	return regexp.MustCompile(`"` + set + `\\n[^"]*?page ([0-9a-f:]+)`).FindStringSubmatch(s.run("lookup --json AS64496"))[1] + "/128"
+}
+
+// manyMembers returns enough for a set to need a page.
+func manyMembers(first int) (members []string) {
+	for n := range 400 {
+		members = append(members, routes.ASN(first+n).String())
+	}
+	return members
+}
+
 func (s *scene) victimsNotice() string {
 	s.run("notices --out notices --dir", s.AuditDir)
 	return s.run("verify", site.Must(filepath.Glob(s.path("notices/VICTIM-*.notice")))...)
@@ -47,8 +61,10 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s := newScene(t)
 	const deleted, soldAndBack, partSold, emptied, invented = "10.1.0.0/16", "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
 	const signedAgain = "10.1.5.0/24"
-	const top = "2001:db8:ffff:ffff:ffff:ffff:ffff:ffff/128" // where the first page of a set goes
-	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, top, signedAgain} {
+	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", manyMembers(100_000)...)
+	page := s.firstPage("AS64496:AS-CUSTOMERS") // where the same members will go again
+	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS none")
+	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, page, signedAgain} {
 		s.run("route add --key victim.key", prefix, "AS1")
 	}
 	s.run("route add --key victim.key", emptied, "AS2")
@@ -56,7 +72,7 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s.run("route providers AS64496 AS64500 --key victim.key")
 	invention := hiding(entry.KindHolding, invented)
 	invention.Action, invention.Fields = entry.CodeCreateRecord, entry.Fields{}.With("route-as64666", "max-length 24")
-	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, top), hiding(entry.KindHolding, signedAgain), invention,
+	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, page), hiding(entry.KindHolding, signedAgain), invention,
 		sale(victim, other, soldAndBack), sale(other, victim, soldAndBack), sale(victim, other, "10.1.2.0/25"), sale(other, victim, "10.1.2.0/25"),
 		hiding(entry.KindHolding, emptied, "route-as1"))
 
@@ -66,12 +82,8 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	}
 	s.run("route remove --key victim.key", emptied, "AS2")
 	s.run("route add --key victim.key", signedAgain, "AS1")
-	var members []string
-	for n := range 400 {
-		members = append(members, routes.ASN(100_000+n).String())
-	}
-	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", members...)
-	s.Expect(s.run("lookup --json", top), routes.FieldPageOf)
+	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", manyMembers(100_000)...)
+	s.Expect(s.run("lookup --json", page), routes.FieldPageOf)
 
 	s.refused("audit --dir audit", "RESTORES route 10.1.0.0/16 AS1")
 	s.Recover(0, "--source", s.Disk)
@@ -84,8 +96,24 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s.Expect(s.run("lookup", invented), "route "+invented+" AS2", "!AS64666")
 	s.Expect(s.run("lookup AS64496"), "AS64500", "AS-VICTIM")
 	s.Expect(s.run("route as-set show AS64496:AS-CUSTOMERS"), "AS100399")
-	s.Expect(s.run("lookup", top), "/128 AS1")
+	s.Expect(s.run("lookup", page), "/128 AS1")
 	s.Expect(s.victimsNotice(), "!NOT RESTORED", "RESTORED.*ns.victim.example", "RESTORED.*10.1.1.0/24 AS1", `!RESTORED.* 10\.1\.[012]\.0/\d+ AS2`)
+}
+
+func TestANewPageSparesThoseThatAForgeryHid(t *testing.T) {
+	s := newScene(t)
+	s.run("route as-set replace --key victim.key AS64496:AS-LISTED", manyMembers(100_000)...)
+	s.run("route as-set replace --key victim.key AS64496:AS-HIDDEN", manyMembers(200_000)...)
+	listed := s.firstPage("AS64496:AS-LISTED")
+	s.forge(hiding(entry.KindHolding, listed), hiding(entry.KindHolding, s.firstPage("AS64496:AS-HIDDEN")),
+		hiding(entry.KindHolding, "AS64496", routes.Set{Name: "AS64496:AS-HIDDEN"}.Field()))
+	s.run("route as-set replace --key victim.key AS64496:AS-NEW", manyMembers(300_000)...)
+	s.run("route as-set add --key victim.key AS64496:AS-HIDDEN", manyMembers(400_000)...)
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	for set, want := range map[string]string{"LISTED": "AS100399", "HIDDEN": "AS200399\nAS400000", "NEW": "AS300399"} {
+		s.Expect(s.run("route as-set show AS64496:AS-"+set), want)
+	}
 }
 
 func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {

@@ -138,16 +138,10 @@ func TestAHolderThatEditsASetSignsOnlyTheMembersThatItNames(t *testing.T) {
 
 func TestALargeAdditionSparesThePagesThatAForgeryHid(t *testing.T) {
 	s := newScene(t)
-	list := func(first int) (members []string) {
-		for n := range 400 {
-			members = append(members, routes.ASN(first+n).String())
-		}
-		return members
-	}
 	forged := routes.Set{Name: "AS64496:AS-CUSTOMERS", Members: []string{"AS64666"}}
-	s.run("route as-set replace --key victim.key "+forged.Name, list(100_000)...)
+	s.run("route as-set replace --key victim.key "+forged.Name, manyMembers(100_000)...)
 	s.forgeField("AS64496", forged.Field(), forged.Value())
-	s.run("route as-set add --key victim.key "+forged.Name, list(200_000)...)
+	s.run("route as-set add --key victim.key "+forged.Name, manyMembers(200_000)...)
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	s.Expect(s.run("route as-set show", forged.Name), "AS100399\nAS200000\n", "!AS64666")

@@ -3,6 +3,8 @@ package draft
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -110,9 +112,9 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 	}
 	was, _ := r.Set(given.Name)
 	change := &SetChange{set: given.Name, Values: map[string]string{}}
-	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, free: routes.PageAddresses(held, mostPageAddresses)}
+	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, held: held, free: routes.PageAddresses(held, mostPageAddresses)}
 	hasAddresses := len(pages.free) > 0
-	deletions := pages.reserve(was, held)
+	deletions := pages.removals(was)
 	if verb == Replace {
 		change.OldPages, pages.replacing = deletions, true
 		for field := range was.Fields() {
@@ -182,6 +184,7 @@ type pagePlacer struct {
 	head    *client.Head
 	holder  entry.HolderID
 	set     string
+	held    []number.Range
 	free    []number.Range
 	created []entry.Op
 	// replacing says that no earlier list of the set will count afterwards.
@@ -206,22 +209,57 @@ func (p *pagePlacer) removal(at number.Range) entry.Op {
 	return p.op(entry.CodeEditRecord, at, entry.NewFields(routes.BlankPage()))
 }
 
-// reserve keeps new pages off those that the set has, and returns the changes that would delete them.
-func (p *pagePlacer) reserve(set routes.Set, held []number.Range) (deletions []entry.Op) {
-	pages, taken := slices.Clone(set.Pages), map[number.Range]bool{}
+func pagesOf(set routes.Set) []routes.Page {
+	pages := slices.Clone(set.Pages)
 	for _, edit := range set.Edits {
 		pages = append(pages, edit.List.Pages...)
 	}
-	for _, page := range pages {
-		if !taken[page.At] && isOnlyPageOf(p.set, p.fieldsAt(page.At)) && len(spans.Overlapping(held, page.At)) > 0 {
+	return pages
+}
+
+// removals returns the changes that would delete a set's pages.
+func (p *pagePlacer) removals(set routes.Set) (deletions []entry.Op) {
+	taken := map[number.Range]bool{}
+	for _, page := range pagesOf(set) {
+		if !taken[page.At] && isOnlyPageOf(p.set, p.fieldsAt(page.At)) && len(spans.Overlapping(p.held, page.At)) > 0 {
 			deletions, taken[page.At] = append(deletions, p.removal(page.At)), true
 		}
 	}
-	p.free = slices.DeleteFunc(p.free, func(at number.Range) bool { return taken[at] })
 	return deletions
 }
 
+// arrange orders the free addresses for a change whose first page has these fields. An address that seems free may have
+// a page that a forgery has hidden. So none is taken that a set lists, and since the list may be hidden too, the
+// search starts where the page's hash says. A command that is run again still finds the pages that it left.
+func (p *pagePlacer) arrange(first entry.Fields) error {
+	sum := sha256.Sum256(first)
+	start := binary.BigEndian.Uint64(sum[:])
+	if top := p.held[len(p.held)-1]; top.Family == number.IPv6 && top.Contains(number.Prefix(top.Family, top.Last, 64)) {
+		top.Last.Lo = start | mostPageAddresses
+		p.free = routes.PageAddresses([]number.Range{top}, mostPageAddresses)
+	} else {
+		at := start % uint64(len(p.free))
+		p.free = slices.Concat(p.free[at:], p.free[:at])
+	}
+	records, err := p.client.Records(p.ctx, slices.DeleteFunc(slices.Clone(p.held), func(r number.Range) bool { return r.Family != number.ASN })...)
+	listed := map[number.Range]bool{}
+	for _, d := range inforce.Among(records, p.holder, func(number.Range) bool { return true }) {
+		for _, set := range d.Sets {
+			for _, page := range pagesOf(set) {
+				listed[page.At] = true
+			}
+		}
+	}
+	p.free = slices.DeleteFunc(p.free, func(at number.Range) bool { return listed[at] })
+	return err
+}
+
 func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
+	if len(p.created) == 0 {
+		if err := p.arrange(fields); err != nil {
+			return number.Range{}, err
+		}
+	}
 	for len(p.free) > 0 {
 		at := p.free[0]
 		p.free = p.free[1:]
