@@ -61,6 +61,7 @@ func (x *Txn) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 func (x *Txn) putRecord(name entry.Name, rec rules.Record) (old rules.Record) {
 	at, held := x.findHeldBack(name)
 	if held {
+		x.work += int64(len(rec))
 		old = x.heldBack[at].body
 		x.heldBack[at].body = append([]byte(nil), rec...)
 		return old
@@ -71,6 +72,7 @@ func (x *Txn) putRecord(name entry.Name, rec rules.Record) (old rules.Record) {
 	if len(b) < crowdedBucket {
 		return x.putItemIn(k, b, item{name, rec}).body
 	}
+	x.work += int64(len(b))
 	_, old, _ = bucket(b).find(name)
 	x.heldBack = slices.Insert(x.heldBack, at, item{name, append([]byte(nil), rec...)})
 	if len(x.heldBack) == mostHeldBack {

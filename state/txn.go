@@ -19,6 +19,7 @@ type Txn struct {
 	// heldBack has records that are not yet in their crowded buckets, in name order.
 	// An empty one is to be removed.
 	heldBack []item
+	work     int64
 }
 
 var _ rules.Store = (*Txn)(nil)
@@ -31,6 +32,9 @@ func (x *Txn) Root() [32]byte {
 	x.writeHeldBack()
 	return x.txn.Root()
 }
+
+// Work counts the bytes that it has hashed, or searched in a crowded bucket. A small change can make for any number.
+func (x *Txn) Work() int64 { return x.work }
 
 // Commit returns the state as it is now. The transaction can go on from there.
 func (x *Txn) Commit() *State {
@@ -50,6 +54,9 @@ func (x *Txn) Store(storage trie.Storage) error {
 }
 
 func (x *Txn) put(k trie.Key, parts ...[]byte) {
+	for _, part := range parts {
+		x.work += int64(len(part))
+	}
 	x.txn.Put(k, parts...)
 	x.reader = x.txn.Reader()
 }

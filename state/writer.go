@@ -97,17 +97,18 @@ func HoldingItem(r number.Range, body []byte) Item { return Item{heldName(r), bo
 // AppendHoldingBody appends all of a holding but its numbers.
 func AppendHoldingBody(b []byte, h rules.Holding) []byte { return appendHolding(b, h) }
 
-// PutBucket writes the bucket of some numbers, given all of its items in the order of their names.
-func (w *Writer) PutBucket(r number.Range, items []Item) {
+// PutBucket writes the bucket of some numbers, given all of its items in the order of their names. It returns its size.
+func (w *Writer) PutBucket(r number.Range, items []Item) int {
 	if len(items) == 0 {
 		w.To.Delete(w.key.numbers(r))
-		return
+		return 0
 	}
 	value := w.value
 	for i := range items {
 		value = append(item{items[i].Name, items[i].Body}.appendHead(value), items[i].Body...)
 	}
 	w.put(w.key.numbers(r), value)
+	return len(value)
 }
 
 // EachPair visits every key of the state, in order, with its value. They last only during the call.

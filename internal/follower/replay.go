@@ -111,8 +111,8 @@ func (r replayer) acrossRecovery(ctx context.Context, start replay.Start, to cos
 	return replay.Start{State: result.State, Size: job.Size, Opened: len(job.Epochs)}, true
 }
 
-// whole checks every change from the founding to a checkpoint, and the last seal. The others cost ten
-// times as much, and bear on no answer, so they are checked only to find where a false one began.
+// whole checks every change from the founding to a checkpoint, and the last seal. The others cost
+// more than another replay, and bear on no answer, so they are checked only to find where a false one began.
 func (r replayer) whole(ctx context.Context, to cosigned) (*state.State, *findings.Alarm, error) {
 	defer debug.FreeOSMemory() // of the replay's tables
 	job, copies, err := r.job(ctx, 0, to)
@@ -138,5 +138,5 @@ func (r replayer) whole(ctx context.Context, to cosigned) (*state.State, *findin
 	}
 	job.From = result
 	found, err := replay.CheckSeals(ctx, job, dealtWith, nil)
-	return result.State, earlier(findings.WrongSealAlarm(job.Size-1), sealAlarm(found)), err
+	return result.State, earlier(findings.WrongSealAlarm(job.Size-1), sealAlarm(found.False)), err
 }

@@ -148,6 +148,10 @@ func compareEveryWay(t *testing.T, h *history, job replay.Job, want outcome) {
 
 	compare(t, "with the records on disk after every piece", replay.InRoom(replay.InPieces(job, 40_000), 1), want)
 
+	sealing := replay.WithChunkWork(job, 1000<<(job.Size%16))
+	sealing.SealsOnTheWay = []rules.Stretch{{End: job.Size}}
+	compare(t, "checking seals on its way, until they cost too much", sealing, want)
+
 	if job.Earlier != nil && !h.holed {
 		// Only the quarantine voids what an earlier recovery found irregular, which shows in the remarks.
 		job.Earlier, want.remarks, want.documents = nil, nil, nil

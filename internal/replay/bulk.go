@@ -18,11 +18,18 @@ var growHeap = sync.OnceFunc(func() { memory.Expect(16 << 30) })
 
 // bulk replays the log after base in hash tables, and builds the Merkle trie once at the end.
 func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
-	p := r.loadResult(base)
+	p, err := r.loadSealing(base, r.sealsOnTheWay(base))
+	if err != nil {
+		return nil, err
+	}
 	defer p.keeping.Wait()
-	result, err := p.completeTables(ctx, p.playPastWaypoints(ctx, base))
+	played := p.playPastWaypoints(ctx, base)
+	p.sealCheck.end()
+	result, err := p.completeTables(ctx, played)
+	sealed, unchecked := p.sealCheck.finish()
+	err = cmp.Or(err, unchecked)
 	if fork := p.second.await(err); err == nil {
-		result.fork = fork
+		result.fork, result.Sealed = fork, sealed
 	}
 	return result, err
 }

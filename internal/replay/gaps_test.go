@@ -72,7 +72,7 @@ func TestAWaypointWithOtherGapsIsNotBuiltOn(t *testing.T) {
 	s.log[lost] = nil
 	job := s.job(s.size())
 	want := s.run(job)
-	job.From, job.Waypoints = want.signaturesUpTo(s.size()), oneWaypoint{waypoint}
+	job.From, job.Waypoints = want.signaturesUpTo(s.size()), oneMoreWaypoint{result: waypoint}
 	if got := s.run(job); got.State.Root() != want.State.Root() {
 		t.Error("the state has an entry that the replay was to go without")
 	}

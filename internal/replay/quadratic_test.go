@@ -78,7 +78,7 @@ func TestTheTablesLeaveSealsToTheTrieBeforeTheyHoldManyLargeWrites(t *testing.T)
 	if reached := must(Run(t.Context(), check)).Size; reached != 0 {
 		t.Errorf("the tables went on up to entry %d", reached)
 	}
-	if got, last := must(CheckSeals(t.Context(), job, 0, nil)), s.size()-1; got != (FalseSeals{last, last, 1}) {
+	if got, last := must(CheckSeals(t.Context(), job, 0, nil)).False, s.size()-1; got != (FalseSeals{last, last, 1}) {
 		t.Errorf("it finds %+v, and only entry %d is false", got, last)
 	}
 }

@@ -100,6 +100,11 @@ type Job struct {
 	// CheckSeals compares each seal after From with the replayed state. It
 	// costs a trie update for each batch, on one core.
 	CheckSeals bool
+	// LeavesCostlySeals has a check end in a chunk whose seals take too long. Otherwise only a false one ends it there.
+	LeavesCostlySeals bool
+	// SealsOnTheWay are ascending stretches whose seals a replay compares as it passes them, if that is
+	// the quickest way. No ruling that the replicas did not know then may reach into one. See Result.Sealed.
+	SealsOnTheWay []rules.Stretch
 
 	// CountFrom is the first entry whose cost RunWithin counts.
 	CountFrom uint64
@@ -121,6 +126,8 @@ type Job struct {
 	// pieceBytes, unless 0, replaces usualPiece, and room replaces what heapRoom gives.
 	pieceBytes int
 	room       int64
+	// chunkWork, unless 0, replaces what costlyChunk gives.
+	chunkWork int64
 	// Progress, if set, is told how many entries are done.
 	Progress func(done uint64)
 	// Building, if set, is shown each state that is built from scratch, as in state.Builder.ShowTo.
@@ -156,6 +163,8 @@ type Result struct {
 	holdings.Tally
 	// FalseSeals are those that this run's CheckSeals found. They are not saved.
 	FalseSeals FalseSeals
+	// Sealed has the start of each of this run's SealsOnTheWay that it got to. It is not saved.
+	Sealed []CheckedSeals
 
 	// bad is every bad signature, unless forgot is set.
 	bad    []BadSignature

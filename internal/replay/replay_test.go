@@ -230,7 +230,7 @@ func TestEverySealIsCheckedInAnyShards(t *testing.T) {
 	}
 	job := s.job(s.size())
 	for job.Shards = range 9 {
-		if got := must(CheckSeals(t.Context(), job, 0, nil)); got != want {
+		if got := must(CheckSeals(t.Context(), job, 0, nil)).False; got != want {
 			t.Errorf("in %d shards: got %+v, want %+v", job.Shards, got, want)
 		}
 	}

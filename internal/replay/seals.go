@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/rules"
@@ -29,13 +30,24 @@ func (f *FalseSeals) Join(later FalseSeals) {
 	}
 }
 
+// CheckedSeals are those of some consecutive entries.
+type CheckedSeals struct {
+	rules.Stretch
+	False FalseSeals
+}
+
+// costlyChunk is the most bytes of the state that the seals of one chunk should take to work out: a second or two, and ten
+// times those of an import's chunk. Each seal after a write hashes all of that bucket, which can be of any size.
+func (job *Job) costlyChunk() int64 { return cmp.Or(job.chunkWork, 1<<30) }
+
 // CheckSeals checks the seals from entry first up to job.Size. No recovery in
-// job.Epochs may begin after first, since replicas knew nothing of its ruling.
+// job.Epochs may begin after first, since replicas knew nothing of its ruling. It ends early
+// only as Job.LeavesCostlySeals says.
 //
-// Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers and
+// Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers, Waypoints and
 // Progress. Its From, which may be of any size, spares checking signatures again.
 // before, which may be nil, spares most of a replay if it is a result up to at most first.
-func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (FalseSeals, error) {
+func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (CheckedSeals, error) {
 	var found FalseSeals
 	start := first
 	// Where the tables give up, the trie takes over, which holds only one change's writes at a time.
@@ -44,55 +56,81 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Fal
 	for ; first < job.Size; inBulk = !inBulk {
 		base, err := job.stateAt(ctx, first, before)
 		if err != nil {
-			return FalseSeals{}, err
+			return CheckedSeals{}, err
 		}
 		end := job.Size
 		if !inBulk {
 			end, turn = min(end, first+turn), 2*turn
 		}
 		check := job.EndingAt(end).sealsAfter(base, first, start)
-		check.sealsInBulk = inBulk
+		check.sealsInBulk, check.LeavesCostlySeals = inBulk, job.LeavesCostlySeals || found.Count > 0
+		onTrie := !check.checksSealsInBulk(base)
+		if onTrie && check.LeavesCostlySeals { // a single change can also make a state of any size
+			check.allowance = &Cost{Reads: math.MaxInt64, Bytes: allowedHeap() / 5}
+		}
 		result, err := Run(ctx, check)
 		if err != nil {
-			return FalseSeals{}, err
+			return CheckedSeals{}, err
 		}
 		found.Join(result.FalseSeals)
 		before, first = base, max(first, result.Size)
+		if onTrie && first < end {
+			break
+		}
 	}
-	return found, nil
+	return CheckedSeals{rules.Stretch{First: start, End: first}, found}, nil
 }
 
 // CheckSealsWithin is CheckSeals for entries that may cost too much to apply. It returns the index up to
 // which the seals were checked, which is less than job.Size if the allowance ran out.
 //
-// The entries from job.CountFrom up to first have an allowance of their own, as in RunWithin. Those after
-// are applied to the trie, on one core, which can stop at the very change that costs too much. job.CountFrom is at most first.
+// The entries from job.CountFrom up to first have an allowance of their own, as in RunWithin. If those after pass theirs
+// in the tables, the trie goes on from that chunk, on one core: it can stop at the very change that costs too much.
+// job.CountFrom is at most first.
 func CheckSealsWithin(ctx context.Context, job Job, first uint64, before *Result, allowance Cost) (FalseSeals, uint64, error) {
-	if job.CountFrom < first {
+	var found FalseSeals
+	start := first
+	for inBulk := true; ; inBulk = false {
+		base, err := job.stateWithin(ctx, first, before, allowance)
+		if err != nil {
+			return FalseSeals{}, start, err
+		}
+		check := job.sealsAfter(base, first, start)
+		check.allowance, check.sealsInBulk, check.LeavesCostlySeals = &allowance, inBulk, job.LeavesCostlySeals || found.Count > 0
+		onTrie := !check.checksSealsInBulk(base)
+		if onTrie {
+			check.Workers = 1
+		}
+		result, err := Run(ctx, check)
+		if err != nil {
+			return FalseSeals{}, start, err
+		}
+		found.Join(result.FalseSeals)
+		if first = max(first, result.Size); first == job.Size || onTrie {
+			return found, first, nil
+		}
+	}
+}
+
+// stateWithin is stateAt, but gives the state at job.CountFrom if the entries from there on pass the allowance.
+func (job Job) stateWithin(ctx context.Context, size uint64, known *Result, allowance Cost) (*Result, error) {
+	if job.CountFrom < size {
 		job.allowance = &Cost{Reads: allowance.Reads, Bytes: min(allowance.Bytes, mostTableBytes)}
 	}
-	base, err := job.stateAt(ctx, first, before)
+	base, err := job.stateAt(ctx, size, known)
 	if errors.Is(err, ErrTooWide) || err == nil && base.State == nil {
 		// The tables refuse a large step whatever the allowance, so the trie has the last word.
 		job.allowance = nil
-		base, err = job.stateAt(ctx, job.CountFrom, before)
+		return job.stateAt(ctx, job.CountFrom, known)
 	}
-	if err != nil {
-		return FalseSeals{}, first, err
-	}
-	check := job.sealsAfter(base, first, first)
-	check.allowance, check.Workers = &allowance, 1
-	result, err := Run(ctx, check)
-	if err != nil {
-		return FalseSeals{}, first, err
-	}
-	return result.FalseSeals, max(result.Size, first), nil
+	return base, err
 }
 
 // sealsAfter is the job that goes on from base, and checks the seals from entry first on. Its progress counts from start.
 func (job Job) sealsAfter(base *Result, first, start uint64) Job {
 	check := job.upTo(job.Size)
 	check.From, check.CheckSeals, check.onlySeals, check.sealsFrom = base, true, cmp.Or(job.From, base), first
+	check.LeavesCostlySeals, check.chunkWork = job.LeavesCostlySeals, job.chunkWork
 	check.Shards, check.pieceBytes, check.room = job.Shards, job.pieceBytes, job.room
 	if job.Progress != nil {
 		check.Progress = func(index uint64) { job.Progress(max(index, first) - start) }
@@ -119,16 +157,33 @@ func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result
 	if job.From != nil {
 		part.From = job.From.signaturesUpTo(size)
 	}
-	if known != nil {
-		part.Waypoints = oneWaypoint{known}
+	if part.Waypoints = job.Waypoints; known != nil {
+		part.Waypoints = oneMoreWaypoint{job.Waypoints, known}
 	}
 	return Run(ctx, part)
 }
 
-type oneWaypoint struct{ result *Result }
+// oneMoreWaypoint adds a result to others, which may be nil.
+type oneMoreWaypoint struct {
+	others Waypoints
+	result *Result
+}
 
-func (w oneWaypoint) Sizes() []uint64     { return []uint64{w.result.Size} }
-func (w oneWaypoint) Load(uint64) *Result { return w.result }
+func (w oneMoreWaypoint) Sizes() []uint64 {
+	sizes := []uint64{w.result.Size}
+	if w.others != nil {
+		sizes = append(sizes, w.others.Sizes()...)
+	}
+	slices.Sort(sizes)
+	return sizes
+}
+
+func (w oneMoreWaypoint) Load(size uint64) *Result {
+	if size == w.result.Size {
+		return w.result
+	}
+	return w.others.Load(size)
+}
 
 // signaturesUpTo is a result that no replay extends. It only says which signatures are bad.
 func (r *Result) signaturesUpTo(size uint64) *Result {

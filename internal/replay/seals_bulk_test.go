@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -50,11 +51,13 @@ func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
 				}
 			}
 			var want replay.FalseSeals
+			var spoiled []uint64
 			for _, index := range h.log.sealed {
 				if !h.oneIn(300) {
 					continue
 				}
 				if h.log.set(index, filler); index >= first {
+					spoiled = append(spoiled, index)
 					want.Join(replay.FalseSeals{First: index, Last: index, Count: 1})
 				}
 			}
@@ -71,9 +74,34 @@ func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
 			if fillsMemory {
 				job = replay.InRoom(job, pick[int64](h.dice, 3000, 100_000, 1<<20))
 			}
-			if got, err := replay.CheckSeals(t.Context(), job, first, nil); err != nil || got != want {
+			if got, err := replay.CheckSeals(t.Context(), job, first, nil); err != nil || got.False != want || got.End < job.Size {
 				t.Errorf("from entry %d in %d shards it finds %+v, not %+v (%v)", first, job.Shards, got, want, err)
 			}
+			job.SealsOnTheWay, job.Certified = []rules.Stretch{{First: first, End: job.Size}}, nil
+			compareOnTheWay(t, job, spoiled, seed%5 != 2 && !fillsMemory)
 		})
+	}
+}
+
+// compareOnTheWay is given the false seals in the job's one stretch, and whether the replay has room to check all of that.
+func compareOnTheWay(t *testing.T, job replay.Job, spoiled []uint64, hasRoom bool) {
+	result, err := replay.Run(t.Context(), job)
+	if err != nil {
+		t.Fatal(err)
+	}
+	asked := job.SealsOnTheWay[0]
+	if hasRoom && 2*asked.First < asked.End && (len(result.Sealed) != 1 || !reflect.DeepEqual(result.Sealed[0].Stretch, asked)) {
+		t.Errorf("on its way it checks %+v of %+v", result.Sealed, asked)
+	}
+	for _, got := range result.Sealed {
+		var want replay.FalseSeals
+		for _, index := range spoiled {
+			if got.Contains(index) {
+				want.Join(replay.FalseSeals{First: index, Last: index, Count: 1})
+			}
+		}
+		if got.False != want {
+			t.Errorf("on its way it finds %+v, not %+v", got, want)
+		}
 	}
 }

@@ -28,6 +28,9 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 		t.ceiling.Store, t.meter.Store = t, t.ceiling
 	}
 	result, err := p.complete(p.play(ctx))
+	if t.leftAt != 0 && (err == nil || errors.Is(err, errCostlySeals)) {
+		return &Result{Size: t.leftAt, FalseSeals: t.found}, nil
+	}
 	if errors.Is(err, ErrTooWide) && r.onlySeals != nil {
 		return &Result{Size: t.last, FalseSeals: t.found}, nil
 	}
@@ -50,6 +53,11 @@ type tail struct {
 	*state.Txn
 	checked uint64
 	found   FalseSeals
+	// chunk is the number of the one in hand, and workBefore the Txn's work at its start.
+	chunk      uint64
+	workBefore int64
+	// leftAt, unless 0, is the index at which a check of seals was too costly to go on.
+	leftAt uint64
 	// bulky has the buckets in which it has written a bulky record.
 	bulky buckets
 	// meter, unless nil, applies each change. last is the index of the one that it was last given.
@@ -64,7 +72,23 @@ type tail struct {
 	stop context.CancelCauseFunc
 }
 
-func (t *tail) makeRoom(index uint64) {
+var errCostlySeals = errors.New("the seals of a chunk take too long to check")
+
+// passesOverSeals reports whether those in the rest of the chunk are not worth their cost. Whoever makes a
+// true seal does the same work, so only false ones are cheap to log, and one of those says all that matters.
+func (t *tail) passesOverSeals() bool {
+	return t.Work()-t.workBefore > t.run.costlyChunk() && (t.found.Count > 0 || t.run.LeavesCostlySeals)
+}
+
+// reach does what comes before the entry at index.
+func (t *tail) reach(index uint64) {
+	if index/ChunkSize != t.chunk || index <= t.checked {
+		t.chunk, t.workBefore = index/ChunkSize, t.Work()
+	}
+	if t.run.onlySeals != nil && t.leftAt == 0 && t.passesOverSeals() {
+		t.leftAt = index
+		t.stop(errCostlySeals)
+	}
 	if err := t.room.makeRoom(t.run, index, t.Txn); err != nil {
 		t.stop(err)
 	}
@@ -78,7 +102,9 @@ func (t *tail) PutRecord(name entry.Name, rec rules.Record) {
 func (t *tail) OpenEpoch(e rules.Epoch) { rules.OpenEpoch(t.Txn, e) }
 
 func (t *tail) Apply(a *rules.Act) rules.Outcome {
-	t.makeRoom(a.Index)
+	if t.reach(a.Index); t.leftAt != 0 {
+		return rules.Outcome{}
+	}
 	if t.meter == nil {
 		return rules.Apply(t, a)
 	}
@@ -90,7 +116,7 @@ func (t *tail) Apply(a *rules.Act) rules.Outcome {
 }
 
 func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
-	if t.makeRoom(index); t.meter != nil && t.meter.brake.Stopped() {
+	if t.reach(index); t.leftAt != 0 || t.meter != nil && t.meter.brake.Stopped() {
 		return rules.None
 	}
 	root, seal := entry.ParseSeal(b)
@@ -101,7 +127,7 @@ func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
 		}
 		return fault
 	}
-	if index >= t.checked && root != entry.Hash(t.Root()) {
+	if index >= t.checked && !t.passesOverSeals() && root != entry.Hash(t.Root()) {
 		t.found.Join(FalseSeals{First: index, Last: index, Count: 1})
 	}
 	return rules.None

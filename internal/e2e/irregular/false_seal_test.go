@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -38,14 +39,34 @@ func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
 	}
 }
 
+func TestAPlainAuditChecksEverySealOfALongLog(t *testing.T) {
+	testenv.Slow(t)
+	s := found(t)
+	s.StopReplicas()
+	s.says(0, "Replayed:", s.auditArgs()...)
+	// These are more than a trustee checks, and the last seal, which is always compared, is true.
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{1})}, 1<<18)...))
+	})
+	s.says(findings.FoundStatus, "FALSE SEALS: 262144,", s.auditArgs()...)
+}
+
 func TestAnAuditThatLeavesSealsUncheckedDoesNotPassForClean(t *testing.T) {
 	testenv.Slow(t)
 	s := found(t)
 	s.StopReplicas()
 	s.says(0, "Replayed:", s.auditArgs()...)
-	// These are more than a plain audit checks, and the last seal, which it always compares, is true.
+	// Each small edit has all of the holder's fields hashed. The last seal, which is always compared, is true.
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
-		s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{1})}, 1<<18)...))
+		var large entry.Fields
+		for n := range 30 {
+			large = large.With(fmt.Sprint("note-", 10+n), strings.Repeat("x", 1000))
+		}
+		site.Must(in.Log(&entry.SetFields{Holder: s.acme, Fields: large}, site.Keys{s.acmeKey}))
+		for range 40_000 {
+			site.Must(in.Log(s.describe("Again"), site.Keys{s.acmeKey}))
+		}
+		s.Check(in.Raw(entry.Seal(entry.Hash{1})))
 	})
 	s.says(command.UnfinishedStatus, "--scan", s.auditArgs()...)
 	s.says(findings.FoundStatus, "FALSE SEALS", s.auditArgs("--scan")...)

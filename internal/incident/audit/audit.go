@@ -67,6 +67,8 @@ type Result struct {
 	job       replay.Job
 	saved     *saved.Progress
 	witnesses *snapshots.Set
+	// passedSeals are those that the replay checked on its way.
+	passedSeals []replay.CheckedSeals
 	// certified is the earlier recovery's quarantine, or nil.
 	certified *verdict.Store
 }

@@ -126,6 +126,9 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
 		job.Scanned = notes.Add
 		defer a.warnOfNotes(notes)
+		if a.checksAllSeals() {
+			job.SealsOnTheWay = (&seals.Check{Chain: a.Chain, Findings: f, Job: job, Entries: read, Dir: a.Dir}).Unchecked()
+		}
 	}
 	// The replay without the ruling is the same for every ruling of one reach.
 	if earlier == nil || counted == nil || counted() == nil || counted().Size < earlier.Tree.Size {
@@ -168,10 +171,16 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	return r, ctx.Err()
 }
 
+// checksAllSeals reports whether the audit checks them however many there are. No recovery and no signature waits for that.
+func (a *Auditor) checksAllSeals() bool {
+	return a.Scan || a.Purpose == InFull || a.Purpose == ForOperator || a.Purpose == ForOldSeals
+}
+
 // sealsOf returns the check of a replayed head's seals.
 func (a *Auditor) sealsOf(r *Result) *seals.Check {
 	return &seals.Check{
 		Chain: a.Chain, Findings: r.Findings, Job: r.job, Replay: r.Replay, Entries: r.Log, Copies: r.Copies, Holes: r.Holes,
+		Passed: r.passedSeals, Hurried: !a.checksAllSeals(),
 		Scan: a.Scan, Overdue: a.sealsOverdue || a.Purpose == ForOldSeals, Allowance: a.Allowance, Dir: a.Dir, Log: a.Log,
 	}
 }
@@ -230,6 +239,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	if err != nil {
 		return fmt.Errorf("replaying the log: %w", err)
 	}
+	r.passedSeals = r.Replay.Sealed
 	if err := a.confirmHoles(ctx, r, earlier); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ type Purpose int
 
 // The purposes.
 const (
-	// InFull hashes every entry again, looks again for every document, and checks the seals unless they are many.
+	// InFull hashes every entry again, looks again for every document, and checks every seal.
 	InFull Purpose = iota
 	// ForOperator is InFull, but only a trial (trial.go) if the ruling has changed since the last audit in Dir.
 	ForOperator

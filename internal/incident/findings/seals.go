@@ -21,11 +21,11 @@ type Seals struct {
 	// Unknowable counts the entries in Checked whose seals were not compared: their states
 	// depended on entries now lost, or they are in TooCostly or Left.
 	Unknowable uint64 `json:"unknowable,omitempty"`
-	// TooCostly has the ends of closed epochs whose states voided changes made too large for the machine.
+	// TooCostly has the ends of closed epochs that were given up as SealsTooLarge says.
 	TooCostly []rules.Stretch `json:"too_costly,omitempty"`
 	// Left has the ends of closed epochs that are left to a scan or the monitor.
 	Left []rules.Stretch `json:"left,omitempty"`
-	// Stopped is SealsLeft or SealsTooLarge if the last check ended at Checked, after voided changes.
+	// Stopped is SealsLeft or SealsTooLarge if the last check ended at Checked.
 	Stopped string `json:"stopped,omitempty"`
 }
 
@@ -37,7 +37,8 @@ type Seals struct {
 const (
 	// SealsLeft is for a plain audit, which leaves long or large work to a scan or the monitor.
 	SealsLeft = "left_to_scan"
-	// SealsTooLarge is for a state that the changes which a draft voids make too large for the machine.
+	// SealsTooLarge is for a state that the changes which a draft voids make too large for the machine,
+	// or for costly seals after a false one.
 	SealsTooLarge = "too_large"
 )
 
@@ -126,7 +127,9 @@ func (f *Findings) writeSeals(w io.Writer) {
 	fmt.Fprintf(w, "Seals:       checked up to entry %d", f.Seals.Checked.Size)
 	if rest := f.Head.Size - f.Seals.Checked.Size; rest > 0 {
 		why := "audit --scan and the monitor check them"
-		if f.Seals.Stopped == SealsTooLarge {
+		if f.Seals.Stopped == SealsTooLarge && f.WrongSeal {
+			why = "they follow a false seal, and their states are too large"
+		} else if f.Seals.Stopped == SealsTooLarge {
 			why = "what the ruling voids makes their states too large for this machine"
 		}
 		fmt.Fprintf(w, "; those of the other %d are NOT checked (%s)", rest, why)
@@ -136,7 +139,7 @@ func (f *Findings) writeSeals(w io.Writer) {
 	}
 	fmt.Fprintln(w)
 	for _, stretch := range f.Seals.TooCostly {
-		fmt.Fprintf(w, "             %s\n", describeTooCostly(stretch))
+		fmt.Fprintf(w, "             %s\n", f.Seals.describeTooCostly(stretch))
 	}
 	for _, stretch := range f.Seals.Left {
 		fmt.Fprintf(w, "             the seals from entry %d to entry %d are NOT checked (audit --scan and the monitor check them)\n", stretch.First, stretch.End-1)
@@ -159,13 +162,17 @@ func (f *Findings) writeSeals(w io.Writer) {
 	}
 }
 
-func describeTooCostly(s rules.Stretch) string {
-	return fmt.Sprintf("the seals from entry %d to entry %d are NOT checked: changes that a recovery voided make their states too large for this machine; audit --scan in a new directory, with more memory, may check them", s.First, s.End-1)
+func (s *Seals) describeTooCostly(stretch rules.Stretch) string {
+	why := "changes that a recovery voided make their states too large for this machine; audit --scan in a new directory, with more memory, may check them"
+	if len(s.False) > 0 && s.False[0].First < stretch.First {
+		why = "they follow a false seal, and their states are too large"
+	}
+	return fmt.Sprintf("the seals from entry %d to entry %d are NOT checked: %s", stretch.First, stretch.End-1, why)
 }
 
 // LogTooCostly keeps a monitor's "all is well" from seeming to cover them.
 func (s *Seals) LogTooCostly(log *progress.Log) {
 	for _, stretch := range s.TooCostly {
-		log.Printf("%s", describeTooCostly(stretch))
+		log.Printf("%s", s.describeTooCostly(stretch))
 	}
 }

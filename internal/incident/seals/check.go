@@ -1,7 +1,7 @@
 // Package seals checks that the states which the replicas sealed were the true ones.
 //
 // An intruder needs no forged change: one false seal, cosigned, proves any lookup.
-// Checking every seal takes far longer than a replay, so it is paid for once, and
+// Checking every seal takes as long again as a replay, so it is paid for once, and
 // the directory records how far that has got.
 package seals
 
@@ -34,7 +34,12 @@ type Check struct {
 	Copies  *provenlog.Copies
 	Holes   merkle.Holes
 
-	// Scan and Overdue each have Run check the seals however many there are. Overdue is for those that
+	// Passed are the seals that the replay checked on its way, of those that Unchecked named.
+	Passed []replay.CheckedSeals
+
+	// Hurried has Run check only a few, for somebody who waits to sign or to follow.
+	Hurried bool
+	// Scan and Overdue each have Run check the seals however long that takes. Overdue is for those that
 	// earlier audits left, or that another release called false, in which case Recall sets it.
 	Scan, Overdue bool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
@@ -45,7 +50,7 @@ type Check struct {
 	Log *progress.Log
 }
 
-// quickSeals is how many entries' seals any audit checks: a few seconds' work.
+// quickSeals is how many entries' seals a hurried audit checks: a few seconds' work.
 const quickSeals = 1 << 18
 
 // quickCrowding is how many irregular new records there may be among them.
@@ -70,6 +75,24 @@ func versionOf(s findings.Seals) int {
 
 func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion || s.Version == sealsVersion+1 }
 
+// Unchecked returns the stretches whose seals the audit's own replay can check: those that no earlier
+// run did, and in which it has the states that the replicas had. It does not need Replay.
+func (c *Check) Unchecked() (stretches []rules.Stretch) {
+	var known savedSeals
+	if workdir.ReadJSON(c.Dir, workdir.SealsFile, &known) != nil || !known.isTrusted() || !c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
+		known = savedSeals{}
+	}
+	for first := known.Checked.Size; first < c.Job.Size; {
+		job, since := c.epochsAt(first)
+		ruling, _ := c.rulingAfter(job)
+		if end := min(job.Size, ruling.Reach(), c.Job.Pending.Reach()); first < end && c.statesKnowable(job, since) {
+			stretches = append(stretches, rules.Stretch{First: first, End: end})
+		}
+		first = job.Size
+	}
+	return stretches
+}
+
 // Recall gives the findings what earlier runs found. It checks nothing, so
 // that a recovery never waits for it.
 func (c *Check) Recall() {
@@ -90,18 +113,17 @@ func (c *Check) Recall() {
 	f.WrongSeal = f.FirstFalseSeal(findings.LatestRecoverySize(c.Chain)) != 0
 }
 
-// Run checks the seals that no earlier run did, unless there are many and
-// nobody asked for all.
+// Run checks the seals that no earlier run did, unless it is Hurried and there are many.
 func (c *Check) Run(ctx context.Context) error {
 	f := c.Findings
 	next := f.Seals.Checked.Size
 	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
 	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
-	slow := f.Head.Size-next > quickSeals || crowding > quickCrowding
+	slow := c.Hurried && (f.Head.Size-next > quickSeals || crowding > quickCrowding)
 	left := slices.Clone(f.Seals.Left)
 	if !c.checksAll() {
 		// A draft that has since been withdrawn may be all that held an earlier audit up.
-		left = slices.DeleteFunc(left, func(s rules.Stretch) bool { return c.isRuledOn(s) || s.End-s.First > quickSeals })
+		left = slices.DeleteFunc(left, func(s rules.Stretch) bool { return c.isRuledOn(s) || c.Hurried && s.End-s.First > quickSeals })
 	}
 	todo := f.Head.Size - next + findings.EntriesIn(left)
 	if todo == 0 || slow && !c.checksAll() || len(c.Holes) > 0 {
@@ -151,11 +173,18 @@ func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(u
 	known := &c.Findings.Seals
 	job, since := c.stretchAt(first)
 	isClosed := len(job.Epochs) < len(c.Job.Epochs)
-	if !statesKnowable(provenlog.Lost(c.Chain.Records(0)...), since, job.Size, isClosed) {
+	if !c.statesKnowable(job, since) {
 		known.Unknowable += job.Size - first
 		return job.Size, nil
 	}
-	job.Progress = report
+	whole := rules.Stretch{First: since, End: job.Size}
+	var passed uint64
+	if at := slices.IndexFunc(c.Passed, func(p replay.CheckedSeals) bool { return p.First == first }); at >= 0 {
+		addFalse(known, whole, c.Passed[at].False)
+		passed, first = c.Passed[at].End-first, c.Passed[at].End
+	}
+	job.Progress = func(more uint64) { report(passed + more) }
+	job.LeavesCostlySeals = !c.checksAll() || slices.ContainsFunc(known.False, func(f replay.FalseSeals) bool { return whole.Contains(f.First) })
 	ruling, isCertified := c.rulingAfter(job)
 	found, end, err := c.checkStretch(ctx, job, since, first, ruling)
 	if err != nil {
@@ -164,11 +193,11 @@ func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(u
 		}
 		return first, fmt.Errorf("checking the seals from entry %d: %w", first, c.Copies.MissingOrUnread(err))
 	}
-	addFalse(known, rules.Stretch{First: since, End: job.Size}, found)
+	addFalse(known, whole, found)
 	rest := rules.Stretch{First: end, End: job.Size}
 	switch {
 	case end == job.Size:
-	case c.checksAll() && isCertified:
+	case c.checksAll() && (isCertified || isClosed && ruling.Reach() > end):
 		known.TooCostly = append(known.TooCostly, rest)
 	case isClosed: // the seals after the recovery owe these nothing
 		known.Left = append(known.Left, rest)
@@ -186,12 +215,18 @@ func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(u
 // stretchAt returns the replay that ends at the first recovery after index, as
 // replicas then saw it, and where the recovery before that begins.
 func (c *Check) stretchAt(index uint64) (job replay.Job, since uint64) {
-	job = c.Job
+	job, since = c.epochsAt(index)
 	job.From = c.Replay
 	// The replay's own log may compare every copy of each chunk, which has been done.
 	log := c.Entries.Again()
 	job.Stored = log.Stored()
 	job.NewReader = log.NewWholeReader
+	return job, since
+}
+
+// epochsAt is stretchAt, for a job that will not be run.
+func (c *Check) epochsAt(index uint64) (job replay.Job, since uint64) {
+	job = c.Job
 	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {
 		job.Size = job.Epochs[i].Index
 		job.Epochs = job.Epochs[:i]
@@ -203,6 +238,10 @@ func (c *Check) stretchAt(index uint64) (job replay.Job, since uint64) {
 		}
 	}
 	return job, since
+}
+
+func (c *Check) statesKnowable(stretch replay.Job, since uint64) bool {
+	return statesKnowable(provenlog.Lost(c.Chain.Records(0)...), since, stretch.Size, len(stretch.Epochs) < len(c.Job.Epochs))
 }
 
 // statesKnowable reports whether the states from since to end can be worked out. Only

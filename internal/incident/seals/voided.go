@@ -57,16 +57,20 @@ func (c *Check) isRuledOn(s rules.Stretch) bool {
 }
 
 // checkStretch checks the seals from entry first on, in the stretch that began at since. It returns the index
-// up to which it did, which is less than job.Size if what the ruling voids costs too much.
+// up to which it did, which is less than job.Size if they, or what the ruling voids, cost too much.
 func (c *Check) checkStretch(ctx context.Context, job replay.Job, since, first uint64, ruling rules.Ruling) (found replay.FalseSeals, end uint64, err error) {
 	job.CountFrom = c.firstFallen(max(since, ruling.Reach()), job.Size)
 	end = max(first, job.CountFrom)
 	if first < end {
-		found, err = replay.CheckSeals(ctx, job.EndingAt(end), first, c.Job.From)
+		checked, err := replay.CheckSeals(ctx, job.EndingAt(end), first, c.Job.From)
+		if found = checked.False; err != nil || checked.End < end {
+			return found, checked.End, err
+		}
 	}
-	if err != nil || end == job.Size {
-		return found, end, err
+	if end == job.Size {
+		return found, end, nil
 	}
+	job.LeavesCostlySeals = job.LeavesCostlySeals || found.Count > 0
 	allowance := c.allowance(c.Findings.Head.Size)
 	// The trie counts only wide changes and cuts, and a flood of other changes fills memory too.
 	flooded, err := c.Replay.Ledger.FloodedAt(job.CountFrom, job.Size, allowance.Bytes)

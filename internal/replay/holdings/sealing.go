@@ -2,7 +2,6 @@ package holdings
 
 import (
 	"encoding/binary"
-	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -16,11 +15,12 @@ import (
 type pairNotes struct {
 	state.Writer
 	view  *view
+	limit *stage.SealLimit
 	bytes []byte
 }
 
-func newPairNotes(v *view) *pairNotes {
-	n := &pairNotes{view: v}
+func newPairNotes(v *view, limit *stage.SealLimit) *pairNotes {
+	n := &pairNotes{view: v, limit: limit}
 	n.To = n
 	return n
 }
@@ -28,32 +28,13 @@ func newPairNotes(v *view) *pairNotes {
 // add notes an effect, unless the chunk has too many. Each has a whole value, and a small change can write
 // any number of large ones. Only an import's are bounded by its own size.
 func (n *pairNotes) add(e stage.Effect) {
-	v, limit := n.view, &n.view.tables.PairLimit
-	if len(v.effects) <= limit.Bytes || v.importing {
+	switch v := n.view; {
+	case n.limit.PassedBy(v.index):
+	case len(v.effects) <= n.limit.EffectBytes || v.importing:
 		v.note(e)
-		return
+	default:
+		n.limit.Lower(v.index)
 	}
-	limit.mu.Lock()
-	defer limit.mu.Unlock()
-	if !limit.passed || v.index < limit.passedAt {
-		limit.passed, limit.passedAt = true, v.index
-	}
-}
-
-// A PairLimit bounds the effects that one goroutine makes of a chunk, for a plan that checks seals.
-type PairLimit struct {
-	Bytes int
-
-	mu       sync.Mutex
-	passed   bool
-	passedAt uint64
-}
-
-// PassedBy reports whether the effects up to and including index lack any write.
-func (l *PairLimit) PassedBy(index uint64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.passed && l.passedAt <= index
 }
 
 // Put implements state.Pairs.

@@ -68,7 +68,7 @@ func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
 	newApplier := func(own int) *applier {
 		v := &view{tables: t, own: own}
 		if plan.Seals {
-			v.pairs = newPairNotes(v)
+			v.pairs = newPairNotes(v, plan.SealLimit())
 		}
 		return &applier{plan: plan, state: v, view: v, earlier: plan.Earlier.Finder()}
 	}

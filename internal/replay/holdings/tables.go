@@ -24,8 +24,6 @@ const (
 
 // Tables hold the holders and holdings in hash maps and B-trees. They have no records.
 type Tables struct {
-	PairLimit PairLimit
-
 	meta     *rules.Meta
 	orders   map[rules.Subject]entry.Stamp
 	shards   [holderShards + 1]*holderShard

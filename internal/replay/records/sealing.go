@@ -25,6 +25,8 @@ type sealer struct {
 	seals []stage.Seal
 	// due is the first index at which reach has anything to do.
 	due uint64
+	// work is the bytes of records and buckets that it has read for the chunk in hand.
+	work int64
 	prompt
 
 	// holdings has the one in each of the shard's buckets that has any.
@@ -71,7 +73,14 @@ func (all *Set) startSealing() {
 	})
 }
 
-func (z *sealer) begin(c *stage.Chunk) {
+// beginSealing readies the sealer for the next chunk, or goes on without it past the plan's limit.
+func (s *Shard) beginSealing(c *stage.Chunk) {
+	if s.plan.SealLimit().PassedBy(c.End) {
+		s.sealer, s.upper.pairs = nil, nil
+		return
+	}
+	z := s.sealer
+	z.work = 0
 	z.writes, z.seals, z.due, z.pruneAt = roots.NewWrites(), c.Seals, 0, math.MaxUint64
 	if z.To = z.writes; c.Changes > 0 {
 		z.pruneAt = c.FirstChange
@@ -85,8 +94,25 @@ func (z *sealer) end() {
 	z.writes.Flush()
 }
 
-// Writes returns those of the last chunk, once, if the plan checks seals.
-func (s *Shard) Writes() *roots.Writes { return s.sealer.writes }
+// Writes returns those of the last chunk, once, if the plan checks seals. Past the plan's limit they are nil, or incomplete.
+func (s *Shard) Writes() *roots.Writes {
+	if s.sealer == nil {
+		return nil
+	}
+	return s.sealer.writes
+}
+
+// spend counts work. A small change can have a record or a bucket of any size read.
+func (z *sealer) spend(bytes int) {
+	if z.work += int64(bytes); z.isSpent() {
+		z.shard.plan.SealLimit().Lower(z.shard.chunk.End)
+	}
+}
+
+func (z *sealer) isSpent() bool { return z.work > z.shard.plan.SealLimit().Work }
+
+// hasGivenUp reports whether no seal of the chunk in hand will be compared. What it then leaves uncut is cut when it is next read.
+func (z *sealer) hasGivenUp() bool { return z.isSpent() || z.shard.plan.Brake.Stopped() }
 
 // reach does all that comes before the entry at index, and before any epoch that begins there.
 func (z *sealer) reach(index uint64) {
@@ -159,9 +185,10 @@ func (z *sealer) noteClaim(r *record, name *entry.Name) {
 	if _, held := z.holdings[prefix]; z.markShared(&prefix, r) || held {
 		r.flags |= shared
 	}
-	if crowd, listed := z.crowds[prefix]; listed {
+	if crowd, listed := z.crowds[prefix]; listed && !z.hasGivenUp() {
 		at, _ := slices.BinarySearchFunc(crowd, member{name: *name}, member.compare)
 		z.crowds[prefix] = slices.Insert(crowd, at, member{*name, r})
+		z.spend(len(crowd) - at)
 	}
 	z.index(name)
 }
@@ -192,10 +219,13 @@ func (z *sealer) writeBuckets() {
 	s := z.shard
 	s.addImported()
 	for i := range z.alone {
+		if z.isSpent() {
+			break
+		}
 		name := &z.alone[i]
 		z.items = z.items[:0]
 		z.addItem(s.seek(s.keyOf(name)))
-		z.PutBucket(name.Range, z.items)
+		z.spend(z.PutBucket(name.Range, z.items))
 	}
 	z.alone = z.alone[:0]
 	if len(z.shared) == 0 {
@@ -203,7 +233,7 @@ func (z *sealer) writeBuckets() {
 	}
 	slices.SortFunc(z.shared, number.Range.Compare)
 	for _, prefix := range slices.Compact(z.shared) {
-		if s.plan.Brake.Stopped() { // one chunk can take minutes, and no seal of this one will be compared
+		if z.hasGivenUp() {
 			break
 		}
 		z.items = z.items[:0]
@@ -216,7 +246,7 @@ func (z *sealer) writeBuckets() {
 			at, _ := slices.BinarySearchFunc(z.items, holding, func(a, b state.Item) int { return a.Name.Compare(b.Name) })
 			z.items = slices.Insert(z.items, at, holding)
 		}
-		z.PutBucket(prefix, z.items)
+		z.spend(z.PutBucket(prefix, z.items))
 	}
 	z.shared = z.shared[:0]
 }

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -30,6 +31,7 @@ type prompt struct {
 type sale struct {
 	// numbers span all that it moved, and are zero if there is none.
 	numbers          number.Range
+	ranges           []number.Range
 	index            uint64
 	dropsAssignments bool
 	// whole is the one title that it moved, or nil.
@@ -37,6 +39,8 @@ type sale struct {
 }
 
 func (s *sale) drops(kind entry.Kind) bool { return kind != entry.KindAssignment || s.dropsAssignments }
+
+func (s *sale) cutsIn(r number.Range) int { return len(spans.Overlapping(s.ranges, r)) }
 
 func newPrompt() prompt {
 	less := func(a, b entry.Name) bool {
@@ -74,15 +78,16 @@ func (u *upper) unbound(r number.Range) {
 // noteMove is told of a stage.Moved before the titles are.
 func (z *sealer) noteMove(e *stage.Effect) {
 	u := &z.shard.upper
-	next := sale{numbers: e.Numbers, index: e.Index, dropsAssignments: e.Flag}
+	next := sale{numbers: e.Numbers, ranges: z.sale.ranges[:0], index: e.Index, dropsAssignments: e.Flag}
 	if u.near = u.titles.Find(e.Numbers, u.near[:0]); len(u.near) == 1 && u.near[0].Range == e.Numbers {
 		next.whole = u.near[0]
 	} else {
 		u.unbound(e.Numbers) // titles that begin elsewhere will take their place
 	}
 	if earlier := z.sale.numbers; earlier.Family != 0 { // the ranges of one transfer ascend
-		next.numbers.First, next.whole = earlier.First, nil
+		next.numbers.First, next.whole, next.ranges = earlier.First, nil, z.sale.ranges
 	}
+	next.ranges = append(next.ranges, e.Numbers)
 	z.sale, z.due = next, min(z.due, e.Index+1)
 }
 
@@ -99,7 +104,17 @@ func (z *sealer) cutSold(index uint64) {
 		}
 		r, _ := s.find(&name)
 		if part, _ := name.Range.Intersect(sale.numbers); r.size > 0 {
-			s.storeIfChanged(r, s.reader.current(r, s.packedOf(r), &name, &part))
+			const eachFound = 256 // bytes take about as long as the search
+			was := s.packedOf(r)
+			// Each range that was moved may add a copy of the fields, in a step that nothing can stop.
+			if z.spend(eachFound + len(was)*sale.cutsIn(part)); z.hasGivenUp() {
+				return
+			}
+			is := s.reader.current(r, was, &name, &part)
+			if s.plan.Brake.Counts(sale.index) {
+				s.plan.Brake.SpendWithCopies(stage.Cost{}, growth(&name, was, is))
+			}
+			s.storeIfChanged(r, is)
 		}
 	}
 }

@@ -14,7 +14,8 @@ import (
 func newSealingShard(brake *stage.Brake) *Shard {
 	plan := &stage.Plan{Size: 10, Shards: 1, Seals: true, Brake: brake, Ruled: []rules.Epoch{{}}}
 	s := NewSet(plan.Prepare(), state.Empty(), nil, 1<<30, nil).Shard(0)
-	s.sealer.begin(new(stage.Chunk))
+	plan.SealLimit().Work, s.chunk = 1<<30, new(stage.Chunk)
+	s.beginSealing(s.chunk)
 	return s
 }
 
@@ -61,18 +62,22 @@ func TestACheckThatIsCalledOffHashesNoMoreCrowds(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEachSealHashesAllOfACrowdedBucket(t *testing.T) {
-	hashed := func(count int) (items int) {
+func TestAShardHashesACrowdedBucketOnlySoOftenInAChunk(t *testing.T) {
+	hashed := func(count int) (times int, gaveUp bool) {
 		s := newSealingShard(nil)
+		s.plan.SealLimit().Work = 10_000
 		for n := range count {
 			joinCrowd(s, n)
 			s.sealer.writeBuckets()
-			items += len(s.sealer.items)
 		}
-		return items
+		return s.Writes().Len(), s.plan.SealLimit().PassedBy(s.chunk.End)
 	}
-	if small, large := hashed(10), hashed(40); large > 8*small {
-		t.Skipf("known issue: four times the seals hash %d records, and not four times %d", large, small)
+	if times, gaveUp := hashed(10); times != 10 || gaveUp {
+		t.Errorf("it hashes a small crowd %d times for 10 seals (gave up: %t)", times, gaveUp)
+	}
+	fewer, _ := hashed(100)
+	if times, gaveUp := hashed(400); times != fewer || !gaveUp {
+		t.Errorf("it hashes the crowd %d times for 400 seals, and %d for 100 (gave up: %t)", times, fewer, gaveUp)
 	}
 }
 

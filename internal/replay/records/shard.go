@@ -88,14 +88,16 @@ func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects)
 	s.effects.begin(effects, &s.upper)
 	s.upper.editors.use(c.Words)
 	if s.sealer != nil {
-		s.sealer.begin(c)
-		defer s.sealer.end()
+		s.beginSealing(c)
 	}
 	fields := batch.Fields
 	for group := range slices.Chunk(batch.Tuples, groupSize) {
 		fields = s.applyGroup(group, fields)
 	}
 	s.followUpTo(math.MaxUint64 - 1)
+	if s.sealer != nil {
+		s.sealer.end()
+	}
 	if s.arena.isWasteful() {
 		s.arena.compact(s.table.records)
 	}
@@ -114,7 +116,9 @@ func (s *Shard) followUpTo(index uint64) {
 		case stage.Imported:
 			s.lastImport = stage.Effect{Index: e.Index, Kind: e.Kind, Holder: e.Holder}
 		case stage.Wrote, stage.Held:
-			s.sealer.follow(&e.Effect)
+			if s.sealer != nil {
+				s.sealer.follow(&e.Effect)
+			}
 		case stage.Moved:
 			s.addImported()
 			s.followMove(e)

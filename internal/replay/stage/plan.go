@@ -46,13 +46,14 @@ type Plan struct {
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 
-	rulings  *rules.Rulings
-	trustees []sig.PublicKey
+	rulings   *rules.Rulings
+	sealLimit *SealLimit
+	trustees  []sig.PublicKey
 }
 
 // Prepare completes a plan whose exported fields are set. It draws a Seed if there is none.
 func (p *Plan) Prepare() *Plan {
-	p.rulings = rules.NewRulings(p.Ruled)
+	p.rulings, p.sealLimit = rules.NewRulings(p.Ruled), new(SealLimit)
 	for _, e := range p.Ruled {
 		for _, key := range e.Trustees.Keys {
 			p.trustees = rules.AddSigner(p.trustees, key)
@@ -63,6 +64,9 @@ func (p *Plan) Prepare() *Plan {
 	}
 	return p
 }
+
+// SealLimit is shared by the stages on one machine.
+func (p *Plan) SealLimit() *SealLimit { return p.sealLimit }
 
 // Epochs are those that the replay opens.
 func (p *Plan) Epochs() []rules.Epoch { return p.Ruled[:len(p.Ruled)-1] }
