@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/approval"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // needsRegistrar reports whether the leader would want the registrar's signature on op today.
@@ -20,7 +22,12 @@ func (c *Client) needsRegistrar(ctx context.Context, op entry.Op) (bool, error) 
 		if err != nil {
 			return false, err
 		}
-		return fields.HolderApproval(op, func(name string) string { return holder.Fields[name] }) != "", nil
+		hasReceived := func() (found bool) {
+			found, err = c.hasReceived(ctx, op.Holder)
+			return found
+		}
+		what := fields.HolderApproval(op, func(name string) string { return holder.Fields[name] }, hasReceived)
+		return what != "", err
 	case *entry.RecordOp:
 		holder, err := c.Holder(ctx, op.Holder.String())
 		if err != nil {
@@ -36,6 +43,18 @@ func (c *Client) needsRegistrar(ctx context.Context, op entry.Op) (bool, error) 
 		}
 		records, err := c.Records(ctx, around)
 		return err == nil && fields.RecordApproval(approval.NewRecords(holder, records), op) != "", err
+	}
+	return false, nil
+}
+
+// hasReceived reports whether a holder has any numbers that it was not imported with.
+func (c *Client) hasReceived(ctx context.Context, id entry.HolderID) (bool, error) {
+	for q := (&state.Query{Kind: state.QueryHoldings, Holder: id}); q != nil; {
+		answer, err := c.Lookup(ctx, *q)
+		if err != nil || slices.ContainsFunc(answer.Holdings, func(h state.Holding) bool { return !h.Imported }) {
+			return err == nil, err
+		}
+		q = answer.Next
 	}
 	return false, nil
 }

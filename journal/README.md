@@ -109,6 +109,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [An RDAP object that shares its range](rdap-same-range.md)
 - [An import stops until each loss and each personal field is named](import-consent.md)
 - [The registry's facts](registry-facts.md)
+- [Counting keys in a replay](counting-keys-in-a-replay.md)
 - [Routes and reverse DNS](routes.md)
 - [Moving in](moving-in.md)
 - [Exports replay the log](export.md)

@@ -18,7 +18,7 @@ func admitFields(d *meter, a *Act, order bool) error {
 	case *entry.Enrol:
 		return checkValues(op.Fields, func(string, string) bool { return false })
 	case *entry.Transfer:
-		if !order && !d.Meta().since5() && mayHaveNewCountry(d, op.To, a.Stamp) {
+		if !order && mayHaveNewCountry(d, op.To, a.Stamp) {
 			return refuse(RefusedConflict, "the buyer may have changed its country, which these numbers would get, after this transfer was drafted: draft it again")
 		}
 	case *entry.SetFields:
@@ -26,7 +26,7 @@ func admitFields(d *meter, a *Act, order bool) error {
 		if err := checkValues(op.Fields, func(name, value string) bool { return holder.Fields.Get(name) == value }); err != nil {
 			return err
 		}
-		needsApproval = fields.HolderApproval(op, holder.Fields.Get)
+		needsApproval = fields.HolderApproval(op, holder.Fields.Get, func() bool { return hasReceived(d, op.Holder) })
 	case *entry.RecordOp:
 		stored := func(name, value string) bool {
 			return !slices.ContainsFunc(fields.Over(op.Addresses, facts{d}.Pieces(op.Name)), func(p fields.Piece) bool { return p.Get(name) != value })
@@ -94,7 +94,6 @@ func livePieces(name entry.Name, rec Record) (pieces []fields.Piece) {
 
 // mayHaveNewCountry reports whether a holder may have set its country alone, after the registrar saw a
 // transfer to it. Its signer chooses a field's stamp, so only the holder's last write tells when.
-// Only a leader of a release up to 0.9.0 lets it, and none of those leads under version 5.
 func mayHaveNewCountry(d *meter, id entry.HolderID, drafted entry.Stamp) bool {
 	holder, _ := d.Holder(id)
 	if id == entry.Pool || holder.Last.Index < drafted.Seen {

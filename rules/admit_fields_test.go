@@ -143,14 +143,13 @@ func TestAnAssignmentCannotStandInForItsHoldingWithOtherFacts(t *testing.T) {
 
 func TestABuyerCannotChangeItsCountryOnceTheRegistrarHasSigned(t *testing.T) {
 	l := newLeader(t)
-	l.putVersion(4)
 	allocate := func() *rules.Act {
 		return l.draft(&entry.Transfer{From: entry.Pool, To: l.b, Range: block("10.1/16")}, registrar, bob)
 	}
 	backdated := l.draft(&entry.SetFields{Holder: l.b, Fields: entry.Fields{}.With("country", "US")}, bob)
 	l.want("", l.draft(l.record(entry.CodeEditRecord, "10.0.0/23", "second"), alice))
 	signed := allocate()
-	l.logUnchecked(backdated)
+	l.want("", backdated)
 	l.want(rules.RefusedConflict, signed)
 	l.want("", allocate())
 
@@ -163,15 +162,19 @@ func TestABuyerCannotChangeItsCountryOnceTheRegistrarHasSigned(t *testing.T) {
 	l.want("", signed)
 }
 
-func TestAHoldersNameAndCountryNeedTheRegistrar(t *testing.T) {
+func TestAHoldersNameAndTheCountryOfItsAllocationsNeedTheRegistrar(t *testing.T) {
 	l := newLeader(t)
 	set := func(id entry.HolderID, name, value string) *entry.SetFields {
 		return &entry.SetFields{Holder: id, Fields: entry.Fields{}.With(name, value)}
 	}
-	for _, name := range []string{"name", "org-name", "country"} {
-		l.want(rules.RefusedApproval, l.draft(set(l.b, name, "US"), bob))
-		l.want("", l.draft(set(l.b, name, "KE"), bob, registrar))
-		l.want("", l.draft(set(l.b, name, "KE"), bob))
+	for _, name := range []string{"name", "org-name"} {
+		l.want(rules.RefusedApproval, l.draft(set(l.b, name, "A Central Bank"), bob))
+		l.want("", l.draft(set(l.b, name, "Beta"), bob, registrar))
+		l.want("", l.draft(set(l.b, name, "Beta"), bob))
 		l.want(rules.RefusedApproval, l.draft(set(l.b, name, ""), bob))
 	}
+	l.want("", l.draft(set(l.b, "country", "KE"), bob))
+	l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.b, Range: block("10.1/16")}, registrar, bob))
+	l.want(rules.RefusedApproval, l.draft(set(l.b, "country", "US"), bob))
+	l.want("", l.draft(set(l.b, "country", "UG"), bob, registrar))
 }

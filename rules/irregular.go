@@ -66,7 +66,7 @@ var irregularities = [...]struct{ name, meaning string }{
 	UnapprovedFact:  {"unapproved-fact", "it changes the registry's facts about a holder or a holding, and no key of the registrar approved it"},
 	TooFewKeys:      {"too-few-keys", "fewer of the holder's keys signed it than the holder demands"},
 	BreaksPolicy:    {"breaks-policy", "too few of the registrar's keys approved it, or it enrols a holder without the last resort that the registry requires"},
-	FalseClaim:      {"false-claim", "it has an assignment state a fact that its holding does not have, and no key of the registrar approved it"},
+	FalseClaim:      {"false-claim", "it gives numbers a country, status or date that is not the registry's, and no key of the registrar approved it"},
 }
 
 // IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.

@@ -8,8 +8,9 @@ import (
 
 // An assignment may repeat its holding's facts without the registrar, but a bulk replay keeps the
 // two records in different shards. So a replay notes each Statement, and IsFalseClaim is asked afterwards.
+// The same goes for a holder's country, which needs the registrar only once the holder has received numbers.
 
-// A Statement is the facts that a change alters, and those that it claims for an assignment.
+// A Statement is the facts that a change alters, and those that it claims without the registrar.
 type Statement = fields.Statement
 
 // HasFacts reports whether t has a value for any of a holding's facts.
@@ -62,7 +63,10 @@ func Stated(r Reader, a *Act) Statement {
 		}
 	case *entry.SetFields:
 		if country, named := fieldIn(op.Fields, "country"); named && r.Meta().CountsKeys() && country != (facts{r}).Country(op.Holder) {
-			return Statement{Changed: fields.CountryFact}
+			if approved(r, a) || op.Holder == entry.Pool || isOrder(authorityOf(r), a, op.Holder) {
+				return Statement{Changed: fields.CountryFact}
+			}
+			return Statement{Changed: fields.CountryFact, Claimed: fields.CountryFact}
 		}
 	}
 	return Statement{}
@@ -93,4 +97,23 @@ func IsFalseClaim(r Reader, index uint64, op *entry.RecordOp, s Statement, resta
 	// The rest of the holding may have been sold since, but its record keeps its name.
 	isPart := own != nil && !op.Name.Range.Contains(name.Range)
 	return s.Unfounded(op, parts, isPart, facts{r}.Country(op.Holder)) != 0
+}
+
+// FirstReceived returns the earliest of a holder's holdings that it was not imported with, or nil.
+func FirstReceived(r Registry, id entry.HolderID) (first *Holding) {
+	for held := range r.EachHeld(id) {
+		for h := range r.EachHolding(held) {
+			if !h.Imported && (first == nil || h.Since.Index < first.Since.Index) {
+				first = &h
+			}
+		}
+	}
+	return first
+}
+
+// IsFalseCountry is IsFalseClaim for a holder's country, given its FirstReceived in a later state. Admission refuses
+// the change if those numbers came before it, and their transfer if the registrar signed that without seeing the change.
+func IsFalseCountry(index uint64, op *entry.SetFields, first *Holding) bool {
+	country, _ := fieldIn(op.Fields, "country")
+	return first != nil && (first.Since.Index < index || first.Stamp.Seen <= index && !first.Since.Order && country != "")
 }

@@ -64,7 +64,8 @@ func irregularKeys(r Reader, a *Act) Irregularity {
 	keys := keyringOf(r)
 	if op, ok := a.Op.(*entry.SetFields); ok {
 		holder, _ := r.Holder(op.Holder)
-		if fields.HolderApproval(op, holder.Fields.Get) != "" && !isApproved(keys, a) {
+		hasReceived := func() bool { return false } // IsFalseCountry asks that after the replay
+		if fields.HolderApproval(op, holder.Fields.Get, hasReceived) != "" && !isApproved(keys, a) {
 			return UnapprovedFact
 		}
 	}

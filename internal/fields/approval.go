@@ -155,10 +155,11 @@ func Over(r number.Range, pieces []Piece) (parts []Piece) {
 	return parts
 }
 
-// HolderApproval says what op does that needs the registrar's signature, or returns "".
-func HolderApproval(op *entry.SetFields, stored func(name string) string) string {
-	for name, value, rest := op.Fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
-		if i := slices.Index(holderFacts, string(name)); i >= 0 && op.Holder != entry.Pool && stored(holderFacts[i]) != string(value) {
+// HolderApproval says what op does that needs the registrar's signature, or returns "". The statistics
+// give numbers that were transferred their holder's country, so that counts once the holder hasReceived any.
+func HolderApproval(op *entry.SetFields, stored func(name string) string, hasReceived func() bool) string {
+	for name, value, rest := op.Fields.Cut(); len(name) > 0 && op.Holder != entry.Pool; name, value, rest = rest.Cut() {
+		if i := slices.Index(holderFacts, string(name)); i >= 0 && stored(holderFacts[i]) != string(value) && (string(name) != "country" || hasReceived()) {
 			return "a change to a holder's " + holderFacts[i]
 		}
 	}

@@ -31,14 +31,22 @@ func (r *Result) restatements(first uint64) *restatements {
 	return latest
 }
 
-// FalseClaims returns the test of rules.IsFalseClaim for the remarks from index first on.
+// FalseClaims returns the test of rules.IsFalseClaim and rules.IsFalseCountry for the remarks from index first on.
 func (r *Result) FalseClaims(first uint64) func(*Remark) bool {
 	latest := sync.OnceValue(func() *restatements { return r.restatements(first) })
+	received := map[entry.HolderID]*rules.Holding{}
 	return func(remark *Remark) bool {
 		if remark.Stated.Claimed == 0 {
 			return false
 		}
-		op := remark.Action().Change.Op.(*entry.RecordOp)
+		change := remark.Action().Change
+		if op, ok := change.Op.(*entry.SetFields); ok {
+			if _, known := received[op.Holder]; !known {
+				received[op.Holder] = rules.FirstReceived(r.State, op.Holder)
+			}
+			return rules.IsFalseCountry(remark.Index, op, received[op.Holder])
+		}
+		op := change.Op.(*entry.RecordOp)
 		var restated []number.Range
 		for s := range latest().numbers.Overlapping(op.Addresses) {
 			if s.Value > remark.Index {

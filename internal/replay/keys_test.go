@@ -19,7 +19,12 @@ const tooFewKeys = `
 	registrar+a transfer pool alpha AS1-AS9
 
 	a set alpha name=Bank                                 ? unapproved-fact
-	b set beta country=US                                 ? unapproved-fact
+	a set alpha country=US                                ? false-claim
+	b set beta country=US
+	c+registrar enrol gamma c
+	draft early registrar+c transfer pool gamma 10.10/16
+	c set gamma country=US                                ? false-claim
+	send early
 	a+registrar set alpha country=KE
 	a set alpha country=KE
 	a create alpha own:10.4/16 status=LEGACY              ? unapproved-fact

@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/fastsign"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
@@ -23,6 +24,7 @@ func (h *history) guardedChange() {
 }
 
 func TestTheFastReplayCountsKeysAsThePlainRulesDo(t *testing.T) {
+	testenv.Slow(t)
 	kinds, claims := map[rules.Irregularity]int{}, 0
 	for seed := range uint64(3) {
 		h := newHistory(seed)

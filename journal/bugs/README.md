@@ -681,3 +681,5 @@ An entry is named after the script that first showed its bug. The README lists t
 | [one-absent-witness-undoes-until](one-absent-witness-undoes-until.md) | With a bare quorum, one witness that had been away made `explain --until` select too much |
 | [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
 | [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed (open for a replacement) |
+| [unapproved-fact-is-not-listed](unapproved-fact-is-not-listed.md) | A change to the registry's facts without the registrar was in no audit |
+| [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
