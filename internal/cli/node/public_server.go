@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -94,8 +92,6 @@ func (p *listeners) listen(flag, address string) net.Listener {
 }
 
 func expectLargeState() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30) // the state is most of the heap, and the default would double it
-	}
+	memory.Serving()
 	memory.Expect(8 << 30)
 }
