@@ -37,7 +37,8 @@ func (s *scene) distribute(ctx context.Context) (err error) {
 		return err
 	}
 	s.log.Printf("making the copies")
-	for _, makeCopies := range []func() error{s.copyToReplicas, s.copyToBackups, s.copyToMirrors, s.playEnding, s.alterEvidence} {
+	indexMirrors := func() error { return s.indexMirrors(ctx) }
+	for _, makeCopies := range []func() error{s.copyToReplicas, s.copyToBackups, s.copyToMirrors, indexMirrors, s.playEnding, s.alterEvidence} {
 		if err := makeCopies(); err != nil {
 			return err
 		}

@@ -123,7 +123,7 @@ func (r *run) freshDisks() (e cluster.Existing, err error) {
 	for i := range history.Mirrors {
 		name := history.Name("mirror", i)
 		e.MirrorDirs = append(e.MirrorDirs, r.scratch("data", name))
-		err = errors.Join(err, archive.Clone(r.Dir.Copy(name), e.MirrorDirs[i]),
+		err = errors.Join(err, archive.Clone(r.Dir.Copy(name), e.MirrorDirs[i]), r.Dir.LinkIndex(e.MirrorDirs[i]),
 			os.CopyFS(filepath.Join(e.MirrorDirs[i], "cosigner"), os.DirFS(r.Dir.Disk(name))))
 	}
 	if err != nil {
