@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
@@ -262,6 +264,7 @@ func (l *Log) undone(past Past, then, now *replay.Result) iter.Seq[replay.Action
 }
 
 func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result, error) {
+	defer memory.FrugalEarly()()
 	meter := l.progress.Meter("replay", to.Size)
 	defer meter.Stop()
 	job := replay.Job{Size: to.Size, Progress: meter.Set}
@@ -276,5 +279,6 @@ func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result,
 		return nil, fmt.Errorf("nothing was exported: replaying the log to checkpoint %s: %w", to, err)
 	}
 	l.known = result
+	runtime.GC() // or the heap would grow to twice the replay's tables, which are garbage now
 	return result, nil
 }

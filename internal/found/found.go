@@ -81,7 +81,7 @@ func Draft(roster *Roster, chunks iter.Seq[[]byte]) (*Founding, error) {
 const storeEvery, stateRoom = 4 << 20, 64 << 20
 
 func importedState(r *trust.Record, chunks iter.Seq[[]byte]) (*state.State, error) {
-	defer memory.Frugal()()
+	defer memory.FrugalEarly()()
 	txn, storage := state.Empty().Begin(), spill.NewBytes("", stateRoom)
 	rules.OpenEpoch(txn, r.Effect())
 	first, count, unstored := recordParts(r), 0, 0
@@ -155,7 +155,7 @@ func (f *Founding) keepQuorum() {
 }
 
 func (f *Founding) writeSeed(seed string) error {
-	defer memory.Frugal()()
+	defer memory.FrugalEarly()()
 	work := seed + ".unfinished"
 	if err := durable.MkdirAll(work, 0o755); err != nil {
 		return err

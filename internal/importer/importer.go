@@ -44,7 +44,7 @@ func (o Options) Load(paths ...string) (*Result, error) {
 	if err := o.check(); err != nil {
 		return nil, err
 	}
-	defer memory.Frugal()()
+	defer memory.FrugalEarly()()
 	l := newLoader(o)
 	for _, path := range paths {
 		saved, err := l.readFile(path)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -23,6 +22,9 @@ const (
 // cheap, but the garbage would still fill whatever room it is given. GOGC overrides it.
 func Frugal() (done func()) { return frugal(frugalFrom) }
 
+// FrugalEarly is Frugal from a quarter of that size, for work that nobody's writes wait for.
+func FrugalEarly() (done func()) { return frugal(frugalFrom / 4) }
+
 // FrugalWhile is Frugal for a heap of any size, until the large value that holder keeps is collected.
 func FrugalWhile[T any](holder *T) {
 	runtime.AddCleanup(holder, func(done func()) { done() }, frugal(0))
@@ -38,11 +40,8 @@ func frugal(from uint64) (done func()) {
 		if !awaitLiveHeap(ctx, from) {
 			return
 		}
-		// If calls overlap, only the first has a pace to go back to.
-		if was := setPace(frugalPercent); was != frugalPercent {
-			<-ctx.Done()
-			setPace(was)
-		}
+		defer hold(&pacing.frugal)()
+		<-ctx.Done()
 	})
 	return func() {
 		cancel()
@@ -69,16 +68,4 @@ func awaitLiveHeap(ctx context.Context, size uint64) bool {
 		case <-time.After(100 * time.Millisecond):
 		}
 	}
-}
-
-// setPace is debug.SetGCPercent, but leaves a pause in force.
-func setPace(percent int) (was int) {
-	pause.Lock()
-	defer pause.Unlock()
-	if pause.holders == 0 {
-		return debug.SetGCPercent(percent)
-	}
-	was = pause.percent
-	pause.percent = percent
-	return was
 }

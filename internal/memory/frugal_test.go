@@ -2,16 +2,9 @@ package memory
 
 import (
 	"runtime/debug"
-	"runtime/metrics"
 	"testing"
 	"time"
 )
-
-func pace() int {
-	percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
-	metrics.Read(percent)
-	return int(percent[0].Value.Uint64())
-}
 
 func TestFrugalLeavesThePaceAsItFoundIt(t *testing.T) {
 	t.Setenv("GOGC", "")
@@ -42,5 +35,16 @@ func TestALargeStateGetsAGibibyteOfHeadroom(t *testing.T) {
 		if got := servingPace(live); got != want {
 			t.Errorf("a heap of %d bytes may grow by %d%%, and not %d%%", live, got, want)
 		}
+	}
+}
+
+func TestFrugalLastsUntilTheLastCallEnds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(77))
+	first, second := hold(&pacing.frugal), hold(&pacing.frugal)
+	if first(); pace() != frugalPercent {
+		t.Errorf("the pace is %d while a call is in force", pace())
+	}
+	if second(); pace() != 77 {
+		t.Errorf("the pace is %d, and was 77", pace())
 	}
 }

@@ -20,11 +20,11 @@ import (
 func Expect(size uint64) {
 	expected.Do(func() {
 		defer Growing()()
-		pause.Lock()
-		if pause.percent == 100 && os.Getenv("GOGC") == "" {
-			pause.percent = 50
-		}
-		pause.Unlock()
+		repace(func() {
+			if pacing.usual == 100 && os.Getenv("GOGC") == "" {
+				pacing.usual = 50
+			}
+		})
 		expect(size)
 	})
 }

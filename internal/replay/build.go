@@ -34,7 +34,7 @@ func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Table
 	if replayed >= 1<<20 {
 		// The state then reuses the memory of the work that was in flight.
 		collecting.Go(runtime.GC)
-		defer memory.Growing()()
+		defer r.paceForBuilding()()
 	}
 	builder := r.newBuilder(result.sharing)
 	if r.ForLookups {
@@ -49,4 +49,13 @@ func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Table
 	}
 	result.FalseSeals, result.bulky, result.weighed = FalseSeals{}, builder.Bulky(), false
 	return err
+}
+
+// paceForBuilding pauses the collector, unless a large state is to be stored. That leaves more garbage than the tables take.
+func (r *run) paceForBuilding() (done func()) {
+	const large = 1 << 30
+	if r.ForLookups || memory.Live() < large {
+		return memory.Growing()
+	}
+	return memory.FrugalEarly()
 }

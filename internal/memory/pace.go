@@ -1,0 +1,53 @@
+package memory
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+)
+
+// pacing is shared by all who set the collector's pace, so that their calls may overlap in any way.
+var pacing struct {
+	sync.Mutex
+	// paused and frugal count the calls of Growing and of Frugal that are in force.
+	paused, frugal int
+	// usual is the pace to go back to.
+	usual int
+}
+
+// repace makes a change to pacing, and sets the pace that follows.
+func repace(change func()) {
+	pacing.Lock()
+	defer pacing.Unlock()
+	if pacing.paused+pacing.frugal == 0 {
+		pacing.usual = pace()
+	}
+	change()
+	switch {
+	case pacing.paused > 0:
+		debug.SetGCPercent(-1)
+	case pacing.frugal > 0:
+		debug.SetGCPercent(min(pacing.usual, frugalPercent))
+	default:
+		debug.SetGCPercent(pacing.usual)
+	}
+}
+
+func pace() int {
+	percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	metrics.Read(percent)
+	return int(int32(percent[0].Value.Uint64()))
+}
+
+func setPace(percent int) { repace(func() { pacing.usual = percent }) }
+
+// hold adds one to a count in pacing, until done is called.
+func hold(count *int) (done func()) {
+	repace(func() { *count++ })
+	return sync.OnceFunc(func() { repace(func() { *count-- }) })
+}
+
+// Growing pauses the collector until done is called, unless memory runs short. It
+// is for work that keeps what it allocates, where each collection would free
+// nothing and hold up every core.
+func Growing() (done func()) { return hold(&pacing.paused) }
