@@ -16,4 +16,8 @@ A longer limit on the mirror lost: it would not help with released mirrors or pr
 | The fix | 303 | 288 | 669 |
 | For comparison, the tester's run on a fast link | 5 | 286 | 669 |
 
-**Test.** `TestAReplyThatBreaksOffGoesOnFromTheSameByte` in `internal/archive/stored`, and `TestAScanSaysThatItDownloadsEveryCopy` in `internal/provenlog`.
+Our run of 0.9.0 fetched chunks again, but did not fall back to tiles as the tester's had.
+
+At 4 Mbit/s that fix alone took 652 s and 321 MB, since one chunk still came twice. A second mirror had been raced for it, and the losing read went on while the scan compared the copies. It now ends once the chunk is proven.
+
+**Test.** `TestAReplyThatBreaksOffGoesOnFromTheSameByte` and `TestAReadThatLostItsRaceEndsBeforeTheChunkIsUsed` in `internal/archive/stored`, and `TestAScanSaysThatItDownloadsEveryCopy` in `internal/provenlog`.

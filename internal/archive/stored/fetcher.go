@@ -92,6 +92,7 @@ func (f *Fetcher) Find(ctx context.Context, chunk uint64, prove func(p *segment.
 		s.hints.asking.Load().demerit(falseHints)
 	}
 	found.Doubted = append(found.Doubted, s.lacking...)
+	s.cancel() // A scan uses the chunk for long, and a read that has lost its race would run to its end meanwhile.
 	use(found)
 	return true
 }

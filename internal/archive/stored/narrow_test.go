@@ -1,6 +1,7 @@
 package stored
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -78,11 +80,40 @@ func TestAReplyThatBreaksOffGoesOnFromTheSameByte(t *testing.T) {
 				f := s.fetcher(Node("http://mirror.example", fetch.NewRoute(ctx, narrow.Client(cutOff(Handler(dir), bytes)))))
 				f.OneByOne = oneByOne
 				held := false
-				found := f.Find(ctx, 0, isTrue, func(found Found) { held = f.Holds(ctx, 0, 0, found.Packed) })
+				found := f.Find(ctx, 0, s.hasBlocks, func(found Found) { held = f.Holds(ctx, 0, 0, found.Packed) })
 				if pulled := narrow.Bytes.Load(); found != wantFound || held != wantFound || pulled > 2*int64(len(s.segment))/chunks*11/10 {
 					t.Errorf("one by one: %t; cut at %d bytes: found: %t, held: %t, for %d bytes", oneByOne, bytes, found, held, pulled)
 				}
 			})
 		}
 	}
+}
+
+func TestAReadThatLostItsRaceEndsBeforeTheChunkIsUsed(t *testing.T) {
+	t.Parallel()
+	s := load(t)
+	dir := write(t, s.segment, nil)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, narrow := fetch.Share(t.Context()), fetchtest.New(192<<10)
+		narrow.Spares = func(r *http.Request) bool { return !isForChunks(r) }
+		node := func(url string) *Source { return Node(url, fetch.NewRoute(ctx, narrow.Client(Handler(dir)))) }
+		f := s.fetcher(node("http://first.example"), node("http://second.example"))
+		f.OneByOne = true
+		found := f.Find(ctx, 0, s.hasBlocks, func(Found) {
+			synctest.Wait()
+			before := narrow.Bytes.Load()
+			time.Sleep(time.Minute) // as a scan compares the other copies
+			if more := narrow.Bytes.Load() - before; more > 0 {
+				t.Errorf("%d more bytes came", more)
+			}
+		})
+		if !found {
+			t.Error("the chunk was not found")
+		}
+	})
+}
+
+// hasBlocks is isTrue for a fake clock. Decoders are pooled, and one that was made in a bubble cannot leave it.
+func (s *sample) hasBlocks(p *segment.Packed, _ entry.Hash) bool {
+	return len(p.Blocks) > 0 && bytes.Contains(s.segment, p.Blocks)
 }
