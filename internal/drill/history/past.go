@@ -8,7 +8,26 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/trust"
 )
+
+// timeline returns a world that has only the history's chain and clocks. Founding it again would
+// take a whole state, and would give another record if an earlier release wrote the history.
+func (d Dir) timeline(e *Expected) (*world, error) {
+	attack, unknown := findAttack(e.Attack)
+	file, unread := os.ReadFile(d.Trust())
+	if err := errors.Join(unknown, unread); err != nil {
+		return nil, err
+	}
+	chain, err := trust.Parse(file)
+	if err != nil {
+		return nil, err
+	}
+	w := &world{Options: e.Options, chain: chain, shape: attack.shape(new(newRandom(e.Seed, streamShape, 0)))}
+	w.schedule(0)
+	w.schedule(e.Head.Size - w.end.size) // the entries before the first batch
+	return w, nil
+}
 
 // WritePast writes into an empty directory the witnesses, the mirrors and the first
 // replica as they were so many changes before the end. The copies share their whole
@@ -17,7 +36,7 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 	if changesAgo >= e.Changes {
 		return fmt.Errorf("the history has only %d changes, so there is nothing to audit %d changes before its end: name fewer", e.Changes, changesAgo)
 	}
-	w, err := newWorld(e.Options)
+	w, err := d.timeline(e)
 	if err != nil {
 		return err
 	}
@@ -25,7 +44,7 @@ func (d Dir) WritePast(ctx context.Context, into Dir, e *Expected, changesAgo ui
 	clock.seek(e.Changes - changesAgo)
 	clock.finishBatch()
 
-	s := newScene(w, into, nil)
+	s := &scene{world: w, dir: into}
 	if err := archive.Clone(d.Copy(Name("mirror", 0)), into.master()); err != nil {
 		return err
 	}

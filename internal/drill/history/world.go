@@ -141,13 +141,18 @@ func newWorld(o Options) (*world, error) {
 	if err := w.found(); err != nil {
 		return nil, err
 	}
-	w.start = newCadence(o.Seed, uint64(len(w.founding)), o.Changes, w.shape.imported)
-	w.end = w.start
-	w.end.seek(o.Changes)
+	w.schedule(uint64(len(w.founding)))
 	w.entryMicros = w.end.batches * uint64(batchInterval.Microseconds()) / w.end.size
 	w.spoilFrom, w.growUntil, w.mix = pickSpoiled(o), o.Changes*95/100, w.weighMoves()
 	w.plot, err = newPlot(w, attack.script)
 	return w, err
+}
+
+// schedule sets the clocks of a history whose founding has so many entries.
+func (w *world) schedule(founded uint64) {
+	w.start = newCadence(w.Seed, founded, w.Changes, w.shape.imported)
+	w.end = w.start
+	w.end.seek(w.Changes)
 }
 
 func (w *world) layOut() error {
