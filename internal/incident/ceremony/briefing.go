@@ -15,11 +15,10 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// The limits keep a draft small enough to mail, and its description short enough to read.
+// The limits keep a draft to about a megabyte, since it goes to each trustee and back while writes are stopped, and its description short enough to read.
 const (
 	maxBriefedVerdicts = 50_000
-	maxBriefedBytes    = 2 << 20 // of changes
-	maxBriefedHolders  = 200
+	maxBriefedBytes    = 256 << 10 // of changes
 	shownHolders       = 30
 	shownCauses        = 10
 )
@@ -53,25 +52,25 @@ func Brief(quarantine verdict.List, count int, read func(index uint64) []byte, r
 	}
 	b.Verdicts = quarantine.Append(nil)
 	room := maxBriefedBytes
+	var undone []undoneChange
 	for _, dependent := range []bool{false, true} { // root causes get the room first
 		for _, v := range quarantine {
 			if (v.Class == verdict.Dependent) != dependent || room <= 0 {
 				continue
 			}
-			logged := read(v.Index)
+			logged := slices.Clone(read(v.Index))
 			change, err := entry.ParseChange(logged)
 			if err != nil {
 				room -= 1 << 10 // junk is not shown, but reading it takes time
 				continue
 			}
-			b.Changes = append(b.Changes, slices.Clone(logged))
+			b.Changes = append(b.Changes, logged)
 			room -= len(logged)
-			for _, id := range change.Parties() {
-				if b.Holders[id] == nil && len(b.Holders) < maxBriefedHolders {
-					b.Holders[id] = recovered.AppendProof(nil, holderQuery(id))
-				}
-			}
+			undone = append(undone, undoneChange{change, &v})
 		}
+	}
+	for _, id := range namedHolders(undone) {
+		b.Holders[id] = recovered.AppendProof(nil, holderQuery(id))
 	}
 	return json.Marshal(b)
 }
@@ -174,13 +173,43 @@ func describeCounts(quarantine verdict.List) string {
 	return fmt.Sprintf("It sets aside %d entries, with those of earlier recoveries: %s.\n", len(quarantine), strings.Join(parts, ", "))
 }
 
-// describeCauses shows the newest root causes, since older ones may be of earlier incidents.
+// newestCauses are the root causes to show, since older ones may be of earlier incidents.
+func newestCauses(undone []undoneChange) (causes []undoneChange, more int) {
+	causes = slices.DeleteFunc(slices.Clone(undone), func(u undoneChange) bool { return u.verdict.Class == verdict.Dependent })
+	more = max(0, len(causes)-shownCauses)
+	return causes[more:], more
+}
+
+// rankHolders lists the parties to some changes, those with the most first.
+func rankHolders(undone []undoneChange) (ids []entry.HolderID, counts map[entry.HolderID]int) {
+	counts = map[entry.HolderID]int{}
+	for _, u := range undone {
+		for _, id := range u.Parties() {
+			if counts[id]++; counts[id] == 1 {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b entry.HolderID) int { return cmp.Compare(counts[b], counts[a]) })
+	return ids, counts
+}
+
+// namedHolders are those whose handles a description shows.
+func namedHolders(undone []undoneChange) []entry.HolderID {
+	ids, _ := rankHolders(undone)
+	ids = ids[:min(len(ids), shownHolders)]
+	causes, _ := newestCauses(undone)
+	for _, u := range causes {
+		ids = append(ids, u.Parties()...)
+	}
+	return ids
+}
+
 func describeCauses(undone []undoneChange, names handles) string {
-	causes := slices.DeleteFunc(slices.Clone(undone), func(u undoneChange) bool { return u.verdict.Class == verdict.Dependent })
+	causes, more := newestCauses(undone)
 	var text strings.Builder
-	if more := len(causes) - shownCauses; more > 0 {
+	if more > 0 {
 		fmt.Fprintf(&text, "  %d earlier root causes, and:\n", more)
-		causes = causes[more:]
 	}
 	for _, u := range causes {
 		var parties []string
@@ -193,15 +222,7 @@ func describeCauses(undone []undoneChange, names handles) string {
 }
 
 func describeHolders(undone []undoneChange, total int, names handles) string {
-	counts := map[entry.HolderID]int{}
-	for _, u := range undone {
-		for _, id := range u.Parties() {
-			counts[id]++
-		}
-	}
-	ids := slices.SortedFunc(maps.Keys(counts), func(a, b entry.HolderID) int {
-		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(names.of(a), names.of(b)))
-	})
+	ids, counts := rankHolders(undone)
 	var text strings.Builder
 	fmt.Fprintf(&text, "The %d of the %d that this copy shows are changes of %d holders:\n", len(undone), total, len(ids))
 	for _, id := range ids[:min(len(ids), shownHolders)] {
