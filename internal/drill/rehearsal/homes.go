@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
@@ -38,6 +40,16 @@ func (r *run) makeHome(name, under string) (home string, err error) {
 	return filepath.Abs(home)
 }
 
+func (in *incident) copyOperatorsDir(to []*party) error {
+	in.linking.Lock()
+	defer in.linking.Unlock()
+	var copying errgroup.Group
+	for _, p := range to {
+		copying.Go(func() error { return os.CopyFS(p.dir(), os.DirFS(in.operator.dir())) })
+	}
+	return copying.Wait()
+}
+
 // disks are the directories that the clock must find uncached.
 func (in *incident) disks() []string {
 	dirs := []string{string(in.Dir)}
@@ -55,7 +67,9 @@ func (in *incident) watchParties(ctx context.Context) {
 		var each []string
 		for _, p := range in.readers() {
 			if in.options.LinkCopies && p.disk == "" {
+				in.linking.Lock()
 				bytes, err := linkCopies(archive.LogDir(filepath.Join(p.dir(), workdir.CopyDir)), archive.LogDir(in.Dir.Copy(history.Name("mirror", 0))), time.Now().Add(-time.Second))
+				in.linking.Unlock()
 				if linked[p] += bytes; err != nil {
 					in.abort(fmt.Errorf("linking the %s's copy: %w", p.name, err))
 				}

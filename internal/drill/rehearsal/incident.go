@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -98,6 +97,8 @@ type incident struct {
 	// deliver has the flags that name the waiting replicas.
 	deliver []string
 
+	// linking is held while links replace a party's files, and while those are copied.
+	linking    sync.Mutex
 	fenced     time.Time
 	background sync.WaitGroup
 }
@@ -212,16 +213,20 @@ func (in *incident) cast(o IncidentOptions) (err error) {
 	return sig.WriteKeyFile(in.documentKey, in.expected.Key(operatorKey))
 }
 
-// prepare has the operator and the trustees audit the past, with no ruling and over no link.
+// prepare has the operator and the trustees audit the past, with no ruling and over no link. Audits come
+// to the same, so a trustee who keeps as much of the log as the operator gets a copy of that directory.
 func (in *incident) prepare(ctx context.Context) error {
-	defer debug.FreeOSMemory() // writing the past takes a whole state
+	isLikeOperator := func(p *party) bool { return p != in.operator && p.disk == in.operator.disk }
 	return in.inThePast(ctx, in.result.NewChanges, func(past *run) error {
-		err := each(in.readers(), func(ctx context.Context, p *party) error {
+		err := each(slices.DeleteFunc(in.readers(), isLikeOperator), func(ctx context.Context, p *party) error {
 			err := p.cadastre(ctx, nil, append([]string{"audit"}, in.auditFlags(p, past.cluster.Trust)...)...)
 			p.cpuSeconds = 0
 			return err
 		})(ctx)
 		if err != nil {
+			return err
+		}
+		if err := in.copyOperatorsDir(slices.DeleteFunc(in.readers(), func(p *party) bool { return !isLikeOperator(p) })); err != nil {
 			return err
 		}
 		f, err := findings.Read(in.operator.dir())

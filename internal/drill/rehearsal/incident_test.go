@@ -22,6 +22,7 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 	h := generate(t, history.Options{Changes: history.MinChanges, Records: 1000, Holders: 20, Attack: history.StolenKeys, Seed: 1, Witnesses: 7})
 	near := Means{Computer: Computer{Cores: 2, Memory: 4 << 30}, Link: link.Shape{Mbit: 1000, RoundTrip: time.Millisecond}}
 	o := IncidentOptions{Dir: h.Dir, Log: h.Log, Binary: h.Binary, Replicas: 1, PreparedAgo: 50, Operator: near, Member: near, Trustees: [3]Means{near, near, near}}
+	o.Trustees[0].Under, o.LinkCopies = t.TempDir(), true
 	for _, o.Order = range []string{FenceFirst, CheckFirst} {
 		o.Prepared = o.Order == CheckFirst
 		r, err := RunIncident(t.Context(), o)

@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -257,5 +258,7 @@ func (in *incident) nameTheRealMirrors() error {
 	for _, n := range in.cluster.Mirrors {
 		moves = append(moves, in.operator.cosigners[n.Name]+"\n", n.URL+"\n")
 	}
-	return durable.WriteFile(path, []byte(strings.NewReplacer(moves...).Replace(string(copies))), 0o644)
+	// A temporary file inside the seed would fail a delivery that is listing it.
+	edited := in.operator.file("copies")
+	return cmp.Or(os.WriteFile(edited, []byte(strings.NewReplacer(moves...).Replace(string(copies))), 0o644), os.Rename(edited, path))
 }
