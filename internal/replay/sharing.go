@@ -40,11 +40,11 @@ func (s *sharing) follow(stored *state.State) {
 	}
 }
 
-// stateBytes is about the size of the state as it is now.
+// stateBytes is about the size of the state as it is now, rounded up.
 func (p *pipeline) stateBytes() (bytes int64) {
 	const every, eachRecord = 128, 256
 	p.shards.Final(p.lastChange).Sample(every, func(number.Range) { bytes += every * eachRecord })
-	return bytes
+	return bytes + every*eachRecord
 }
 
 // putWaypointState is putState for a result from which the pipeline goes on. It begins a reference if one is lacking.
