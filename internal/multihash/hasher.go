@@ -93,7 +93,7 @@ func (h *Hasher) sumAlone(prefix string, data []byte) [32]byte {
 }
 
 // pad ends the message in row[:length], and returns its length in blocks. The row
-// must have two blocks to spare.
+// must have a block to spare, beyond those.
 func pad(row []byte, length int) (blocks int) {
 	blocks = blocksOf(length)
 	*(*[block]byte)(row[length+1:]) = [block]byte{}

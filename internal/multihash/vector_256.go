@@ -78,6 +78,35 @@ func (h *Hasher) sumVectors(sums [][32]byte, prefix string, data []byte, message
 	archsimd.ClearAVXUpperBits()
 }
 
+// sumPadded hashes as many rows as there are sums. Each has so many blocks.
+func (h *Hasher) sumPadded(sums []*[32]byte, rows *[lanes]Row, blocks int) {
+	var unwanted [32]byte
+	var targets [lanes]*[32]byte
+	for lane := copy(targets[:], sums); lane < lanes; lane++ {
+		targets[lane] = &unwanted
+	}
+	if !wide {
+		for lane, k := 0, derive(); lane < len(sums); lane += 2 {
+			sumRows(targets[lane], targets[lane+1], rows[lane][:], rows[lane+1][:], blocks, k)
+		}
+		return
+	}
+	w := &h.work
+	w.prepare()
+	from := &w.initial
+	for b := range blocks {
+		var each [lanes]*[block]byte
+		for lane := range rows {
+			each[lane] = (*[block]byte)(rows[lane][b*block:])
+		}
+		w.load((*[lanes]words)(w.schedule[:]), &each)
+		w.compress(&w.state, from)
+		from = &w.state
+	}
+	w.store(&targets, &w.state)
+	archsimd.ClearAVXUpperBits()
+}
+
 // sumAbreast leaves in w.state the hashes of sixteen messages. It reads whole blocks
 // of data, and then puts the prefix and the padding in place of the bytes around
 // each message, which costs less than copying the messages.

@@ -12,6 +12,8 @@ func (*Hasher) sumVectors([][32]byte, string, []byte, []Extent, []int32) {
 	panic("multihash: no vector path")
 }
 
+func (*Hasher) sumPadded([]*[32]byte, *[lanes]Row, int) { panic("multihash: no vector path") }
+
 func (*Hasher) climbVectors(nodes [][32]byte) [][32]byte { return nodes }
 
 type workspace512 struct{}

@@ -30,7 +30,7 @@ func (w *vectorWorkspace) sumInPairs(sums [][32]byte, prefix string, data []byte
 			if blocks[lane+1] == blocks[lane] {
 				partner++
 			}
-			sumRows(&sums[group[lane]], &sums[group[partner]], &w.rows[lane], &w.rows[partner], blocks[lane], k)
+			sumRows(&sums[group[lane]], &sums[group[partner]], w.rows[lane][:], w.rows[partner][:], blocks[lane], k)
 			lane = partner + 1
 		}
 	}
@@ -47,12 +47,12 @@ func (w *vectorWorkspace) parentsInPairs(nodes [][32]byte) {
 			copy(w.rows[lane][len(nodePrefix):], pairAt(nodes, 2*(first+lane))[:])
 		}
 		for lane := 0; lane < lanes; lane += 2 {
-			sumRows(&nodes[first+lane], &nodes[first+lane+1], &w.rows[lane], &w.rows[lane+1], 2, k)
+			sumRows(&nodes[first+lane], &nodes[first+lane+1], w.rows[lane][:], w.rows[lane+1][:], 2, k)
 		}
 	}
 }
 
-func sumRows(first, second *[32]byte, firstRow, secondRow *row, blocks int, k *constants) {
+func sumRows(first, second *[32]byte, firstRow, secondRow []byte, blocks int, k *constants) {
 	h, bigEndian := &k.initial256, archsimd.LoadInt8x16Slice(reversal[:])
 	// The instructions keep the state as (f, e, b, a) and (h, g, d, c).
 	left, right := archsimd.LoadUint32x4Slice(h[:]), archsimd.LoadUint32x4Slice(h[4:])

@@ -16,4 +16,5 @@ func TestPairsAgreeWithTheStandardLibrary(t *testing.T) {
 	checkQueue(t)
 	checkSum(t)
 	checkRoot(t)
+	checkRows(t)
 }

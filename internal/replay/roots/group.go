@@ -8,33 +8,32 @@ type group struct {
 	refs, spare []ref
 	// word says which eight bytes of its key each ref has. The keys agree before those.
 	word int
+	// shortest is the length of the shortest key, once commonBits has seen them.
+	shortest int
 }
 
 // split divides writes whose common prefix has this length into those to that very key, and those to each side.
 func (writes *group) split(length int) (own []ref, sides [2]group) {
 	refs, spare, shift := writes.refs, writes.spare, uint(63-length%64)
-	var owned, high int
-	for i := range refs {
-		high += int(refs[i].word >> (shift & 63) & 1)
-		if int(refs[i].bits) == length {
-			owned++
+	if writes.shortest == length {
+		owned, others := 0, 0
+		for _, r := range refs {
+			isOwn := oneIf(int(r.bits) == length)
+			spare[owned], refs[others] = r, r
+			owned, others = owned+isOwn, others+1-isOwn
 		}
+		own, refs, spare = spare[:owned], refs[:others], spare[owned:]
 	}
-	nextOwn, nextLow, nextHigh := 0, owned, len(refs)-high
+	// The bit is random, so nothing branches on it: each write goes to both sides, and one keeps it.
+	low, high := 0, 0
 	for _, r := range refs {
-		if int(r.bits) == length {
-			spare[nextOwn] = r
-			nextOwn++
-			continue
-		}
-		// The bit is random, so nothing branches on it.
 		bit := int(r.word >> (shift & 63) & 1)
-		spare[nextLow+bit*(nextHigh-nextLow)] = r
-		nextLow, nextHigh = nextLow+1-bit, nextHigh+bit
+		spare[low], refs[high] = r, r
+		low, high = low+1-bit, high+bit
 	}
-	sides[0] = group{spare[owned:nextLow], refs[owned:nextLow], writes.word}
-	sides[1] = group{spare[nextLow:], refs[nextLow:], writes.word}
-	return spare[:owned], sides
+	sides[0] = group{refs: spare[:low], spare: refs[high:], word: writes.word}
+	sides[1] = group{refs: refs[:high], spare: spare[low:], word: writes.word}
+	return own, sides
 }
 
 // commonBits is the length of the longest common prefix of some writes and top, unless that is nil.
@@ -51,6 +50,7 @@ func (w *Window) commonBits(top *label, long keys, writes *group) int {
 			differ, shortest = differ|(refs[i].word^first), min(shortest, refs[i].bits)
 		}
 		if length := min(int(shortest), 64*writes.word+bits.LeadingZeros64(differ)); length < 64*(writes.word+1) {
+			writes.shortest = int(shortest)
 			return length
 		}
 		writes.word++

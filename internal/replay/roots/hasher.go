@@ -11,7 +11,7 @@ import (
 
 // A hasher is one core's memory. It lists the hashes that a small subtree needs, and then works out those of one height together.
 type hasher struct {
-	vectors multihash.Hasher
+	rows multihash.Rows
 	// hashes are known or owed. Place 0 stands for none.
 	hashes []Hash
 	// marks has one timeline after another.
@@ -29,17 +29,9 @@ type hasher struct {
 	// shelved is a page on its way to or from the disk.
 	shelved []byte
 
-	messages [2*multihash.Margin + together*longestMessage]byte
-	extents  [together]multihash.Extent
-	sums     [together]Hash
-	walking  [fewWrites]walker
-	warmed   byte // only keeps the compiler from dropping the reads that warm the cache
+	walking [fewWrites]walker
+	warmed  byte // only keeps the compiler from dropping the reads that warm the cache
 }
-
-const (
-	together       = 128
-	longestMessage = 3 + longestKey + 3*len(Hash{})
-)
 
 // A mark is a version whose hash is at a place of the hasher's.
 type mark struct{ place, from uint32 }
@@ -166,42 +158,41 @@ func (h *hasher) merge(name uint32, height int, before uint32, value, low, high 
 // work works out the hashes that are owed.
 func (h *hasher) work() {
 	for height, jobs := range h.byHeight {
-		for some := range slices.Chunk(jobs, together) {
-			end := multihash.Margin
-			for i := range some {
-				start := end
-				end += h.writeMessage((*[longestMessage]byte)(h.messages[start:]), &some[i])
-				h.extents[i] = multihash.Extent{Start: uint32(start), End: uint32(end)}
-			}
-			h.vectors.Sum(h.sums[:], "", h.messages[:], h.extents[:len(some)])
-			for i := range some {
-				codec.Copy32(h.hashes[some[i].out][:], h.sums[i][:])
-			}
+		for i := range jobs {
+			h.writeMessage(&jobs[i])
 		}
+		h.rows.Flush()
 		h.byHeight[height] = jobs[:0]
 	}
 }
 
-// writeMessage writes the bytes that package trie hashes for a node, and returns their length.
-func (h *hasher) writeMessage(m *[longestMessage]byte, j *job) int {
-	end := writeHead(m, byte(oneIf(j.value != 0)|oneIf(j.low != 0)<<1|oneIf(j.high != 0)<<2), &h.names[j.name], h.keys)
-	for _, place := range [...]uint32{j.value, j.low, j.high} {
-		codec.Copy32(m[end:], h.hashes[place][:]) // the next overwrites one that is absent
-		end += len(Hash{}) * oneIf(place != 0)
+// writeMessage writes the bytes that package trie hashes for a node.
+func (h *hasher) writeMessage(j *job) {
+	l, hashes := &h.names[j.name], h.hashes
+	value, low, high := oneIf(j.value != 0), oneIf(j.low != 0), oneIf(j.high != 0)
+	head := l.headSize()
+	m := h.rows.Next(head+len(Hash{})*(value+low+high), &hashes[j.out])
+	l.writeHead(m, byte(value|low<<1|high<<2), h.keys)
+	if value != 0 {
+		codec.Copy32(m[head:], hashes[j.value][:])
 	}
-	return end
+	// One that is absent is overwritten by the next, or lies past the end.
+	codec.Copy32(m[head+len(Hash{})*value:], hashes[j.low][:])
+	codec.Copy32(m[head+len(Hash{})*(value+low):], hashes[j.high][:])
 }
 
-// writeHead writes those that come before the hashes.
-func writeHead(m *[longestMessage]byte, parts byte, l *label, long keys) int {
+// headSize counts the bytes of a message that come before the hashes.
+func (l *label) headSize() int { return 3 + int(l.bits+7)/8 }
+
+func (l *label) writeHead(m *multihash.Row, parts byte, long keys) {
 	m[0], m[1], m[2] = parts, byte(l.bits>>8), byte(l.bits)
 	if *(*[8]byte)(m[3:]) = l.bytes; l.bits > shortBits {
 		copy(m[3:], l.longKey(long))
 	}
-	return 3 + int(l.bits+7)/8
 }
 
 func hashLeaf(n *node, long keys) Hash {
-	var m [longestMessage]byte
-	return sha256.Sum256(append(m[:writeHead(&m, 1, &n.label, long)], n.hash[:]...))
+	var m multihash.Row
+	n.label.writeHead(&m, 1, long)
+	return sha256.Sum256(append(m[:n.label.headSize()], n.hash[:]...))
 }
