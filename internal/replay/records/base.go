@@ -18,7 +18,7 @@ func (s *Shard) rebase(base *state.State) {
 	s.table, s.arena, s.base = recordTable{}, arena{}, nil
 	s.reserve(0, 0)
 	if s.sealer != nil {
-		s.sealer.names.Clear()
+		s.sealer.names = noNames()
 	}
 	if base.Root() != state.Empty().Root() {
 		s.base = new(base.Skimmer())

@@ -31,7 +31,9 @@ type sealer struct {
 
 	// holdings has the one in each of the shard's buckets that has any.
 	holdings map[number.Range]state.Item
-	// The batch in hand has written the records alone, which shared no bucket then, and the buckets in shared.
+	// heldLengths are those of the prefixes that have had one, which spares most records a search.
+	heldLengths [129]bool
+	// The batch in hand has written the records alone, which shared no bucket with another then, and the buckets in shared.
 	alone  []entry.Name
 	shared []number.Range
 	items  []state.Item
@@ -63,6 +65,7 @@ func (all *Set) startSealing() {
 		for _, h := range holdings {
 			if s.plan.ShardOfRange(h.Range) == s.number {
 				z.holdings[rules.CoveringPrefix(h.Range)] = state.HoldingItem(h.Range, state.AppendHoldingBody(nil, h))
+				z.heldLengths[h.Range.CommonBits()] = true
 			}
 		}
 		s.noteBaseErr(all.base.Skimmer().Expiries(func(period uint64, name entry.Name) {
@@ -163,16 +166,17 @@ func (z *sealer) putHolding(r number.Range, body []byte) {
 		delete(z.holdings, prefix)
 	}
 	if !had {
-		z.markShared(&prefix, nil)
+		z.markOther(&prefix, nil, besideHolding)
+		z.heldLengths[prefix.CommonBits()] = true
 	}
 	z.shared = append(z.shared, prefix)
 }
 
-// markShared reports whether a bucket has any record but one, and marks those. Two or more are marked already.
-func (z *sealer) markShared(prefix *number.Range, but *record) bool {
+// markOther reports whether a bucket has any record but one, and marks the first. Two or more are shared already.
+func (z *sealer) markOther(prefix *number.Range, but *record, mark flags) bool {
 	for r := range z.shard.bucket(prefix) {
 		if r != but {
-			r.flags |= shared
+			r.flags |= mark
 			return true
 		}
 	}
@@ -182,8 +186,11 @@ func (z *sealer) markShared(prefix *number.Range, but *record) bool {
 // noteClaim is told of each new name.
 func (z *sealer) noteClaim(r *record, name *entry.Name) {
 	prefix := rules.CoveringPrefix(name.Range)
-	if _, held := z.holdings[prefix]; z.markShared(&prefix, r) || held {
+	if z.markOther(&prefix, r, shared) {
 		r.flags |= shared
+	}
+	if _, held := z.holdingAt(&prefix); held {
+		r.flags |= besideHolding
 	}
 	if crowd, listed := z.crowds[prefix]; listed && !z.hasGivenUp() {
 		at, _ := slices.BinarySearchFunc(crowd, member{name: *name}, member.compare)
@@ -208,7 +215,7 @@ func (z *sealer) noteStore(r *record, value rules.Record) {
 	}
 	if r.is(shared) {
 		z.shared = append(z.shared, rules.CoveringPrefix(name.Range))
-	} else {
+	} else if !slices.Contains(z.alone[max(0, len(z.alone)-2):], name) {
 		z.alone = append(z.alone, name)
 	}
 }
@@ -224,7 +231,10 @@ func (z *sealer) writeBuckets() {
 		}
 		name := &z.alone[i]
 		z.items = z.items[:0]
-		z.addItem(s.seek(s.keyOf(name)))
+		r := s.seek(s.keyOf(name))
+		if z.addItem(r); r.is(besideHolding) {
+			z.addHolding(new(rules.CoveringPrefix(name.Range)))
+		}
 		z.spend(z.PutBucket(name.Range, z.items))
 	}
 	z.alone = z.alone[:0]
@@ -242,10 +252,7 @@ func (z *sealer) writeBuckets() {
 				z.items = append(z.items, state.Item{Name: m.name, Body: s.packedOf(m.record)})
 			}
 		}
-		if holding, held := z.holdings[prefix]; held {
-			at, _ := slices.BinarySearchFunc(z.items, holding, func(a, b state.Item) int { return a.Name.Compare(b.Name) })
-			z.items = slices.Insert(z.items, at, holding)
-		}
+		z.addHolding(&prefix)
 		z.spend(z.PutBucket(prefix, z.items))
 	}
 	z.shared = z.shared[:0]
@@ -273,5 +280,19 @@ func (z *sealer) addItem(r *record) {
 	if r.size > 0 {
 		z.items = append(z.items, state.Item{Body: z.shard.packedOf(r)})
 		z.shard.nameOf(r, &z.items[len(z.items)-1].Name)
+	}
+}
+
+func (z *sealer) holdingAt(prefix *number.Range) (holding state.Item, held bool) {
+	if z.heldLengths[prefix.CommonBits()] {
+		holding, held = z.holdings[*prefix]
+	}
+	return holding, held
+}
+
+func (z *sealer) addHolding(prefix *number.Range) {
+	if holding, held := z.holdingAt(prefix); held {
+		at, _ := slices.BinarySearchFunc(z.items, holding, func(a, b state.Item) int { return a.Name.Compare(b.Name) })
+		z.items = slices.Insert(z.items, at, holding)
 	}
 }

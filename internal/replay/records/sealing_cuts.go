@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"math"
 
-	"github.com/tidwall/btree"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spans"
@@ -15,8 +13,8 @@ import (
 
 // prompt is what a sealer needs to cut and prune records at once, as a replica does.
 type prompt struct {
-	// names has those in the shard's table, in order.
-	names *btree.BTreeG[entry.Name]
+	// names has those in the shard's table, by kind.
+	names [2]orderedNames
 	// lastTitle is where the latest of them lay.
 	lastTitle *title
 	sale      sale
@@ -42,28 +40,21 @@ func (s *sale) drops(kind entry.Kind) bool { return kind != entry.KindAssignment
 
 func (s *sale) cutsIn(r number.Range) int { return len(spans.Overlapping(s.ranges, r)) }
 
-func newPrompt() prompt {
-	less := func(a, b entry.Name) bool {
-		if a.Range.First != b.Range.First && a.Range.Family == b.Range.Family {
-			return a.Range.First.Less(b.Range.First)
-		}
-		return a.Compare(b) < 0
-	}
-	return prompt{names: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true, Degree: 16}), expiring: map[uint64][]entry.Name{}}
-}
+func newPrompt() prompt { return prompt{names: noNames(), expiring: map[uint64][]entry.Name{}} }
+
+func noNames() [2]orderedNames { return [...]orderedNames{newOrderedNames(0), newOrderedNames(1)} }
 
 // memory is about the bytes of its names. z may be nil.
 func (z *sealer) memory() int64 {
-	const eachName = 80
 	if z == nil {
 		return 0
 	}
-	return int64(z.names.Len()) * eachName
+	return z.names[0].memory() + z.names[1].memory()
 }
 
 func (z *sealer) index(name *entry.Name) {
 	u := &z.shard.upper
-	z.names.Set(*name)
+	z.names[name.Kind].add(&name.Range)
 	if z.lastTitle = u.covering(&name.Range, z.lastTitle); z.lastTitle == nil {
 		u.unbound(name.Range)
 	}
@@ -137,6 +128,9 @@ func (z *sealer) overlapping(sale *sale) []entry.Name {
 			if prefix.First == r.First {
 				break
 			}
+			if s.plan.ShardOfPrefix(&prefix) != s.number {
+				continue
+			}
 			for earlier := range s.bucket(&prefix) {
 				if s.nameOf(earlier, &name); name.Range.First.Less(r.First) && name.Range.Overlaps(r) {
 					z.sold = append(z.sold, name)
@@ -147,14 +141,11 @@ func (z *sealer) overlapping(sale *sale) []entry.Name {
 			sale.whole.Value.bounded = len(z.sold) == 0
 		}
 	}
-	widest := entry.Name{Range: number.Range{Family: r.Family, First: r.First, Last: r.Family.All().Last}}
-	z.names.Ascend(widest, func(name entry.Name) bool {
-		within := name.Range.Overlaps(r)
-		if within {
-			z.sold = append(z.sold, name)
+	for kind := range z.names {
+		if sale.drops(entry.Kind(kind)) {
+			z.sold = z.names[kind].appendWithin(z.sold, r)
 		}
-		return within
-	})
+	}
 	if s.base != nil {
 		s.noteBaseErr(s.base.Overlapping(r, func(name entry.Name) {
 			if sale.drops(name.Kind) && s.plan.ShardOfRange(name.Range) == s.number && s.seek(s.keyOf(&name)).tag == 0 {

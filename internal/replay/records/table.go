@@ -48,8 +48,9 @@ const (
 	whole flags = 1 << iota
 	// inBase says that the shard's base has an older value, which this one hides even if it is empty.
 	inBase
-	// shared says that its bucket may have more than the record. Only a sealer sets it.
+	// shared says that its bucket may have other records, and besideHolding that it may have a holding. Only a sealer sets them.
 	shared
+	besideHolding
 )
 
 func (r *record) is(flag flags) bool { return r.flags&flag != 0 }
@@ -62,9 +63,9 @@ type recordTable struct {
 	count   int
 }
 
-// home is where the search for a name begins. The shard was chosen by the hash's other half.
+// home is where the search for a name begins, whatever its kind. The shard was chosen by the hash's other half.
 func (s *Shard) home(nameBits uint64, t tag) int {
-	place, _ := bits.Mul64(s.plan.Hash(nameBits, uint64(t))<<32, uint64(len(s.table.records)))
+	place, _ := bits.Mul64(s.plan.Hash(nameBits, uint64(t.shape()))<<32, uint64(len(s.table.records)))
 	return int(place)
 }
 
@@ -137,7 +138,7 @@ func (s *Shard) reserve(n int, index uint64) {
 			live++
 		} else if old[i].tag != 0 && s.sealer != nil {
 			s.nameOf(&old[i], &name)
-			s.sealer.names.Delete(name)
+			s.sealer.names[name.Kind].remove(&name.Range)
 		}
 	}
 	s.table = recordTable{records: make([]record, max(1<<10, (live+n)*9/4)), count: live}

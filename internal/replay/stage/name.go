@@ -79,8 +79,12 @@ func (p *Plan) ShardOf(s Shape, nameBits uint64) int {
 
 // ShardOfRange is ShardOf for any range.
 func (p *Plan) ShardOfRange(r number.Range) int {
-	prefix := rules.CoveringPrefix(r)
-	s, nameBits := ShapeOf(&prefix)
+	return p.ShardOfPrefix(new(rules.CoveringPrefix(r)))
+}
+
+// ShardOfPrefix is ShardOfRange for a prefix.
+func (p *Plan) ShardOfPrefix(prefix *number.Range) int {
+	s, nameBits := ShapeOf(prefix)
 	if s == NoShape { // it lies within one /64
 		s, nameBits = ShapeIPv6, prefix.First.Hi
 	}
