@@ -11,7 +11,7 @@ import (
 // These are the irregular kinds that version 5 added.
 
 var (
-	holderFacts  = []string{"name", "org-name", "country"}
+	holderFacts  = []string{"name", "org-name"}
 	holdingFacts = []string{"status", "country", "created", "delegated-registry", "delegated-country", "delegated-date", "delegated-status", "delegated-tail"}
 
 	routingField = regexp.MustCompile(`^(as-providers|reverse-ns|reverse-ds|as-set-aliases|as-set-page(-[1-3])?|route-as[0-9]+|as-set-[0-9a-f]{16}|as-set-edit-[0-9a-f]{2})$`)

@@ -274,3 +274,20 @@ func TestACellThatALateEditEmptiesLetsNoOlderWriteBack(t *testing.T) {
 	s.log(s.Entries[older.Index])
 	s.superseded(t, s.Size-1)
 }
+
+// Random histories seldom write a fact's own value over it.
+func TestRepeatingAFactIsIrregularOnlyForTheRegistryAndTheTail(t *testing.T) {
+	for fact, want := range map[string]string{"status": "", "delegated-registry": "unapproved-fact", "delegated-tail": "unapproved-fact"} {
+		s, own, numbers := newScene(registrar), laxKeys[0], theirRange(asNumbers(0, 0))
+		holder := s.do(&entry.Enrol{Fields: entry.Fields{}.With("handle", "h"), Setup: everyRole(own)}, own, registrar).ID
+		s.do(&entry.AddNumbers{Range: numbers}, registrar)
+		s.do(&entry.Transfer{To: holder, Range: numbers}, own, registrar)
+		edit := &entry.RecordOp{Action: model.EditRecord, Holder: holder, Name: entry.Name{Range: numbers}, Addresses: numbers, Fields: entry.Fields{}.With(fact, "x")}
+		s.do(edit, own, registrar)
+		again := s.do(edit, own)
+		s.superseded(t)
+		if got, _ := expect(model.Read(s.Entries), s.Job(s.Size, 1)); got.Irregular[again.Index] != want {
+			t.Errorf("repeating %s is %q, want %q", fact, got.Irregular[again.Index], want)
+		}
+	}
+}
