@@ -84,7 +84,11 @@ Replicas of 0.7.0 and 0.8.0 caught up from new peers, and a new one from peers o
 ## New replicas
 
 Differences cross the operator's link once for each replica, and the whole state only once, since the replicas pass it around. So the sender
-gives up a fetch at about the cost of the whole, and sends that. A false hint therefore costs up to twice the bytes of none, and the sending no longer overlaps the build.
+gives up a fetch at about the cost of the whole, and sends that. In 0.9.0 a false hint therefore cost up to twice the bytes of none. Now the sender first
+sends the key and 4 bytes of the hash of some 256 random leaves, and a replica that lacks too many refuses at once. A hint that is false in about the share where the two ways cost the same can still pass that test and use up the budget.
+With the trustees at hand, any hint also keeps the sending from overlapping the build.
+
+Release 0.9.0 sent the hint only if it fenced first. A mirror has no state, and an old replica gives its own only to its peers, so there is a hint only if a replica's disk or a backup is among the sources.
 
 | Run | The state, after the trustees' last signature |
 |---|---|

@@ -11,6 +11,12 @@ import (
 // Weight returns the bytes that the state takes when all of it is in memory.
 func (s *State) Weight() int64 { return s.tree.Weight() }
 
+// Spots is [trie.Tree.Spots].
+func (s *State) Spots(count int) []byte { return s.tree.Spots(count) }
+
+// ShareLacking is [trie.Tree.ShareLacking].
+func (s *State) ShareLacking(spots []byte) float64 { return s.tree.ShareLacking(spots) }
+
 // UsualWeight is about what a record adds to that.
 const UsualWeight = 400
 

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -68,8 +71,21 @@ var (
 	errTooDifferent = errors.New("the state that it holds differs too much")
 )
 
-// advance has a replica fetch s, and returns the bytes that it was sent. It gives up once those pass the budget.
-func (c *caller) advance(ctx context.Context, to peer.Member, s *state.State, budget int64) (sent int64, _ error) {
+// addSpots has a replica refuse to fetch s if it lacks more than a share of it. One of release 0.9.0 ignores them.
+func addSpots(query url.Values, s *state.State, share float64) {
+	const count = 256
+	query.Set("spots", base64.RawURLEncoding.EncodeToString(s.Spots(count)))
+	query.Set("share", fmt.Sprint(share))
+}
+
+func lacksSpots(query url.Values, held *state.State) bool {
+	spots, badSpots := base64.RawURLEncoding.DecodeString(query.Get("spots"))
+	share, badShare := strconv.ParseFloat(query.Get("share"), 64)
+	return badSpots == nil && badShare == nil && held.ShareLacking(spots) > share
+}
+
+// advance has a replica fetch s, whose root is in the query, and returns the bytes that it was sent. It gives up once those pass the budget.
+func (c *caller) advance(ctx context.Context, to peer.Member, s *state.State, query url.Values, budget int64) (sent int64, _ error) {
 	replica, err := peer.NewClient(c.key, to)
 	if err != nil {
 		return 0, err
@@ -88,7 +104,7 @@ func (c *caller) advance(ctx context.Context, to peer.Member, s *state.State, bu
 	replies := make(chan chan []byte, 64)
 	tasks.Go(func() error {
 		defer close(replies)
-		if err := f.call(ctx, replica.URL(advancePath+"?root="+entry.Hash(s.Root()).String())); err != nil {
+		if err := f.call(ctx, replica.URL(advancePath+"?"+query.Encode())); err != nil {
 			return err
 		}
 		return f.answerRequests(ctx, s, replies)
@@ -110,8 +126,8 @@ func (c *caller) advance(ctx context.Context, to peer.Member, s *state.State, bu
 }
 
 // call makes the HTTP request after which the connection carries frames.
-func (f *frames) call(ctx context.Context, url string) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
+func (f *frames) call(ctx context.Context, target string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, target, nil)
 	if err != nil {
 		return err
 	}
@@ -174,7 +190,7 @@ func (r *Receiver) serveAdvance(w http.ResponseWriter, req *http.Request) {
 		for sleep.For(ctx, hopPatience/10) && f.write(frameBusy, nil) == nil {
 		}
 	}()
-	if err := r.advance(ctx, root, f.asker()); err != nil {
+	if err := r.advance(ctx, root, req.URL.Query(), f.asker()); err != nil {
 		r.Logger.Warn("cannot fetch what differs in the recovery's state", "cause", err)
 		_ = f.write(frameFailed, []byte(err.Error()))
 		return
@@ -202,7 +218,7 @@ func (f *frames) asker() trie.Ask {
 }
 
 // advance makes the state that the replica holds the one with this root, in memory and on disk.
-func (r *Receiver) advance(ctx context.Context, root entry.Hash, ask trie.Ask) error {
+func (r *Receiver) advance(ctx context.Context, root entry.Hash, query url.Values, ask trie.Ask) error {
 	r.arrivals.Lock()
 	defer r.arrivals.Unlock()
 	a := r.arrival.Load()
@@ -212,6 +228,9 @@ func (r *Receiver) advance(ctx context.Context, root entry.Hash, ask trie.Ask) e
 	held, _, err := a.settle()
 	if held == nil {
 		return cmp.Or(err, errHoldsNone)
+	}
+	if lacksSpots(query, held) {
+		return errTooDifferent
 	}
 	began := time.Now()
 	reached, err := state.NewFetcher(held).Fetch(ctx, root, ask)

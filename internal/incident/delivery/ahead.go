@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -46,7 +47,10 @@ func (s *Sender) Hint(ctx context.Context, locations []string) {
 		return
 	}
 	ctx = s.guess(ctx)
-	s.step(func() { s.spread(ctx, s.holdingNone(ctx), hintPrefix+rand.Text(), storedState(dir)) })
+	s.step(func() {
+		s.hinted = true
+		s.spread(ctx, s.holdingNone(ctx), hintPrefix+rand.Text(), storedState(dir))
+	})
 }
 
 func isHint(snapshot string) bool { return strings.HasPrefix(snapshot, hintPrefix) }
@@ -116,13 +120,19 @@ func (s *Sender) advanceAll(ctx context.Context, wanted *state.State) []peer.Mem
 		return nil
 	}
 	// Differences cross the sender's link once for each replica, and the whole only once, at about a quarter of its weight.
-	budget := max(pieceSize, wanted.Weight()/4/int64(max(len(s.waiting), 2)))
+	shares := max(len(s.waiting), 2)
+	budget := max(pieceSize, wanted.Weight()/4/int64(shares))
+	query := url.Values{"root": {entry.Hash(wanted.Root()).String()}}
+	if s.hinted { // an intruder's state may be all false, and should then not use up the budget first
+		addSpots(query, wanted, 0.6/float64(shares)) // a key costs about 1.5 times as much as it does in the whole
+		s.hinted = false
+	}
 	return s.failing(ctx, func(m peer.Member) error {
-		sent, err := s.advance(ctx, m, wanted, budget)
+		sent, err := s.advance(ctx, m, wanted, query, budget)
 		if err == nil {
 			s.log.Printf("the replica at %s fetched what differs from the state that it held: %d bytes", m.Addr, sent)
 		} else if ctx.Err() == nil && !errors.Is(err, errHoldsNone) {
-			s.log.Printf("the replica at %s will get the whole state: %v", m.Addr, err)
+			s.log.Printf("the replica at %s will get the whole state, after %d bytes of differences: %v", m.Addr, sent, err)
 		}
 		return err
 	})

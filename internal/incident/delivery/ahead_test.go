@@ -6,9 +6,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/statefile"
 	"meridian.example/cadastre/internal/statetest"
 	"meridian.example/cadastre/state"
@@ -83,6 +86,18 @@ func TestAHintChangesOnlyWhatIsSent(t *testing.T) {
 		if deliver(t, sender, recovered); w.mustHold(t, recovered) != c.used {
 			t.Errorf("a hint %s: want used to be %v", name, c.used)
 		}
+	}
+}
+
+func TestNoDifferencesAreSentAgainstAFalseHint(t *testing.T) {
+	recovered, w := statetest.New(6000), wait(t)
+	var said strings.Builder
+	sender := NewSender(t.Context(), logKey, []peer.Member{w.Member}, progress.New(&said))
+	sender.Hint(t.Context(), []string{writeSeed(t, statetest.Edited(recovered, 0, 4000))})
+	sender.Wait()
+	deliver(t, sender, recovered)
+	if w.mustHold(t, recovered) || !strings.Contains(said.String(), "after 0 bytes of differences: "+errTooDifferent.Error()) {
+		t.Errorf("the hint was not refused at once:\n%s", &said)
 	}
 }
 

@@ -32,6 +32,8 @@ type Sender struct {
 	steps parallel.Queue
 	// waiting has the replicas that answered a call, and have not stalled since. Only steps use it.
 	waiting []peer.Member
+	// hinted says that they may hold a hint. Only steps use it.
+	hinted bool
 	// started is set once the seed's state is on its way. preview is on its way, and may become it.
 	started bool
 	preview *state.Preview
