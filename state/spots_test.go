@@ -17,10 +17,10 @@ func TestSpotsShowHowMuchOfAStateIsLacking(t *testing.T) {
 	}
 	for _, s := range []*state.State{wanted, storing.Commit()} {
 		spots := s.Spots(64)
-		// The edits are one run of keys, so chance decides only the spot at its end.
-		for edits, want := range map[int]float64{0: 0, size / 2: 0.5, size: 1} {
-			if got := statetest.Edited(wanted, 0, edits).ShareLacking(spots); got < want-0.1 || got > want+0.1 {
-				t.Errorf("after %d edits the share is %.2f", edits, got)
+		// What is lacking is two runs of keys, so chance decides only the spots at their ends.
+		for held, want := range map[int]float64{size: 0, size / 2: 0.5, 0: 1} {
+			if got := statetest.New(held).ShareLacking(spots); got < want-0.1 || got > want+0.1 {
+				t.Errorf("with %d holdings the share is %.2f", held, got)
 			}
 		}
 	}
