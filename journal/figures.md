@@ -252,3 +252,361 @@ Every update was saved, and no lookup failed.
 
 Lookups' p99 was higher in each pair, and the second run of 0.7.0 reached only 146,000 lookups a second. The cause is not known. The load took up to a core more, and the replicas no more than before.
 The host was busy: over a whole run, with its recoveries, cores waited 34, 147 and 24 s for it, against 29, 70 and 121.
+
+## Releases 0.3.0 to 0.8.0
+
+A table that names no release, and the word "now", mean 0.4.0. "As of 0.3.0" marks a figure that was measured for that release or before it.
+Every run that was checked had no wrong verdict and no wrong answer. All machines are virtual, on hosts with other tenants.
+
+| Machine | |
+|---|---|
+| Zen 5 | 32 AMD EPYC cores with AVX-512, 125 GiB |
+| Zen 3 | 32 AMD EPYC cores without AVX-512, 125 GiB, otherwise idle |
+| Separate | Zen 5 machines of the size stated, joined by tunnels that use their own cores |
+
+### Recovery
+
+```sh
+cadastre-drill generate --dir D --changes 600000000 --rules 2   # 65 GB of disk; 10 minutes and 82 GiB of memory on 32 cores
+cadastre-drill bench recover --dir D                            # for 0.3.0, add --cadastre PATH
+```
+
+The time runs from starting `cadastre recover` to a verified lookup and a saved update on five new
+replicas, which start after it, with an empty page cache and every signature checked. Peak memory is that of `recover`. Ratios are of medians.
+
+The history has 600 million changes, 4 million records and 30,000 holders. Two do not fit the disk, so both releases recovered the same one, under
+version 2 of the rules. Its log takes 107.4 bytes a change, with seals, hashes and hints. This size was not run on one Zen 5 machine.
+
+| 600 million changes, Zen 3: every run | Seconds | Against 0.3.0 | Peak memory |
+|---|---|---|---|
+| Recovery | 57.9, 52.5, 59.4 | 0.44 | 7.8, 8.2, 7.9 GiB |
+| Release 0.3.0, in turn with those | 130.7, 143.9, 127.8 | 1 | 9.3 to 9.6 GiB |
+| Every node on two cores (`taskset`), with `GOMEMLIMIT=24GiB` and no hard cap | 765 | | 5.7 GiB |
+| `--hints deleted` | 100.6 | 0.77 | 7.5 GiB |
+| The same on another such machine, in turn with 156.9 s for 0.3.0 | 91.2 | 0.58 | |
+| `--hints false` | 101.3 | 0.78 | 7.6 GiB |
+| `--mirrors-only` | 70.6 | 0.54 | 8.2 GiB |
+| `cadastre audit` | 68.3, 58.6 | | |
+| How long writes stop, straight after an audit | 4.4 | | 3.6 GiB |
+| The same with an hour of peak traffic since (`--audited-ago 7200000`) | 7.7 | | 8.5 GiB |
+| `--try-ruling`: a ruling that reaches back 4% and voids 276 changes; its withdrawal | 8.0; 8.4 | | |
+
+The processor is the limit, at 2.4 to 2.8 µs of core time a change, and 4.9 without hints. The single runs from `--hints deleted` down, but for the one in turn, came 13 to 21 minutes after the
+last pair, when the host was busier, so their ratios may be too high.
+
+The last three rows do not hold since 0.5.0: a recovery reads the audited entries again.
+
+The next table is of 1f44df5, a little before the release, from `internal/drill/time-commands.sh`. Those that are not recoveries were checked by their exit status and one expected line,
+with the page cache as the command before left it.
+
+| 600 million changes, Zen 3: one run each | Seconds |
+|---|---|
+| Recovery; the same with `--mirrors-only --distance 50ms` | 66.4; 65.3 |
+| `verify --log` of a directory | 51.6 |
+| `explain` after an audit: a change; a resource; a holder; three keys | 0.5; 0.9; 1.7; 1.0, 1.8, 2.4 |
+| `notices` | 7.9 |
+| `export --format delegated --dir`, the first time; then `rpsl`; `jsonl` | 58.0; 5.3; 5.7 |
+| `export --since`, without `--dir` | 60.6 |
+| `audit --scan` of ten copies | Stopped at 857, with 99.7% of the seals checked |
+
+The Zen 5 runs below had 30 cores (`taskset`), while tests ran on the other two. Other work may have disturbed the runs of `imported`, `resale` and 6 million changes. In this table each release recovers the standard history that its own drill writes.
+
+| 60 million changes, Zen 5: three rounds in turn | Seconds | 0.3.0 | Ratio |
+|---|---|---|---|
+| The standard history, in 3.1 to 3.3 GiB, where 0.3.0 takes 4.4 to 4.7 | 5.1, 5.3, 5.4 | 11.1, 11.1, 11.5 | 0.47 |
+| `--hints deleted` | 6.7, 6.6, 5.8 | | 0.60 |
+| `--hints false` | 6.4, 6.7, 5.5 | | 0.58 |
+| The log that 0.3.0 wrote | 7.2, 6.2, 5.9 | | 0.56 |
+| `--mirrors-only` | 6.5, 5.2, 4.7 | | 0.47 |
+| `--mirrors-only --distance 50ms` | 7.6, 7.7, 6.7 | | 0.68 |
+| `verify --log` from one mirror, over loopback | 4.8, 5.0, 4.7 | | |
+| AVX2 only (`GODEBUG=cpu.avx512f=off`), for both | 7.4, 7.1, 6.8 | 14.2, 14.8, 12.9 | 0.50 |
+| A plain `go build` of both | 8.7, 8.9, 7.8 | 18.5, 18.8, 17.5 | 0.47 |
+
+The [first version](baseline.md), f0f8fe5, took 22.9 and 21.9 s on its own history of that size, in turn with runs of 6.8 and 5.9 s.
+In those two rounds, `--workers` on the same cores took 9.5 and 9.5 s with 16, 8.4 and 7.9 with 32, and 11.7 and 11.4 with 64.
+
+Both releases recovered the same history of each slow shape, under version 2 of the rules.
+
+| Shape: every run | Changes | Seconds | 0.3.0, in turn | Ratio | Against the standard history | Peak memory |
+|---|---|---|---|---|---|---|
+| `short-lived-keys` | 60 million | 11.1 | 17.9 | 0.62 | 2.1 | 6.5 GiB |
+| `long-chains` | 60 million | 10.5, 10.3, 11.3 | 14.5, 17.4, 17.0 | 0.62 | 2.0 | 4.5 GiB |
+| `second-recovery` | 60 million | 9.6 | 14.6 | 0.66 | 1.8 | 3.9 GiB |
+| `imported` | 20 million | 3.8 | 7.7 | 0.49 | 1.3 | 3.4 GiB |
+| `resale` | 20 million | 4.3 | 12.8 | 0.33 | 1.4 | 3.1 GiB |
+| `one-record` | 20 million | 3.2 | 5.3 | 0.60 | 1.1 | 2.3 GiB |
+| `one-holder` | 20 million | 2.9, 2.9 | 4.6, 5.3 | 0.58 | 1.0 | 2.4 GiB |
+| `bad-signatures-thin` | 20 million | 3.8, 3.7 | 7.2, 6.8 | 0.54 | 1.3 | 2.8 GiB |
+| `bad-signatures-bunched` | 20 million | 4.1, 4.1 | 7.1, 7.5 | 0.56 | 1.4 | 2.9 GiB |
+
+The last three shapes had all 32 cores. So had the runs below, but for the first of each cell, which had 30.
+
+| Zen 5: every run | Seconds |
+|---|---|
+| 20 million changes, in 2.1 to 2.5 GiB | 3.5, 3.0, 2.9, 3.2 |
+| `every-chunk-damaged`, in turn with those, in 2.6 to 3.0 GiB | 6.9, 5.4, 5.1, 5.7 |
+| 20 million with every node on two cores, in 0.9 GiB; with `--workers 12 --worker-cores 2` | 28.9, 25.3, 25.7; 4.9, 4.5, 4.6 |
+| 20 million, `--until-whole`: five new replicas at once; one from URLs alone; a wiped mirror | 20.2; 13.5; 7.1 |
+| Lookups' p99 while that replica fills; afterwards | 1.6 ms; 1.0 ms |
+| 6 million changes | 2.4, 1.9, 1.9, 2.1 |
+| The same with `--document-size 32768` | 2.2, 1.8, 1.6, 1.7 |
+| Until the report on those documents is final; to read one copy of them | 4.2, 7.7, 2.9, 5.6; 0.75, 0.76, 0.61, 0.66 |
+
+The next two tables are as of 0.3.0.
+
+| A flood of 30 million unsigned entries | `cadastre recover` | Peak memory | Left on disk |
+|---|---|---|---|
+| Junk | 66 s | 1.5 GiB | 2.7 GB |
+| Contacts, all different | 229 s | 8.8 GiB | 6.0 GB |
+| Records, all different | 177 s | 9.6 GiB | 6.4 GB |
+
+Those are single runs of `go test ./internal/e2e/incidents -run Flood -v -flood 30000000 -flood.kind KIND`, on 4 to 8
+shared Zen 5 cores. `verify` checked the junk's 1.2 GB of verdicts in 20 s and 33 MiB.
+The other two were stopped after the recovery.
+
+| Zen 5, shared with other work | Result | Command |
+|---|---|---|
+| Bisect a source of 700 million entries, 50 ms to the witnesses (a synthetic tree) | 0.23 s, 31 probes | `go test ./internal/incident/sources -run - -bench Bisect` |
+| `audit --follow` raises the alarm after a forgery is cosigned | 0.4 to 0.6 s | `go test ./internal/incident/recovery -run Monitor -v` |
+| Verify a certificate with 5,000 verdicts | 81 ms | `go test ./certificate -run - -bench .` |
+
+#### Many machines
+
+Separate 8-core virtual machines. One coordinates and runs the witnesses, and another runs the mirrors. Each worker has every Nth
+segment of the standard history, and starts about 5 s before the clock. The page caches are empty. Five of the workers' machines also run the new
+replicas, which wait for `--deliver`. `bench recover` timed each run and found no wrong verdict or root; one run, marked, was not compared.
+
+Traffic crosses tunnels that use the machines' cores. A machine carries about 290 MB/s when all send to all, and a pair 120 to 420. Some lose
+a core or more to their hosts for minutes, so speeds vary between machines and runs.
+
+| 100 million changes, seconds | Replay | Times as fast, by medians | First saved update | Bytes that workers send for a change |
+|---|---|---|---|---|
+| 0.3.0, alone | 67.3 | 0.4 | 70.9 | |
+| Alone, on three different machines | 25.3, 25.6, 26.3 | 1 | 28.5, 28.6, 29.9 | |
+| 1 worker | 27.3, 28.1, 28.1 | 0.9 | 30.1, 30.3, 31.1 | 2.5 to 11 |
+| 5 | 7.0, 7.7, 8.1 | 3.3 | 9.8, 10.1, 11.1 | 23 to 25 |
+| 16 | 3.5, 3.6, 3.6, 4.4, 4.4 | 7.1 | 5.3, 5.8, 6.3, 7.2, 7.5 | 32 to 34 |
+| 32 | 3.1, 3.2, 3.3 | 8.1 | 5.7, 5.9, 6.0 | 44 to 45 |
+
+That history is written with `--rules 2`, so that both releases can recover it. A machine that recovers alone also runs every node, and starts the replicas afterwards.
+
+| One of 16 workers fails; each segment is on two | Replay | First saved update |
+|---|---|---|
+| No fault | 3.2, 3.7 | 5.4, 5.7 |
+| Killed after 2.5 s; after 3.3 s | 4.0; 5.0 | 6.1; 7.0 |
+| Frozen after 1.3 s; after 2.5 s | 5.6; 6.2 | 7.6; 11.2 |
+| At a tenth of its speed from the start; after 2 s | 7.3; 5.7 | 9.8; 8.2 |
+
+| 600 million changes, 32 workers, seconds from the start | Replayed | First saved update | Bytes that workers send for a change |
+|---|---|---|---|
+| A copy is spread over their disks | 14.9, 15.8, 16.3, 16.7, 17.6 | 18.8, 19.2, 19.8, 20.0, 21.7 | 46 to 48 |
+| Each segment is on two. After 6 s, one worker is cut off and another loses power. | 18.9 | 22.4 | 53 |
+| The coordinator loses power after 8 s, and the command is run again 2 s later | 24.8 | 28.2 | |
+| 29 workers are empty, and three hold a third each | 78.9, 86.0, 92.3 | 83.1, 90.9, 97.0 (not compared) | 152 to 171 |
+
+Four runs of the first row were on a build that differs by a few small fixes. Copying the log once from those three machines to the 29, with `curl`, took 73 s.
+While they send, one or two of the three are taken for cut off, and lose their own share of the work.
+The coordinator receives about 3 bytes a change. [The journal](shuffle.md) says where the time goes.
+
+| Only three mirrors are left, each on its own machine; 100 million changes, no workers | First saved update | Copying the log once |
+|---|---|---|
+| They are 2 ms away | 39.6 s | 42.6 s |
+| They are 50 ms away | 49.1, 52.5 s | 43.0 s |
+
+The same machine took 28.5 s from a copy on its own disk. These runs are of a somewhat earlier build.
+
+### Serving
+
+```sh
+cadastre-drill populate --out large
+cadastre-drill up --dir D --import large
+cadastre-drill bench serve --dir D --lookups 150000 --updates 2000
+```
+
+The registry has 4 million records. Each request is one lookup, whose proof of about 1.95 KB is verified.
+The load is open-loop and pipelined. Unless a row says otherwise, a second process sends 2,000
+updates a second, starting 2 s earlier. Latencies are p50 / p99 / p99.9 in milliseconds. No lookup failed.
+
+#### One replica
+
+The replica also leads, on 8 cores of the Zen 3 machine, over loopback. The load has 22 others. Each release ran three times, in turn, under its own
+load. The host was busy: cores waited for it 2 to 9% of the time, which sets the tails. On a quiet one, 0.3.0 had a p99 of 8 to 11 ms at 300,000.
+
+| Lookups a second offered | | Now | 0.3.0 |
+|---|---|---|---|
+| 300,000 for 8 s | Thousands carried | 300, 300, 300 | 300, 264, 300 |
+| | p50; p99 | 0.8, 0.8, 0.9; 190, 63, 36 | 1.6, 1,040, 0.7; 67, 1,458, 14 |
+| | The replica's cores | 5.6, 5.6, 5.6 | 5.2, 4.2, 5.5 |
+| 200,000 with `--no-pipelining`, for 8 s | Thousands carried | 194, 200, 199 | 182, 196, 200 |
+| | p50; p99 | 23, 2.1, 11; 238, 31, 74 | 228, 205, 4.9; 803, 442, 104 |
+| | The replica's cores | 7.2, 7.3, 7.6 | 7.8, 7.4, 7.3 |
+| 700,000 for 3 s | Thousands carried | 338, 403, 410 | 429, 357, 374 |
+| 400,000 with `--no-pipelining`, for 3 s | Thousands carried | 175, 224, 194 | 208, 162, 176 |
+
+So 200,000 without pipelining is about all that 8 cores carry. The next table is as of 0.3.0.
+
+| Clients that check nothing: 128 callers, no writes | Kept connections | A connection each | Size |
+|---|---|---|---|
+| Native, with `net/http` | 111,000/s | 35,000/s | 1.4 KB |
+| `format=json` | 80,000/s | 34,000/s | 2.6 KB |
+| RDAP | 89,000/s | 35,000/s | 9.6 KB |
+| WHOIS | 166,000/s | 53,000/s | 8.1 KB |
+
+#### Five replicas
+
+The peak is `bench serve --lookups 150000 --updates 2000 --duration 20s` on 4 million records.
+The first table is of 0.8.0, in turn with 0.7.0 on a machine with 32 AMD EPYC cores, which holds every node and the load. Every update was saved, and no lookup failed.
+
+| The peak for 20 s, with 12 of 40 witnesses killed and no delays: three runs, in milliseconds | 0.8.0 | 0.7.0 |
+|---|---|---|
+| Updates' p50 | 175, 172, 167 | 328, 342, 328 |
+| Updates' p99 | 315, 291, 297 | 578, 1,188, 774 |
+| Lookups' p50 | 3.8, 2.9, 1.6 | 105, 354, 32 |
+| Lookups' p99 | 406, 211, 249 | 377, 582, 241 |
+| The load's cores | 11.5, 11.5, 12.0 | 13.2, 13.0, 13.0 |
+
+The peak nearly fills that machine, and its host withheld up to 6% of the cores, so the lookups' times are mostly a backlog in their one client. Each run began just after a restart.
+On a quieter host 0.7.0 had a p50 of 1.2 and a p99 of 88 to 129, and 0.8.0 was not measured there as it now is. See [the other runs](round.md#lookups-at-that-pace).
+With 1,000 witnesses as processes on the 32 cores, of which 150 were killed, 150 frozen and 75 signing badly, 2,000 updates a second had a p99 of 1.14, 0.82 and 1.20 s. No distance was added.
+
+The rest of this section is as of 0.3.0, with mirrors 50 ms away, and on that machine relays for the delays.
+
+| Load | Lookups | Updates |
+|---|---|---|
+| 150,000 lookups/s for 60 s, the leader killed once: two runs | 0.3 / 4.9, 5.2 / 21, 12 | 518 / 1,073, 979 / 1,343, 1,335; the slowest 1,434 |
+| A third run, on a host whose cores waited 9% of the time | p99 1,229 | p99 1,139; the slowest 1,466 |
+| 150,000, with a different 12 witnesses frozen every 2 s | 0.2 / 4.0 / 15 | 573 / 1,262 / 1,368 |
+| 50,000 lookups/s, 10,000 updates/s | 0.3 / 22 / 109 | 786 / 1,147 / 1,286; all saved |
+| 50,000 lookups/s, 60,000 updates/s in requests of 100 | 0.3 / 38 / 96 | 27,000/s saved; the rest refused in 127 ms (p99 606) |
+
+A replica peaks at 2.2 to 2.7 GiB, and at 3.05 under that overload. After a `kill -9` it serves in 1.8 to 2.6 s,
+on 8 cores with an empty page cache.
+
+Next, each replica has a separate 4-core machine, and five 8-core machines send the lookups. Latency is
+that of the worst of those five. At the peak, a replica takes 1.1 to 1.5 cores and the rest of its machine, tunnel included, 1.2 to 1.4.
+
+| Load | Lookups | Updates |
+|---|---|---|
+| 5,000 lookups/s and no updates, which shows the tunnels' own delay | 3.7 / 10 / 19 | |
+| 150,000 lookups/s for 20 s, two runs | 7.7, 7.0 / 27, 26 / 54, 44 | 569 / 872, 868 / 922 |
+| The same for 60 s, the leader killed once. It served again 9.5 s after a cold start. | 6.0 / 24 / 44 | 590 / 1,253 / 1,532; the slowest 1,614 |
+| 300,000 lookups/s offered, on 1.4 to 1.7 cores a replica | 288,000 carried, 3.4 s behind | 561 / 877 / 905 |
+
+| Replicas held to one core each, no writes; 90,000 lookups/s offered to each | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Carried on those separate machines | 75,000 | 140,000 | 213,000 | 238,000 | 286,000 |
+| Carried on the Zen 3 machine, beside the load | 90,000 | 163,000 | 214,000 | 268,000 | 301,000 |
+
+A rate of 600,000 has been run once, on separate 8-core machines with faster tunnels.
+It was carried at 7.0 / 63 / 84, and the peak there at 2.8 / 12.5 / 32.
+
+| Beside other systems, in the same run, without relays | Reads a second: the most | Writes at 2,000/s, p50 / p99 |
+|---|---|---|
+| Cadastre, five replicas; for writes, 12 of 40 witnesses paused | 349,000, with proofs; the load was the limit | 311 / 569 |
+| etcd 3.7.4, five members on the same cores, 4 million keys | 95,000 linearizable, 121,000 serializable, without proofs | |
+| Tessera v1.0.4, one node, 12 of 40 litewitnesses paused | | 365 / 672 at the same 500 ms between checkpoints; 163 / 276 at 100 ms |
+
+#### Distant and limping replicas
+
+On one 32-core machine, with five replicas and a small registry. The restarts are `cadastre-drill faults --only distant-restart --duration 0s --witnesses 8`, three at
+a time. The other rows have 40 witnesses and `bench serve --even --updates 100 --lookups 1000 --duration 9s`, in three runs. Every update of those was saved.
+
+| Fault | Result |
+|---|---|
+| All replicas restart, with round trips of 250 ms between them and to mirrors: until a new change is saved | 4.9 to 6.1 s in nine runs; the median 5.0 |
+| A follower is frozen for 5 s: the slowest update; the slowest lookup | 0.81 s; 83 ms |
+| The leader is frozen for 5 s | 0.84 s; 82 ms |
+| Each `fsync` of the leader takes 450 ms, for 6 s: the slowest update | 1.2 to 1.4 s |
+
+Next, each replica has a separate machine, and the mirrors, the 40 witnesses and the load have one each. The load is the same, for 14 s, and the fault
+lasts 8 s. Every update was saved, and no lookup failed. Traffic crosses tunnels that use the machines' cores, and speeds vary between machines and runs.
+
+| Fault | A replica's cores | The slowest update | The slowest lookup |
+|---|---|---|---|
+| None | 2 | 0.58 s | 44 ms |
+| A follower is frozen, two runs | 8 | 0.81, 0.84 s | 98, 96 ms |
+| The leader is frozen | 8 | 0.92 s | 86 ms |
+| A follower is cut off from everyone | 2 | 0.83 s | 87 ms |
+| A follower is cut off from the other replicas | 2 | 1.04 s | 87 ms |
+| The leader's disk does 20 operations a second | 2 | 1.26 s | 86 ms |
+
+The last table is of a slower build, from before [late updates went to a second replica and starts were shortened](leading.md#late-updates).
+Its replicas had 2 cores, and the restarts had 10 lookups a second. Each cell is one run unless it gives a range.
+
+| Fault | 0.3.0 | That build |
+|---|---|---|
+| Power cut at all replicas, which add 125 ms to what they send, and mirrors 100 ms: until a new change is saved | 9 s, and in an earlier run none in 150 s | 6.9 s |
+| The same with 200 ms at both | none in 45 s | 11.3 s |
+| The leader is cut from the witnesses for 9 s of 14: updates' p99, slowest | 5.5 s, 5.6 s, and 309 refused | 1.2 s, 1.3 s |
+| 15 witnesses are frozen, at 400 updates and 5,000 lookups a second, three runs in turn: updates' p99 | 557 to 573 ms | 561 to 573 ms |
+
+### Witnesses
+
+Both tables are as of 0.3.0. With every node on 8 cores of the Zen 3 machine, a small registry and 2,000 updates a second, one run each:
+
+| Witnesses | Updates, p50 / p99 | With 30% off and 7.5% signing badly | Leader's cores | Checkpoint | Restart of all | Recovery |
+|---|---|---|---|---|---|---|
+| 40 | 330 / 582 | 332 / 598 | 0.9 | 3.5 kB | 0.5 s | 1.2 s |
+| 200 | 369 / 635 | 358 / 631 | 1.0 | 15.6 kB | 4.6 s | 2.1 s |
+| 1,000, quorum 625 | 602 / 1,180 | 549 / 877 | 1.5 | 76 kB | 104 s | 10.4 s |
+
+One run had 1,000 separate machines: five replicas on 6 cores each, one machine for the mirrors, one for the load,
+and 993 with one core for the 1,000 witnesses. The registry had 100,000 records, and took 2,000 updates and 2,000 lookups a
+second. After the first row, each witness answers 20 to 250 ms late; the mirrors have no delay. No timed update was refused or left unknown.
+
+| Step, in order | Result | Leader's cores |
+|---|---|---|
+| All honest, for 8 s | Updates 463 / 786 / 856 | 2.1 |
+| 150 killed, 150 frozen and 75 signing badly, which leaves exactly the quorum; for 30 s | Updates 676 / 1,188 / 1,286; the slowest 1,319 | 2.3 |
+| A recovery of 80,004 changes, with those 375 still out | 6.6 s; one new replica serves at 8.0 s, with updates at 618 / 819 / 840 | 2.2 |
+| Every witness killed and started again at once, all honest | Writes go on after 14.7 s. 954 sign after 24 s, and 990 after 60 s. Updates are then 565 / 819 / 844. | 1.7 |
+
+The checkpoint was 72 kB, and a new client's first verified lookup took 82 to 147 ms, from starting the program. The
+certificate was 447 kB, and verified in 0.2 s. The leader peaked at 439 MiB. The 300 that were taken down include 41 whose
+tunnels were failing, and the last ten to return were on failing tunnels too. A restart of all costs at least 625,000 calls,
+since each witness asks a quorum.
+
+A client checks a checkpoint once: in 1.9 ms with 40 witnesses, 8.4 with 200 and 41 with 1,000
+(`go test ./trust -run - -bench Verify -cpu 1`, Zen 3).
+
+After each of six years at one checkpoint a second, a witness's disk holds 2.7, 3.7, 4.7, 5.7, 6.7 and
+7.75 MiB (`go test ./internal/witness -run Years -years 6 -v`, without signatures or fsync). Release 0.3.0 gives the same. Started on that
+history and idle, its process takes 24.3 to 25.8 MiB, of which 20 are the program's shared pages. In turn with those three runs,
+0.3.0 took 23.4 to 23.8, of which 18 were shared. From that history a rewrite is
+dated to 1 s within an hour, 1 minute within two days, 10 minutes within 60 days, and an hour after that.
+
+### Data in and out
+
+As of 0.3.0. On six cores of the Zen 5 machine, which the command shares with its whole cluster (`cadastre-drill up`), while other work ran.
+Times are seconds.
+
+| | LACNIC: 80,457 rows and 467,667 objects | 4 million records (`populate --seed 77`) |
+|---|---|---|
+| `import` of a delegated file and a dump | 2.9 | 20, 3.0 GiB (dry run) |
+| Founding it and serving | 5.2 | 42, 5.7 GiB |
+| `init` from a manifest, now. It needs a temporary file as large as the state. | | 34; 2.3 GiB |
+| `export --format rpsl`, now | | 17; 2.4 GiB |
+| `export --format delegated` | 3.1 | 10.6, 10.7, 10.0; 4.6 GiB |
+| `export --format rpsl` | 2.9, 2.8, 2.8 | 12.5, 14.2, 13.7; 5.2 GiB |
+| `export --format jsonl` | | 15.3, 16.7, 19.0; 4.6 GiB |
+| `export --since`, 300,000 changes ago, without `--dir` | | 25; 7.6 GiB |
+| `export --since --dir`, with nothing new | | 7.2; 1.9 GiB |
+| `record sync` of 45,000 rows | | 4.9, 4.0, 3.2 |
+| `record sync --receipts` of 5,000 rows | | 4.0, 4.2, 4.0 |
+| `holdings` of LACNIC's largest holder, who has 283 | 0.04 | |
+| `lookup inside:RANGE --all`, 45,000 records | | 0.7 |
+
+These use a registry recovered from `cadastre-drill generate`, and restarted with `up --dir D/run`.
+
+| | Changes | Seconds |
+|---|---|---|
+| `history` of a record: the median of 15 drawn evenly (`--record-factor 10 --seed 9`) | 30 million | 0.12, 0.14, 0.17 |
+| `history --all` of one of those, 593 entries | 30 million | 2.3, 2.2, 2.8 |
+| `history` of a quiet block, straight after a recovery, with no index yet | 30 million | 20 |
+| `history --limit 50000` of a very busy record (`--attack one-record`) | 20 million | 5.6, 6.4, 5.8; 55 MiB |
+| `history --limit 300000` of its holder | 20 million | 43; 56 MiB |
+
+The index takes 2.5 bytes a change. With 10,000 lookups a second at one replica, four
+callers who ask it for history without pause raise the lookups' p99 from under 4.1 ms to about 9 ms. Lookups from
+those callers' own address wait their turn, at a p99 of 250 ms. None of this was run on 600 million changes.

@@ -1,6 +1,6 @@
 # Distant replicas, and a leader that limps
 
-Current figures are in [figures](../docs/figures.md#distant-and-limping-replicas), and the rules in [consensus](../docs/consensus.md#who-leads).
+The last figures are in [figures](figures.md#distant-and-limping-replicas), and the rules in [consensus](../docs/consensus.md#who-leads).
 
 ## Why writes did not resume
 
