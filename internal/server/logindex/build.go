@@ -39,7 +39,7 @@ const (
 )
 
 // share returns how many workers build so many absent filters, and how many times as long as they work they rest.
-func (p Pace) share(absent int) (workers int, restFactor time.Duration) {
+func (p Pace) share(absent int) (workers, restFactor int) {
 	switch {
 	case p == Gentle:
 		return 1, 3
@@ -111,7 +111,7 @@ func (x *Index) buildAbsent(size uint64, pace Pace, rest func(time.Duration) boo
 				} else {
 					built.Add(1)
 				}
-				if !rest(restFactor * time.Since(began)) {
+				if !rest(time.Duration(restFactor) * time.Since(began)) {
 					return
 				}
 			}
