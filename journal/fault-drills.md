@@ -620,3 +620,63 @@ One came with an election, and the other with missed heartbeats, whose cause was
 
 **A second model read the recorder's changes.** The later robbery and the proxies were the test's faults, though nothing shows that run 4's outage of 30 s is fixed. Two changes eased it.
 It excuses a 502 if any one server was down, where all should be. And its cap on open requests slows the flood when the product slows. `time-failover.sh` has its 7 s again.
+
+### Its last runs, by kind
+
+The last runs were of 60d2164a, at a load average of 17 to 135. Nodes were upgraded one at a time, under load.
+
+| Run | Witnesses | Operations | Violations |
+|---|---|---|---|
+| Faults in an epoch of the new kind | 40 | 389,079 | 0 |
+| Across the upgrade from 0.7.0 | 40 | 364,422 | 0 |
+| Across the upgrade from 0.8.0 | 16 | 156,344 | 0 |
+| Followers' faults, and lost sites | 16 | 100,021 | 0 |
+| Robberies, in each kind of epoch | 16 | 80,961 | 0 |
+| Overloads | 16 | 557,464 | 2 |
+
+The checker caught 41 spoiled records, and a planted loss of saved changes.
+
+## The drill's faults at release 0.9.0
+
+| Kinds | What happens | Test |
+|---|---|---|
+| `kill`, `pause`, `restart`, `restart-all` | Replicas, mirrors and witnesses, half of the time with the leader. | `TestCrashesLoseNothing` |
+| `two-down` | The leader and another replica stay down through the next faults. | the same |
+| `quorum-loss`, `mirror-loss` | One cosigner too many is killed, paused or cut off. | the same |
+| `partition`, `one-way`, `cut-leader`, `slow-links` | Proxies hold bytes back and deliver them late. A cut-off leader still reaches clients and cosigners. | `TestPartitionsNeverForkTheLog` |
+| `resets` | Connections between replicas are reset about twice a second. Mostly only the caller hears of it, and what it last wrote arrives later. | `TestBrokenConnectionsLogNothingThatWasRefused` |
+| `resets-without-quorum` | The same through eight seconds without a quorum. Refusals must stay quick, and most of the held-up requests arrive once writes have resumed. | the same |
+| `long-mirror-loss`, `three-down` | Eight seconds without a quorum of mirrors, or with three followers killed, and nothing else wrong. | `TestReadsGoOnWithoutMirrorsOrAMajority` |
+| `distant-restart` | With round trips of 250 ms between replicas and to mirrors, all replicas are killed and started together. A new change must be saved within 15 s. | `TestDistantReplicasResumeWritesAfterARestart` |
+| `narrow-links`, `narrow-clients` | Every link between nodes carries 40 Mbit/s, or each call of a client 4 Mbit/s. A sale with 4 MB of evidence must be saved, and the evidence read back, within 3 minutes each. | `TestALargeDocumentCrossesNarrowLinks` |
+| `slow-witnesses` | No quorum is left without a witness that answers after 6 s. Four sales in turn must be saved, each within 3 minutes. The leader learns the pace from two rounds, so no replica may refuse either of the last two, even once. | `TestSlowWitnessesOnlySlowWrites` |
+| `slow-mirrors` | The same with six sales, and two mirrors that make rounds take 1.4 and 3.5 s by turns. | `TestSlowMirrorsOnlySlowWrites` |
+| `restart-among-slow-witnesses` | With those slow witnesses, two replicas are killed, and a third and two mirrors restart. A sale must be saved within 3 minutes. | `TestNodesRestartAmongSlowWitnesses` |
+| `slow-leader` | Each `fsync` of the leader takes 450 ms, by `strace`. Then the leader is cut off from the witnesses. From 3 s after each, the p99 of updates must be under 2 s. | `TestLimpingLeaderHandsOver` |
+| `site-loss` | The leader, the next replica, a mirror and a third of the witnesses freeze for 3 s and wake. Then such a site loses its power and starts again. | `TestASiteThatIsLostAndReturnsLosesNothing` |
+| `broken-handover` | The leader is cut off from the witnesses. About when it hands over, it or two followers are killed, paused or cut off. Writes must resume before anything is mended. | `TestABrokenHandoverLosesNothing` |
+| `leader-dies`, `leader-dies-each-step` | At one of 11 points in a round, from "sealed, and sent to no follower" to "saved, and no client told". | `TestLeaderDyingMidRoundLeavesOneBranch` |
+| `leader-dies-escrowed` | At 3 more points, between an escrowed note and a saved one. | `TestLeaderDyingAfterTheEscrowLeavesOneBranch` |
+| `empty-disk`, `old-disk`, `torn-write`, `flipped-bit` | On any file of up to two replicas and of the tolerated cosigners. | `TestDamagedDisksAreRepaired` |
+| `most-disks-lost` | Three to five replicas return empty or old. | the same |
+| `lost-round` | Of the three replicas that hold a committed round, the leader is paused, one is cut off and one is wiped. Its calls to the witnesses arrive late. A checkpoint that it first asks for while cut off from them must last only if a witness signs it. | the same |
+| `old-raft-logs` | After 1,200 commands, three replicas go on with empty disks. Then the other two return, with far longer Raft logs. | `TestReplicasWithLongOldLogsRejoin` |
+| `full-disk`, `failed-fsync` | A file size limit of 0, or `EIO` from `strace`. Each is skipped, with a message, where it is not permitted. | `TestFailingDisksAcknowledgeNothing` |
+| `bad-witnesses` | The tolerated number are slow, hang, send garbage or 64 MiB, sign badly, or lie about their history. | `TestLiesAreRejected` |
+| `hostile-replica` | Stale answers; a fork with the log key's and every liar's signature; wrong proofs and false receipts. | the same |
+| `wrong-clocks` | The tolerated number of witnesses are an hour ahead or behind. No answer may be dated in the future. | `TestWrongClocksDoNotDateAnAnswer` |
+| `replace-replica`, `rotate-log-key`, `change-witness` | The operators' commands. An epoch change may lose its leader or be killed, and is run again. | `TestUpkeepUnderLoadLeavesTheClusterRunning` |
+| `upkeep-among-liars` | The log key is rotated while the tolerated witnesses report a stale, phantom or forked history, and a mirror is down. | `TestLiarsMoveNoNewEpochsHead` |
+| `recovery-on-workers` | A recovery on four workers, of which one is killed and one frozen as the replay begins. The same liars sign with the stolen log key. It must complete in one run, with no ruling. | the same |
+| `recovery-mid-round` | The liars sign a fork, and the fence falls while a round is one witness short of its quorum. It must complete in one run too. | `TestAnOpenRoundAmongLiarsNeedsNoRuling` |
+| `recovery-unmirrored` | The fence falls while a round is one witness short of its quorum, and at no mirror. That round must be left out. | `TestARecoveryLeavesOutARoundThatNoQuorumAndNoMirrorSaw` |
+| Those two, with `--old-kind` | Only `recovery-mid-round` may be refused. The refusal must then mark a cut, which must lose nothing saved. | `TestAnOpenRoundOfTheOldKindLosesNothing` |
+| `fence-in-vote`, `fence-in-escrow`, `fence-in-cosign` | Among liars with the log key, the fence falls while a round is one vote short, at one mirror, or cosigned by too few witnesses. The recovery must complete in one run, with no cut. | `TestAFenceInsideAnyStepNeedsNoCut` |
+| `recovery-split-votes`, `upkeep-split-votes` | The log key leads each half of the witnesses through 20 rounds whose entries nobody keeps. A recovery, or an upkeep, must resume writes with no cut. | `TestSplitVotesNeedNoCut` |
+| `recovery-lying-mirror` | Two mirrors save rounds that the third misses, and one of them then goes back to an old disk. The replicas die, and the recovery gets none of their disks. | `TestAMirrorThatDeniesWhatItSignedLosesNothing` |
+| `follower-kill`, `follower-pause`, `follower-empty-disk`, `follower-old-disk`, `follower-torn-write`, `follower-flipped-bit` | Any number of the followers, which `--followers N` adds. Clients read through them, and none of their answers may be from between a forgery and its recovery. | `TestFollowersKeepThePromisesThroughTheirOwnFaultsAndNewEpochs` |
+| `--upgrade-from` | Before any other fault, each node is stopped or killed, and started with this release. The leader is killed after each replica. The newest rules must be refused until the last replica, and then adopted. An upkeep must keep the old kind of epoch until the last replica and mirror, and take the new kind after the last node. | `TestRollingRestartAndNewRulesLoseNothing` and `TestOneUpkeepUnderLoadTakesTheNewKind`, with one release |
+| `long-quorum-loss` | Eight seconds without a quorum, and nothing else wrong. | `TestCheckerCatchesEachBrokenPromise` |
+| `recovery` | Forged sales are cosigned and the load resells them. `cadastre recover` runs with too few witnesses, is killed, and resumes with a bare quorum. | the same |
+
+Links between replicas are encrypted, so the three points of a round that lie inside Raft are told by the size of a message.

@@ -92,3 +92,68 @@ Each part still runs the planner from the start, so at full size the last waits 
 - Traded blocks have at most 64 records and go back to their first holder, or six years of trade would
   even out the holdings.
 - One witness's store is filled and copied, since it holds nothing that depends on the key.
+
+## The shape of the histories
+
+The standard history, as release 0.9.0 writes it:
+
+| | |
+|---|---|
+| Signatures | Every change has its own. A transfer has three: both parties' and a registrar's. 4 to 8 record edits, anywhere in the history, carry a good signature of something else. |
+| Stamps | As the client makes them: a clock in microseconds, and a checkpoint. Up to half of the record changes lag by one or two checkpoints. Transfers expire after 30 days. |
+| Hints | Those that a replica writes, made by the same code. |
+| Seals | Each holds the root of the registry's state, which is the corrupted one after the intrusion. |
+| Batches | 1 to 10 changes, and 2,000 once in 10,000 batches: 5.7 on average, 1.8 s apart. 600 million changes span six years. |
+| Mix | 90% edit a record, 8% create or delete one, 1% change a holder's contacts or fields, 1% are transfers with a document of evidence. |
+| Values | Made-up names, addresses and name servers, 30 bytes on average. One in 64 is a remark of up to about 1,000. |
+| Size | One record per 150 changes and one holder per 20,000, with at least 1,000 holders. Both grow evenly from an empty registry. |
+| Shape | The median holder has 2 records, the top 1% hold 83%, and the largest block has up to 45,000 children, nested three deep. IPv4, IPv6 and AS numbers all appear. |
+| Traffic | Follows the records, and a tenth of the edits fall on a hundredth of them. Staff keys are replaced from time to time. |
+
+Small histories are scaled down. Below 200,000 changes the theft has one transfer per 40 changes, and
+below 50,000 there is one holder per 50. The shape of the holdings needs about 2 million, and the damaged chunk about 56,000.
+
+With `--records` or `--holders`, the trustees bind each imported holder's keys, and the traffic is then the same.
+
+| | |
+|---|---|
+| Holders | The largest has 8% of the records, given 100 holders or more. The top 1% have about 40%. |
+| Holdings | One for about 11 records, with up to 45,000 in one. Neighbours nearly always have different holders. |
+| Ranges | About one in five is a prefix. The others are IPv4 ranges of any start and length. |
+| Text | Six fields a record, of which three are random handles. Over 99% of the values occur once. |
+
+For the standard history each core holds a whole state, so the generator uses fewer cores if memory is short. An imported one keeps one state and at most five writers.
+
+The attacks:
+
+| Name | What is added | What must happen |
+|---|---|---|
+| `takeover` | Stolen blocks are resold through innocent buyers, who also trade clean ones. One sale covers clean and stolen space. The victim edits records that the forger touched, split or made up, repairs others, and buys blocks back. Forged returns are reallocated. Old changes are logged again. A hidden enrolment takes a handle like a later member's. | Only what rests on a forgery falls, each with its link. The mixed sale is partly applied. |
+| `rewrite` | Every replica and backup gets a backdated forgery, new seals and a new signature, each from its own point. In some, every later entry moves. | Each point of departure is found exactly, in a logarithmic number of probes. |
+| `no-good-copy` | Every copy has an entry of its own altered, and eight of ten share another. Those eight also have a file flipped, cut, swapped, filled with absurd lengths or replaced by another registry's. One source is another registry. Some witnessed entries do not parse. Each altered document is true at one mirror. | The log and the documents are stitched together. |
+| `stolen-custodian` | The custodian's key edits, sells and claims custodial holders, and forges sales by claimed ones. | A ruling on that key undoes it all, and keeps the earlier claims and the real custodian's excepted edits. |
+| `stolen-keys` | A registrar's key and some holders' keys sign validly for the thief. One sale is coerced. | An audit lets them stand, and lists the registrar's for review. A recovery with a ruling voids them, but for its exceptions. Then the new keys are stolen too, and a second recovery keeps the first one's verdicts and the update saved in between. |
+| `lying-witnesses` | 9 witnesses report stale, phantom or forked checkpoints, signed with the stolen log key. One replays an answer to another fence, and one answers at several addresses. They forge escrowed notes, with one mirror's key. 2 to 4 honest witnesses saw the tail, and 2 to 4 are down, which leaves exactly 25 at the head. | The head is the last saved checkpoint. |
+
+| Name | How the log ends |
+|---|---|
+| `fence-in-vote` | The tail is at every mirror, and has 24 votes. |
+| `fence-in-escrow` | The tail has every vote, and one mirror's cosignature. |
+| `fence-in-cosign` | The last round is escrowed, and 16 witnesses have cosigned it. |
+| `hidden-note` | 16 honest witnesses and 9 liars saved the last round. The liars deny it, and no copy has its note. |
+| `lying-mirror` | The same, and one honest mirror alone has its entries. The other that signed it holds a rival round, and answers with that. |
+| `split-votes` | No copy has the last note, and each half of the witnesses has voted for a branch whose entries nobody has. |
+| `checkpoint-flood` | The same, with a hundred or more checkpoints of one such branch, and each witness at another. |
+
+| Name | Traffic |
+|---|---|
+| `one-holder` | One holder has nearly all the records, in one block, and gets the edits and contact changes. |
+| `one-record` | Every edit is of one record. |
+| `short-lived-keys` | A key signs 8 to 16 changes, on average, between being added and being removed. |
+| `long-chains` | 2% of the changes form 2 to 8 chains of resales and of contacts, each link relying on the one before. |
+| `bad-signatures-thin` | 0.3% of the changes carry a good signature of something else. |
+| `bad-signatures-bunched` | The same, in runs of 50 to 500. |
+| `imported` | The founding imports one record per 15 changes. The trustees bind each holder's keys, and then every batch is one edit. |
+| `resale` | A tenth of the changes are transfers, and a tenth add or remove a key. |
+| `second-recovery` | One change in 150 is dependent. `bench recover` recovers, lets the intruder in again, and times the second recovery. |
+| `every-chunk-damaged` | Half of the copies are damaged in the first half of every chunk, and the rest in the second half. It needs three times the disk while it is written. |
