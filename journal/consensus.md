@@ -173,3 +173,18 @@ The counts of lost requests stay: they bound how late a request can land, and fo
 
 Leaps now decide only how wary a new leader is. There too the terms could hide a second leap, once in 65,536 pairs. A leap needs a
 start, and starts can be counted exactly, so a leader is wary if it has heard of one since its last saved round.
+
+## How a starting replica tells that its disk is old
+
+This is the rule at release 0.9.0.
+
+A starting replica answers reads once it has caught up with a peer that does. With no such peer, it gives the
+cosigners 2 s to say how far they are, and itself 5 s to get there. Then it serves what it has, unless it can tell that its disk is old:
+
+- A peer or a mirror shows a later fully cosigned checkpoint.
+- A cosigner shows the record of an upkeep whose head is beyond the replica's log.
+- The witnesses have signed two later rounds, so the first was saved. This does not count if the epoch is fenced and a quorum of mirrors has not signed the first.
+- They have signed one, the epoch is not fenced, a majority of the replicas answers, and no replica or mirror that answers has that round.
+
+If no quorum of witnesses answers, it goes by the mirrors and by the witnesses that do, and skips the 5 s. With nobody to ask it serves.
+A replica that began so, or has had no checkpoint for 2.5 s, does not spare a starting peer these questions.
