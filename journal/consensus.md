@@ -188,3 +188,22 @@ cosigners 2 s to say how far they are, and itself 5 s to get there. Then it serv
 
 If no quorum of witnesses answers, it goes by the mirrors and by the witnesses that do, and skips the 5 s. With nobody to ask it serves.
 A replica that began so, or has had no checkpoint for 2.5 s, does not spare a starting peer these questions.
+
+## Missed replacements
+
+A replica that was cut off during a replacement refuses the new key, and so the log if that key leads. While it knows no leader, it asks
+its peers once a second for the replacements that they have applied. A new replica also shows its list, in its TLS certificate, to any peer that
+does not take its calls. That peer goes through the list in order, takes each replacement whose signer has a place at that point, and
+accepts the connection only if they give the caller a place. Either list is ignored if its sender's log is behind the replica's own, and is not a part of it.
+
+## Departures from the library's contract
+
+Storage writes are asynchronous, so there is no `Advance`: a write's replies go out once it is synced.
+
+| The library asks | Here |
+|---|---|
+| Store the vote and the commit index. | Only the term is stored. A start spends its vote, and takes only its snapshot as committed. |
+| Never use a node's id twice. | A replacement takes the old one's number. To its peers it is a new incarnation with an empty disk. |
+| Change the voters only through the log. | They never change. A leader removes and adds a follower locally, behind a stand-in, to forget its acknowledgements. |
+| Report a snapshot once it is sent, and any failure. | It is reported when queued. If it is lost, the follower refuses the next probe and gets another. |
+| Retry `ReadIndex`, and wait for its index. | It only confirms the lead, and nothing is read at its index. Every heartbeat repeats it. |

@@ -38,3 +38,13 @@ If a flood of changes to holders passes the allowance of that replay too, every 
 
 Up to 0.7.0 an audit under a ruling replayed the whole log once more, without signatures or workers, even if it had progress or waypoints.
 It holds two states at once, and a machine that is too small for that no longer gives up, but fails.
+
+## The allowance at release 0.9.0
+
+| Counted | Allowance |
+|---|---|
+| The holdings and pieces of records that changes read, from the ruling's first entry on, where one reads more than 16 | 524,288, and one for each entry of the log |
+| The size of the changes that fall, 1 KiB for each further contact that one adds, the ranges of wide changes, and the copies of fields in records that are cut into pieces | 256 MiB, and 4 bytes for each entry |
+| What one step adds to one record | 32 MiB |
+
+If only its final state passes that, only the last seal goes uncompared. Otherwise it is given up, and the findings have `revived_untried`. A replay of authority alone then proves the revived changes that lacked authority, were withdrawn, or are not about numbers. `revived` also lists, untried, each change to numbers or records that a fallen or listed change may have touched, and each edit of a holder that a fallen one may have superseded. If about a million changes to holders or new contacts fall, even that replay is given up, and it lists every change that stands after a change of one of its parties fell or was listed. Any revived forgery is among those, but so are honest changes. Decide on each as above. To let all the rest stand, put `"revive_untried": true` in the ruling, and have each trustee give `--revive-untried`. Neither covers a change that the replay proves to be revived.

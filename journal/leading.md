@@ -145,3 +145,56 @@ with `net.Conn`. Then one replica served 25,000 unpipelined lookups a second for
 
 That is 19 to 24% more with `net.Conn`. Eight pairs far past saturation, on one core, differed by 5% with more noise than that, so the gain may lie mostly below the peak.
 The raw calls came back in 3601483, and a deadline now reaches a waiting call.
+
+## The waits at release 0.9.0
+
+Each replica pings the others four times a second. The *round trip* below is the time that a majority takes to answer,
+waits for a processor included. Waits grow with it, so distance and starved processors slow writes and do not stop them.
+A connection that is silent for 3 s counts as dead, and the next gets 30 s until pings are quick again.
+Writes need a majority to answer the leader within 3.5 s at least now and then, which is the longest that its lease lasts.
+
+| Wait | Near replicas | Far or starved ones |
+|---|---|---|
+| Between heartbeats | 50 ms | Half a round trip |
+| Silence before an election | 300 ms, or 25 ms after the leader's connection closes. It is 175 ms where rounds take 450 to 900 ms, if no heartbeat was missed in the last 10 s. Followers stand in turn, 50 ms apart. | 3 round trips |
+| Silent cosigners, before new writes are refused | 2 s | Twice the second longest of the last eight slow rounds, until a new round takes under 400 ms |
+| No majority stores a command, before new writes are refused | 2 s | 4 round trips more, or twice the quicker of the last two, or ten slow syncs up to 35 s |
+| A witness or mirror answers a call, before it is made again beside the first | 5 s | 4 round trips more |
+| No leader answers, before a change is refused | 2 s | 4 round trips more |
+| The same, or the leader says "not yet", once the last checkpoint is 5 s old | 750 ms | 4 round trips, unless a leader has said that writes have stopped |
+| No quorum, before the leader lets any other try | 5 s | 24 round trips more, or twice the last round |
+| A replica asks what the witnesses or the mirrors hold | 2 s, or 500 ms | Twice as long as the last try took, up to 20 s |
+
+Heartbeats wait behind a large entry on the same connection. So while its bytes arrive, a follower counts them as heartbeats, and tells the leader that it is alive.
+After 500 ms, and again whenever the wait has doubled, it samples its links to the other followers for 500 ms. If it and those that are
+eight times as quick as the leader make a majority, it stops counting, and they elect another.
+
+A new leader's first round is its slowest, because it must connect to each mirror, and search the log of any that is not at the saved checkpoint.
+If leaders took equal turns, a first round longer than a turn would never finish. So until its first quorum, and unless
+cosigners answer with errors, a leader keeps the lead for as long as the outage had already lasted, up to 2 minutes. Before a replica's first checkpoint, that counts from its start.
+
+A leader hands over sooner when it has measured that a particular follower would do better:
+
+| Sign | Test |
+|---|---|
+| Two writes in a row to the Raft log, or of small rounds to the archive, take over 200 ms, or one takes 800 ms, with its sync and any wait behind a compaction. | It asks the followers about their latest writes, and picks one that is four times as quick. |
+| A round has waited 400 ms for cosigners, and twice as long as usual. | It pings the cosigners, and if that takes 150 ms, has the followers do so too. They try another connection after 200 ms, in case an idle one has died. One that reaches a quorum takes over, unless the leader does within four times that time plus 300 ms. |
+
+A leader also hands over when one command has taken 2 s to apply, or a snapshot to make. A replica does not stand for election while a write to its Raft log is open.
+
+In an outage leaders take turns, and a change sent to one as it left would be unknown. So after 2.5 s without a checkpoint,
+a replica first asks the leader, in one call for all its requests, whether it takes changes at all, and sends nothing if it does not. A new leader
+says "not yet" until its first quorum. The change then waits at the replica that took it, whose time limit no election resets.
+
+A forwarded request names the term that it is for, and counts the requests of its sender that have gone unanswered.
+A leader ignores a request whose count is below the highest that it has heard from that sender. So a request that
+was held up in the network cannot land long after its sender gave up on it.
+
+The leader asks the cosigners so:
+
+- A witness gets the escrowed note whether or not its vote has come. Each call has proofs from every size at which the witness may be, and the last saved round's escrowed note if it may lack that.
+- Mirrors get the entries at once, so that a lost round has a copy.
+- A stock witness is asked once, in step 3, and its cosignature counts as a vote too. If the others are short of votes after 300 ms, it is asked then.
+- A reply may have 32 KiB, and redirects are not followed. A connection or a handshake gets 30 s. Followers keep connections open, in case they come to lead.
+- A call with no answer after 5 s, or longer among far or starved replicas, is made again as often. The first stays open meanwhile, with a limit that doubles from 20 s.
+- If a step lacks its quorum after 50 ms, calls about earlier rounds are dropped and made again for this one. A witness whose last call was dropped so has 500 ms, and one that has just named its size is left to finish.

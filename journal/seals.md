@@ -82,3 +82,16 @@ passes its room, the state is written to disk, and the trie goes on from there: 
 | In turns | 1,391 MiB | 290 s | 156 s |
 
 All found the same 10,489 false seals. The peak is still 16% over the limit, and we have not found at which step.
+
+## The bounds at release 0.9.0
+
+A seal hashes all of each record, crowded bucket or holder that its changes wrote. Once that passes 1 GiB within 65,536 entries, a plain audit leaves the rest of the epoch's seals to `--scan` or the monitor. Those go on while the seals are true, which costs them what it cost the seals' maker, and stop if one is false.
+
+Seals are judged as the replicas then saw the log, so their check applies changes that a later ruling voids. From the first of those to the end of their epoch, it counts what it takes as the replay without the ruling does.
+
+| Who | Goes on until | Then |
+|---|---|---|
+| A plain audit | 2^25 reads, about a quarter of a minute, or 256 MiB and 4 bytes for each entry | It leaves the rest of that epoch's seals to a scan or the monitor. Those after a recovery are checked as usual. |
+| `--scan` and the monitor | The state has grown by an eighth of the machine's memory, if that is more. Work is not limited. | The rest of that epoch's seals are reported as not checked, and those after the recovery are checked as usual. Under a draft, that rest is left to a later scan. |
+
+Wide changes, and the sizes of the changes that fall, may each take that much memory. One step may take a quarter of what is left. A seal that is not checked is called neither true nor false, and a change that may have relied on it is shown as in doubt. To try such seals with more memory, scan in a new directory.

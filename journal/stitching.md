@@ -36,3 +36,15 @@ Two things changed. Each node that drops a mixture now records it, so a failed s
 Landmarks are fetched only after a search has failed with mixtures untried, so an ordinary recovery asks for none. A majority must retain one, since pins from two branches would exclude each other. The first version recorded a dropped mixture only at the highest effort, and so missed those dropped while guessing a whole chunk's hash, which runs at a lower one. The second row showed it.
 
 **Not done.** Seals hold state roots and changes hold signatures, so a replay could often tell which version of a disputed entry is true. An intruder who swaps in entries that are validly signed by its own key defeats the cheap half of that.
+
+## What each step of the search settles
+
+| Step | Settles |
+|---|---|
+| Stored hashes that are true | Damage under them, apart from damage elsewhere |
+| Every mixture, up to 1,024 for each half of a subtree | Any 10 entries with two versions each |
+| The likeliest mixtures, and each pair of the first 16 sources | More, where most copies agree or two are nearly right |
+| The mixture of the versions whose signatures hold | Any number of changes that were altered and not signed again |
+| The same between each two checkpoints that most witnesses retain | About 10 disputes for each of those, which are hourly or closer |
+
+If all that fails and some mixture went untried, the cause is `undecided-copies`, with the entries in question. That takes every copy to be altered *and* rehashed, in many places close together, and in seals or in changes whose signatures do not tell the versions apart. It can also be said of a tile in which every copy has lost an entry, if they have lost dictionary words too. `verify --log` asks no witness, so give it the seed too, which holds what was pieced together.

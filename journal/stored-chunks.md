@@ -126,3 +126,35 @@ At 30,000 lookups a second on 8 cores, p99 was 84 and 36 ms during the refill, a
 so that neither shows nor rules out a cost.
 
 The daily check mends hints by decoding with them, and makes them again only if that takes a square root too many.
+
+## The rules of reading at release 0.9.0
+
+Audits, recoveries, exports, `verify --log`, backups and nodes that refill all take whole chunks as their sources store them,
+and prove them by their hashes. A partial chunk, one with a hole, and one that no source stores whole come tile by tile instead.
+So does everything from a node that does not serve `/archive/segments/`. Tiles take about four times the
+processor time, for both ends together.
+
+| Matter | Rule |
+|---|---|
+| Which source | Directories before URLs. Of the directories on one device, the first that holds the chunk. Different devices, or URLs, share the work by their speed. |
+| Disks | Up to 16 reads at once, which bypass the page cache where Linux and the file system allow it. |
+| The nodes of an audit, recovery, export or `verify --log` | They are read as one. Each sends its segment's header, and one the dictionary. Three chunks are under way, or as many as the link carries in 3 seconds, the oldest first. If a node fails, or is 8 times slower than another for 2 seconds, the other goes on from the same byte. After a false chunk they are asked one by one, and the liar is left out. |
+| Nodes, one by one | 4 chunks at once at first, and up to 64 while each takes under a second. |
+| A reply that breaks off after 256 KiB or more | The same node is asked for the rest, since servers limit the time for one reply. |
+| A slow source | After 1 second (5 for a disk), another source is asked for the same chunk. If that one usually takes longer, the wait is three times its usual time. |
+| A source that was overtaken, or a node that failed or lied | It is asked last for 10 seconds, then for 20, and so on up to 10 minutes. A node that takes over 10 seconds for one request is not asked at all in that time. |
+| Hints | From any source that has them, and from another once they prove false. A chunk waits at most 25 ms for hints from a node. |
+| Every copy is damaged | The first copy is hashed, and the others fill its gaps one at a time: blocks, entries, dictionary words and hashes of tiles. Once a chunk was whole in no source, the next are asked only of the sources that helped, and one in 64 of all. So a chunk may be stitched that a later source holds whole, and only `--scan` lists all the damage. A much slower search takes over where a tile has over 4,096 mixtures, a block uses over 6 disputed runs of words, trying words has decoded 256 MiB, or a copy's hash of the chunk is false. It also does for a copy with a block of over 1 MiB stored or 8 MiB decoded, or with over 128 MiB of entries. An audit writes each stitched chunk of up to 128 MiB to `stitched/` in its directory, so it needs room for them. A recovery moves them to the seed. |
+| A chunk cannot be mended whole | Its other tiles are still mended, around what was given up too. Each copy is then also read under the other copies' headers and block tables, and under a table measured from its own blocks. Up to three copies take turns as the first. |
+| Memory | 8 MiB for each chunk read ahead: one a core and 12 more, twice that from nodes, and at most a sixteenth of the memory allowed. Chunks of over 18 MiB, as an import has, are read ahead up to 512 MiB. |
+
+A directory's own copy leaves out chunks that workers read, that were stitched, or that have a hole or over 128 MiB of entries. Nothing is dropped from it to make room.
+
+A read, a repair and a catch-up ask one peer first, and the next one too after a second for each tile, up to 15. A peer's request may take 15 seconds,
+which doubles whenever it runs out, up to 20 minutes. A document, a record or a list of verdicts may take 30 seconds, and one more for each 16 KiB from any of the peers that are asked.
+A list of verdicts is cut off at 64 MiB and 384 bytes an entry, unless a second node has one as long.
+A tile whose connection breaks is asked for again while others come. The log takes new entries while a repair waits.
+
+Documents are fetched a pack at a time, from one source at a time. A node that brings less than an eighth of what is left
+in a second goes to the back of the queue, and its next turn is twice as long, up to 8 seconds. One that brings under 16 KiB
+in 8 seconds counts as unread, and is not asked for a minute.
