@@ -81,6 +81,9 @@ type Skimmer struct{ of *trie.Skimmer }
 // Skimmer returns a skimmer of s.
 func (s *State) Skimmer() Skimmer { return Skimmer{s.tree.Skimmer()} }
 
+// Another returns a skimmer of the same state, for another goroutine.
+func (s Skimmer) Another() Skimmer { return Skimmer{s.of.Another()} }
+
 // Bucket visits the records that have the covering prefix of r, until visit returns false.
 func (s Skimmer) Bucket(r number.Range, visit func(entry.Name, rules.Record) bool) error {
 	var key keyBuffer

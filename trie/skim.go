@@ -14,6 +14,9 @@ type Skimmer struct {
 // Skimmer returns a skimmer of t.
 func (t Tree) Skimmer() *Skimmer { return &Skimmer{root: t.root} }
 
+// Another returns a skimmer of the same tree, for another goroutine.
+func (s *Skimmer) Another() *Skimmer { return &Skimmer{root: s.root} }
+
 // An Interval is the keys after After, up to and including UpTo. Either may be nil, for no bound.
 type Interval struct{ After, UpTo *Key }
 

@@ -38,6 +38,7 @@ type Shard struct {
 	baseErr error
 	// lastAdopted is the title of the record that was last taken from there.
 	lastAdopted *title
+	lacked      []number.Range
 
 	// sealer is nil unless the plan checks seals.
 	sealer *sealer
@@ -89,6 +90,9 @@ func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects)
 	s.upper.editors.use(c.Words)
 	if s.sealer != nil {
 		s.beginSealing(c)
+	}
+	if s.base != nil {
+		s.adoptAhead(batch.Tuples)
 	}
 	fields := batch.Fields
 	for group := range slices.Chunk(batch.Tuples, groupSize) {
@@ -186,9 +190,7 @@ func (s *Shard) applyGroup(group []stage.Tuple, fields []byte) []byte {
 		own := entry.Fields(fields[:t.Length])
 		fields = fields[t.Length:]
 		if r == nil {
-			s.op.Name.Kind = t.Kind
-			t.Shape.Restore(t.Name, &s.op.Name.Range)
-			r, _ = s.find(&s.op.Name)
+			r = s.seek(key{t.Name, tagOf(t.Shape, t.Kind)})
 		}
 		if !ordinary || !s.tryQuick(t, index, r, own) {
 			s.writeTuple(t, index, r, own)
@@ -198,18 +200,25 @@ func (s *Shard) applyGroup(group []stage.Tuple, fields []byte) []byte {
 	return fields
 }
 
-// fetch finds the records that exist for a group, and reads each cache line that its
-// changes are likely to need. Only in short loops do the misses overlap.
-func (s *Shard) fetch(group []stage.Tuple, found *[groupSize]*record) {
-	var homes [groupSize]int32
-	sum := s.upper.editors.fetch(group)
+// fetchHomes finds where the search for each tuple's record begins, and reads that place.
+func (s *Shard) fetchHomes(group []stage.Tuple, homes *[groupSize]int32) {
 	for i := range group {
 		homes[i] = int32(s.home(group[i].Name, tagOf(group[i].Shape, group[i].Kind)))
 	}
+	var sum uint64
 	records, last := s.table.records, int32(len(s.table.records)-1)
 	for _, home := range homes[:len(group)] {
 		sum += records[home].bits + records[min(home+2, last)].bits
 	}
+	s.warmed += sum
+}
+
+// fetch finds the records that exist for a group, and reads each cache line that its
+// changes are likely to need. Only in short loops do the misses overlap.
+func (s *Shard) fetch(group []stage.Tuple, found *[groupSize]*record) {
+	var homes [groupSize]int32
+	s.warmed += s.upper.editors.fetch(group)
+	s.fetchHomes(group, &homes)
 	var distinct [groupSize]*record
 	count := 0
 	for i := range group {
@@ -225,7 +234,6 @@ func (s *Shard) fetch(group []stage.Tuple, found *[groupSize]*record) {
 			}
 		}
 	}
-	s.warmed += sum
 	s.warmValues(distinct[:count])
 }
 
