@@ -46,7 +46,7 @@ func Confine() {
 	confine()
 	debug.SetTraceback("crash")
 	// The rest is for the program's code, and for what the kernel holds on its behalf.
-	debug.SetMemoryLimit(int64(min(Allowed(), allowed()/10*9)))
+	debug.SetMemoryLimit(int64(Allowed() / 10 * 9))
 }
 
 // ExpectFiles says that about n files and connections may be open at once.
