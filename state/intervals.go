@@ -94,15 +94,19 @@ func (s Skimmer) Bucket(r number.Range, visit func(entry.Name, rules.Record) boo
 
 // Interval visits the records in the nth interval.
 func (s Skimmer) Interval(cuts Cuts, n int, visit func(entry.Name, rules.Record)) error {
+	return s.buckets(cuts, n, func(b bucket) {
+		for name, rec := range b.records {
+			visit(name, rec)
+		}
+	})
+}
+
+func (s Skimmer) buckets(cuts Cuts, n int, visit func(bucket)) error {
 	in := cuts.of.Interval(n)
 	if in.UpTo == nil {
 		in.UpTo = &otherKeys // which is before each of those
 	}
-	return s.of.Each(in, func(_ trie.Key, b []byte) {
-		for name, rec := range bucket(b).records {
-			visit(name, rec)
-		}
-	})
+	return s.of.Each(in, func(_ trie.Key, b []byte) { visit(b) })
 }
 
 // Overlapping visits the names of the records that have any of these numbers.

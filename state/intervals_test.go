@@ -3,11 +3,17 @@ package state
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
@@ -107,4 +113,44 @@ func damagedOnceOpen(t *testing.T) *State {
 	}
 	clear(file.Bytes())
 	return s
+}
+
+func TestSkimmingFindsWhatAReaderDoes(t *testing.T) {
+	b, dice := NewBuilder(), rand.New(rand.NewPCG(1, 2))
+	b.StoreIn(new(disk))
+	between := func(f number.Family, first, last uint64) number.Range {
+		return number.Range{Family: f, First: number.From64(first), Last: number.From64(last)}
+	}
+	const count = 3000 // with their records, enough for several parts
+	fields := entry.Fields{}.With("descr", strings.Repeat("x", 1000))
+	for _, f := range number.Families {
+		for i := range uint64(count) {
+			b.PutHolding(rules.Holding{Range: between(f, 10*i, 10*i+dice.Uint64N(10))})
+			name := entry.Name{Kind: entry.KindAssignment, Range: between(f, 10*i+3, 10*i+3+dice.Uint64N(1<<dice.IntN(9)))}
+			b.PutRecord(name, new(rules.Editor).Import(entry.Imported{Name: name, Fields: fields}, nil, 1))
+		}
+	}
+	s, err := b.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var holdings []rules.Holding
+	for _, f := range number.Families {
+		holdings = s.Holdings(f.All(), holdings)
+		for range 100 {
+			first := dice.Uint64N(10 * count)
+			r := between(f, first, first+dice.Uint64N(1<<dice.IntN(10)))
+			var names []entry.Name
+			err := s.Skimmer().Overlapping(r, func(name entry.Name) { names = append(names, name) })
+			slices.SortFunc(names, entry.Name.Compare)
+			if want := slices.SortedFunc(maps.Keys(maps.Collect(s.Records(r))), entry.Name.Compare); err != nil || !slices.Equal(names, want) {
+				t.Fatalf("over %s it finds %v, not %v (%v)", r, names, want, err)
+			}
+		}
+	}
+	byRange := func(a, b rules.Holding) int { return a.Range.Compare(b.Range) }
+	slices.SortFunc(holdings, byRange)
+	if got := slices.SortedFunc(s.AllHoldings(), byRange); !reflect.DeepEqual(got, holdings) {
+		t.Errorf("it finds %d holdings of %d, or others", len(got), len(holdings))
+	}
 }

@@ -2,12 +2,16 @@ package state
 
 import (
 	"iter"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trie"
 )
 
 // RecordParts returns a family's records in at most about count parts, which can be read
@@ -69,9 +73,43 @@ func (s *State) CopyUpper(b UpperWriter) {
 	for subject, stamp := range s.Orders() {
 		b.PutOrdered(subject, stamp)
 	}
-	for _, family := range number.Families {
-		for _, h := range s.Holdings(family.All(), nil) {
-			b.PutHolding(h)
+	for h := range s.AllHoldings() {
+		b.PutHolding(h)
+	}
+}
+
+// AllHoldings yields every holding, in the order of their keys. It skims the state on all cores,
+// where Holdings would build and hash each stored node, for the few that lie among its records.
+func (s *State) AllHoldings() iter.Seq[rules.Holding] {
+	return func(yield func(rules.Holding) bool) {
+		for _, part := range s.skimHoldings() {
+			for it, rest := part.cut(); len(it.body) > 0; it, rest = rest.cut() {
+				if h, _ := decodeHolding(it); !yield(h) { // a state has none that is malformed
+					return
+				}
+			}
 		}
 	}
+}
+
+// skimHoldings returns their items, in parts.
+func (s *State) skimHoldings() []bucket {
+	const eachPart = 4 << 20 // bytes of the state
+	cuts := Cuts{trie.CutEvery(1, slices.DeleteFunc(s.tree.Sample(eachPart), func(k trie.Key) bool { return k.Compare(otherKeys) >= 0 }))}
+	parts := make([]bucket, cuts.Intervals())
+	var skimming errgroup.Group
+	skimming.SetLimit(runtime.GOMAXPROCS(0))
+	for n := range parts {
+		skimming.Go(func() error {
+			return s.Skimmer().buckets(cuts, n, func(b bucket) {
+				for it, rest := b.cut(); len(it.body) > 0; it, rest = rest.cut() {
+					if it.Kind == kindHeld {
+						parts[n] = append(it.appendHead(parts[n]), it.body...)
+					}
+				}
+			})
+		})
+	}
+	trie.MustHaveRead(skimming.Wait())
+	return parts
 }

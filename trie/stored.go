@@ -35,6 +35,17 @@ var storageFailed atomic.Pointer[func(error)]
 // That can happen on any goroutine, so no caller could recover the panic.
 func OnStorageFailure(end func(error)) { storageFailed.Store(&end) }
 
+// MustHaveRead treats a Skimmer's error, unless it is nil, as a Reader does its own.
+func MustHaveRead(err error) {
+	if err == nil {
+		return
+	}
+	if end := storageFailed.Load(); end != nil {
+		(*end)(err)
+	}
+	panic(err)
+}
+
 // A storedNode is what a node with the flag stored is the start of. Its weight is the
 // highest, so that no pack takes it in.
 type storedNode struct {
@@ -113,12 +124,7 @@ func (s *storedNode) pack() *node {
 		}
 	}
 	top, err := s.read()
-	if err != nil {
-		if end := storageFailed.Load(); end != nil {
-			(*end)(err)
-		}
-		panic(err)
-	}
+	MustHaveRead(err)
 	s.opened.Store(new(weak.Make(top)))
 	return top
 }

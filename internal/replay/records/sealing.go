@@ -55,10 +55,7 @@ var keySeed = maphash.MakeSeed()
 
 // startSealing gives each shard a sealer.
 func (all *Set) startSealing() {
-	var holdings []rules.Holding
-	for _, family := range number.Families {
-		holdings = all.base.Holdings(family.All(), holdings)
-	}
+	holdings := slices.Collect(all.base.AllHoldings())
 	all.each(func(s *Shard) {
 		z := &sealer{shard: s, prompt: newPrompt(), holdings: map[number.Range]state.Item{}, crowds: map[number.Range][]member{}}
 		s.sealer, s.upper.pairs = z, &z.Writer
