@@ -107,3 +107,21 @@ knows which steps commute.
 
 `--receipts` was the larger gap, and had not been timed: two fsyncs a file, one after another, made that sync take 58 s. With 32
 writers and one fsync of the directory it took 15 s. For 5,000 rows: 7.9, 19.6 and 10.8 s, against 4.0, 4.2 and 4.0.
+
+## The Go client's waits at release 0.9.0
+
+| Event | What it does |
+|---|---|
+| A replica fails or lies | Asks the next, and avoids that one for 3 s. |
+| A replica is slow | Asks the next after 2 s for a read, and 3 s for a write. A late read stays open, and the first proven answer counts. A write that runs out of time gets twice as long in the next round. Only `Options.Timeout` or the context ends a call whose requests are still open. |
+| A replica falls silent | A short lookup or a draft moves on after four times that replica's usual time: at least 80 ms, or 300 ms before its first answer. After a burst of 32, such moves are limited to one for every ten answers. If no other replica answers, the first gets its full time. |
+| A write is for a replica that has answered none for 1 s | First asks for its `/healthz`, and after a failure or each 300 ms of silence for another's too. The first to answer gets the write, so a frozen replica or a dead URL does not leave the change in doubt. After a refusal with `retry`, every replica is asked so again, and one that is silent for 1 s gets no write. |
+| A replica has said that it is stalled | Enquires first, and sends the write only if a leader would take it. |
+| An error whose `code` does not go with its HTTP status | Takes it for a proxy's, so the outcome of a write is unknown. |
+| A replica refuses with `busy`, while 128 of the client's writes are open there | Gives that refusal to the next three requests that it would send there within 25 ms, unless they are in doubt. |
+| A write has waited 200 ms | Compares that replica's status with another's, up to five times a second for all its writes together. If the other is silent for 150 ms, it asks one more. If the first is silent, knows no leader or is behind, and the other is well, it sends the same change there too. Silence is 150 to 300 ms, and then the other may also be in an election. A receipt from either ends the call. A refusal counts only when both requests have ended, and if one is lost the outcome is unknown. |
+| The checkpoint is over 3 s old or dated in the future, or no replica answers | Asks every replica for a newer one, and the mirrors and eight witnesses for a later epoch, whose record names the new replicas. Concurrent calls wait for the same search, unless one ended within 3 s. It waits up to 2 s for slow nodes, and for the whole `Timeout` if no node has answered. If there is nothing newer, it returns the old answer with its age. |
+
+After a refusal with `retry`, the Go client tries each replica twice more, within 2.5 s.
+Past a limit at most replicas, it lets one call at a time wait and try again, for up to 2.5 s,
+and fails the others at once.

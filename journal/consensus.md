@@ -207,3 +207,9 @@ Storage writes are asynchronous, so there is no `Advance`: a write's replies go 
 | Change the voters only through the log. | They never change. A leader removes and adds a follower locally, behind a stand-in, to forget its acknowledgements. |
 | Report a snapshot once it is sent, and any failure. | It is reported when queued. If it is lost, the follower refuses the next probe and gets another. |
 | Retry `ReadIndex`, and wait for its index. | It only confirms the lead, and nothing is read at its index. Every heartbeat repeats it. |
+
+## An acknowledgement after a lost disk
+
+An acknowledgement means that the entry is stored. The library would acknowledge a node's committed entries without comparing
+them, so a node first makes sure that each new leader has its last committed entry. If the leader has another entry there, or
+searches further back, the node drops its Raft log and starts again.

@@ -610,3 +610,15 @@ These use a registry recovered from `cadastre-drill generate`, and restarted wit
 The index takes 2.5 bytes a change. With 10,000 lookups a second at one replica, four
 callers who ask it for history without pause raise the lookups' p99 from under 4.1 ms to about 9 ms. Lookups from
 those callers' own address wait their turn, at a p99 of 250 ms. None of this was run on 600 million changes.
+
+### A signature's cost
+
+| Processor | µs a signature: with hints | Without | With hints, 0.3% bad | Hashes of entries and changes |
+|---|---|---|---|---|
+| x86-64 with AVX-512 | 0.5 | 1.2 | 1.7 | 16 at a time |
+| x86-64 with AVX2 and FMA | 1.1 | 2.3 | 3.6 | 2 at a time, if it has the SHA instructions |
+| Any other, or a plain build | 1.7 | 4.3 | 6.8 | one at a time |
+
+These are medians of processor time on one busy Zen 5 core, for 16 batches of 56,000 signatures by 20,000 keys.
+`go test -run - -bench Span -cpu 1 ./internal/batch` times a similar load.
+`GODEBUG=cpu.avx512f=off` or `GODEBUG=cpu.avx512f=off,cpu.avx2=off` selects the second or third row.

@@ -74,3 +74,9 @@ every replica is known to be upgraded: by a record of version 2, by their own wo
 A replacement says who may vote in Raft, so it is needed before there is a leader, and this list is read by a leader. The replica that was locked out may be among the three that
 go on, and may lead. Each replica would have to hear the witnesses before it joins, also when they have no quorum, and the list would publish the replicas' private addresses.
 Its lasting home stays the `--peer` lists, which the command tells the operator to change.
+
+## The order of editions
+
+A leader signs edition n+1 only when a quorum keeps n. So a new one that hears of m knows of none beyond m+1, and offers m, m+1 and m+2 before it confirms anything.
+An edit that was not confirmed thus never undoes a later one that was. An upkeep first offers the list to the next epoch's witnesses, for 2 s, and the leader
+signs it afresh in that epoch. A witness of 0.7.0 keeps nothing, and so counts among the liars. Under a record of version 1, so does one whose proxy refuses the call with 401, 403, 404, 405 or 501.

@@ -32,3 +32,13 @@ They were kept because a pause takes more from a slight overload than its excess
 ## What is left
 
 Nothing slows the leader for a follower that lags. With five replicas on 4 cores of a machine at a load average of 50, a follower's receipts took 2.5 s on average, and 128 of 80,000 updates ran out of time in one run.
+
+## The thresholds at release 0.9.0
+
+Each replica, the leader too, joins its clients' requests into *parcels* of up to 256 changes, at least 5 ms apart. The leader checks a parcel's signatures
+together, and decides and answers each request by itself. The next parcel leaves once the last is admitted, or up to four among far replicas.
+So the excess waits at the replica that took it, in a queue where addresses take turns (`internal/replica/fairqueue`).
+
+An overload begins once that queue has stood for 500 ms, and a request has waited 100 ms. While it holds 256 changes, an address that has its share of them is then refused
+with `busy`. One with nothing in the queue is refused only if a turn takes 500 ms to come. The refusal is on arrival, before any signature is checked, and a change that is saved already still gets its receipt.
+Those addresses stay refused through an election, while 256 requests await it. A leader of 0.7.0 or 0.8.0 is sent each request by itself, with no such limit.

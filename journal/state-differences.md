@@ -107,3 +107,25 @@ The drill's hint is the state at the head, as after a clean stop. That of a kill
 
 A founding puts its trie away as bytes after each 4 MiB of the import, for a sixth more processor time. It and the import set that pace themselves above 2 GiB. Both still hold the whole manifest, and
 the import sorts all objects in memory. The export's gain is the replay's own.
+
+## The exchange, in version 1
+
+| POST | Reply |
+|---|---|
+| `/state/1/offer` | The checkpoint and seal of a state that the node now keeps: for 30 s after each request, and 10 minutes at most. Callers share one state for up to a minute. |
+| `/state/1/parts?root=HEX` | Answers to the body's first questions, in one Zstandard frame. 410 if that state is no longer kept. |
+
+A body of up to 1 MiB is the byte 1, then questions. A question is a pair. Its key is a prefix, and its value is a depth byte (0 to 8) and then
+*fingerprints*: the first 4 bytes of the hash of each *piece* that the caller has under the prefix. The pieces are the subtrees
+at that depth, and the values above them, each hashed as a leaf. Depth 0 says that the caller has nothing there.
+An answer lists the node's pieces under the prefix in key order, each after a `uint`:
+
+| `uint` | Piece |
+|---|---|
+| 0 | None: the answer ends. |
+| 1 | A pair. |
+| 2 | A subtree, as a pair of its key and its hash. The caller asks for it next, unless it has it. |
+| 3 + n | The caller's piece n. |
+
+A reply holds at most 8 MiB. After an answer with the wrong hash, or an empty one, the caller asks again alone, at depth 1 and with no fingerprints.
+That reply may be 1 GiB longer, and if it is wrong too, the source has lied.

@@ -134,3 +134,13 @@ has not been measured on separate machines.
 `TestKilledWorkerCostsOnlyItsOwnWork/finish` once gave the right verdicts and a wrong state. The coordinator took `io.EOF` for the end of a shard's final records.
 But a call to a worker that is found dead ends with that finding as its error, and the finding can wrap an `io.EOF` of another connection. The shard then counted as done, with
 some or none of its records. The records now end with a closing mark and the number of spans applied, and any error before that is a failure. Every other reply of a worker has a stated length.
+
+## What the fleet does at each fault, at release 0.9.0
+
+| Fault | What happens |
+|---|---|
+| A worker dies, or is silent for 2 s while others answer | Its spans are scanned again without their signatures. Its shards are rebuilt from what the others kept. |
+| It wakes, or is restarted | It gets work again. After four failures it is left out. |
+| It is slow | A span that takes 2.5 times the usual, or a shard that falls well behind, also runs elsewhere. A worker that lacks the span waits about 2 s for its owner first. The first result counts. |
+| Two workers cannot reach each other for about 5 s | The one that is cut off from more is set aside for a minute. |
+| A source dies or changes | The next is read. If it was the only copy, the replay starts again on the coordinator, and reports what is missing. |
