@@ -114,7 +114,7 @@ Each of these was found before its release, and has a test. A command that waits
 | While it waited | What happened | Now |
 |---|---|---|
 | The ruling's file was amended | `recover` fenced, and drafted under the old ruling | It starts again under the new one |
-| An upkeep opened an epoch | It asked for five more witnesses, and failed once the fence was signed | It drafts the fence again. One signed within 5 s of the upkeep still ends it, and a second run goes on. |
+| An upkeep opened an epoch | It asked for five more witnesses, and failed once the fence was signed | It drafts the fence again. In 0.9.0, one signed within 5 s of the upkeep still ended it. |
 | A replica started, with the log key that the command had just made | It got the whole state only after the fence | Absent replicas are called again before the fence |
 | A file in `seed.partial` rotted | Its checksum was taken afterwards, so the seed passed as whole | It is summed when written, and compared before use |
 | `progress` rotted | A panic | It is checked before the fence. Damage that a read meets first still ends the command, and a second run goes on. |

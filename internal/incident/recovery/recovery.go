@@ -149,7 +149,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	defer sender.Wait()
 	defer cancel()
 	held := &standby{seed: newSeedWriter(&options, sender), fingerprints: provenlog.NewFingerprints()}
-	for {
+	for awaited := uint64(0); ; { // the epoch in which the last pass waited
 		// Signatures can take days, so each pass checks the directory and the cosigners as a new run would.
 		r := &recovery{
 			Options: options, standby: held, trusted: options.Chain.Current().Number, known: audit.Request{FencedHere: FencedEpoch(options.Dir)},
@@ -163,8 +163,11 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 			r.Undelivered = sender.Finish(ctx, dir.path(workdir.SeedDir), r.Record.StateRoot)
 			return &r.Outcome, r.conclude(ctx)
 		}
+		// An upkeep may have come since the log was last followed, and the signatures are then for a closed epoch.
+		r.Superseded = awaited != 0 && r.Record == nil && r.Chain.Current().Number > awaited
+		awaited = r.Chain.Current().Number
 		var more *ceremony.Signatures
-		if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits && options.Await != nil {
+		if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits && options.Await != nil && !r.Superseded {
 			more = options.Await(&r.Outcome, waiting, func() { r.meanwhile(ctx) })
 		}
 		if more == nil {
