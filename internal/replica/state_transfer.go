@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/statesync"
@@ -135,13 +136,17 @@ func (t *stateTransfer) serveWhole(w http.ResponseWriter, _ *http.Request) {
 
 // fetchWhole is fetch from a peer of 0.7.0 or 0.8.0. The caller checks the state against its seal.
 func (t *stateTransfer) fetchWhole(ctx context.Context, from uint64) (*offer, *state.State, error) {
+	// It cannot be resumed, so it gets no turn: it goes on for as long as it arrives at a fair rate.
+	ctx, arrived, cancel := fetch.AtFairRate(t.turn)(ctx)
+	defer cancel()
 	body, err := t.group.Client(from).Open(ctx, wholeStatePath, nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer body.Close()
 	t.begun = nil // or else both would be in memory
-	in := json.NewDecoder(body)
+	arriving := io.TeeReader(body, arrived)
+	in := json.NewDecoder(arriving)
 	var c claim
 	if err := in.Decode(&c); err != nil {
 		return nil, nil, fmt.Errorf("the state of replica %d: %w", from, err)
@@ -150,7 +155,7 @@ func (t *stateTransfer) fetchWhole(ctx context.Context, from uint64) (*offer, *s
 	if err != nil {
 		return nil, nil, fmt.Errorf("the state of replica %d: %w", from, err)
 	}
-	rest := bufio.NewReader(io.MultiReader(in.Buffered(), body))
+	rest := bufio.NewReader(io.MultiReader(in.Buffered(), arriving))
 	_, _ = rest.Discard(1) // the claim's newline; a failure repeats below
 	s, err := state.ReadSnapshot(rest)
 	return o, s, err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -136,6 +137,23 @@ func TestAWholeStateTravelsInTheFormOfEarlierReleases(t *testing.T) {
 	})
 	if _, s, err := r.transferOver(r.web).fetchWhole(t.Context(), 3); err != nil || s.Root() != root {
 		t.Errorf("it does not take that from a peer: %v", err)
+	}
+}
+
+func TestAPeerThatFallsSilentInAWholeStateIsGivenUp(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /replica/state", func(w http.ResponseWriter, req *http.Request) {
+		_, _ = w.Write([]byte("{"))
+		_ = http.NewResponseController(w).Flush()
+		<-req.Context().Done()
+	})
+	r := withStandIn(t, mux).at(0)
+	transfer := r.transferOver(r.web)
+	transfer.turn = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, _, err := transfer.fetchWhole(ctx, 3); err == nil || ctx.Err() != nil {
+		t.Errorf("it waited until its caller gave up: %v", err)
 	}
 }
 
