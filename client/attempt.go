@@ -97,8 +97,12 @@ func noteLoss(d delivery, writes []*write) {
 	if changedNothing(d.err) {
 		return
 	}
-	for _, w := range writes {
-		w.doubt = true
+	for i, w := range writes {
+		if d.late != nil {
+			w.late = append(w.late, lateWrite{d.late, i})
+		} else {
+			w.doubt = true
+		}
 		w.last = fmt.Errorf("%s: %w", d.to.url, d.err)
 	}
 }
@@ -159,13 +163,13 @@ func (s *sender) takeRefusals(ctx context.Context, t *failover, reply api.Submit
 		}
 		w.last = reasonOf(r)
 		switch {
-		case r.Retry && r.Busy && !w.doubt: // asking again at once would feed the overload
+		case r.Retry && r.Busy && !w.mayHaveLanded(): // asking again at once would feed the overload
 			s.giveUp(w, w.last, true)
 		case r.Retry:
 			t.turnedAway = true
 			s.client.replicas.forgetWhoIsAwake()
 		case r.Final && s.outlived(ctx, w.change):
-			w.doubt = false
+			w.doubt, w.late = false, nil
 			s.doubtful.Delete(w.id)
 			s.giveUp(w, w.last, false)
 		default:
@@ -192,7 +196,7 @@ func newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) 
 	r = &writeRequest{query: "?" + floor.floor(), changes: make([]api.Submission, len(writes))}
 	for i, w := range writes {
 		r.changes[i] = w.wire
-		r.inDoubt = r.inDoubt || w.doubt
+		r.inDoubt = r.inDoubt || w.mayHaveLanded()
 		r.hasDocuments = r.hasDocuments || len(w.wire.Documents) > 0
 	}
 	r.body, err = json.Marshal(api.SubmitRequest{Changes: r.changes})
@@ -212,15 +216,23 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 	if refusals := e.load.refusals(len(r.changes)); refusals != nil && !r.inDoubt {
 		return delivery{to: e, reply: api.SubmitReply{Results: refusals}}
 	}
-	d := e.load.during(func() delivery { return r.exchange(ctx, e, pool, api.PathSubmit, r.body) })
-	if d.err == nil && len(d.reply.Results) != len(r.changes) {
-		d.err = fmt.Errorf("it gave %d results for %d changes", len(d.reply.Results), len(r.changes))
+	submit := func(limit time.Duration) delivery {
+		d := r.exchange(ctx, limit, e, pool, api.PathSubmit, r.body)
+		if d.err == nil && len(d.reply.Results) != len(r.changes) {
+			d.err = fmt.Errorf("it gave %d results for %d changes", len(d.reply.Results), len(r.changes))
+		}
+		return d
 	}
-	return d
+	return e.load.during(func() delivery {
+		if len(r.body) > mostLateBytes {
+			return submit(r.limit)
+		}
+		return withinTurn(r.limit, e, submit)
+	})
 }
 
-func (r *writeRequest) exchange(ctx context.Context, e *endpoint, pool *fasthttp.HostClient, path string, body []byte) delivery {
-	ctx, cancel := context.WithTimeout(ctx, r.limit)
+func (r *writeRequest) exchange(ctx context.Context, limit time.Duration, e *endpoint, pool *fasthttp.HostClient, path string, body []byte) delivery {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	d := delivery{to: e}
 	reply, err := e.postOn(ctx, pool, path+r.query, body)

@@ -26,7 +26,7 @@ func (r *writeRequest) enquire(ctx context.Context, e *endpoint) (d delivery, an
 	if err != nil {
 		return delivery{}, false
 	}
-	d = r.exchange(ctx, e, e.writes, api.PathEnquire, body)
+	d = r.exchange(ctx, r.limit, e, e.writes, api.PathEnquire, body)
 	if d.err != nil && (isTimeout(d.err) || ctx.Err() != nil) {
 		d.err = enquiryError{d.err}
 		return d, true

@@ -34,7 +34,7 @@ func (u *underWay) begin(writes []*write) (end func()) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		for _, w := range writes {
-			w.earlier, w.refused = nil, OutcomeOf(w.result.Err) == api.Refused
+			w.earlier, w.refused, w.saved = nil, OutcomeOf(w.result.Err) == api.Refused, w.result.Err == nil
 			if u.latest[w.id] == w {
 				delete(u.latest, w.id)
 			}
@@ -44,10 +44,11 @@ func (u *underWay) begin(writes []*write) (end func()) {
 }
 
 // awaitEarlier takes back a refusal, unless the earlier call with the same change is refused too.
-func (s *sender) awaitEarlier(ctx context.Context, w *write) {
+// If it does, it reports whether that call saved the change.
+func (s *sender) awaitEarlier(ctx context.Context, w *write) (savedThere bool) {
 	refusal, refused := errors.AsType[*RefusedError](w.result.Err)
 	if !refused || w.earlier == nil {
-		return
+		return false
 	}
 	select {
 	case <-w.earlier.ended:
@@ -56,10 +57,12 @@ func (s *sender) awaitEarlier(ctx context.Context, w *write) {
 	select { // both may have been ready
 	case <-w.earlier.ended:
 		if w.earlier.refused {
-			return
+			return false
 		}
+		savedThere = w.earlier.saved
 	default:
 	}
 	w.doubt = true
 	s.giveUp(w, refusal.cause, refusal.Temporary)
+	return savedThere
 }

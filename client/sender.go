@@ -30,15 +30,16 @@ type write struct {
 	change *Change
 	id     entry.ID
 	wire   api.Submission
-	doubt  bool  // some attempt may have landed
-	last   error // why the latest attempt did not settle it
+	doubt  bool        // some attempt may have landed
+	late   []lateWrite // attempts that may land too, unless they end in refusals
+	last   error       // why the latest attempt did not settle it
 	result *Result
 	copy   *loggedCopy
 	// earlier is the same change in a call that had not ended when this one began.
 	earlier *write
-	// Other calls may read refused once ended is closed.
-	ended   <-chan struct{}
-	refused bool
+	// Other calls may read refused and saved once ended is closed.
+	ended          <-chan struct{}
+	refused, saved bool
 }
 
 func newWrite(change *Change, result *Result) *write {
@@ -52,6 +53,8 @@ func newWrite(change *Change, result *Result) *write {
 
 func (w *write) settled() bool { return *w.result != Result{} }
 
+func (w *write) mayHaveLanded() bool { return w.doubt || len(w.late) > 0 }
+
 // send gives every write a result.
 func (s *sender) send(ctx context.Context, writes []*write) {
 	end := s.underWay.begin(writes)
@@ -61,9 +64,22 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 			w.doubt = true
 		}
 	}
-	t := failover{client: s.client, began: time.Now()}
 	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
 	defer cancel()
+	s.pursue(ctx, writes)
+	var again []*write
+	for _, w := range writes {
+		// Even a busy replica gives the receipt for what the earlier call has saved meanwhile.
+		if savedThere := s.awaitEarlier(ctx, w); savedThere && ctx.Err() == nil {
+			*w.result, again = Result{}, append(again, w)
+		}
+	}
+	s.pursue(ctx, again)
+}
+
+// pursue asks the replicas in turn, until each write has a result.
+func (s *sender) pursue(ctx context.Context, writes []*write) {
+	t := failover{client: s.client, began: time.Now()}
 	open := slices.Clone(writes)
 	for len(open) > 0 && ctx.Err() == nil {
 		e := t.next()
@@ -72,7 +88,7 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 			if t.noneTakesWrites() {
 				patience = 0
 			}
-			t.inDoubt = slices.ContainsFunc(open, func(w *write) bool { return w.doubt })
+			t.inDoubt = slices.ContainsFunc(open, (*write).mayHaveLanded)
 			if t.inDoubt {
 				patience = s.client.options.Timeout
 			}
@@ -104,7 +120,7 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 		}
 	}
 	for _, w := range writes {
-		s.awaitEarlier(ctx, w)
+		s.awaitLate(w)
 	}
 }
 

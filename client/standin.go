@@ -42,6 +42,7 @@ type delivery struct {
 	to    *endpoint
 	reply api.SubmitReply
 	err   error
+	late  *lateRequest // if err only says that its turn is over
 }
 
 // deliver sends the writes to e, and also to a stand-in if e ails. The channel

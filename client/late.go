@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/api"
+)
+
+// In an overload a replica may take longer than its turn. The next is asked then, but the request stays
+// open: closing it would leave the change in doubt for good, though every replica refuses it.
+
+const (
+	// lateLasts is a little more than a replica takes to call a write unknown.
+	lateLasts = 11 * time.Second
+	// A request of over mostLateBytes may still be on its way, and would take the link from the next.
+	mostLateBytes = 64 << 10
+)
+
+// A lateRequest has outlasted its turn.
+type lateRequest struct {
+	ended    chan struct{}
+	delivery // once ended
+	// silent asks for the replica's status, and its channel is closed if none comes. Nobody waits for a frozen replica.
+	silent func() <-chan struct{}
+}
+
+// A lateWrite is a write's place in a late request.
+type lateWrite struct {
+	*lateRequest
+	place int
+}
+
+// withinTurn returns what request gives, or else a timeout that leads to the open request.
+func withinTurn(turn time.Duration, e *endpoint, request func(limit time.Duration) delivery) delivery {
+	r := &lateRequest{ended: make(chan struct{})}
+	go func() {
+		defer close(r.ended)
+		r.delivery = request(max(turn, lateLasts))
+	}()
+	select {
+	case <-r.ended:
+		return r.delivery
+	case <-time.After(turn):
+	}
+	r.silent = sync.OnceValue(func() <-chan struct{} {
+		silent := make(chan struct{})
+		go func() {
+			if _, err := e.status(readAttempt); err != nil && !hasCode(err, api.CodeBusy) {
+				close(silent)
+			}
+		}()
+		return silent
+	})
+	return delivery{to: e, err: context.DeadlineExceeded, late: r}
+}
+
+// mayLand waits for the request, and reports whether it may have put the change in the log, or may yet.
+func (l lateWrite) mayLand() bool {
+	select {
+	case <-l.ended: // with its call, at the latest
+	case <-l.silent():
+		return true
+	}
+	if l.err != nil {
+		return !changedNothing(l.err)
+	}
+	return l.reply.Results[l.place].Outcome != api.Refused
+}
+
+// awaitLate takes back a refusal, unless the write's late requests are refused too.
+func (s *sender) awaitLate(w *write) {
+	refusal, refused := errors.AsType[*RefusedError](w.result.Err)
+	if refused && slices.ContainsFunc(w.late, lateWrite.mayLand) {
+		w.doubt = true
+		s.giveUp(w, refusal.cause, refusal.Temporary)
+	}
+}

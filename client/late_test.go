@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestRefusalWaitsForARequestThatOutlastedItsTurn(t *testing.T) {
+	testenv.Slow(t)
+	refuses := says(api.Result{Outcome: api.Refused, Reason: "no"})
+	for name, c := range map[string]struct {
+		late script
+		want api.Outcome
+	}{
+		"it refuses too":   {refuses, api.Refused},
+		"it saves":         {saves, api.Unknown},
+		"it is lost":       {drops, api.Unknown},
+		"it does not know": {says(api.Result{Outcome: api.Unknown}), api.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, change := aliceWrites(t)
+			var requests atomic.Int32
+			again := make(chan struct{})
+			sentAgain := sync.OnceFunc(func() { close(again) })
+			defer sentAgain()
+			slow := proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+				switch {
+				case req.URL.Path != api.PathSubmit:
+					return forward()
+				case requests.Add(1) > 1:
+					sentAgain()
+					return refuses(req, forward)
+				}
+				<-again
+				return c.late(req, forward)
+			})
+			if _, err := open(t, r.Trust, t.TempDir(), slow).Submit(t.Context(), change); client.OutcomeOf(err) != c.want {
+				t.Errorf("got %v, want %s", err, c.want)
+			}
+		})
+	}
+}
+
+func TestChangeThatAnEarlierCallSavesGetsItsReceiptAfterABusyRefusal(t *testing.T) {
+	r, change := aliceWrites(t)
+	var requests atomic.Int32
+	first, second := make(chan struct{}), make(chan struct{})
+	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path != api.PathSubmit {
+			return forward()
+		}
+		switch requests.Add(1) {
+		case 1:
+			close(first)
+			<-second
+		case 2:
+			close(second)
+			return says(api.Result{Outcome: api.Refused, Retry: true, Busy: true})(req, forward)
+		}
+		return forward()
+	}))
+	var earlier sync.WaitGroup
+	defer earlier.Wait()
+	earlier.Go(func() { _, _ = c.Submit(t.Context(), change) })
+	<-first
+	if _, err := c.Submit(t.Context(), change); err != nil {
+		t.Error(err)
+	}
+}
