@@ -59,16 +59,16 @@ func TestRecentChangesNeverClaimWhatTheyDropped(t *testing.T) {
 func TestNoLeaderRefusesAChangeInDoubt(t *testing.T) {
 	for _, refusal := range []decision{undone(errOverloaded), undone(errBadSignature), undone(errNoLeader)} {
 		var history lead.Doubt
-		weigh(&history, undone(errNotLeading))
-		if got := weigh(&history, refusal); got != refusal {
+		weigh(&history, lead.Moment{}, undone(errNotLeading))
+		if got := weigh(&history, lead.Moment{}, refusal); got != refusal {
 			t.Errorf("with no attempt lost, %+v became %+v", refusal, got)
 		}
-		weigh(&history, inDoubt(errTooSlow))
-		weigh(&history, undone(errNotLeading))
-		if got := weigh(&history, refusal); got.Outcome != api.Unknown {
+		weigh(&history, lead.Moment{}, inDoubt(errTooSlow))
+		weigh(&history, lead.Moment{}, undone(errNotLeading))
+		if got := weigh(&history, lead.Moment{}, refusal); got.Outcome != api.Unknown {
 			t.Errorf("after a lost attempt, %+v became %+v", refusal, got)
 		}
-		if saved := (decision{Outcome: api.Saved, Index: 7}); weigh(&history, saved) != saved {
+		if saved := (decision{Outcome: api.Saved, Index: 7}); weigh(&history, lead.Moment{}, saved) != saved {
 			t.Error("a doubt hides that the change was saved")
 		}
 	}

@@ -45,6 +45,14 @@ func (f *changeFinder) locate(id entry.ID) (uint64, bool) {
 	return f.recent.find(id)
 }
 
+// isOpen reports whether an open round holds the change.
+func (f *changeFinder) isOpen(s server.Submission) bool {
+	l, id := f.line.Load(), s.Change.ID()
+	_, plain := l.open(id)
+	_, ordered := l.open(orderKey(id))
+	return plain || ordered
+}
+
 // isSurelyNew reports whether memory alone shows that no copy of c is in the log.
 func (f *changeFinder) isSurelyNew(c *entry.Change) bool {
 	id := c.ID()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/replica/consensus"
@@ -75,6 +76,40 @@ func TestFollowerThatGivesUpOnARequestVoidsItWithTheNext(t *testing.T) {
 	<-second
 	if g.hold(g.save(0, next)); g.copies(abandoned) != 0 {
 		t.Fatal("the abandoned request took effect after the next one")
+	}
+}
+
+func TestDoubtEndsOnceALaterLeaderHasSavedARound(t *testing.T) {
+	g := newRegistry(t, 3)
+	r := g.at(0)
+	for _, logged := range []bool{false, true} {
+		var got decision
+		g.eventually("no replica seems to start meanwhile", func() bool {
+			change, tries := g.fresh(), 0
+			g.hold(g.save(0, g.fresh()))
+			before := r.now()
+			decisions, _ := r.pursue(t.Context(), []server.Submission{change}, func(_ context.Context, to consensus.Status, _ []server.Submission, _ time.Duration) []decision {
+				if tries++; tries > 1 {
+					return []decision{{Outcome: api.Refused, Reason: "no"}}
+				}
+				if logged {
+					g.save(0, change)
+				}
+				g.eventually("another term begins", func() bool {
+					if l := g.at(g.leading()).leader.Load(); l != nil && l.raft.Term() == to.Term {
+						l.raft.Resign()
+					}
+					return r.raftStatus().Term > to.Term
+				})
+				g.hold(g.save(0, g.fresh()))
+				return []decision{{Outcome: api.Unknown, Again: true}}
+			})
+			got = decisions[0]
+			return tries > 1 && !before.MayHideLeap(r.now())
+		})
+		if want := map[bool]api.Outcome{false: api.Refused, true: api.Saved}[logged]; got.Outcome != want {
+			t.Errorf("got %+v, want %s", got, want)
+		}
 	}
 }
 

@@ -70,7 +70,7 @@ func (h *handover) watchDisk(ctx context.Context, node *consensus.Node) {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, h.group.Patience(newestTimeout))
-		heir, _ := askOthers(asking, h.group, diskPath, func(other lead.Disk) bool { return h.disk().YieldsTo(other) })
+		heir := askOthers(asking, h.group, diskPath, func(other lead.Disk) bool { return h.disk().YieldsTo(other) })
 		cancel()
 		if heir != 0 {
 			h.to(heir, "its disk is quicker")
@@ -133,8 +133,11 @@ func (h *handover) nearerCosigners(ctx, leading context.Context) uint64 {
 	if !sleep.For(race, lead.HeadStart) {
 		return 0
 	}
-	heir, took := askOthers(race, h.group, reachPath, func(time.Duration) bool { return true })
-	sleep.For(race, lead.Outrun(took)-time.Since(began))
+	// The others are timed here, and not by themselves. A leader in a flood is as slow to hear
+	// them as the cosigners, and would only pass the flood on with the lead.
+	asked := time.Now()
+	heir := askOthers(race, h.group, reachPath, func(time.Duration) bool { return true })
+	sleep.For(race, lead.Outrun(time.Since(asked))-time.Since(began))
 	if race.Err() != nil {
 		return 0
 	}

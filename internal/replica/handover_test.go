@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestLeaderWhoseArchiveIsSlowHandsOver(t *testing.T) {
@@ -59,4 +60,22 @@ func TestAFollowerThatShowsItsReachTriesBeyondThePoolsConnections(t *testing.T) 
 			return false
 		}
 	})
+}
+
+// In a flood every reply is slow to reach the leader, whoever sends it.
+func TestLeaderThatIsAsSlowToHearAFollowerAsTheCosignersKeepsTheLead(t *testing.T) {
+	testenv.Slow(t)
+	const lag = 3 * time.Second
+	mux := http.NewServeMux()
+	mux.HandleFunc(reachPath, func(w http.ResponseWriter, r *http.Request) {
+		sleep.For(r.Context(), lag)
+		writeJSON(w, time.Millisecond)
+	})
+	g := withStandIn(t, mux)
+	g.intercept.Store(new(func(_ string, r *http.Request) bool {
+		return r.URL.Path != "/healthz" || sleep.For(r.Context(), lag+time.Second)
+	}))
+	if heir := g.at(0).handover.nearerCosigners(t.Context(), t.Context()); heir != 0 {
+		t.Errorf("it would hand over to replica %d", heir)
+	}
 }

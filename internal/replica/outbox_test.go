@@ -115,6 +115,24 @@ func TestBacklogIsRefusedWithoutTheLeaderAndASavedChangeStillGetsItsReceipt(t *t
 	}
 }
 
+func TestChangeInAnOpenRoundJoinsTheQueueInAnOverload(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	change, base := g.fresh(), g.at(0).line.Load().base()
+	r := g.detach(0)
+	r.line.Store(&line{base, {chain: base.chain, changes: map[entry.ID]uint64{change.Change.ID(): base.size()}}})
+	status := consensus.Status{Leader: 1, Reign: t.Context()}
+	r.submitter.raftStatus = func() consensus.Status { return status }
+	r.outbox.resting = true // as if the leader had no room
+	flood := slices.Repeat([]server.Submission{change}, api.MaxBulkChanges)
+	r.outbox.queue.Push(netip.Prefix{}, newRequest(status, flood), len(flood), time.Now().Add(-time.Second))
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if got := r.Submit(ctx, []server.Submission{change})[0]; !r.outbox.refuses(netip.Prefix{}) || strings.Contains(got.Reason, errBacklog.Error()) {
+		t.Errorf("it ends with %+v", got)
+	}
+}
+
 func FuzzReadAnswers(f *testing.F) {
 	f.Add(`{"request":1,"decisions":[{"outcome":"saved"}]}` + "\n" + `{"request":1,"decisions":[{}]}` + "\n" + `{"request":2}`)
 	f.Fuzz(func(t *testing.T, reply string) {

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/trust"
 )
@@ -18,6 +19,8 @@ type progress struct {
 	known     atomic.Pointer[cosigned]
 	view      atomic.Pointer[server.View]
 	published atomic.Pointer[publication]
+	// savedIn is the openedIn of the newest round that was saved here.
+	savedIn atomic.Pointer[lead.Moment]
 }
 
 // A cosigned is a fully cosigned checkpoint and the chain that ends with its epoch.

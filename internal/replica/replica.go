@@ -109,9 +109,7 @@ type Replica struct {
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
 	// proposed is the sealed state that this replica last proposed, so that it need not compute it twice.
-	proposed atomic.Pointer[sealedState]
-	// savedIn is the openedIn of the newest round that was saved here.
-	savedIn    atomic.Pointer[lead.Moment]
+	proposed   atomic.Pointer[sealedState]
 	roundTimes atomic.Pointer[lead.RoundTimes]
 
 	// archiveDisk times the storing of rounds, since the archive may be slow while Raft's log is not.
@@ -214,7 +212,7 @@ func (r *Replica) assemble() {
 	intake := &intake{leader: &r.leader, finder: finder}
 	r.courier = &courier{group: group, decideHere: intake.decideParcel, raftStatus: r.raftStatus, sender: rand.Uint64()}
 	r.submitter = &submitter{
-		progress: progress, group: group, finder: finder, intake: intake, metrics: r.metrics, raftStatus: r.raftStatus,
+		progress: progress, group: group, finder: finder, intake: intake, metrics: r.metrics, raftStatus: r.raftStatus, momentOf: r.momentOf,
 		outbox: &outbox{deliver: r.courier.deliver, roundTrip: group.RoundTrip},
 	}
 	r.dropped = &droppedRounds{dir: filepath.Join(cfg.Dir, droppedDir), archive: r.archive}

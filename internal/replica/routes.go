@@ -60,7 +60,7 @@ func writeJSON(w http.ResponseWriter, v any) {
 }
 
 // askOthers returns the first replica whose answer to a call suits, or 0.
-func askOthers[T any](ctx context.Context, group *peer.Group, path string, suits func(T) bool) (id uint64, answer T) {
+func askOthers[T any](ctx context.Context, group *peer.Group, path string, suits func(T) bool) uint64 {
 	type reply struct {
 		id     uint64 // 0 if there was no answer
 		answer T
@@ -79,8 +79,8 @@ func askOthers[T any](ctx context.Context, group *peer.Group, path string, suits
 	}
 	for range others {
 		if got := <-replies; got.id != 0 && suits(got.answer) {
-			return got.id, got.answer
+			return got.id
 		}
 	}
-	return 0, answer
+	return 0
 }

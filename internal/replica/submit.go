@@ -25,6 +25,8 @@ const (
 	// submitTimeout is the longest that a submission waits for its outcome.
 	submitTimeout             = 8 * time.Second
 	resendPause, longestPause = 10 * time.Millisecond, 200 * time.Millisecond
+	// doubtPatience is the wait for a new leader's first round. An idle registry has none.
+	doubtPatience = 2 * time.Second
 	// quietAfter is longer than a working registry goes between checkpoints.
 	quietAfter = lead.RefreshAfter + lead.StaleAfter
 )
@@ -44,6 +46,7 @@ type submitter struct {
 	intake     *intake // for when this replica leads
 	metrics    *metrics
 	raftStatus func() consensus.Status
+	momentOf   func(term uint64) lead.Moment
 	questions  singleflight.Group
 	// ended is set once the replica has left Raft, and only answers the requests that are under way.
 	ended atomic.Bool
@@ -55,7 +58,8 @@ func (u *submitter) Submit(ctx context.Context, batch []server.Submission) []ser
 	ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout, errTooSlow)
 	defer cancel()
 	began := time.Now()
-	if len(batch) > 0 && u.outbox.refuses(batch[0].From) { // only on arrival: a change in doubt cannot be refused
+	// A change in doubt cannot be refused. So this is only on arrival, and not for a change in an open round.
+	if len(batch) > 0 && u.outbox.refuses(batch[0].From) && !slices.ContainsFunc(batch, u.finder.isOpen) {
 		return u.conclude(ctx, began, batch, u.finder.refuseAll(ctx, batch, undone(errBacklog)), make([]lead.Doubt, len(batch)))
 	}
 	decisions, doubts := u.pursue(ctx, batch, u.ask)
@@ -105,7 +109,7 @@ func (u *submitter) conclude(ctx context.Context, began time.Time, batch []serve
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
 		}
 		if d.Outcome == api.Saved && !d.Own {
-			d = weigh(&doubts[i], u.finder.unlessLoggedAsLess(ctx, batch[i].Change, d, catchUp))
+			d = weigh(&doubts[i], u.now(), u.finder.unlessLoggedAsLess(ctx, batch[i].Change, d, catchUp))
 		}
 		results[i] = server.Result{
 			Outcome: d.Outcome,
@@ -125,12 +129,34 @@ func (u *submitter) conclude(ctx context.Context, began time.Time, batch []serve
 }
 
 // weigh returns what a leader's decision is worth, after the attempts before it.
-func weigh(doubt *lead.Doubt, d decision) decision {
-	if doubt.Weigh(d.Outcome) != d.Outcome && !d.Again {
+func weigh(doubt *lead.Doubt, at lead.Moment, d decision) decision {
+	if doubt.Weigh(d.Outcome, at) != d.Outcome && !d.Again {
 		return inDoubt(fmt.Errorf("%w, and its successor says: %s", errLeaderLost, d.Reason))
 	}
 	return d
 }
+
+// endDoubt lets a new leader's refusal stand after a lost attempt, if that leader saves a round of its own in time.
+func (u *submitter) endDoubt(ctx context.Context, doubt *lead.Doubt, s server.Submission, d decision, until time.Time) decision {
+	inOutage := d.Retry && !d.Busy
+	if !doubt.IsOpen() || d.Outcome != api.Refused || inOutage {
+		return d
+	}
+	waiting, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	for doubt.MayEnd(u.now()) {
+		size := u.savedSize()
+		if doubt.Saved(*u.savedIn.Load(), u.now()); !doubt.IsOpen() {
+			return u.finder.unlessSaved(ctx, u.finder.submitted(s.Change), d)
+		}
+		if !u.reach(waiting, waiting, size+1) {
+			break
+		}
+	}
+	return d
+}
+
+func (u *submitter) now() lead.Moment { return u.momentOf(u.raftStatus().Term) }
 
 // A question puts a batch to the leader of one term, as ask does.
 type question func(ctx context.Context, status consensus.Status, batch []server.Submission, patience time.Duration) []decision
@@ -153,9 +179,12 @@ func (u *submitter) pursue(ctx context.Context, batch []server.Submission, ask q
 			for j, i := range waiting {
 				part[j] = batch[i]
 			}
-			for j, d := range ask(ctx, status, part, u.patience(began, true)) {
+			at := u.momentOf(status.Term)
+			answers := ask(ctx, status, part, u.patience(began, true))
+			until := time.Now().Add(doubtPatience)
+			for j, d := range answers {
 				i := waiting[j]
-				decisions[i] = weigh(&doubts[i], d)
+				decisions[i] = weigh(&doubts[i], at, u.endDoubt(ctx, &doubts[i], batch[i], d, until))
 				starting = starting || d.Starting
 				if d.Outcome == api.Unknown && d.Again {
 					began = time.Now()
@@ -172,7 +201,7 @@ func (u *submitter) pursue(ctx context.Context, batch []server.Submission, ask q
 	}
 	for _, i := range waiting {
 		refusal := undone(errNoLeader)
-		if doubts[i] {
+		if doubts[i].IsOpen() {
 			refusal = inDoubt(errLeaderLost)
 		} else if stopped := u.published.Load().stopped.Load(); stopped != nil && u.raftStatus().Leader != 0 {
 			refusal.Reason = stopped.Reason

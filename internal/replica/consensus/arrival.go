@@ -53,10 +53,7 @@ func (s *session) heedArrivals(status raft.BasicStatus) {
 		if a == nil || !a.fresh.Swap(false) || id != status.Lead || a.outrun {
 			continue
 		}
-		s.step(&pb.Message{
-			Type: pb.MsgHeartbeat.Enum(), From: &id, To: new(s.Group.Self()),
-			Term: new(status.GetTerm()), Context: []byte(arrivalContext),
-		})
+		s.step(emptyHeartbeat(id, s.Group.Self(), status.GetTerm()))
 		s.compareLinks(a, id)
 	}
 }

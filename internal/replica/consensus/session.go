@@ -164,14 +164,7 @@ func (s *session) run() error {
 			s.campaignIn(s.Group.Self()+1, (streamRoundTrips-1)*s.Group.RoundTrip())
 		}
 	})
-	// Short sleeps, so that a period which was long for a moment does not hold up the next tick.
-	for ticked := time.Now(); sleep.For(s.ctx, tick); {
-		if time.Since(ticked) >= s.period() {
-			ticked = time.Now()
-			s.do(s.tick)
-		}
-	}
-	return s.ctx.Err()
+	return s.keepTime()
 }
 
 // period is the time between ticks. An election takes two round trips, and a

@@ -70,10 +70,13 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 			"owed": s.outlook.OwesRound(size), "mirrors-last": s.outlook.Order(size) == lead.MirrorsLast, "stock-last": s.outlook.Order(size) == lead.StockLast,
 		})
 	case "change":
-		s.doubt = false
+		s.doubt = lead.Doubt{}
 		return ""
 	case "attempt":
-		return string(s.doubt.Weigh(api.Outcome(a.Words[0])))
+		return string(s.doubt.Weigh(api.Outcome(a.Words[0]), lead.Moment{Term: a.Number("term"), Starts: a.Number("starts")}))
+	case "round":
+		s.doubt.Saved(lead.Moment{Term: a.Number("opened")}, lead.Moment{Term: a.Number("term"), Starts: a.Number("starts")})
+		return scenario.Those(map[string]bool{"open": s.doubt.IsOpen()})
 	}
 	s.t.Fatalf("there is no command %q", command)
 	return ""
