@@ -181,6 +181,8 @@ func (c *conn) release(size int) {
 type listener struct {
 	net.Listener
 	table *accountTable
+	// refuse closes a connection past the limits.
+	refuse func(net.Conn)
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -197,13 +199,15 @@ func (l listener) Accept() (net.Conn, error) {
 		if a := l.table.open(addressOf(c.RemoteAddr())); a != nil {
 			return &conn{Conn: c, account: a, table: l.table}, nil
 		}
-		_ = c.Close()
+		l.refuse(c)
 	}
 }
 
 // Limit counts the connections of ln against the server's limits, so that
 // another protocol can share them. Charge their requests with Spend.
-func (s *Server) Limit(ln net.Listener) net.Listener { return listener{ln, s.table} }
+func (s *Server) Limit(ln net.Listener) net.Listener {
+	return listener{ln, s.table, func(c net.Conn) { _ = c.Close() }}
+}
 
 // Spend charges a connection from Limit for work worth cost lookups. It
 // reports false if the connection's address is past its rate.

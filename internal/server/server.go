@@ -57,6 +57,7 @@ type Server struct {
 	proxies  direct.Proxies
 	log      *slog.Logger
 	table    *accountTable
+	surplus  surplus
 	heads    heads
 	feed     roundFeed
 	receipts chan struct{} // turns at making them
@@ -90,6 +91,7 @@ func New(backend Backend, config Config) *Server {
 		proxies:  config.Proxies,
 		log:      cmp.Or(config.Logger, slog.Default()),
 		table:    newAccountTable(limits),
+		surplus:  newSurplus(limits.Connections),
 		receipts: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 	if s.holds == nil {
@@ -178,9 +180,10 @@ func (s *Server) Serve(ctx context.Context, ln net.Listener) error { return s.se
 // serve gives the requests that are under way when ctx ends a second to finish.
 func (s *Server) serve(ctx context.Context, web *fasthttp.Server, ln net.Listener) error {
 	go memory.ExpectFiles(s.limits.Connections)
-	ln = s.Limit(sockets{ln})
 	if s.tls != nil {
-		ln = tls.NewListener(ln, s.tls)
+		ln = tls.NewListener(s.Limit(sockets{ln}), s.tls)
+	} else {
+		ln = listener{sockets{ln}, s.table, s.surplus.refuse}
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- web.Serve(ln) }()

@@ -168,7 +168,7 @@ func TestGreedyAddressLeavesRoomForOthers(t *testing.T) {
 	t.Run("connections", func(t *testing.T) {
 		url := servertest.Serve(t, r, server.Config{Limits: server.Limits{ConnectionsPerAddress: 1}})
 		first := dialFrom(t, greedy, url)
-		until(t, url, greedy, lookup, 0)
+		until(t, url, greedy, lookup, 429)
 		until(t, url, other, lookup, 200)
 		_ = first.Close()
 		until(t, url, greedy, lookup, 200)
@@ -229,12 +229,12 @@ func TestAnswersAreServedOverTLSAndAsReceipts(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAChangePastTheLimitOnConnectionsGetsNoRefusal(t *testing.T) {
+func TestAChangePastTheLimitOnConnectionsIsRefused(t *testing.T) {
 	url := servertest.Serve(t, servertest.New(t), server.Config{Limits: server.Limits{ConnectionsPerAddress: 1}})
 	defer dialFrom(t, 1, url).Close()
 	resp, err := http.Post(url+api.PathSubmit, "application/json", strings.NewReader("{}"))
 	if err != nil {
-		t.Skipf("known issue: the sender cannot tell that its change was not taken: %v", err)
+		t.Fatalf("the sender cannot tell that its change was not taken: %v", err)
 	}
 	if _ = resp.Body.Close(); resp.StatusCode != http.StatusTooManyRequests {
 		t.Errorf("it gets status %d", resp.StatusCode)
