@@ -28,8 +28,7 @@ type File struct {
 	file *os.File
 	path string
 	end  atomic.Int64
-	// Keep makes all that was appended durable, and gives the file its name.
-	Keep func() error
+	keep func() error
 }
 
 // Create starts a file in dir.
@@ -39,7 +38,7 @@ func Create(dir string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{file: unnamed.File, path: path, Keep: sync.OnceValue(func() error {
+	f := &File{file: unnamed.File, path: path, keep: sync.OnceValue(func() error {
 		durable.Sync(unnamed.File)
 		return durable.Rename(unnamed.Name(), path)
 	})}
@@ -56,7 +55,7 @@ func Open(dir, name string) (*File, error) {
 		// To callers, a file that does not exist would mean that nothing was saved.
 		return nil, errors.New("its state needs a file that is lost: " + err.Error())
 	}
-	return &File{file: file, path: path, Keep: func() error { return nil }}, nil
+	return &File{file: file, path: path, keep: func() error { return nil }}, nil
 }
 
 // List returns the names of the files that were kept in dir.
@@ -78,6 +77,12 @@ func (f *File) IsIn(dir string) bool {
 	open, err1 := f.file.Stat()
 	named, err2 := os.Stat(filepath.Join(dir, f.Name()))
 	return err1 == nil && err2 == nil && os.SameFile(open, named)
+}
+
+// Keep makes all that was appended durable, and gives the file its name.
+func (f *File) Keep() error {
+	defer runtime.KeepAlive(f)
+	return f.keep()
 }
 
 // Discard removes a file that Create started.
