@@ -60,11 +60,9 @@ func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verd
 			f.addOwners(s, c)
 		}
 	}
-	for _, theft := range f.Ruling.Stolen {
-		for id := range s.Holders() {
-			if s.Contact(id, theft.Key).Live {
-				concerned[id], f.Owners[theft.Key] = true, id
-			}
+	for key, holders := range s.HoldersOf(f.Ruling.Stolen) {
+		for _, id := range holders {
+			concerned[id], f.Owners[key] = true, id
 		}
 	}
 	for id := range concerned {

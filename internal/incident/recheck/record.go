@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -21,9 +20,7 @@ import (
 // Recovered returns the state that a recovery's record opens its epoch with, given
 // the legitimate state at its head.
 func Recovered(atHead *state.State, record *trust.Record) *state.State {
-	txn := atHead.Begin()
-	rules.OpenEpoch(txn, record.Effect())
-	return txn.Commit()
+	return atHead.OpenEpoch(record.Effect())
 }
 
 // ExamineRecord audits the head of a recovery's record under that record's ruling.

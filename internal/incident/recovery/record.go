@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -73,7 +72,7 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 	}
 	var recovered *state.State
 	if r.Record != nil {
-		recovered = openEpoch(result, r.Record)
+		recovered = recheck.Recovered(result.Replay.State, r.Record)
 		if recovered.Root() != r.Record.StateRoot || result.Findings.QuarantineRoot != r.Record.QuarantineRoot {
 			return nil, fmt.Errorf("the roots in %s do not follow from the log, so it will not be used: find out who changed that file", r.dir.path(RecordFile))
 		}
@@ -149,7 +148,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	}
 	record.Escrow = result.Head.Escrow
 	result.Prove(r.Chain.Current(), record)
-	recovered := openEpoch(result, record)
+	recovered := recheck.Recovered(result.Replay.State, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
 	if record.VerdictIndex, err = recheck.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
 		return nil, err
@@ -176,10 +175,4 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 		return nil, err
 	}
 	return recovered, r.dir.write(decidedFile(record), result.decided)
-}
-
-func openEpoch(result *examined, record *trust.Record) *state.State {
-	txn := result.Replay.State.Begin()
-	rules.OpenEpoch(txn, record.Effect())
-	return txn.Commit()
 }

@@ -91,8 +91,15 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 // RefuseUnknownKeys refuses a ruling on a key that the log never names. It is most
 // likely mistyped, and the key that was stolen would go on writing.
 func (d *Draft) RefuseUnknownKeys(chain *trust.Chain, r *replay.Result) *findings.Refusal {
+	var stolen []rules.Theft
 	for _, theft := range d.Stolen {
-		if !theft.Unused && !heldARole(chain, r, theft.Key) && !namedInRemarksOrVerdicts(r, theft.Key) {
+		stolen = append(stolen, rules.Theft{Key: theft.Key})
+	}
+	// A removed contact leaves a tombstone for ever.
+	holders, former := r.State.HoldersOf(stolen), r.State.FormerHoldersOf(stolen)
+	for _, theft := range d.Stolen {
+		wasContact := len(holders[theft.Key])+len(former[theft.Key]) > 0
+		if !theft.Unused && !wasContact && !heldARole(chain, theft.Key) && !namedInRemarksOrVerdicts(r, theft.Key) {
 			return &findings.Refusal{
 				Cause: findings.UnmatchedRuling, Reason: fmt.Sprintf("the ruling names %s as stolen, and the log never names this key", theft.Key),
 				WayOn: `Check it against the holder's contacts and the signers in ` + workdir.FindingsFile + `. To bar a key that was stolen before it was ever used, add "unused": true to its item.`,
@@ -102,15 +109,10 @@ func (d *Draft) RefuseUnknownKeys(chain *trust.Chain, r *replay.Result) *finding
 	return nil
 }
 
-// heldARole reports whether key is in any epoch's record, or was ever a contact.
-func heldARole(chain *trust.Chain, r *replay.Result, key sig.PublicKey) bool {
+// heldARole reports whether key is in any epoch's record.
+func heldARole(chain *trust.Chain, key sig.PublicKey) bool {
 	for _, e := range chain.Epochs() {
 		if e.Config.RoleOf(key) != "" || slices.ContainsFunc(e.Record.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }) {
-			return true
-		}
-	}
-	for id := range r.State.Holders() {
-		if r.State.Contact(id, key) != (rules.Contact{}) { // a removed contact leaves a tombstone for ever
 			return true
 		}
 	}
