@@ -8,19 +8,28 @@ type awaited struct {
 	reached func()
 }
 
-// await notes that size is saved. The caller holds r.advancing.
-func (r *Replica) await(size uint64) {
-	if earlier := r.awaited.Load(); earlier != nil && earlier.size >= size {
+// hearOfSaved is await for a size that the line may have reached already.
+func (a *advancer) hearOfSaved(size uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if size > a.savedSize() {
+		a.await(size)
+	}
+}
+
+// await notes that size is saved. The caller holds a.mu.
+func (a *advancer) await(size uint64) {
+	if earlier := a.awaited.Load(); earlier != nil && earlier.size >= size {
 		return
 	}
-	next := &awaited{size, r.archive.ExpectEntries()} // for their documents, and any erasures among them
-	if earlier := r.awaited.Swap(next); earlier != nil {
+	next := &awaited{size, a.archive.ExpectEntries()} // for their documents, and any erasures among them
+	if earlier := a.awaited.Swap(next); earlier != nil {
 		earlier.reached()
 	}
 }
 
-func (r *Replica) noteReached(size uint64) {
-	if a := r.awaited.Load(); a != nil && size >= a.size && r.awaited.CompareAndSwap(a, nil) {
-		a.reached()
+func (a *advancer) noteReached(size uint64) {
+	if goal := a.awaited.Load(); goal != nil && size >= goal.size && a.awaited.CompareAndSwap(goal, nil) {
+		goal.reached()
 	}
 }

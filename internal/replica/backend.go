@@ -20,7 +20,7 @@ import (
 )
 
 func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
-	srv.HandleArchive(r.archive.Dir, r.archiveHandler(r.serving.Load, r.newestCheckpoint))
+	srv.HandleArchive(r.archive.Dir, r.archiveHandler(r.readiness.serving.Load, r.newestCheckpoint))
 	srv.HandleDisk(certificates.Path, certificates.Handler(r.cfg.Dir, r.knownChain))
 	return srv.Serve(ctx, r.cfg.Public)
 }
@@ -57,7 +57,7 @@ func (r *Replica) mayReadDocuments(key sig.PublicKey) bool {
 
 // View implements server.Backend.
 func (r *Replica) View() *server.View {
-	if !r.serving.Load() || r.lag.behind.Load() || r.archive.Log.Unloaded() {
+	if !r.readiness.serving.Load() || r.lag.behind.Load() || r.archive.Log.Unloaded() {
 		return nil
 	}
 	return r.view.Load()

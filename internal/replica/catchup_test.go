@@ -53,7 +53,7 @@ func TestCatchUpGoesOnWhileEntriesArrive(t *testing.T) {
 		a, err := archive.Open(t.TempDir(), archive.Options{})
 		check(t, err)
 		defer a.Close()
-		r := &Replica{archive: a, group: peer.group, web: &web}
+		r := &advancer{archive: a, group: peer.group, web: &web}
 		check(t, r.fetchLog(t.Context(), nil, o))
 	})
 }
@@ -74,7 +74,7 @@ func TestCatchUpLeavesASlowPeerForAnotherCopy(t *testing.T) {
 		check(t, err)
 		defer a.Close()
 		check(t, a.SetCopies([]string{g.data(0)}))
-		r := &Replica{archive: a, group: peer.group, web: &web}
+		r := &advancer{archive: a, group: peer.group, web: &web}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // on the bubble's clock
 		defer cancel()
 		check(t, r.fetchLog(ctx, nil, o))
@@ -136,7 +136,7 @@ func TestArchiveIsNotCompleteAfterAFailedCatchUp(t *testing.T) {
 	g.start(0)
 	r := g.at(0)
 	g.eventually("it has checked what it holds", r.archive.Complete)
-	if r.take(t.Context(), newer) == nil {
+	if r.advancer.take(t.Context(), newer) == nil {
 		t.Fatal("it caught up from nowhere")
 	}
 	// Checking so short a log again takes far less than the two warnings.

@@ -3,12 +3,15 @@ package replica
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -23,6 +26,19 @@ const (
 	// maxLostBytes is several times what those rounds can hold, and ends a flood.
 	maxLostBytes = 256 << 20
 )
+
+// A surveyor asks witnesses and mirrors how far the log has got, and peers too in newest_checkpoint.go. It never moves the line.
+type surveyor struct {
+	*progress
+	trustFile *trust.Chain
+	group     *peer.Group
+	cosigners *cosign.Client
+	web       *http.Client
+	limits    *limits
+	copies    *copyList
+	operators *operatorKeys
+	log       *slog.Logger
+}
 
 // shown is what the cosigners have been shown, by this replica or any other.
 type shown struct {
@@ -60,25 +76,25 @@ func (s *shown) onlyVoted(tree checkpoint.Tree) bool {
 
 // surveyCosigners asks a quorum of witnesses, then those of the mirrors and of
 // also that are quick. No liar can add a tree, since each must bear the log's signature.
-func (r *Replica) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
-	found, err := r.surveyWitnesses(ctx)
+func (v *surveyor) surveyCosigners(ctx context.Context, also ...trust.Cosigner) (*shown, error) {
+	found, err := v.surveyWitnesses(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return r.completeSurvey(ctx, found, also), nil
+	return v.completeSurvey(ctx, found, also), nil
 }
 
 // surveyReachable is surveyCosigners for a caller that makes do with those that answer.
 // Unless they are a quorum, what they show is true but later history may have been saved.
-func (r *Replica) surveyReachable(ctx context.Context) (_ *shown, quorum bool) {
-	found, err := r.surveyWitnesses(ctx)
+func (v *surveyor) surveyReachable(ctx context.Context) (_ *shown, quorum bool) {
+	found, err := v.surveyWitnesses(ctx)
 	if err != nil { // only mirrors may be left to tell of an upkeep
-		limited, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
+		limited, cancel := context.WithTimeout(ctx, v.group.Patience(newestTimeout))
 		defer cancel()
 		found.took = 0                                                      // a wait that ran out says nothing of how long an answer takes
-		found.Chain, _ = cosigners.Learn(limited, r.cosigners, found.Chain) // it fails for the same lack
+		found.Chain, _ = cosigners.Learn(limited, v.cosigners, found.Chain) // it fails for the same lack
 	}
-	return r.completeSurvey(ctx, found, nil), err == nil
+	return v.completeSurvey(ctx, found, nil), err == nil
 }
 
 // A witnessSurvey is what the witnesses have said, and how long that took.
@@ -88,19 +104,19 @@ type witnessSurvey struct {
 	took  time.Duration
 }
 
-func (r *Replica) surveyWitnesses(ctx context.Context) (found witnessSurvey, err error) {
+func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, err error) {
 	found.heard = gate.Survey{}
-	chain := r.withTrustFile(r.line.Load().tip().chain) // a newer trust file may name other witnesses
-	limited, done := r.limits.try(ctx, &r.limits.witnesses, surveyTimeout)
-	found.Surveyed, err = r.cosigners.Survey(limited, chain, found.heard)
+	chain := v.withTrustFile(v.line.Load().tip().chain) // a newer trust file may name other witnesses
+	limited, done := v.limits.try(ctx, &v.limits.witnesses, surveyTimeout)
+	found.Surveyed, err = v.cosigners.Survey(limited, chain, found.heard)
 	found.took = done(true)
 	return found, err
 }
 
 // completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.
-func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also []trust.Cosigner) *shown {
-	r.operators.hearOfEpochs(found.Chain)
-	own, heard := r.line.Load().tip().chain, found.heard
+func (v *surveyor) completeSurvey(ctx context.Context, found witnessSurvey, also []trust.Cosigner) *shown {
+	v.operators.hearOfEpochs(found.Chain)
+	own, heard := v.line.Load().tip().chain, found.heard
 	s := &shown{chain: found.Chain, witnesses: map[checkpoint.Tree]int{}, cosigned: map[checkpoint.Tree]int{}}
 	for _, record := range slices.Backward(found.Chain.Records(own.Current().Number)) {
 		if record.Kind != trust.Upkeep { // only a seed takes a replica across a recovery
@@ -113,9 +129,9 @@ func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also 
 	s.term = heard.Term(epoch)
 	s.fenced = found.Fence != nil
 	if epoch.Number != own.Current().Number {
-		r.meetPeers(s.chain)
+		v.copies.meet(s.chain)
 	}
-	r.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(found.took, longestLimit/2))
+	v.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(found.took, longestLimit/2))
 	s.count(heard)
 	s.saved = heard.Saved(epoch)
 	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.
@@ -123,17 +139,17 @@ func (r *Replica) completeSurvey(ctx context.Context, found witnessSurvey, also 
 		s.saved = 0
 	}
 	// Liars can vote for a round and withhold their cosignatures from the one before. Both then stay open.
-	if line := r.line.Load(); s.saved < line.tip().size() {
+	if line := v.line.Load(); s.saved < line.tip().size() {
 		s.saved = min(s.saved, line.base().size())
 	}
 	return s
 }
 
 // poll adds to heard the statuses of the cosigners that answer quickly.
-func (r *Replica) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cosigner, heard gate.Survey, atLeast time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, max(atLeast, r.group.Patience(newestTimeout)))
+func (v *surveyor) poll(ctx context.Context, chain *trust.Chain, whom []trust.Cosigner, heard gate.Survey, atLeast time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, max(atLeast, v.group.Patience(newestTimeout)))
 	defer cancel()
-	poll := cosigners.Statuses(ctx, r.cosigners, chain, whom)
+	poll := cosigners.Statuses(ctx, v.cosigners, chain, whom)
 	poll.Wait(func() bool { return false }, 0)
 	for _, c := range whom {
 		if status, ok := poll.Replies[c.Name]; ok {
@@ -180,7 +196,7 @@ func lastTree(epoch *trust.Epoch, status gate.Status) (checkpoint.Tree, bool) {
 // within reach can give back. A quorum's answers cover every saved update.
 // It also returns the term that the witnesses have reached.
 func (m machine) Witnessed(ctx context.Context) (size, term uint64, err error) {
-	s, err := m.surveyCosigners(ctx)
+	s, err := m.surveyor.surveyCosigners(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -195,4 +211,13 @@ func (m machine) Witnessed(ctx context.Context) (size, term uint64, err error) {
 		}
 	}
 	return largest, s.term, nil
+}
+
+// withTrustFile returns chain and any later epochs that the trust file has.
+func (v *surveyor) withTrustFile(chain *trust.Chain) *trust.Chain {
+	longer, err := chain.Extend(v.trustFile.Records(1)...)
+	if err != nil {
+		return chain
+	}
+	return longer
 }

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"context"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -17,14 +20,29 @@ import (
 // currentPatience is the wait for a round that witnesses have seen, and that may never be saved.
 const currentPatience = 5 * time.Second
 
+// A readiness decides when a replica that has started may answer reads, and vouch to its peers.
+type readiness struct {
+	*progress
+	archive  *archive.Archive
+	surveyor *surveyor
+	advancer *advancer
+	lost     *lostRounds
+	lag      *lagWatch
+	started  time.Time
+	log      *slog.Logger
+
+	serving atomic.Bool
+	unsure  atomic.Bool // it began to serve with no quorum of witnesses to say that it was current
+}
+
 // serveOnceCurrent begins to answer reads. The offer is the newest that a peer showed at the start, or nil.
-func (r *Replica) serveOnceCurrent(ctx context.Context, newest *offer) {
+func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 	// Replicas that start together cannot tell from each other that all their disks are old.
 	if newest == nil || newest.served == 0 {
 		r.awaitWitnessed(ctx)
 	}
 	if r.unsure.Load() { // a peer may have started since, or have been slow
-		if o := r.newest(ctx, nil); o != nil && (newest == nil || newest.number().Less(o.number())) {
+		if o := r.surveyor.newest(ctx, nil); o != nil && (newest == nil || newest.number().Less(o.number())) {
 			newest = o
 		}
 	}
@@ -37,7 +55,7 @@ func (r *Replica) serveOnceCurrent(ctx context.Context, newest *offer) {
 	}
 }
 
-func (r *Replica) beginServing() {
+func (r *readiness) beginServing() {
 	r.serving.Store(true)
 	r.log.Info("serving", "checkpoint", r.line.Load().base().number(), "after", time.Since(r.started))
 }
@@ -53,7 +71,7 @@ func (r *Replica) newLagWatch() *lagWatch {
 		return p.size(), fresh || durable.CheckRoom(r.cfg.Dir, 64<<10) != nil
 	}
 	current := func(ctx context.Context) uint64 {
-		if o := r.newest(ctx, nil); o != nil {
+		if o := r.surveyor.newest(ctx, nil); o != nil {
 			return o.served
 		}
 		return 0
@@ -63,14 +81,14 @@ func (r *Replica) newLagWatch() *lagWatch {
 
 // vouches reports whether a starting peer may take this replica's checkpoint for the newest.
 // One that is cut off may be behind cosigners that the peer can reach.
-func (r *Replica) vouches() bool {
+func (r *readiness) vouches() bool {
 	return r.serving.Load() && !r.lag.behind.Load() && !r.unsure.Load() && !r.Stalled()
 }
 
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.
 // After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.
-func (r *Replica) awaitWitnessed(ctx context.Context) {
-	s, quorum := r.surveyReachable(ctx)
+func (r *readiness) awaitWitnessed(ctx context.Context) {
+	s, quorum := r.surveyor.surveyReachable(ctx)
 	known := hindsight{shown: s}
 	seen := max(s.floor, s.chain.Current().Record.Head.Size+1)
 	if !quorum {
@@ -103,11 +121,7 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
 			return
 		}
-		r.advancing.Lock()
-		if saved > r.line.Load().base().size() {
-			r.await(saved)
-		}
-		r.advancing.Unlock()
+		r.advancer.hearOfSaved(saved)
 		r.log.Warn(notServing, "size", held, "saved", saved, "witnessed", known.witnessed.Size)
 		if sleep.For(ctx, currentPatience) {
 			r.lookBack(ctx, &known)
@@ -117,8 +131,8 @@ func (r *Replica) awaitWitnessed(ctx context.Context) {
 
 // lackedHead returns the size that an upkeep's record makes stand, if the replica's log is shorter, or else 0.
 // A head that is only the replica's open round shows no old disk. After a start, only the archive has that round.
-func (r *Replica) lackedHead(record *trust.Record) uint64 {
-	if record.Kind != trust.Upkeep || r.line.Load().tip().size() >= record.Head.Size || r.holds(record.Head) {
+func (r *readiness) lackedHead(record *trust.Record) uint64 {
+	if record.Kind != trust.Upkeep || r.line.Load().tip().size() >= record.Head.Size || startsWith(r.archive.Log, record.Head) {
 		return 0
 	}
 	return record.Head.Size
@@ -131,19 +145,19 @@ type hindsight struct {
 }
 
 // lookBack asks every witness and mirror again.
-func (r *Replica) lookBack(ctx context.Context, known *hindsight) {
+func (r *readiness) lookBack(ctx context.Context, known *hindsight) {
 	chain, saved := known.chain, known.saved
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { r.askMirrors(ctx, known, chain, saved) })
-	if s, err := r.surveyCosigners(ctx, chain.Current().Config.Witnesses.Members...); err == nil {
+	if s, err := r.surveyor.surveyCosigners(ctx, chain.Current().Config.Witnesses.Members...); err == nil {
 		known.shown = s
 	}
 }
 
 // askMirrors raises known.atMirrors. It waits for slow mirrors until one has reached the size wanted.
-func (r *Replica) askMirrors(ctx context.Context, known *hindsight, chain *trust.Chain, wanted uint64) {
-	if o := r.newestAtMirrors(ctx, chain, wanted); o != nil {
+func (r *readiness) askMirrors(ctx context.Context, known *hindsight, chain *trust.Chain, wanted uint64) {
+	if o := r.surveyor.newestAtMirrors(ctx, chain, wanted); o != nil {
 		known.atMirrors = max(known.atMirrors, o.note.Size)
 	}
 }
@@ -163,12 +177,12 @@ func mirrorsBelow(epoch *trust.Epoch, heard gate.Survey, size uint64) bool {
 // forgotRound reports whether the witnesses' last round may be saved, and cannot be merely
 // open. Witnesses see a round only once a majority of the replicas has stored it. So if
 // a majority answers and none has it, their disks have gone back.
-func (r *Replica) forgotRound(ctx context.Context, s *shown, held uint64) bool {
+func (r *readiness) forgotRound(ctx context.Context, s *shown, held uint64) bool {
 	// A fence may have cut the round off, and only the next epoch's record would tell.
-	if s.fenced || s.witnessed.Size <= held || r.holds(s.witnessed) || s.quorumWithin(held) {
+	if s.fenced || s.witnessed.Size <= held || startsWith(r.archive.Log, s.witnessed) || s.quorumWithin(held) {
 		return false
 	}
-	if !r.majorityAnswers(ctx) {
+	if !r.surveyor.majorityAnswers(ctx) {
 		return false
 	}
 	_, err := r.lost.fetch(ctx, s.chain, held, s.witnessed)
@@ -184,16 +198,4 @@ func (s *shown) quorumWithin(size uint64) bool {
 		}
 	}
 	return within >= s.chain.Current().Config.Witnesses.Quorum
-}
-
-func (r *Replica) majorityAnswers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(surveyTimeout))
-	defer cancel()
-	answers := 1 // this replica's own
-	enough := func() bool { return answers > r.group.Size()/2 }
-	askOthers(ctx, r.group, newestPath, func(claim) bool {
-		answers++
-		return enough()
-	})
-	return enough()
 }

@@ -35,7 +35,7 @@ func (g *registry) logs(message string) *atomic.Bool {
 func (g *registry) awaitWitnesses() {
 	r := g.at(g.leading())
 	g.eventually("every witness has signed the tip", func() bool {
-		s, err := r.surveyCosigners(g.t.Context(), g.chain.Current().Config.Witnesses.Members...)
+		s, err := r.surveyor.surveyCosigners(g.t.Context(), g.chain.Current().Config.Witnesses.Members...)
 		tip := r.line.Load().tip()
 		return err == nil && s.witnesses[tip.tree] == 4 && (tip.note == nil || s.cosigned[tip.tree] == 4)
 	})
@@ -157,7 +157,7 @@ func TestOldDiskThatGetsOneRoundShortStillAnswersNoRead(t *testing.T) {
 	g.intercept.Store(new(func(name string, req *http.Request) bool {
 		return name != "mirror" || r.Status().LogSize < int64(between.note.Size) && strings.Contains(req.URL.Path, "/tile/")
 	}))
-	g.eventually("it takes the first round", func() bool { return r.take(t.Context(), between) == nil })
+	g.eventually("it takes the first round", func() bool { return r.advancer.take(t.Context(), between) == nil })
 	warned = g.logs(notServing)
 	g.eventually("it serves, or says why not", func() bool { return warned.Load() || r.View() != nil })
 	if v := r.View(); v != nil && v.Tree.N <= last.index {

@@ -181,7 +181,7 @@ func TestRaftSnapshotCarriesSavedHistoryAndTheOpenRound(t *testing.T) {
 	behind, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, behind.close()) }()
-	check(t, behind.load(t.Context()))
+	check(t, behind.starter.load(t.Context()))
 	check(t, machine{behind}.Restore(t.Context(), snapshot))
 	got := *behind.line.Load()
 	if _, ok := got.open(open.Change.ID()); !ok || got.base().size() <= uint64(saved.index) || got.tip().note != nil {

@@ -29,7 +29,7 @@ func TestWipedReplicaServesNoErasedDocument(t *testing.T) {
 	r, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, r.close()) }()
-	_, err = r.boot(t.Context())
+	_, err = r.starter.boot(t.Context())
 	check(t, err)
 	if _, err := r.archive.Document(key); err != nil {
 		t.Fatalf("the mirror's copy is out of reach, so the test shows nothing: %v", err)
@@ -52,7 +52,7 @@ func TestReturningReplicasArchiveServesNoErasedDocument(t *testing.T) {
 	r, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, r.close()) }()
-	public := httptest.NewServer(r.archiveHandler(r.serving.Load, r.newestCheckpoint))
+	public := httptest.NewServer(r.archiveHandler(r.readiness.serving.Load, r.newestCheckpoint))
 	defer public.Close()
 	get := func(path string) []byte {
 		resp, err := archive.NewRemote(public.URL, operatorKey, nil).Do(t.Context(), http.MethodGet, archive.DocumentsPath+path, nil)
@@ -72,9 +72,9 @@ func TestReturningReplicasArchiveServesNoErasedDocument(t *testing.T) {
 		}
 	}
 	expectNone("before it has caught up")
-	_, err = r.boot(t.Context())
+	_, err = r.starter.boot(t.Context())
 	check(t, err)
-	r.beginServing()
+	r.readiness.beginServing()
 	if _, err := r.archive.Documents.Get(key); err != nil {
 		t.Fatalf("the archive has erased it already, so the test shows nothing: %v", err)
 	}

@@ -62,7 +62,7 @@ func TestLostRoundThatOnlyVotesShowIsTakenBackFromTheMirror(t *testing.T) {
 	})
 	g.eventually("the round has its votes, and the mirror its entries", func() bool {
 		tip := r.line.Load().tip()
-		s, err := r.surveyCosigners(t.Context(), g.chain.Current().Config.Witnesses.Members...)
+		s, err := r.surveyor.surveyCosigners(t.Context(), g.chain.Current().Config.Witnesses.Members...)
 		if err != nil || tip.size() == size || s.witnesses[tip.tree] < 4 {
 			return false
 		}

@@ -36,7 +36,7 @@ func TestPauseOfAnEarlierReleaseOutlastsAnUpkeepButIsNotRevived(t *testing.T) {
 	g := newRegistry(t, 3)
 	g.save(0, g.fresh())
 	for i := range 3 {
-		check(t, g.at(i).applyHolds(earlierPause(1)))
+		check(t, g.at(i).advancer.applyHolds(earlierPause(1)))
 	}
 	next := testKey("next log key")
 	g.logKeys.Store(&[]*sig.PrivateKey{logKey, next})
@@ -46,15 +46,15 @@ func TestPauseOfAnEarlierReleaseOutlastsAnUpkeepButIsNotRevived(t *testing.T) {
 	if p := g.at(0).paused(2); p == nil || p.Reason != "an alarm" {
 		t.Fatalf("after the upkeep the pause is %v", p)
 	}
-	restarted := new(Replica)                       // which no keeper's next edition can reach meanwhile
-	check(t, restarted.applyHolds(earlierPause(1))) // as when a Raft log from before an upkeep of 0.7.0 is read again
+	restarted := withOnlyHolds()                             // which no keeper's next edition can reach meanwhile
+	check(t, restarted.advancer.applyHolds(earlierPause(1))) // as when a Raft log from before an upkeep of 0.7.0 is read again
 	if p := restarted.paused(2); p != nil {
 		t.Fatalf("a pause that had ended is back: %v", p)
 	}
 }
 
 func TestASnapshotWithoutAPauseEndsAnEarlierOne(t *testing.T) {
-	m := machine{new(Replica)}
+	m := machine{withOnlyHolds()}
 	pause := &api.Pause{Epoch: 3, Reason: "an alarm"}
 	if err := m.Restore(t.Context(), appendList(nil, [][]byte{holdsCommand(&holds.Copy{Pause: pause, Lasting: true})})); err != nil {
 		t.Fatal(err)
@@ -203,4 +203,11 @@ func TestHoldOutlastsAnUpkeepAndEndsByTheWitnessesClocks(t *testing.T) {
 	g.wantRefused(sale, "a dispute")
 	g.ahead.Store(&map[string]time.Duration{"w1": 2 * time.Hour, "w2": 2 * time.Hour, "w3": 2 * time.Hour, "w4": 2 * time.Hour})
 	g.eventually("the hold ends", func() bool { return g.refusal(sale) == "" })
+}
+
+// withOnlyHolds returns a replica that can apply commands about the holds, and nothing else.
+func withOnlyHolds() *Replica {
+	r := new(Replica)
+	r.advancer = &advancer{holdsCopy: &r.holdsCopy}
+	return r
 }

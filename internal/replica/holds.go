@@ -47,12 +47,12 @@ func (r *Replica) holdsShown() []api.Hold {
 
 func holdsCommand(c *holds.Copy) []byte { return append([]byte{commandHolds}, c.Marshal()...) }
 
-func (r *Replica) applyHolds(body []byte) error {
+func (a *advancer) applyHolds(body []byte) error {
 	c, err := holds.ParseCopy(body)
 	if err != nil {
 		return errors.Join(err, ErrInvalid)
 	}
-	r.holdsCopy.Store(c)
+	a.holdsCopy.Store(c)
 	return nil
 }
 

@@ -123,8 +123,8 @@ func (l *leader) sealAndPropose() (sealed bool, _ error) {
 // propose commits the round that makes p.
 func (l *leader) propose(p *sealedState) error {
 	defer l.metrics.time("commit_round")()
-	l.replica.proposed.Store(p)
-	defer l.replica.proposed.Store(nil)
+	l.replica.advancer.proposed.Store(p)
+	defer l.replica.advancer.proposed.Store(nil)
 	return l.commit(p.size(), p.round.command())
 }
 

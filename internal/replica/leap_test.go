@@ -82,14 +82,14 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 	r, err := openReplica(cfg)
 	check(t, err)
 	defer func() { check(t, r.close()) }()
-	_, err = r.boot(t.Context())
+	_, err = r.starter.boot(t.Context())
 	check(t, err)
 	apply := func(from *sealedState, entries ...[]byte) error {
 		rd := &round{from: from.tree, entries: entries}
 		rd.to, err = grow(r.archive.Log, from.size(), entries)
 		check(t, err)
-		r.proposed.Store(&sealedState{chain: from.chain, tree: rd.to, state: from.state, round: rd}) // so that it is believed
-		return r.apply(t.Context(), rd.command())
+		r.advancer.proposed.Store(&sealedState{chain: from.chain, tree: rd.to, state: from.state, round: rd}) // so that it is believed
+		return r.advancer.apply(t.Context(), rd.command())
 	}
 	base := r.line.Load().tip()
 	seal := entry.Seal(base.state.Root())
@@ -107,7 +107,7 @@ func TestSavedRoundDoesNotTakeTheTermOfOneThatWasDropped(t *testing.T) {
 	for _, c := range first.epoch().Config.Cosigners() {
 		note = note.With(checkpoint.NewSigner(c.Name, testKey(c.Name)).Cosign(note.Checkpoint, time.Now()))
 	}
-	check(t, r.apply(t.Context(), cosignedCommand(note)))
+	check(t, r.advancer.apply(t.Context(), cosignedCommand(note)))
 	if term := r.savedIn.Load().Term; term != 0 || r.line.Load().base().tree != first.tree {
 		t.Fatalf("the round of term 0 counts as saved in term %d", term)
 	}

@@ -44,11 +44,11 @@ func (c *cosigned) number() checkpoint.Number {
 
 func (c *cosigned) claim() claim { return claim{Note: c.note, Records: c.chain.Records(1)} }
 
-func (r *Replica) verify(c claim, from uint64) (*offer, error) {
+func (v *surveyor) verify(c claim, from uint64) (*offer, error) {
 	if c.Note == nil {
 		return nil, errors.New("it has no checkpoint")
 	}
-	chain, _, err := r.known.Load().chain.Follow(c.Note, c.Records...)
+	chain, _, err := v.known.Load().chain.Follow(c.Note, c.Records...)
 	o := &offer{cosigned: cosigned{c.Note, chain}, from: from}
 	if c.Serving {
 		o.served = c.Note.Size
@@ -56,7 +56,7 @@ func (r *Replica) verify(c claim, from uint64) (*offer, error) {
 	return o, err
 }
 
-func (r *Replica) serveNewest(w http.ResponseWriter, _ *http.Request) {
+func (r *readiness) serveNewest(w http.ResponseWriter, _ *http.Request) {
 	vouches := r.vouches() // before the checkpoint is read, so that it is of one no older
 	c := r.known.Load().claim()
 	c.Serving = vouches
@@ -65,14 +65,14 @@ func (r *Replica) serveNewest(w http.ResponseWriter, _ *http.Request) {
 
 // newest returns the newest checkpoint that a peer shows, or hint if that is
 // newer still. It is nil if there is neither.
-func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
-	ctx, cancel := context.WithTimeout(ctx, r.group.Patience(newestTimeout))
+func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
+	ctx, cancel := context.WithTimeout(ctx, v.group.Patience(newestTimeout))
 	defer cancel()
 	var mu sync.Mutex
 	var best *offer
 	var served uint64
 	consider := func(c claim, from uint64) {
-		o, err := r.verify(c, from)
+		o, err := v.verify(c, from)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
@@ -85,10 +85,10 @@ func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 		best.served = served
 	}
 	var wg sync.WaitGroup
-	for _, id := range r.group.Others() {
+	for _, id := range v.group.Others() {
 		wg.Go(func() {
 			var c claim
-			if reply, err := r.group.Client(id).Call(ctx, newestPath, nil); err == nil && bounded.JSON(reply, &c, nil) == nil {
+			if reply, err := v.group.Client(id).Call(ctx, newestPath, nil); err == nil && bounded.JSON(reply, &c, nil) == nil {
 				consider(c, id)
 			}
 		})
@@ -101,15 +101,15 @@ func (r *Replica) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 // newestAtMirrors returns the newest checkpoint that chain's mirrors show. If
 // most replicas' disks have gone back in time, they still hold what was saved. A quorum of
 // them may be behind too, so it waits for the others until one has reached the size saved.
-func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain, saved uint64) *offer {
-	ctx, done := r.limits.try(ctx, &r.limits.mirrors, newestTimeout)
+func (v *surveyor) newestAtMirrors(ctx context.Context, chain *trust.Chain, saved uint64) *offer {
+	ctx, done := v.limits.try(ctx, &v.limits.mirrors, newestTimeout)
 	defer done(true)
 	var mirrors []trust.Cosigner
-	for _, url := range r.mirrorURLs(chain) {
+	for _, url := range v.copies.mirrorURLs(chain) {
 		mirrors = append(mirrors, trust.Cosigner{Name: url, URL: url})
 	}
 	poll := cosigners.Ask(ctx, mirrors, func(ctx context.Context, m trust.Cosigner) (*offer, error) {
-		b, err := archive.NewRemote(m.URL, nil, r.web).Get(ctx, "/log/checkpoint", checkpoint.MaxNoteBytes)
+		b, err := archive.NewRemote(m.URL, nil, v.web).Get(ctx, "/log/checkpoint", checkpoint.MaxNoteBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -117,7 +117,7 @@ func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain, saved
 		if err != nil {
 			return nil, err
 		}
-		return r.verify(claim{Note: note, Records: chain.Records(1)}, 0)
+		return v.verify(claim{Note: note, Records: chain.Records(1)}, 0)
 	})
 	newest := func() (best *offer) {
 		for _, o := range poll.Replies {
@@ -132,7 +132,19 @@ func (r *Replica) newestAtMirrors(ctx context.Context, chain *trust.Chain, saved
 		return len(poll.Replies) >= chain.Current().Config.Mirrors.Quorum && o != nil && o.note.Size >= saved
 	}, cosigners.Grace)
 	for url, err := range poll.Errors {
-		r.log.Debug("a mirror showed no checkpoint", "mirror", url, "cause", err)
+		v.log.Debug("a mirror showed no checkpoint", "mirror", url, "cause", err)
 	}
 	return newest()
+}
+
+func (v *surveyor) majorityAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, v.group.Patience(surveyTimeout))
+	defer cancel()
+	answers := 1 // this replica's own
+	enough := func() bool { return answers > v.group.Size()/2 }
+	askOthers(ctx, v.group, newestPath, func(claim) bool {
+		answers++
+		return enough()
+	})
+	return enough()
 }

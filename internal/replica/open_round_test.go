@@ -40,7 +40,7 @@ func TestADiskThatHoldsAnUpkeepsHeadAsAnOpenRoundIsNotCalledOld(t *testing.T) {
 	}
 	g.start(0) // with no leader, the round does not return to its line
 	g.eventually("it has loaded", func() bool { return g.at(0).line.Load() != nil })
-	if lacked := g.at(0).lackedHead(&trust.Record{Kind: trust.Upkeep, Head: head}); lacked != 0 {
+	if lacked := g.at(0).readiness.lackedHead(&trust.Record{Kind: trust.Upkeep, Head: head}); lacked != 0 {
 		t.Errorf("it waits for %d entries, which its log has", lacked)
 	}
 }

@@ -18,7 +18,7 @@ type operatorKeys struct {
 
 // openOperators dates the keys of --operator, given the archive's records.
 func (r *Replica) openOperators(stored *trust.Chain) {
-	newest := r.withTrustFile(stored)
+	newest := r.surveyor.withTrustFile(stored)
 	r.operators.newestChain.Store(newest)
 	// A replica needs a seed or the new log key to get anything of a recovered registry, so somebody
 	// has set it up since the recovery of which it holds the log. Keys that it does not remember are from then.

@@ -157,7 +157,7 @@ func TestWitnessThatVotesAndNeverCosignsStopsNoReads(t *testing.T) {
 		return advance.Vote != nil
 	}))
 	g.eventually("the honest witnesses have cosigned both rounds", func() bool {
-		s, err := g.at(0).surveyCosigners(t.Context(), g.chain.Current().Config.Witnesses.Members...)
+		s, err := g.at(0).surveyor.surveyCosigners(t.Context(), g.chain.Current().Config.Witnesses.Members...)
 		return err == nil && s.cosigned[tip] == 2
 	})
 	g.kill(0)

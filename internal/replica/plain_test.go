@@ -15,8 +15,8 @@ func TestReplicaThatCouldNotFeedItsMirrorsStopsBeforeItCanLead(t *testing.T) {
 	g.stop(0)
 	for url, want := range map[string]error{"http://" + directtest.Host: direct.ErrPlain, "https://" + directtest.Host: nil} {
 		cfg.Dial = map[string]string{mirror: url}
-		r := &Replica{cfg: cfg, log: cfg.Logger}
-		if err := r.checkMirrors(g.chain); !errors.Is(err, want) {
+		copies := &copyList{dial: cfg.Dial, log: cfg.Logger}
+		if err := copies.checkMirrors(g.chain); !errors.Is(err, want) {
 			t.Errorf("with the mirror at %s: %v", url, err)
 		}
 	}

@@ -76,3 +76,16 @@ func (p *progress) savedLog() erasure.Saved {
 }
 
 func (p *progress) savedSize() uint64 { return p.line.Load().base().size() }
+
+// presentRules returns the version of the rules in the newest epoch that this replica has entered.
+func (p *progress) presentRules() uint32 {
+	if l := p.line.Load(); l != nil {
+		return l.tip().epoch().Config.Rules
+	}
+	return p.known.Load().chain.Current().Config.Rules
+}
+
+func (p *progress) stale() bool { return time.Since(p.published.Load().at) >= staleAfter }
+
+// Stalled implements server.Backend.
+func (p *progress) Stalled() bool { return time.Since(p.published.Load().at) >= quietAfter }

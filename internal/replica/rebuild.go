@@ -29,15 +29,15 @@ type noStateError struct {
 func (e *noStateError) Unwrap() error { return e.error }
 
 // rebuildState returns at with the state that the log gives. It changes nothing.
-func (r *Replica) rebuildState(ctx context.Context, at sealedState) (*sealedState, error) {
-	r.log.Warn("no state file can be used, and no peer gives its state; replaying the whole log", "entries", at.size())
-	locations := slices.Concat([]string{r.cfg.Dir}, r.archive.Copies(), r.mirrorURLs(at.chain))
+func (st *starter) rebuildState(ctx context.Context, at sealedState) (*sealedState, error) {
+	st.log.Warn("no state file can be used, and no peer gives its state; replaying the whole log", "entries", at.size())
+	locations := slices.Concat([]string{st.cfg.Dir}, st.archive.Copies(), st.copies.mirrorURLs(at.chain))
 	copies := provenlog.Sources{Locations: locations}.Open(ctx, at.chain)
 	log := copies.Prove(at.tree, provenlog.Lost(at.chain.Records(0)...))
 	if log == nil {
 		return nil, copies.OrUnread(fmt.Errorf("no copy holds the first %d entries of the log", at.size()))
 	}
-	result, err := copies.Replay(ctx, log, at.chain, fullreplay.Job{Size: at.size(), Scratch: r.cfg.Dir, ForLookups: true})
+	result, err := copies.Replay(ctx, log, at.chain, fullreplay.Job{Size: at.size(), Scratch: st.cfg.Dir, ForLookups: true})
 	if err != nil {
 		return nil, fmt.Errorf("replaying the log: %w", err)
 	}
@@ -45,17 +45,15 @@ func (r *Replica) rebuildState(ctx context.Context, at sealedState) (*sealedStat
 	return &at, nil
 }
 
-// adoptState sets the line to a rebuilt state, if the log seals it. The caller holds r.advancing.
-func (r *Replica) adoptState(p *sealedState) error {
-	if !r.holds(p.tree) {
+// adoptState sets the line to a rebuilt state, if the log seals it. The caller holds the advancer's lock.
+func (st *starter) adoptState(p *sealedState) error {
+	if !startsWith(st.archive.Log, p.tree) {
 		return errors.New("the log changed while it was replayed")
 	}
-	if err := checkSeal(r.archive.Log, p.state, p.size()); err != nil {
+	if err := checkSeal(st.archive.Log, p.state, p.size()); err != nil {
 		return err
 	}
-	r.transfer.begun = nil
-	r.recent.reset(p.size())
-	return r.publish(line{p})
+	return st.advancer.restartAt(p)
 }
 
 // A rebuilding is a replay in the background, which a peer that comes up may overtake.
@@ -64,7 +62,7 @@ type rebuilding struct {
 	stop   func()
 }
 
-func (r *Replica) startRebuilding(ctx context.Context, at sealedState) *rebuilding {
+func (st *starter) startRebuilding(ctx context.Context, at sealedState) *rebuilding {
 	ctx, cancel := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	b := &rebuilding{result: make(chan *sealedState, 1), stop: func() {
@@ -73,13 +71,13 @@ func (r *Replica) startRebuilding(ctx context.Context, at sealedState) *rebuildi
 	}}
 	wg.Go(func() {
 		for {
-			p, err := r.rebuildState(ctx, at)
+			p, err := st.rebuildState(ctx, at)
 			if err == nil {
 				b.result <- p
 				return
 			}
 			if ctx.Err() == nil {
-				r.log.Warn("cannot rebuild the state; it will be tried again", "cause", err)
+				st.log.Warn("cannot rebuild the state; it will be tried again", "cause", err)
 			}
 			if !sleep.For(ctx, rebuildPause) {
 				return

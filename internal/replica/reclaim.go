@@ -37,12 +37,12 @@ func (l *leader) settleDoubt() (moved bool) {
 // witnesses in ahead are heard even if a quorum is quicker.
 func (l *leader) reclaim(ctx context.Context, ahead ...trust.Cosigner) (moved bool, err error) {
 	before := l.line.Load().tip().tree
-	s, err := l.replica.surveyCosigners(ctx, ahead...)
+	s, err := l.replica.surveyor.surveyCosigners(ctx, ahead...)
 	if err != nil {
 		return false, nil // the stalled round reports this
 	}
 	if s.chain.Current().Number != l.line.Load().tip().epoch().Number || len(l.missingTrees(s)) > 0 {
-		err = l.replica.take(ctx, l.replica.newestAtMirrors(ctx, s.chain, s.saved))
+		err = l.replica.advancer.take(ctx, l.replica.surveyor.newestAtMirrors(ctx, s.chain, s.saved))
 	}
 	for err == nil {
 		var p *sealedState

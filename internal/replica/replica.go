@@ -23,7 +23,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -96,30 +95,23 @@ type Replica struct {
 	operators operatorKeys
 	logKeys   logKeys
 
-	// advancing is held by whoever appends to the archive or stores a new line.
-	advancing sync.Mutex
 	progress
-	// awaited is the saved size that a catch-up has set out for, and not yet reached.
-	awaited   atomic.Pointer[awaited]
-	serving   atomic.Bool
-	unsure    atomic.Bool                // it began to serve with no quorum of witnesses to say that it was current
 	trouble   atomic.Pointer[string]     // why the line cannot advance, if it cannot
 	holdsCopy atomic.Pointer[holds.Copy] // the pause and the holds, as Raft has them
 
 	node   atomic.Pointer[consensus.Node]
 	leader atomic.Pointer[leader]
-	// proposed is the sealed state that this replica last proposed, so that it need not compute it twice.
-	proposed   atomic.Pointer[sealedState]
-	roundTimes atomic.Pointer[lead.RoundTimes]
 
 	// archiveDisk times the storing of rounds, since the archive may be slow while Raft's log is not.
 	archiveDisk consensus.DiskTimer
 
-	meeting sync.Mutex
-	// keyless is the chain of the last meetPeers, if that found no log key. It is guarded by meeting.
-	keyless *trust.Chain
-
 	*submitter
+	copies        *copyList
+	surveyor      *surveyor
+	advancer      *advancer
+	starter       *starter
+	readiness     *readiness
+	chaser        *chaser
 	courier       *courier
 	dropped       *droppedRounds
 	lost          *lostRounds
@@ -196,7 +188,6 @@ func openReplica(cfg Config) (*Replica, error) {
 	r.metrics = newMetrics(r)
 	r.operators.progress = &r.progress
 	r.savedIn.Store(&lead.Moment{})
-	r.roundTimes.Store(&lead.RoundTimes{})
 	r.published.Store(&publication{next: newRelay()})
 	if err := r.openArchive(); err != nil {
 		return r, err
@@ -205,10 +196,39 @@ func openReplica(cfg Config) (*Replica, error) {
 	return r, nil
 }
 
+func (r *Replica) openArchive() (err error) {
+	r.archive, err = archive.Open(r.cfg.Dir, archive.Options{
+		Trust:       r.cfg.Trust,
+		Seed:        r.cfg.Seed,
+		Client:      r.web,
+		StateLoaded: r.cfg.SeedState != nil,
+		Saved:       r.savedLog,
+		Logger:      r.log,
+	})
+	if err != nil {
+		return err
+	}
+	r.index = logindex.New(r.cfg.Dir, r.archive.Log.Local())
+	r.copies = &copyList{dial: r.cfg.Dial, group: r.group, web: r.web, archive: r.archive, index: r.index, logKeys: &r.logKeys, log: r.log}
+	r.surveyor = &surveyor{
+		progress: &r.progress, trustFile: r.cfg.Trust, group: r.group, cosigners: r.cosigners, web: r.web,
+		limits: &r.limits, copies: r.copies, operators: &r.operators, log: r.log,
+	}
+	chain := r.archive.Chain() // a peer will supply any records that are damaged
+	// An empty or old disk is in an epoch whose mirrors may be long gone.
+	if err := r.copies.checkMirrors(r.surveyor.withTrustFile(chain)); err != nil {
+		return errors.Join(err, r.archive.Close())
+	}
+	r.copies.meet(chain)
+	r.known.Store(storedCheckpoint(chain, r.archive))
+	r.openOperators(chain)
+	return nil
+}
+
 // assemble makes the replica's parts, and gives each what it needs. The archive must be open.
 func (r *Replica) assemble() {
 	cfg, group, progress := r.cfg, r.group, &r.progress
-	finder := &changeFinder{progress: progress, log: r.archive.Log, index: r.index, recent: r.recent, searches: newSearches(), surveyCosigners: r.surveyCosigners}
+	finder := &changeFinder{progress: progress, log: r.archive.Log, index: r.index, recent: r.recent, searches: newSearches(), surveyCosigners: r.surveyor.surveyCosigners}
 	intake := &intake{leader: &r.leader, finder: finder}
 	r.courier = &courier{group: group, decideHere: intake.decideParcel, raftStatus: r.raftStatus, sender: rand.Uint64()}
 	r.submitter = &submitter{
@@ -216,7 +236,7 @@ func (r *Replica) assemble() {
 		outbox: &outbox{deliver: r.courier.deliver, roundTrip: group.RoundTrip},
 	}
 	r.dropped = &droppedRounds{dir: filepath.Join(cfg.Dir, droppedDir), archive: r.archive}
-	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copyURLs}
+	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copies.urls}
 	r.fence = &fenceWatch{progress: progress, dir: cfg.Dir, cosigners: r.cosigners, leader: &r.leader, limits: &r.limits, log: r.log}
 	r.persister = &persister{progress: progress, archive: r.archive, log: r.log, stored: make(chan struct{}, 1)}
 	r.handover = &handover{
@@ -224,19 +244,31 @@ func (r *Replica) assemble() {
 		node: &r.node, trouble: &r.trouble, raftStatus: r.raftStatus, log: r.log,
 	}
 	r.operatorCalls = &operatorCalls{progress: progress, group: group, logKeys: &r.logKeys, leader: &r.leader, status: r.Status, raftStatus: r.raftStatus}
-	r.verdicts = &verdictRepair{progress: progress, archive: r.archive, index: r.index, seed: cfg.Seed, group: group, mirrorURLs: r.mirrorURLs, log: r.log}
+	r.verdicts = &verdictRepair{progress: progress, archive: r.archive, index: r.index, seed: cfg.Seed, group: group, mirrorURLs: r.copies.mirrorURLs, log: r.log}
 	r.snapshots = &snapshotter{
 		file: statefile.New(archive.StatePath(cfg.Dir)), shift: group.Self() * snapshotEvery / uint64(group.Size()),
 		saved: func() *sealedState { return r.line.Load().base() }, persist: r.persister.persist, metrics: r.metrics, log: r.log,
 	}
-	r.transfer = &stateTransfer{group: group, web: r.web, saved: r.view.Load, verify: r.verify, log: r.log, turn: firstTurn}
+	r.transfer = &stateTransfer{group: group, web: r.web, saved: r.view.Load, verify: r.surveyor.verify, log: r.log, turn: firstTurn}
 	r.lag = r.newLagWatch()
+	r.advancer = &advancer{
+		progress: progress, archive: r.archive, group: group, web: r.web, surveyor: r.surveyor, copies: r.copies, transfer: r.transfer,
+		dropped: r.dropped, fence: r.fence, persister: r.persister, recent: r.recent, holdsCopy: &r.holdsCopy, archiveDisk: &r.archiveDisk,
+		applying: func() lead.Moment { return r.momentOf(r.raftStatus().AppliedTerm) }, metrics: r.metrics, log: r.log,
+	}
+	r.advancer.roundTimes.Store(&lead.RoundTimes{})
+	r.starter = &starter{
+		progress: progress, cfg: &r.cfg, archive: r.archive, group: group, copies: r.copies, surveyor: r.surveyor,
+		advancer: r.advancer, transfer: r.transfer, snapshots: r.snapshots, log: r.log,
+	}
+	r.readiness = &readiness{progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log}
+	r.chaser = &chaser{progress: progress, surveyor: r.surveyor, advancer: r.advancer, raftStatus: r.raftStatus, log: r.log}
 }
 
 // takePart loads the state, then follows or leads until ctx ends.
 func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	r.fence.load()
-	newest, err := r.boot(ctx)
+	newest, err := r.starter.boot(ctx)
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -247,7 +279,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	node := consensus.New(consensus.Config{
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log,
-		Pressed: func() bool { return r.roundTimes.Load().Pressed() },
+		Pressed: func() bool { return r.advancer.roundTimes.Load().Pressed() },
 	})
 	node.Mount(private)
 	r.node.Store(node)
@@ -262,13 +294,13 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		stop()
 	})()
 	tasks.Go(func() error { return node.Run(working) })
-	tasks.Go(func() error { return r.keepUp(working) })
+	tasks.Go(func() error { return r.chaser.keepUp(working) })
 	tasks.Go(func() error { r.persister.run(working); return nil })
 	// Serving starts only now, or a change would find no node to wait at, and be refused at once.
-	tasks.Go(func() error { r.serveOnceCurrent(working, newest); return nil })
+	tasks.Go(func() error { r.readiness.serveOnceCurrent(working, newest); return nil })
 	tasks.Go(func() error { r.fence.run(working); return nil })
 	tasks.Go(func() error { r.keepCertificates(working); return nil })
-	tasks.Go(func() error { r.awaitLogKey(working); return nil })
+	tasks.Go(func() error { r.copies.awaitLogKey(working); return nil })
 	tasks.Go(func() error { r.handover.watchDisk(working, node); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })
 	tasks.Go(func() error { r.verdicts.run(working); return nil })

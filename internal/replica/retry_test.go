@@ -34,7 +34,7 @@ func (g *registry) detach(i int) *Replica {
 	r, err := openReplica(cfg)
 	check(g.t, err)
 	g.t.Cleanup(func() { check(g.t, r.close()) })
-	_, err = r.boot(g.t.Context())
+	_, err = r.starter.boot(g.t.Context())
 	check(g.t, err)
 	return r
 }
@@ -72,7 +72,7 @@ func TestReplicaThatReachesNoPeerCatchesUpFromTheMirror(t *testing.T) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
-	wg.Go(func() { _ = r.keepUp(ctx) })
+	wg.Go(func() { _ = r.chaser.keepUp(ctx) })
 	g.eventually("it has the change", func() bool { return r.line.Load().base().size() > uint64(saved.index) })
 }
 
@@ -134,7 +134,7 @@ func TestDroppedRoundThatIsAppliedAgainAfterAnUpkeepRaisesNoAlarm(t *testing.T) 
 			rd.entries = append(rd.entries, entries[0])
 		}
 		rd.to, err = grow(r.archive.Log, base.size(), rd.entries)
-		check(t, errors.Join(err, r.apply(t.Context(), rd.command())))
+		check(t, errors.Join(err, r.advancer.apply(t.Context(), rd.command())))
 		base = r.line.Load().tip()
 	}
 	dropped := &round{from: base.tree, entries: [][]byte{entry.Seal(base.state.Root())}}
@@ -143,7 +143,7 @@ func TestDroppedRoundThatIsAppliedAgainAfterAnUpkeepRaisesNoAlarm(t *testing.T) 
 	opened, err := (&leader{admitter: &admitter{progress: &r.progress}, replica: r}).stateAfterUpkeep(record)
 	check(t, err)
 	for _, rd := range []*round{dropped, opened.round, dropped, opened.round} {
-		check(t, r.apply(t.Context(), rd.command()))
+		check(t, r.advancer.apply(t.Context(), rd.command()))
 	}
 	if tip := r.line.Load().tip(); tip.tree != opened.tree || tip.epoch().Number != 2 {
 		t.Fatalf("the line ends at %s", tip.number())
@@ -155,8 +155,8 @@ func TestLeaderWhoseCommandIsNotCommittedRefusesWrites(t *testing.T) {
 	g := newRegistry(t, 1)
 	g.hold(g.save(0, g.fresh()))
 	r := g.at(g.leading())
-	r.advancing.Lock() // no proposal returns
-	resume := sync.OnceFunc(r.advancing.Unlock)
+	r.advancer.mu.Lock() // no proposal returns
+	resume := sync.OnceFunc(r.advancer.mu.Unlock)
 	defer resume()
 	g.eventually("it refuses writes", func() bool { return r.Status().Problem == errNoMajority.Error() })
 	resume()

@@ -21,7 +21,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("POST "+peer.PingPath, g.ForReplicas(func(http.ResponseWriter, *http.Request) {}))
 	mux.Handle("POST "+diskPath, g.ForReplicas(r.handover.serveDisk))
 	mux.Handle("POST "+reachPath, g.ForReplicas(r.handover.serveReach))
-	mux.Handle("POST "+newestPath, g.ForReplicas(r.serveNewest))
+	mux.Handle("POST "+newestPath, g.ForReplicas(r.readiness.serveNewest))
 	mux.Handle("POST "+quarantinePath, g.ForReplicas(r.verdicts.serve))
 	mux.Handle("POST "+droppedPath, g.ForReplicas(r.dropped.serve))
 	r.transfer.mount(mux)

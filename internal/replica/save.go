@@ -9,8 +9,8 @@ import (
 	"meridian.example/cadastre/internal/server"
 )
 
-// save makes the sealed state at place i of l the saved one. The caller holds r.advancing.
-func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
+// save makes the sealed state at place i of l the saved one. The caller holds a.mu.
+func (a *advancer) save(l line, i int, note *checkpoint.Signed) error {
 	p := l[i]
 	if p.note != nil && p.epoch().ClaimedTime(note).Before(p.epoch().ClaimedTime(p.note)) {
 		return nil
@@ -19,35 +19,42 @@ func (r *Replica) save(l line, i int, note *checkpoint.Signed) error {
 		return errors.Join(err, ErrInvalid)
 	}
 	for _, open := range l[1 : i+1] {
-		r.recent.add(open.changes, open.size())
-		r.metrics.saved.Add(float64(len(open.changes)))
+		a.recent.add(open.changes, open.size())
+		a.metrics.saved.Add(float64(len(open.changes)))
 	}
 	if i > 0 {
-		r.savedIn.Store(new(p.openedIn))
-		r.roundTimes.Store(new(r.roundTimes.Load().With(time.Since(p.openedAt))))
+		a.savedIn.Store(new(p.openedIn))
+		a.roundTimes.Store(new(a.roundTimes.Load().With(time.Since(p.openedAt))))
 	}
 	saved := &sealedState{chain: p.chain, tree: p.tree, state: p.state, note: note}
-	return r.publish(slices.Concat(line{saved}, l[i+1:]))
+	return a.publish(slices.Concat(line{saved}, l[i+1:]))
+}
+
+// restartAt makes p the whole line, though no round here has led to it. The caller holds a.mu.
+func (a *advancer) restartAt(p *sealedState) error {
+	a.transfer.begun = nil
+	a.recent.reset(p.size())
+	return a.publish(line{p})
 }
 
 // publish stores a new line, and shows its saved state to readers.
-func (r *Replica) publish(l line) error {
+func (a *advancer) publish(l line) error {
 	p := l.base()
 	if p.note == nil {
-		r.line.Store(&l)
+		a.line.Store(&l)
 		return nil
 	}
-	r.dropped.forget(p.size())
-	view, err := server.NewView(r.archive.Log, p.chain, p.note, p.state, r.fence.of(p.epoch()))
+	a.dropped.forget(p.size())
+	view, err := server.NewView(a.archive.Log, p.chain, p.note, p.state, a.fence.of(p.epoch()))
 	if err != nil {
 		return err
 	}
-	r.view.Store(view)
-	if old := r.known.Swap(&cosigned{p.note, p.chain}); old.chain.Current().Number != p.epoch().Number {
-		r.meetPeers(p.chain)
+	a.view.Store(view)
+	if old := a.known.Swap(&cosigned{p.note, p.chain}); old.chain.Current().Number != p.epoch().Number {
+		a.copies.meet(p.chain)
 	}
-	r.line.Store(&l)
-	r.noteReached(p.size())
-	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass()
+	a.line.Store(&l)
+	a.noteReached(p.size())
+	a.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass()
 	return nil
 }

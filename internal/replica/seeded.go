@@ -11,8 +11,8 @@ import (
 // the new log key to show, so that key may connect, and this is all that it may ask.
 
 // isLogKey reports whether key is the log key of the newest epoch in this replica's own log.
-func (r *Replica) isLogKey(key sig.PublicKey) bool {
-	l := r.line.Load()
+func (p *progress) isLogKey(key sig.PublicKey) bool {
+	l := p.line.Load()
 	return l != nil && l.tip().chain.Current().Config.LogKey == key
 }
 

@@ -34,8 +34,8 @@ func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
 		}
 		t.Errorf("six tries did not hear %s", what)
 	}
-	within("the witnesses", func() bool { _, err := r.surveyCosigners(t.Context()); return err == nil })
-	within("the mirror", func() bool { return r.newestAtMirrors(t.Context(), g.chain, 0) != nil })
+	within("the witnesses", func() bool { _, err := r.surveyor.surveyCosigners(t.Context()); return err == nil })
+	within("the mirror", func() bool { return r.surveyor.newestAtMirrors(t.Context(), g.chain, 0) != nil })
 }
 
 func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
@@ -82,7 +82,7 @@ func TestQuorumOfStaleMirrorsDoesNotHideASlowerOne(t *testing.T) {
 		mirror(stale.Checkpoint, 0), mirror(stale.Checkpoint, 0), mirror(saved.Checkpoint, 3*cosigners.Grace),
 	}}
 	r.limits.mirrors.Took(longestLimit)
-	if o := r.newestAtMirrors(t.Context(), chain, uint64(saved.Tree.N)); o == nil || o.note.Size != uint64(saved.Tree.N) {
+	if o := r.surveyor.newestAtMirrors(t.Context(), chain, uint64(saved.Tree.N)); o == nil || o.note.Size != uint64(saved.Tree.N) {
 		t.Errorf("the mirrors show %+v, want size %d", o, saved.Tree.N)
 	}
 }

@@ -35,7 +35,7 @@ type stateTransfer struct {
 	log    *slog.Logger
 
 	// begun is where the next fetch starts, unless it is nil: a hint, or what a fetch got before it failed.
-	// It is guarded by Replica.advancing.
+	// It is guarded by the advancer's lock.
 	begun *state.Fetcher
 	// turn is how long one peer is fetched from before the next is tried. It is guarded likewise.
 	turn time.Duration

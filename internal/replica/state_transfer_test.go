@@ -29,12 +29,12 @@ func (olderRelease) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 func (r *running) transferOver(web *http.Client) *stateTransfer {
-	return &stateTransfer{group: r.group, web: web, verify: r.verify, log: r.log, turn: longestTurn}
+	return &stateTransfer{group: r.group, web: web, verify: r.surveyor.verify, log: r.log, turn: longestTurn}
 }
 
 func (r *running) offer(t *testing.T) *offer {
 	shown, unsaved := offerOf(r.view.Load())
-	o, err := r.verify(shown.claim, r.group.Self())
+	o, err := r.surveyor.verify(shown.claim, r.group.Self())
 	check(t, errors.Join(unsaved, err))
 	return o
 }

@@ -97,9 +97,6 @@ func (u *submitter) Enquire(ctx context.Context, batch []server.Submission) []se
 	return u.conclude(ctx, began, batch, decisions, doubts)
 }
 
-// Stalled implements server.Backend.
-func (u *submitter) Stalled() bool { return time.Since(u.published.Load().at) >= quietAfter }
-
 // conclude turns the leaders' decisions into what this replica can prove.
 func (u *submitter) conclude(ctx context.Context, began time.Time, batch []server.Submission, decisions []decision, doubts []lead.Doubt) []server.Result {
 	catchUp := sync.OnceValue(func() error { return u.finder.reachWitnessed(ctx) })

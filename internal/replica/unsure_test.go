@@ -75,7 +75,7 @@ func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
 		t.Errorf("it answers at another checkpoint than its disk's:\n%s", r.View().Checkpoint)
 	}
 	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass() // so that it is not merely stalled
-	if r.vouches() {
+	if r.readiness.vouches() {
 		t.Error("a peer that starts would take its word, and ask no cosigner")
 	}
 	g.silence("w1", "w2", "w3", "w4")

@@ -186,7 +186,7 @@ func TestFollowersStopOnAnInvalidRound(t *testing.T) {
 	rd.to, err = grow(leader.archive.Log, tip.size(), rd.entries)
 	check(t, err)
 	// The leader believes its own round, as a subverted one would.
-	leader.proposed.Store(&sealedState{chain: tip.chain, tree: rd.to, state: tip.state, round: rd})
+	leader.advancer.proposed.Store(&sealedState{chain: tip.chain, tree: rd.to, state: tip.state, round: rd})
 	_ = leader.leader.Load().raft.Propose(rd.to.Size, rd.command())
 	for i, r := range replicas {
 		if i != place {

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/server/logindex"
+	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// A copyList keeps the archive and the index told of where the other copies of the log are.
+type copyList struct {
+	dial    map[string]string
+	group   *peer.Group
+	web     *http.Client
+	archive *archive.Archive
+	index   *logindex.Index
+	logKeys *logKeys
+	log     *slog.Logger
+
+	mu sync.Mutex
+	// keyless is the chain of the last meet, if that found no log key.
+	keyless *trust.Chain
+}
+
+// checkMirrors refuses to start a replica that could not give documents to a
+// quorum of mirrors. As the leader it would stop all writes at the first
+// document. Stopped here, it leaves the other replicas to go on.
+func (c *copyList) checkMirrors(chain *trust.Chain) error {
+	urls := c.mirrorURLs(chain)
+	exposed, faults := direct.CheckURLs(context.Background(), urls)
+	if exposed == 0 {
+		return nil
+	}
+	const remedy = "serve those mirrors with TLS, and give their new URLs under the trust file's addresses or with --dial OLD=NEW"
+	if len(urls)-exposed < chain.Current().Config.Mirrors.Quorum {
+		return fmt.Errorf("too few mirrors can be sent documents: %s:\n%w", remedy, faults)
+	}
+	c.log.Warn("some mirrors cannot be sent documents: "+remedy, "cause", faults)
+	return nil
+}
+
+// meet tells the archive where to fetch what it lacks in chain's epoch.
+func (c *copyList) meet(chain *trust.Chain) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keyless = nil
+	key, err := c.logKeys.of(&chain.Current().Config)
+	if err != nil {
+		c.keyless = chain
+		c.log.Warn("this replica cannot lead or fetch documents", "cause", err)
+	}
+	c.setPeers(chain, key)
+}
+
+func (c *copyList) setPeers(chain *trust.Chain, logKey *sig.PrivateKey) {
+	c.archive.SetPeers(c.urls(chain), logKey)
+	var mirrors []*archive.Remote
+	for _, url := range c.mirrorURLs(chain) {
+		mirrors = append(mirrors, archive.NewRemote(url, logKey, c.web))
+	}
+	c.index.SetMirrors(mirrors, chain.Current().Config.Mirrors.Quorum)
+}
+
+// awaitLogKey gives the archive a log key whose file comes after its epoch has begun.
+func (c *copyList) awaitLogKey(ctx context.Context) {
+	for sleep.For(ctx, time.Second) {
+		c.mu.Lock()
+		if chain := c.keyless; chain != nil {
+			if key, err := c.logKeys.of(&chain.Current().Config); err == nil {
+				c.keyless = nil
+				c.setPeers(chain, key)
+			}
+		}
+		c.mu.Unlock()
+	}
+}
+
+// urls lists the other replicas' archives, then the mirrors'.
+func (c *copyList) urls(chain *trust.Chain) (urls []string) {
+	for _, id := range c.group.Others() {
+		urls = append(urls, c.group.URL(id))
+	}
+	return append(urls, c.mirrorURLs(chain)...)
+}
+
+func (c *copyList) mirrorURLs(chain *trust.Chain) (urls []string) {
+	for _, m := range chain.Current().Config.Mirrors.Members {
+		urls = append(urls, cmp.Or(c.dial[m.URL], m.URL))
+	}
+	return urls
+}
