@@ -74,6 +74,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What workers send one another](shuffle.md)
 - [One pass for a ruling](ruling-fork.md)
 - [A directory that has audited is prepared](prepared-directory.md)
+- [One state on disk, and differences from it](shared-states.md)
 - [A state costs what changed](state-differences.md)
 - [History on a new replica](history-from-mirrors.md)
 - [A recovery that stands by](standing-by.md)

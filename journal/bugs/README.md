@@ -684,3 +684,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [unapproved-fact-is-not-listed](unapproved-fact-is-not-listed.md) | A change to the registry's facts without the registrar was in no audit |
 | [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
 | [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
+| [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |

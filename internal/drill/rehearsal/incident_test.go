@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -34,6 +35,9 @@ func TestAWholeIncidentEndsRightAndCountsEachPartysBytes(t *testing.T) {
 		}
 		if r.NewBytes == 0 || (r.NewBytes < r.LogBytes) != o.Prepared {
 			t.Errorf("%s: %d of the log's %d bytes count as new", o.Order, r.NewBytes, r.LogBytes)
+		}
+		if f, err := findings.Read(filepath.Join(o.Dir.Scratch(), "operator", "audit")); err != nil || f.Documents.Checked == 0 || f.DocumentsUnread > 0 {
+			t.Errorf("%s: the final report leaves documents unread, now that the mirrors refuse the old operator's key (%v)", o.Order, err)
 		}
 		copies, err := os.ReadFile(filepath.Join(o.Dir.Scratch(), "operator", "audit", "seed", "copies"))
 		nodes, loadErr := cluster.Load(cluster.Options{Dir: o.Dir.Scratch()})

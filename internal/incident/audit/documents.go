@@ -37,11 +37,14 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 }
 
 // ReopenDocuments takes up the documents of findings that another run wrote, with their sources and any more.
-// The result is good for nothing else, and must not be saved.
-func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources) (*Result, error) {
+// The result is good for nothing else, and must not be saved. earlier, unless nil, is their audit, whose list spares reading the log.
+func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources, earlier *Result) (*Result, error) {
 	check, log, err := documents.Reopen(ctx, chain, f, more)
 	if err != nil {
 		return nil, err
+	}
+	if earlier != nil {
+		check.Recall(earlier.Documents.Named())
 	}
 	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved.Progress)}, nil
 }

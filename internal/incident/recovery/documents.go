@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -106,8 +106,8 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 		return nil, err
 	}
 	sources := r.Sources
-	// Mirrors now serve the new epoch's keys, and no longer those that it dropped.
-	dropped := sources.Key != nil && readsDocuments(&r.Chain.Current().Config, sources) && !readsDocuments(&r.Record.Config, sources)
+	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
+	dropped := sources.Key != nil && !readsDocuments(r.Record, sources.Key.Public())
 	if dropped {
 		sources.Key = r.LogKey
 	}
@@ -119,10 +119,11 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.dir.path(documentsOwed))
 	}
 	sources.Locations = append(slices.Clip(sources.Locations), r.dir.path(workdir.SeedDir))
-	return audit.ReopenDocuments(ctx, chain, f, sources)
+	sources.OwnCopy = r.dir.path(workdir.CopyDir)
+	return audit.ReopenDocuments(ctx, chain, f, sources, r.examined)
 }
 
-func readsDocuments(config *trust.Config, sources provenlog.Sources) bool {
-	key := sources.Key.Public()
-	return key == config.LogKey || slices.ContainsFunc(config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
+func readsDocuments(record *trust.Record, key sig.PublicKey) bool {
+	isTrustee := slices.ContainsFunc(record.Config.Trustees, func(t trust.Trustee) bool { return t.Key == key })
+	return isTrustee || key == record.Config.LogKey || slices.Contains(record.Operators, key)
 }
