@@ -82,6 +82,8 @@ type Item struct {
 
 	// Change is nil for an import.
 	Change *entry.Change `json:"-"`
+	// Imports are the items of an import that concern the subject.
+	Imports []entry.Imported `json:"-"`
 	// KeptBelow is the first entry that any recovery set aside, if the proof of this one's standing shows that. Otherwise it is 0.
 	KeptBelow uint64 `json:"-"`
 }
@@ -170,7 +172,8 @@ func describe(chain *trust.Chain, l Logged, s Subject) Item {
 	if err != nil { // it concerns s, so it is part of an import
 		item.Op = "import"
 		item.Imported = true
-		item.Says = describeImport(l.Entry, s)
+		item.Imports = importsAbout(l.Entry, s)
+		item.Says = describeImports(item.Imports)
 		return item
 	}
 	item.Change, item.Op, item.ID, item.Says = change, change.Op.Code().String(), change.ID(), change.Op.String()
@@ -180,13 +183,16 @@ func describe(chain *trust.Chain, l Logged, s Subject) Item {
 	return item
 }
 
-// describeImport has a line for each item that concerns s.
-func describeImport(logged []byte, s Subject) (says string) {
+func importsAbout(logged []byte, s Subject) []entry.Imported {
 	_, items, _ := entry.ParseImport(logged)
+	return slices.DeleteFunc(items, func(item entry.Imported) bool {
+		return eachImported(item, func(t Subject) bool { return !s.Meets(t) })
+	})
+}
+
+// describeImports has a line for each item.
+func describeImports(items []entry.Imported) (says string) {
 	for _, item := range items {
-		if eachImported(item, func(t Subject) bool { return !s.Meets(t) }) {
-			continue
-		}
 		if says != "" {
 			says += "\n"
 		}

@@ -23,11 +23,10 @@ No test saw that; running the commands did. A merge with nothing to keep is now 
 **Why the flag is stored on a holding's record.** A notice works from the recovered state alone. Without that row it could not tell a merge from a replacement, and would tell the holder to sign everything again.
 
 **Pages of AS sets.** All pages have the same fields, so no merge keeps two at one address, and a new page took the highest address that seemed free: exactly that of a hidden page.
-It now avoids every address that a set lists, and starts from its own hash. With a /64 that is as good as certain. Without one, and if the forgery hid the list too, the chance is about the two sets' pages over the holder's addresses, counting at most 4,096.
+It now avoids every address that a set lists, and starts from its own hash. With a /64 that is as good as certain. Without one, and for the slots of edits, [the log decides](bugs/set-edit-takes-a-hidden-slot.md).
 
 ## Left as they are
 
 - `reconcile`, `record delete`, `--replace` and `sync --prune` mean the whole record, whatever it has.
 - An edit of an assignment that a forgery created still falls as dependent, and its notice has a draft to sign again.
 - `route add` on a record that a sale had cut no longer copies its description to the part that was bought back, since that signed values which it had only read.
-- A new edit of an AS set can still take a hidden edit's [slot](routes.md#as-sets).

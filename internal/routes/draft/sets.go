@@ -95,7 +95,7 @@ func (c *SetChange) named(numbers number.Range, fields map[string]string) (words
 }
 
 const (
-	// mostEdits leaves half the slots free, so that a new edit seldom takes one whose edit a forgery has hidden.
+	// mostEdits leaves half the slots free, so that new edits have room even if a forgery has hidden all the others.
 	mostEdits = routes.EditSlots / 2
 	// editRoom is what a field has for members, beside the longest name.
 	editRoom = entry.MaxFieldValue - 256
@@ -132,7 +132,7 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 		return nil, err
 	}
 	change.NewPages = pages.created
-	return change, r.writeLists(change, verb, given)
+	return change, r.writeLists(ctx, c, change, verb, given)
 }
 
 // checkEditable refuses an edit that would not take effect.
@@ -147,16 +147,21 @@ func checkEditable(set routes.Set, seen uint64, fieldsAt func(number.Range) map[
 const howToReplace = `save the members with "cadastre route as-set show NAME > FILE", check them, and sign them with "cadastre route as-set replace NAME @FILE"`
 
 // writeLists spreads a list over as many fields as it takes. A replacement has the set's own first, and then additions.
-func (r *Record) writeLists(change *SetChange, verb Verb, given routes.Set) error {
+func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetChange, verb Verb, given routes.Set) (err error) {
 	fields := r.Fields()
 	maps.Copy(fields, change.Values)
-	slots := slices.DeleteFunc(rand.Perm(routes.EditSlots), func(slot int) bool { return fields[routes.Edit{Slot: uint8(slot)}.Field()] != "" })
+	var slots []int
 	edits := 0
 	for rest := given.Members; len(rest) > 0 || len(given.Pages) > 0; given.Pages = nil {
 		count := routes.Fitting(rest, editRoom)
 		given.Members, rest = rest[:count], rest[count:]
 		field, value := given.Field(), given.Value()
 		if verb != Replace || change.Values[field] != "" {
+			if edits == 0 {
+				if slots, err = r.freeSlots(ctx, c, fields); err != nil {
+					return err
+				}
+			}
 			if len(slots)-edits <= routes.EditSlots-mostEdits {
 				return r.noRoom(verb)
 			}
@@ -169,6 +174,17 @@ func (r *Record) writeLists(change *SetChange, verb Verb, given routes.Set) erro
 		return r.noRoom(verb)
 	}
 	return nil
+}
+
+// freeSlots lists the slots that have no value in fields, those that have been free longest first.
+// Equals are shuffled, since a history may lack entries.
+func (r *Record) freeSlots(ctx context.Context, c *client.Client, fields map[string]string) ([]int, error) {
+	field := func(slot int) string { return routes.Edit{Slot: uint8(slot)}.Field() }
+	slots := slices.DeleteFunc(rand.Perm(routes.EditSlots), func(slot int) bool { return fields[field(slot)] != "" })
+	vacant, err := readVacancies(ctx, c, r.Numbers)
+	since := vacant[r.Numbers]
+	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(since[field(a)], since[field(b)]) })
+	return slots, err
 }
 
 func (r *Record) noRoom(verb Verb) error {
@@ -186,6 +202,7 @@ type pagePlacer struct {
 	set     string
 	held    []number.Range
 	free    []number.Range
+	vacant  vacancies
 	created []entry.Op
 	// replacing says that no earlier list of the set will count afterwards.
 	replacing bool
@@ -230,8 +247,9 @@ func (p *pagePlacer) removals(set routes.Set) (deletions []entry.Op) {
 
 // arrange orders the free addresses for a change whose first page has these fields. An address that seems free may have
 // a page that a forgery has hidden. So none is taken that a set lists, and since the list may be hidden too, the
-// search starts where the page's hash says. A command that is run again still finds the pages that it left.
-func (p *pagePlacer) arrange(first entry.Fields) error {
+// search starts where the page's hash says. Without a /64 that could still meet one, so the addresses that
+// have been free longest come first. A command that is run again still finds the pages that it left.
+func (p *pagePlacer) arrange(first entry.Fields) (err error) {
 	sum := sha256.Sum256(first)
 	start := binary.BigEndian.Uint64(sum[:])
 	if top := p.held[len(p.held)-1]; top.Family == number.IPv6 && top.Contains(number.Prefix(top.Family, top.Last, 64)) {
@@ -240,6 +258,10 @@ func (p *pagePlacer) arrange(first entry.Fields) error {
 	} else {
 		at := start % uint64(len(p.free))
 		p.free = slices.Concat(p.free[at:], p.free[:at])
+		if p.vacant, err = readVacancies(p.ctx, p.client, number.Union(p.free...)...); err != nil {
+			return err
+		}
+		slices.SortStableFunc(p.free, func(a, b number.Range) int { return cmp.Compare(p.freedAt(a), p.freedAt(b)) })
 	}
 	records, err := p.client.Records(p.ctx, slices.DeleteFunc(slices.Clone(p.held), func(r number.Range) bool { return r.Family != number.ASN })...)
 	listed := map[number.Range]bool{}
@@ -254,6 +276,19 @@ func (p *pagePlacer) arrange(first entry.Fields) error {
 	return err
 }
 
+// isLogged reports whether the log shows a page at an address, and no entry that ended it.
+func (p *pagePlacer) isLogged(at number.Range) bool {
+	return p.vacant[at][routes.FieldPageOf] == occupied
+}
+
+// freedAt is the entry that ended the last page at an address, or 0 if none did.
+func (p *pagePlacer) freedAt(at number.Range) uint64 {
+	if p.isLogged(at) {
+		return 0
+	}
+	return p.vacant[at][routes.FieldPageOf]
+}
+
 func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
 	if len(p.created) == 0 {
 		if err := p.arrange(fields); err != nil {
@@ -264,7 +299,7 @@ func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
 		at := p.free[0]
 		p.free = p.free[1:]
 		// A page that the set does not list was left by a command that did not finish, or is of a list that a recovery will bring back.
-		if there := p.fieldsAt(at); there == nil || p.replacing && isOnlyPageOf(p.set, there) {
+		if there := p.fieldsAt(at); there == nil && !p.isLogged(at) || p.replacing && isOnlyPageOf(p.set, there) {
 			p.created = append(p.created, p.creation(at, fields))
 			return at, nil
 		}
