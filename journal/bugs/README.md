@@ -686,3 +686,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [set-edit-takes-a-hidden-slot](set-edit-takes-a-hidden-slot.md) | An AS set's new edit or page overwrote, by chance, one that a forgery had hidden |
+| [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |

@@ -2,9 +2,11 @@ package reading
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -41,17 +43,39 @@ func (r *Reading) Inside(l List) (objects []Object, next *List) {
 }
 
 // edgePieces returns the pieces inside a range whose extents are not. The state's list goes by extents, and so lacks them.
-func (r *Reading) edgePieces(within number.Range) (pieces []state.Record) {
+func (r *Reading) edgePieces(within number.Range) []state.Record {
+	var pieces, before7 []state.Record
 	for i, end := range []number.Number{within.First, within.Last} {
-		for _, record := range r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)}).Records {
-			taken := i > 0 && record.Extent().Contains(within) // at the first end
-			if taken || isInside(record.Extent(), within) {
-				continue
-			}
-			for _, piece := range record.Pieces(within) {
-				if isInside(piece.Range, within) {
-					pieces = append(pieces, piece)
-				}
+		stored := r.askStored(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)})
+		pieces = append(pieces, inforce.Describing(piecesInside(within, stored.Records, i > 0))...)
+		before7 = append(before7, piecesInside(within, r.describing(stored).Records, i > 0)...)
+	}
+	same := func(a, b state.Record) bool {
+		return a.Name == b.Name && a.Range == b.Range && maps.Equal(a.Fields, b.Fields)
+	}
+	switch {
+	case r.Version < RoutingVersion:
+		return before7
+	case r.Version >= edgeVersion || slices.EqualFunc(pieces, before7, same):
+	case r.state != nil:
+		r.Version, r.proof[0] = edgeVersion, edgeVersion
+	default:
+		r.Disclaim("that the list is complete, or that the routes and delegations among its fields are in force")
+		return before7
+	}
+	return pieces
+}
+
+// piecesInside is edgePieces for the records at one end.
+func piecesInside(within number.Range, records []state.Record, isLast bool) (pieces []state.Record) {
+	for _, record := range records {
+		taken := isLast && record.Extent().Contains(within) // at the first end
+		if taken || isInside(record.Extent(), within) {
+			continue
+		}
+		for _, piece := range record.Pieces(within) {
+			if isInside(piece.Range, within) {
+				pieces = append(pieces, piece)
 			}
 		}
 	}

@@ -35,6 +35,10 @@ const (
 // insideVersion is the first wording that lists the objects inside a range rightly.
 const insideVersion = 4
 
+// edgeVersion is the first wording that leaves the routing fields out of the pieces at a list's edges. Only
+// an answer that differs by that has it, so that release 0.9.0 can still verify all the others.
+const edgeVersion = 7
+
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.
 const headVersion, alarmedHeadVersion = 1, 2
@@ -97,7 +101,7 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 		return nil, err
 	}
 	var b []byte
-	r.Version, b, err = decode(proof, RDAPVersion)
+	r.Version, b, err = decode(proof, edgeVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +130,10 @@ func decode(text string, newest byte) (version byte, rest []byte, err error) {
 }
 
 // Ask answers a query. After a failure, which Err reports, answers are empty.
-func (r *Reading) Ask(q state.Query) *state.Answer {
+func (r *Reading) Ask(q state.Query) *state.Answer { return r.describing(r.askStored(q)) }
+
+// askStored is Ask with the routing fields left in.
+func (r *Reading) askStored(q state.Query) *state.Answer {
 	if r.AwaitTurn != nil && r.err == nil && (q.Limit > state.DefaultLimit || len(r.proof) > shortBytes) {
 		r.err, r.AwaitTurn = r.AwaitTurn(), nil
 	}
@@ -152,7 +159,7 @@ func (r *Reading) Ask(q state.Query) *state.Answer {
 		return &state.Answer{Query: q}
 	}
 	answer.Holder.ConfirmCustody(r.pool)
-	return r.describing(answer)
+	return answer
 }
 
 // Disclaim notes that an old wording says something here that the proof does not show.

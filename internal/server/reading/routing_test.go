@@ -54,3 +54,35 @@ func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
 		}
 	}
 }
+
+func TestAListShowsNoRoutingFieldOfASplitRecord(t *testing.T) {
+	r := servertest.Sample(t)
+	_, text := protocols(t, r)
+	const name = "10.1.64.0/22"
+	alpha := r.View().State.HoldersByHandle("ALPHA")[0]
+	all := servertest.Range("10.1.0.0/16")
+	r.Do(&entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: alpha, Name: entry.Name{Kind: entry.KindHolding, Range: all}, Addresses: all}, "ALPHA", "registrar")
+	r.Describe("ALPHA", entry.KindHolding, name, "route-as64496", "max-length 24")
+	r.Do(&entry.RecordOp{
+		Action: entry.CodeEditRecord, Holder: alpha, Name: entry.Name{Kind: entry.KindHolding, Range: servertest.Range(name)},
+		Addresses: servertest.Range("10.1.65.0/24"), Fields: entry.Fields{}.With("netname", "MIDDLE"),
+	}, "ALPHA")
+	for _, query := range []string{"-M " + name, "-m " + name, "-M 10.1.64.0/23"} {
+		answer := text.ask(query)
+		if strings.Contains(answer, "route-as") || strings.Count(answer, "inetnum:") != 1 || !strings.Contains(answer, "MIDDLE") {
+			t.Errorf("%s: want only the described piece of:\n%s", query, answer)
+		}
+		if proven, err := text.verify(r.Trust, []byte(answer)); err != nil || proven[0].Unproven != "" {
+			t.Errorf("%s: %v, %v", query, proven, err)
+		}
+	}
+}
+
+// The file is what release 0.9.0 answered where version 7 answers otherwise.
+func TestAnswersSavedInVersion6StillVerify(t *testing.T) {
+	for answer, proven := range verifySaved(t, "testdata/saved-v6") {
+		if !strings.Contains(answer, "route-as1") || !strings.Contains(proven.Unproven, "in force") {
+			t.Errorf("it leaves %q unproven of:\n%s", proven.Unproven, answer)
+		}
+	}
+}
