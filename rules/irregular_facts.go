@@ -74,7 +74,7 @@ func Stated(r Reader, a *Act) Statement {
 
 // IsFalseClaim makes admission's comparison for the change at index, on a later state. It leaves out what
 // may have been otherwise then: the numbers that have been transferred since, those whose facts
-// have been restated, and the country if the holder has a newCountry.
+// have been restated, and the holder's country if it has a newCountry.
 func IsFalseClaim(r Reader, index uint64, op *entry.RecordOp, s Statement, restated []number.Range, newCountry bool) bool {
 	for _, h := range r.Holdings(op.Addresses, nil) {
 		if h.Since.Index > index {
@@ -91,12 +91,14 @@ func IsFalseClaim(r Reader, index uint64, op *entry.RecordOp, s Statement, resta
 	for _, numbers := range unchanged {
 		parts = append(parts, fields.Over(numbers, own)...)
 	}
+	// One edit key can change a holder's country, so that must not excuse a claim against the holding's own.
+	country := facts{r}.Country(op.Holder)
 	if newCountry {
-		s.Claimed &^= fields.CountryFact
+		country, _ = fieldIn(op.Fields, "country")
 	}
 	// The rest of the holding may have been sold since, but its record keeps its name.
 	isPart := own != nil && !op.Name.Range.Contains(name.Range)
-	return s.Unfounded(op, parts, isPart, facts{r}.Country(op.Holder)) != 0
+	return s.Unfounded(op, parts, isPart, country) != 0
 }
 
 // FirstReceived returns the earliest of a holder's holdings that it was not imported with, or nil.
