@@ -81,7 +81,8 @@ type RecordOp struct {
 const mergeFlag = "\x06-merge\x00"
 
 // IsMerge reports whether o is a creation that keeps the other fields of a record that
-// exists. That takes version 5 of the rules: before, a leader refuses it.
+// exists. That takes version 5 of the rules: before, it replaces, and only a forger
+// or a leader of release 0.9.0 or earlier logs it.
 func (o *RecordOp) IsMerge() bool { return o.Action == CodeCreateRecord && o.Fields.HasMergeFlag() }
 
 // Replaces reports whether o wipes the fields that it does not name.
@@ -142,7 +143,7 @@ func (o *RecordOp) String() string {
 	s += " for " + o.Holder.Short()
 	fields, keeps := o.Fields, ""
 	if o.IsMerge() {
-		fields, keeps = fields[len(mergeFlag):], " (keeps any other field)"
+		fields, keeps = fields[len(mergeFlag):], " (keeps any other field, from rules version 5 on)"
 	}
 	if len(fields) > 0 {
 		s += ": " + fields.String()

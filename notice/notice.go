@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -93,6 +94,8 @@ type Notice struct {
 	Routing []Routing `json:"routing,omitempty"`
 
 	NotProven []string `json:"not_proven"`
+
+	epochs []rules.Epoch
 }
 
 // Undone is a change that names the holder, and that was set aside.

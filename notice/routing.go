@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
@@ -17,7 +18,7 @@ type Routing = inforce.Undone
 // Fallen yields the verdict and the operation of each change in Undone.
 func (n *Notice) Fallen(yield func(*verdict.Verdict, entry.Op) bool) {
 	for _, u := range n.Undone {
-		if !yield(u.Verdict, u.Change.Op) {
+		if !yield(u.Verdict, rules.AsApplied(u.Change.Op, u.Index, n.epochs)) {
 			return
 		}
 	}
@@ -27,6 +28,7 @@ func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
 	if (f.Format == FormatRouted) != (len(f.Routed) > 0) {
 		return fmt.Errorf("%q has routes, and no other format has", FormatRouted)
 	}
+	n.epochs = v.Chain.Effects()
 	var answers []*state.Answer
 	for _, lookup := range f.Routed {
 		answer, err := state.Verify(v.Record.StateRoot, lookup.Query(), lookup.Proof)

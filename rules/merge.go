@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/entry"
 )
 
@@ -11,6 +13,17 @@ import (
 
 // MergeVersion is the first version of the rules in which that is so.
 const MergeVersion = 5
+
+// AsApplied returns op without the flag of a merge, if that meant nothing in the epoch of the entry at index.
+func AsApplied(op entry.Op, index uint64, epochs []Epoch) entry.Op {
+	record, ok := op.(*entry.RecordOp)
+	if !ok || !record.IsMerge() || slices.ContainsFunc(epochs, func(e Epoch) bool { return e.Index <= index && e.Version >= MergeVersion }) {
+		return op
+	}
+	plain := *record
+	_, _, plain.Fields = record.Fields.Cut()
+	return &plain
+}
 
 // MayEmpty reports whether an edit with these fields can leave a tombstone.
 func MayEmpty(kind entry.Kind, edits entry.Fields) bool {

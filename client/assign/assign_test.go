@@ -106,7 +106,7 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 			t.Errorf("a second run would send %s", again.Steps[0].Op)
 		}
 	}
-	const keeps = " (keeps any other field)"
+	const keeps = " (keeps any other field, from rules version 5 on)"
 	sync("range,a,b\n10.1.0.0/16,whole,\n10.1.0.0/24,1,2\n10.1.1.0/24,3,4\n", false,
 		`create assignment 10.1.0.0/16: a="whole", b=""`+keeps, `create assignment 10.1.0.0/24: a="1", b="2"`+keeps, `create assignment 10.1.1.0/24: a="3", b="4"`+keeps)
 	sync("range,a\n10.1.0.0/24,\n10.1.1.0/24,3\n", false, `edit assignment 10.1.0.0/24: a=""`)

@@ -46,7 +46,7 @@ func (a *Auditor) FixDates(ctx context.Context, draft *ruling.Draft) error {
 func (r *Result) DateCauses(ctx context.Context) {
 	var beside sync.WaitGroup
 	if r.Replay != nil {
-		beside.Go(func() { r.Findings.AddRouting(r.Replay, r.certified) })
+		beside.Go(func() { r.Findings.AddRouting(r.Replay, r.certified, r.job.Epochs) })
 	}
 	r.AddAccount(ctx)
 	beside.Wait()

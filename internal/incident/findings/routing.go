@@ -8,11 +8,12 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
 // AddRouting lists the routes and delegations that the new verdicts withdraw or restore. certified is the earlier quarantine, or nil.
-func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store) {
+func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs []rules.Epoch) {
 	undoing := inforce.NewUndoing(func(yield func(*verdict.Verdict, entry.Op) bool) {
 		earlier := certified.Finder()
 		var decoder entry.Decoder
@@ -21,7 +22,7 @@ func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store) {
 			if was := earlier.Find(line.Index); was != nil && slices.Equal(was.Skipped, line.Skipped) {
 				continue
 			}
-			if line.Decode(&decoder, &change) && !yield(&line.Verdict, change.Op) {
+			if line.Decode(&decoder, &change) && !yield(&line.Verdict, rules.AsApplied(change.Op, line.Index, epochs)) {
 				return
 			}
 		}

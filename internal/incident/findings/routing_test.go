@@ -38,9 +38,31 @@ func TestTheRoutesThatARecoveryWithdrawsOrRestoresAreListed(t *testing.T) {
 
 	result := l.Replay(t)
 	f := findingsOf(result)
-	f.AddRouting(result, nil)
+	f.AddRouting(result, nil, nil)
 	want := "[{1.0.0.0/8 VICTIM [route 1.0.0.0/8 AS666] [route 1.0.0.0/8 AS1] 0} {2.0.0.0/8 VICTIM [] [route 2.0.0.0/8 AS1] 0} {3.0.0.0/8 VICTIM [route 3.0.0.0/8 AS666] [route 3.0.0.0/8 AS1] 0}]"
 	if got := fmt.Sprint(f.Routing); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestAForgedMergeIsListedAsWipingRoutesOnlyBeforeVersion5(t *testing.T) {
+	owner, block := sig.KeyFromSeed([32]byte{3}), number.Prefix(number.IPv4, number.From64(1<<24), 8)
+	var l incidenttest.Log
+	victim := l.Enrol("VICTIM", owner)
+	create := func(fields entry.Fields) entry.Op {
+		return &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: victim, Name: inforce.Name(block), Addresses: block, Fields: fields}
+	}
+	l.Add(&entry.AddNumbers{Range: block}, incidenttest.RegistrarsKey)
+	l.Add(&entry.Transfer{From: entry.Pool, To: victim, Range: block}, incidenttest.RegistrarsKey, owner)
+	l.Add(create(entry.Fields{}.With("route-as1", "max-length 8")), owner)
+	forged, _ := l.Add(create(entry.Fields{}.With("descr", "harmless").WithMergeFlag()), incidenttest.RegistrarsKey)
+
+	result := l.Replay(t)
+	for adopted, want := range map[uint64]string{forged: "[]", forged + 1: "[{1.0.0.0/8 VICTIM [] [route 1.0.0.0/8 AS1] 0}]"} {
+		f := findingsOf(result)
+		f.AddRouting(result, nil, []rules.Epoch{{Version: 4}, {Index: adopted, Version: 5}})
+		if got := fmt.Sprint(f.Routing); got != want {
+			t.Errorf("with version 5 from entry %d: got %s, want %s", adopted, got, want)
+		}
 	}
 }
