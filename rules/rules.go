@@ -13,6 +13,7 @@ package rules
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -25,6 +26,15 @@ import (
 // change is explained. Versions 3 to 5 changed validity, which therefore follows
 // the version in the state's Meta.
 const Version = 5
+
+// Outdated says what a registry risks by staying on a version of the rules, or returns "" for the newest.
+func Outdated(version uint64) string {
+	if version >= Version {
+		return ""
+	}
+	return fmt.Sprintf("version %d, under which a recovery can lose fields that a forgery hid, and no audit lists a fact that lacks "+
+		"the registrar's key or a route that lacks a second key; adopt version %d with `cadastre operator upkeep --newest-rules`", version, Version)
+}
 
 func (m *Meta) since4() bool { return m.Version >= 4 }
 func (m *Meta) since5() bool { return m.Version >= 5 }

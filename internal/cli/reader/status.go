@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/rules"
 )
 
 func statusCommand() *cobra.Command {
@@ -30,7 +31,12 @@ The exit status is non-zero unless the registry answers reads and takes writes.`
 				return err
 			}
 			status := c.Status(cmd.Context())
-			err = output.Print(cmd, status, func(w io.Writer) { printStatus(w, status, all) })
+			err = output.Print(cmd, status, func(w io.Writer) {
+				printStatus(w, status, all)
+				if risk := rules.Outdated(uint64(c.Chain().Current().Config.Rules)); risk != "" {
+					fmt.Fprintf(w, "\nThe rules are at %s.\n", risk)
+				}
+			})
 			if err != nil || status.Problem == "" {
 				return err
 			}

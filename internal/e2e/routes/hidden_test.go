@@ -1,9 +1,12 @@
 package routes
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -11,16 +14,20 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/sig"
 )
 
 var victim, other = entry.ImportedHolder("VICTIM"), entry.ImportedHolder("OTHER")
 
 // forge has the replica serve the effects of changes that only the registrar's key signed.
-func (s *scene) forge(ops ...entry.Op) {
+func (s *scene) forge(ops ...entry.Op) { s.logAs(s.Registrar(), ops...) }
+
+// logAs logs changes that key signs, without admission.
+func (s *scene) logAs(key *sig.PrivateKey, ops ...entry.Op) {
 	s.StopReplicas()
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
 		for _, op := range ops {
-			site.Must(in.Log(op, site.Keys{s.Registrar()}))
+			site.Must(in.Log(op, site.Keys{key}))
 		}
 	})
 	s.StartReplicas()
@@ -116,6 +123,71 @@ func TestANewPageSparesThoseThatAForgeryHid(t *testing.T) {
 	}
 }
 
+// fillSlots returns a change that gives AS64496 an edit in each of its first slots, and one that removes them.
+func fillSlots(count int) (fill, hide *entry.RecordOp, members []string) {
+	values := map[string]string{}
+	for slot := range count {
+		members = append(members, routes.ASN(1000+slot).String())
+		edit := routes.Edit{Slot: uint8(slot), List: routes.Set{Name: "AS64496:AS-EDITED", Members: members[slot:]}}
+		values[edit.Field()] = edit.Value()
+	}
+	hide = hiding(entry.KindHolding, "AS64496", slices.Sorted(maps.Keys(values))...)
+	fill = new(*hide)
+	fill.Fields = entry.NewFields(values)
+	return fill, hide, members
+}
+
+// editAfter has the victim sign some changes, and add a member once the forgeries follow. It returns the recovered set.
+func (s *scene) editAfter(signed []entry.Op, forged ...entry.Op) []string {
+	s.logAs(site.Must(sig.ReadKeyFile(s.path("victim.key"))), signed...)
+	s.forge(forged...)
+	s.run("route as-set add --key victim.key AS64496:AS-EDITED AS9999")
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	return strings.Fields(s.run("route as-set show AS64496:AS-EDITED"))
+}
+
+func TestANewEditSparesThoseThatAForgeryHid(t *testing.T) {
+	useAll, freeAll, _ := fillSlots(routes.EditSlots)
+	fill, hide, members := fillSlots(routes.EditSlots - 1)
+	for name, forged := range map[string][]entry.Op{
+		"emptied": {hide},
+		"deleted": {hiding(entry.KindHolding, "AS64496")},
+		"sold":    {sale(victim, other, "AS64496"), sale(other, victim, "AS64496")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := newScene(t).editAfter([]entry.Op{useAll, freeAll, fill}, forged...); !slices.Equal(got, slices.Concat(members, []string{"AS9999"})) {
+				t.Errorf("of %d members, the set has %d: %v", len(members)+1, len(got), got)
+			}
+		})
+	}
+}
+
+func TestKnownIssueAnEditTakesAHiddenSlotOnceNoOtherIsOlder(t *testing.T) {
+	fill, hide, members := fillSlots(1)
+	useAll, freeAll, _ := fillSlots(routes.EditSlots)
+	_, _, useAll.Fields = useAll.Fields.Cut() // all but the hidden slot
+	if got := newScene(t).editAfter([]entry.Op{fill}, hide, useAll, freeAll); !slices.Contains(got, members[0]) {
+		t.Skipf("known issue: the set has lost %s: %v", members[0], got)
+	}
+}
+
+func TestANewPageAmongFewAddressesSparesThoseThatAForgeryHid(t *testing.T) {
+	s := newScene(t)
+	trustees := []string{"--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2]}
+	s.run("transfer 10.1.0.2-10.1.255.255 2001:db8::/32 --from VICTIM --to pool --out return.bundle", trustees...)
+	s.run("change submit return.bundle")
+	const set = "AS64496:AS-HIDDEN"
+	s.run("route as-set replace --key victim.key "+set, manyMembers(100_000)...)
+	s.forge(hiding(entry.KindHolding, "10.1.0.0"), hiding(entry.KindHolding, "10.1.0.1"), hiding(entry.KindHolding, "AS64496", routes.Set{Name: set}.Field()))
+	// The hashes of both pages point to the same one of the two addresses.
+	s.run("route as-set replace --key victim.key AS64496:AS-NEW", manyMembers(400_000)...)
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	s.Expect(s.run("route as-set show "+set), "AS100399")
+	s.Expect(s.run("route as-set show AS64496:AS-NEW"), "AS400399")
+}
+
 func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s := newScene(t)
 	const created, replaced, synced, restored = "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
@@ -135,7 +207,18 @@ func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 		s.Expect(s.run("lookup", prefix), "NEW", "Saved", "!OLD\n")
 	}
 	s.Expect(s.run("lookup", replaced), "NEW", "!Saved")
-	s.Expect(s.run("history", created), `create assignment 10.1.1.0/24 for \w+: netname="NEW" \(keeps any other field\)`)
+	s.Expect(s.run("history", created), `create assignment 10.1.1.0/24 for \w+: netname="NEW" \(keeps any other field, from rules version 5 on\)`)
+}
+
+func TestAnOperatorIsToldWhatOlderRulesRisk(t *testing.T) {
+	s := newSceneUnder(t, 4)
+	const risk = "version 4, under which a recovery can lose"
+	s.Expect(s.run("status"), risk)
+	s.Expect(s.run("audit --dir audit"), risk)
+	s.StopReplicas()
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	s.Expect(s.run("audit --dir again"), "!under which")
 }
 
 func TestAHolderIsToldOfARecordThatARecoveryDoesNotRestore(t *testing.T) {

@@ -32,6 +32,7 @@ import (
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -167,7 +168,8 @@ func (a *Auditor) begin(s *settle.Standing) *Result {
 	e := a.Chain.Current()
 	f := &findings.Findings{Summary: findings.Summary{
 		Version: findings.Version, Registry: a.Chain.Name(), Audited: e.Number, Time: time.Now().UTC().Truncate(time.Second),
-		Closed: a.Closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
+		OutdatedRules: rules.Outdated(uint64(e.Config.Rules)),
+		Closed:        a.Closed, Basis: s.Basis, Refusal: s.Refusal, Classes: map[verdict.Class]int{},
 		Witnesses: findings.Witnesses{Quorum: e.Config.Witnesses.Quorum},
 	}}
 	s.Note(f, e)

@@ -106,6 +106,8 @@ type Summary struct {
 	Registry string    `json:"registry"`
 	Audited  uint64    `json:"audited_epoch"`
 	Time     time.Time `json:"time"`
+	// OutdatedRules says what the registry risks, if the head is not under the newest rules.
+	OutdatedRules string `json:"outdated_rules,omitempty"`
 
 	// Head is the history that was audited, and Basis says what vouches for it.
 	Head  checkpoint.Tree `json:"head"`

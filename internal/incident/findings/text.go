@@ -194,6 +194,9 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "             those of %s could not be read (a URL needs a --document-key that its node accepts): %s\n",
 			name, f.Documents.Unread[name])
 	}
+	if f.OutdatedRules != "" {
+		fmt.Fprintf(w, "Rules:       %s\n", f.OutdatedRules)
+	}
 	fmt.Fprintf(w, "To review:   %d changes stand on the registrar's word\n", f.Reviewable)
 	if f.UnlistedReview > 0 {
 		fmt.Fprintf(w, "             the findings leave out %d of them; the file %s has them all\n", f.UnlistedReview, workdir.ReviewFile)

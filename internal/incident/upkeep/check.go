@@ -42,11 +42,14 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 	err := j.Replica.AllKnowRules(ctx, rules.Version)
 	switch {
 	case err == nil:
+		j.Log.Printf("epoch %d: it adopts version %d of the rules for good. Followers, monitors, auditors and workers of releases that lack that version will STOP, "+
+			"as will such a trustee's check of a recovery: upgrade them before the trustees sign the fence", j.Chain.Current().Number+1, rules.Version)
 		return rules.Version, nil
 	case j.NewestRules:
 		return 0, fmt.Errorf("no record was drafted, since version %d of the rules needs every replica upgraded and running: %w", rules.Version, err)
 	}
 	j.Log.Printf("staying with version %d of the rules, since version %d needs every replica upgraded and running: %v", present, rules.Version, err)
+	j.Log.Printf("the rules remain at %s", rules.Outdated(uint64(present)))
 	return present, nil
 }
 
@@ -101,6 +104,7 @@ func (j *Job) takesV2(ctx context.Context, roll *cosigners.Roll) bool {
 		j.Log.Printf(stays+"these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
 		return false
 	}
-	j.Log.Printf("epoch %d: its record is of version 2, which programs of release 0.7.0 cannot read", j.Chain.Current().Number+1)
+	j.Log.Printf("epoch %d: its record is of version 2, which programs of release 0.7.0 cannot read. "+
+		"Trustees must upgrade BEFORE they sign the fence, or writes stay stopped until they have", j.Chain.Current().Number+1)
 	return true
 }

@@ -151,6 +151,17 @@ func TestNewestRulesAreNamedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	}
 }
 
+func TestAnUpkeepSaysWhatItsChoiceOfRulesCosts(t *testing.T) {
+	for known, want := range map[uint32]string{rules.Version - 1: "a recovery can lose fields", rules.Version: "Followers, monitors"} {
+		job, _ := keyRotation(t, rules.Version-1, operator.Report{Rules: known})
+		var said strings.Builder
+		job.Log = progress.New(&said)
+		if _, err := job.rulesToName(t.Context()); err != nil || !strings.Contains(said.String(), want) {
+			t.Errorf("the replicas know version %d, and it says %q: %v", known, said.String(), err)
+		}
+	}
+}
+
 func TestAnUpkeepChangesOverOnlyOnceEveryReplicaAndEnoughWitnessesKnowTheNewKind(t *testing.T) {
 	for name, c := range map[string]struct {
 		lines, down int
