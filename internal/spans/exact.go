@@ -13,10 +13,11 @@ import (
 // fewestRemembered is the size below which a map remembers nothing.
 const fewestRemembered = 16
 
-// A bucket fills a cache line. Its newest span is first.
-type bucket[V any] [4]struct {
-	hash uint64
-	span *Span[V]
+// A bucket fills half a cache line. Its newest span is first.
+type bucket [4]struct {
+	// check is the upper half of the hash.
+	check uint32
+	id    ID
 }
 
 func hashOf(r *number.Range) uint64 {
@@ -31,8 +32,8 @@ func (m *Map[V]) guess(hash uint64) *Span[V] {
 		return nil
 	}
 	for _, place := range &m.remembered[hash&uint64(len(m.remembered)-1)] {
-		if place.hash == hash {
-			return place.span
+		if place.check == uint32(hash>>32) {
+			return m.At(place.id)
 		}
 	}
 	return nil
@@ -60,15 +61,15 @@ func (m *Map[V]) remember(hash uint64, s *Span[V]) {
 		return
 	}
 	if 2*len(m.remembered) < m.count {
-		m.remembered = make([]bucket[V], 1<<bits.Len(uint(m.count/2)))
+		m.remembered = make([]bucket, 1<<bits.Len(uint(m.count/2)))
 	}
 	b := &m.remembered[hash&uint64(len(m.remembered)-1)]
 	replaced := 0
-	for replaced < len(b)-1 && b[replaced].hash != hash {
+	for replaced < len(b)-1 && b[replaced].check != uint32(hash>>32) {
 		replaced++
 	}
 	copy(b[1:], b[:replaced])
-	b[0].hash, b[0].span = hash, s
+	b[0].check, b[0].id = uint32(hash>>32), s.ID
 }
 
 // Warm reads what Find will need for some ranges, in steps, so that the cache misses of each
@@ -81,7 +82,7 @@ func (m *Map[V]) Warm(ranges []number.Range) (sum uint64) {
 	for i := range ranges {
 		hash := hashOf(&ranges[i])
 		hashes = append(hashes, hash)
-		sum += m.remembered[hash&uint64(len(m.remembered)-1)][0].hash
+		sum += uint64(m.remembered[hash&uint64(len(m.remembered)-1)][0].check)
 	}
 	found := make([]*Span[V], 0, 64)
 	for _, hash := range hashes {

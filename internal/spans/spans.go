@@ -10,30 +10,31 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// Span is a range and its value. When one is split, replaced or removed, its
-// Range becomes zero, so a caller may keep a pointer as a cache.
+// Span is a range and its value. When one is split, replaced or removed, its Range becomes
+// zero, and its place may then be given to another. So check the Range of one that was kept.
 type Span[V any] struct {
-	Range number.Range
 	Value V
+	Range number.Range
+	ID    ID
 }
 
 // Map holds spans that do not overlap. The zero Map is empty and ready.
 type Map[V any] struct {
+	places[V]
 	// Spans are keyed by their last number. Inline keys, one tree for each
 	// family, keep a search to a few cache lines.
-	narrow [2]btree.Map[uint32, *Span[V]]
-	wide   *btree.BTreeG[wideItem[V]]
-	count  int
+	narrow [2]btree.Map[uint32, ID]
+	wide   *btree.BTreeG[wideItem]
 	// remembered has a power of two of buckets, or none (exact.go).
-	remembered []bucket[V]
+	remembered []bucket
 }
 
-type wideItem[V any] struct {
+type wideItem struct {
 	last number.Number
-	span *Span[V]
+	id   ID
 }
 
-func (m *Map[V]) narrowTree(f number.Family) *btree.Map[uint32, *Span[V]] {
+func (m *Map[V]) narrowTree(f number.Family) *btree.Map[uint32, ID] {
 	if f == number.ASN {
 		return &m.narrow[0]
 	}
@@ -48,36 +49,27 @@ func (m *Map[V]) Overlapping(r number.Range) iter.Seq[*Span[V]] {
 			return !r.Last.Less(s.Range.First) && yield(s) && s.Range.Last.Less(r.Last)
 		}
 		if r.Family != number.IPv6 {
-			m.narrowTree(r.Family).Ascend(uint32(r.First.Lo), func(_ uint32, s *Span[V]) bool { return visit(s) })
+			m.narrowTree(r.Family).Ascend(uint32(r.First.Lo), func(_ uint32, id ID) bool { return visit(m.At(id)) })
 		} else if m.wide != nil {
-			m.wide.Ascend(wideItem[V]{last: r.First}, func(item wideItem[V]) bool { return visit(item.span) })
+			m.wide.Ascend(wideItem{last: r.First}, func(item wideItem) bool { return visit(m.At(item.id)) })
 		}
 	}
 }
 
 // Insert adds a span that overlaps none, or replaces the one with the same range.
 func (m *Map[V]) Insert(r number.Range, value V) {
-	s := &Span[V]{r, value}
-	m.count++
+	id := m.add(r, value)
 	if r.Family != number.IPv6 {
-		replaced, _ := m.narrowTree(r.Family).Set(uint32(r.Last.Lo), s)
+		replaced, _ := m.narrowTree(r.Family).Set(uint32(r.Last.Lo), id)
 		m.retire(replaced)
 		return
 	}
 	if m.wide == nil {
-		less := func(a, b wideItem[V]) bool { return a.last.Less(b.last) }
+		less := func(a, b wideItem) bool { return a.last.Less(b.last) }
 		m.wide = btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})
 	}
-	replaced, _ := m.wide.Set(wideItem[V]{r.Last, s})
-	m.retire(replaced.span)
-}
-
-// retire is for a span that has left the trees, or nil.
-func (m *Map[V]) retire(s *Span[V]) {
-	if s != nil {
-		s.Range = number.Range{}
-		m.count--
-	}
+	replaced, _ := m.wide.Set(wideItem{r.Last, id})
+	m.retire(replaced.id)
 }
 
 // Remove removes the span whose range is r.
@@ -86,8 +78,8 @@ func (m *Map[V]) Remove(r number.Range) {
 		removed, _ := m.narrowTree(r.Family).Delete(uint32(r.Last.Lo))
 		m.retire(removed)
 	} else if m.wide != nil {
-		removed, _ := m.wide.Delete(wideItem[V]{last: r.Last})
-		m.retire(removed.span)
+		removed, _ := m.wide.Delete(wideItem{last: r.Last})
+		m.retire(removed.id)
 	}
 }
 

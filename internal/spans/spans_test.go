@@ -76,3 +76,20 @@ func BenchmarkWholeHoldings(b *testing.B) {
 		})
 	}
 }
+
+func TestThePlaceOfASpanIsUsedAgainOnlyWhenItsOwnerAllows(t *testing.T) {
+	m := Map[int]{}
+	m.KeepsPlaces = true
+	set := func(n uint64) ID {
+		r := number.Single(number.IPv4, number.From64(n))
+		m.Set(r, 1)
+		return m.Find(r, nil)[0].ID
+	}
+	replaced := set(1)
+	if set(1) == replaced || set(2) == replaced || m.At(replaced).Range.Family != 0 || m.Retired() != 1 {
+		t.Errorf("the place of a span that is gone has %+v, and %d are retired", m.At(replaced), m.Retired())
+	}
+	if m.Recycle(); set(3) != replaced {
+		t.Error("the place is never used again")
+	}
+}

@@ -84,6 +84,6 @@ func (s *Shard) adopt(name entry.Name, value rules.Record) bool {
 		r.flags |= inBase
 	}
 	s.lastAdopted = s.upper.covering(&name.Range, s.lastAdopted)
-	r.title = s.lastAdopted
+	r.title = idOf(s.lastAdopted)
 	return true
 }

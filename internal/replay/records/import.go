@@ -45,7 +45,7 @@ func (s *Shard) addImported() {
 		if r.tag == 0 {
 			s.claim(r, k, &item.Name)
 			held = s.upper.covering(&item.Name.Range, held)
-			r.title = held
+			r.title = idOf(held)
 		}
 		s.store(r, s.editor.Import(item.Imported, was, item.index))
 	}

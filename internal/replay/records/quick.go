@@ -16,8 +16,8 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 	if e == nil || !e.ordinary || t.Age > rules.Window {
 		return false
 	}
-	held := r.title
-	if !r.isQuick() {
+	held := s.upper.titles.At(r.title)
+	if !s.upper.isQuick(r) {
 		held = s.plainTitle(t, r, e)
 	}
 	if held == nil || e.holder != held.Value.holder || s.upper.mayNeedMoreKeys(t, e, fields, s.packedOf(r)) {
@@ -32,9 +32,7 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 		s.claim(r, key{t.Name, tagOf(t.Shape, t.Kind)}, &s.op.Name)
 		e.title = held
 	}
-	if r.title != held { // writing a pointer is slow while the collector runs
-		r.title = held
-	}
+	r.title = held.ID
 	if rules.MayEmpty(t.Kind, fields) {
 		s.store(r, is)
 	} else {
@@ -52,7 +50,7 @@ func (s *Shard) plainTitle(t *stage.Tuple, r *record, e *editor) *title {
 	if !r.is(whole) && s.mayBeCrowded(name) {
 		return nil
 	}
-	held := r.title
+	held := s.upper.titles.At(r.title)
 	if held == nil || held.Range.Family == 0 {
 		held = s.upper.covering(&name.Range, e.title)
 	}

@@ -81,8 +81,8 @@ func (d *reader) liveRuns(r *record, name *entry.Name, value rules.Record) []liv
 
 // final is r's value as the state has it after the change at index.
 func (d *reader) final(r *record, packed rules.Record, name *entry.Name, index uint64) rules.Record {
-	if r.isQuick() {
-		d.near = append(d.near[:0], r.title)
+	if u := &d.shard.upper; u.isQuick(r) {
+		d.near = append(d.near[:0], u.titles.At(r.title))
 		return packed
 	}
 	var value rules.Record

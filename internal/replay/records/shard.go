@@ -75,6 +75,7 @@ type Shard struct {
 func New(plan *stage.Plan, n int) *Shard {
 	s := &Shard{plan: plan, number: n, earlier: plan.Earlier.Finder()}
 	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, orders: map[rules.Subject]entry.Stamp{}}
+	s.upper.titles.KeepsPlaces = true
 	// Small arrays would share their cache lines with those of other shards.
 	s.reader = reader{shard: s, near: make([]*title, 0, 32)}
 	s.keys = make([]sig.PublicKey, 0, 8)
@@ -102,6 +103,7 @@ func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects)
 	if s.sealer != nil {
 		s.sealer.end()
 	}
+	s.upper.recycleTitles(s.table.records)
 	if s.arena.isWasteful() {
 		s.arena.compact(s.table.records)
 	}
@@ -259,8 +261,8 @@ func (s *Shard) warmValues(records []*record) {
 		}
 	}
 	for _, r := range records {
-		if r.title != nil {
-			sum += byte(r.title.Range.Family)
+		if t := s.upper.titles.At(r.title); t != nil {
+			sum += byte(t.Range.Family) + byte(t.Value.holder)
 		}
 	}
 	keep(uint64(sum))

@@ -142,8 +142,8 @@ func (in *interval) putFromBase(name entry.Name, packed rules.Record) {
 			return
 		}
 	}
-	if t := in.loose.title; t != nil && !t.Range.Contains(name.Range) { // neighbours mostly share theirs
-		in.loose.title = nil
+	if t := in.reader.shard.upper.titles.At(in.loose.title); t != nil && !t.Range.Contains(name.Range) { // neighbours mostly share theirs
+		in.loose.title = 0
 	}
 	in.putValue(&in.loose, packed)
 }

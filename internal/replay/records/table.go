@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -26,11 +27,11 @@ func tagOf(shape stage.Shape, kind entry.Kind) tag { return tag(shape)<<1 | tag(
 func (t tag) shape() stage.Shape                   { return stage.Shape(t >> 1) }
 func (t tag) kind() entry.Kind                     { return entry.Kind(t & 1) }
 
-// A record fills half a cache line. Its value is in the arena, as the state will have it.
+// A record fills half a cache line, and has no pointer. Its value is in the arena, as the state will have it.
 type record struct {
 	bits uint64
-	// title, if it is not nil and not stale, covers the whole name.
-	title *title
+	// title, if it is not 0 and not stale, covers the whole name.
+	title spans.ID
 	// packed is the value's block, and size its length, up to the most that fits.
 	packed uint32
 	size   uint16
@@ -128,7 +129,7 @@ func (s *Shard) reserve(n int, index uint64) {
 	old, live := s.table.records, 0
 	var name entry.Name
 	for i := range old {
-		if r := &old[i]; r.size > 0 && s.sealer == nil && !r.isQuick() {
+		if r := &old[i]; r.size > 0 && index > 0 && s.sealer == nil && !s.upper.isQuick(r) {
 			s.nameOf(r, &name)
 			if s.mayTidy(&name, r) {
 				s.store(r, s.reader.final(r, s.packedOf(r), &name, index))

@@ -53,6 +53,14 @@ type holding struct {
 // A title is a holding and its addresses. It is stale once its Range is zero.
 type title = spans.Span[holding]
 
+// idOf also takes nil.
+func idOf(t *title) spans.ID {
+	if t == nil {
+		return 0
+	}
+	return t.ID
+}
+
 // follow applies an effect on holders or holdings.
 func (u *upper) follow(e *effect) {
 	switch e.Kind {
@@ -100,16 +108,29 @@ func (u *upper) move(e *stage.Effect) {
 	}
 }
 
+// recycleTitles frees the places of stale titles, if those are worth a pass over all the records.
+func (u *upper) recycleTitles(records []record) {
+	if u.titles.Retired() < len(records)/16 {
+		return
+	}
+	for i := range records {
+		if t := u.titles.At(records[i].title); t != nil && t.Range.Family == 0 {
+			records[i].title = 0
+		}
+	}
+	u.titles.Recycle()
+}
+
 // locate appends the titles over some of a record's addresses. If one covers its whole name, r keeps that.
 func (u *upper) locate(near []*title, r *record, name, addresses *number.Range) []*title {
-	if r.title != nil && r.title.Range.Family != 0 {
-		return append(near, r.title)
+	if t := u.titles.At(r.title); t != nil && t.Range.Family != 0 {
+		return append(near, t)
 	}
-	r.title = nil
+	r.title = 0
 	for t := range u.titles.Overlapping(*addresses) {
 		near = append(near, t)
 		if t.Range.Contains(*name) {
-			r.title = t
+			r.title = t.ID
 		}
 	}
 	return near
@@ -129,8 +150,8 @@ func (u *upper) covering(numbers *number.Range, likely *title) *title {
 }
 
 // isQuick reports whether r is live at its whole name, which one holder holds: r.title's.
-func (r *record) isQuick() bool {
-	t := r.title
+func (u *upper) isQuick(r *record) bool {
+	t := u.titles.At(r.title)
 	return r.is(whole) && t != nil && t.Range.Family != 0 && t.Value.dropped[r.tag&1] < r.last()
 }
 

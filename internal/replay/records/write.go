@@ -87,7 +87,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		}
 		s.store(r, is)
 	} else if r.tag == 0 {
-		r.title = nil // the place is still anyone's
+		r.title = 0 // the place is still anyone's
 	}
 	skipped := held || !out.Clean()
 	if !skipped && why == (stage.Reasons{}) {
@@ -122,7 +122,7 @@ func (s *Shard) tryUnruled(a *rules.Act, op *entry.RecordOp, r *record) rules.Ou
 	}
 	out := s.editor.Try(&s.upper, a, op, s.read(&op.Name, &op.Addresses, r))
 	if r.tag == 0 {
-		r.title = nil // the place is still anyone's
+		r.title = 0 // the place is still anyone's
 	}
 	return out
 }
