@@ -96,7 +96,8 @@ func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported))
 	if entry.ImportHash(b) != meta.NextImport {
 		return Malformed
 	}
-	next, items, err := entry.ParseImport(b)
+	const usualItem = 40 // bytes
+	next, items, err := entry.AppendImport(make([]entry.Imported, 0, len(b)/usualItem+1), b)
 	if err != nil {
 		return Malformed
 	}

@@ -4,10 +4,10 @@ import "slices"
 
 const (
 	// unitSize is what a block is rounded up to.
-	unitSize  = 32
-	pageUnits = 1 << 12
+	unitSize  = 16
+	pageUnits = 1 << 13
 	// mostUnits is the longest block that is cut from a page.
-	mostUnits = 64
+	mostUnits = 128
 	isLarge   = 1 << 31
 )
 
@@ -15,7 +15,7 @@ const (
 // garbage collector never sees them. A small block does not know its size: its owner gives the
 // same one each time. For a large one, any large size will do.
 type arena struct {
-	pages []*[pageUnits * unitSize]byte
+	pages [][]byte
 	// spare are the pages of no class.
 	spare []uint32
 	// classes are by their blocks' units. The first has only the large blocks to reuse.
@@ -66,7 +66,7 @@ func (a *arena) allocLarge(size int) uint32 {
 
 func (a *arena) addPage(c *class, units int) {
 	if len(a.spare) == 0 {
-		a.spare, a.pages = append(a.spare, uint32(len(a.pages))), append(a.pages, new([pageUnits * unitSize]byte))
+		a.spare, a.pages = append(a.spare, uint32(len(a.pages))), append(a.pages, make([]byte, pageUnits*unitSize))
 	}
 	page := pop(&a.spare)
 	c.pages = append(c.pages, page)
@@ -118,8 +118,11 @@ func (a *arena) bytes(block uint32, size int) []byte {
 // isWasteful reports whether compact is worth a pass over the records. Records tend
 // to grow, and so leave blocks behind of sizes that few others need any longer.
 func (a *arena) isWasteful() bool {
-	const unavoidable = mostUnits // pages: one of each class
-	return a.freeUnits > (len(a.pages)/16+unavoidable)*pageUnits
+	unavoidable := 0 // pages: one of each class in use
+	for i := range a.classes {
+		unavoidable += min(1, len(a.classes[i].pages))
+	}
+	return a.freeUnits > (len(a.pages)/32+unavoidable)*pageUnits
 }
 
 // compact empties as many pages of each class as its free blocks allow, for any class to use.

@@ -31,7 +31,9 @@ type (
 
 // reset empties the lists, for a table with so many places.
 func (n *raggedNames) reset(places int) {
-	*n = raggedNames{chains: make([]chain, places/8), links: n.links[:0]}
+	// The links will grow as the table has.
+	expected := len(n.links) * (places / 8) / max(1, len(n.chains)) * 33 / 32
+	*n = raggedNames{chains: make([]chain, places/8), links: make([]link, 0, expected)}
 }
 
 func (n *raggedNames) memory() int64 {
