@@ -15,12 +15,16 @@ const (
 	frugalFrom = 2 << 30
 	// frugalPercent is how far the heap may then grow between collections.
 	frugalPercent = 20
+	leanPercent   = 6
 )
 
 // Frugal has a large heap collected sooner, until done is called. It is for long work that
 // keeps tables without pointers and makes little garbage: the collections are then few and
 // cheap, but the garbage would still fill whatever room it is given. GOGC overrides it.
 func Frugal() (done func()) { return frugal(frugalFrom) }
+
+// Lean is Frugal for a heap with so few pointers that a collection takes only some 20 ms for each gigabyte.
+func Lean() (done func()) { return paceFrom(frugalFrom, &pacing.lean) }
 
 // FrugalEarly is Frugal from a quarter of that size, for work that nobody's writes wait for.
 func FrugalEarly() (done func()) { return frugal(frugalFrom / 4) }
@@ -30,7 +34,10 @@ func FrugalWhile[T any](holder *T) {
 	runtime.AddCleanup(holder, func(done func()) { done() }, frugal(0))
 }
 
-func frugal(from uint64) (done func()) {
+func frugal(from uint64) (done func()) { return paceFrom(from, &pacing.frugal) }
+
+// paceFrom holds a count in pacing once the live heap has reached a size.
+func paceFrom(from uint64, count *int) (done func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
@@ -40,7 +47,7 @@ func frugal(from uint64) (done func()) {
 		if !awaitLiveHeap(ctx, from) {
 			return
 		}
-		defer hold(&pacing.frugal)()
+		defer hold(count)()
 		<-ctx.Done()
 	})
 	return func() {

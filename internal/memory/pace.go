@@ -9,8 +9,8 @@ import (
 // pacing is shared by all who set the collector's pace, so that their calls may overlap in any way.
 var pacing struct {
 	sync.Mutex
-	// paused and frugal count the calls of Growing and of Frugal that are in force.
-	paused, frugal int
+	// paused, lean and frugal count the calls of Growing, Lean and Frugal that are in force.
+	paused, lean, frugal int
 	// usual is the pace to go back to.
 	usual int
 }
@@ -19,13 +19,15 @@ var pacing struct {
 func repace(change func()) {
 	pacing.Lock()
 	defer pacing.Unlock()
-	if pacing.paused+pacing.frugal == 0 {
+	if pacing.paused+pacing.lean+pacing.frugal == 0 {
 		pacing.usual = pace()
 	}
 	change()
 	switch {
 	case pacing.paused > 0:
 		debug.SetGCPercent(-1)
+	case pacing.lean > 0:
+		debug.SetGCPercent(min(pacing.usual, leanPercent))
 	case pacing.frugal > 0:
 		debug.SetGCPercent(min(pacing.usual, frugalPercent))
 	default:
