@@ -154,3 +154,19 @@ func TestSkimmingFindsWhatAReaderDoes(t *testing.T) {
 		t.Errorf("it finds %d holdings of %d, or others", len(got), len(holdings))
 	}
 }
+
+func TestAMovedStateNeedsNothingOfItsFirstDisk(t *testing.T) {
+	first, second := new(disk), new(disk)
+	s := storedOn(t, first)
+	want, x := slices.Collect(s.AllHoldings()), s.Begin()
+	if err := x.Move(first, second); err != nil {
+		t.Fatal(err)
+	}
+	first.failed = true
+	if moved := x.Commit(); moved.Check() != nil || moved.Root() != s.Root() || !reflect.DeepEqual(slices.Collect(moved.AllHoldings()), want) {
+		t.Errorf("the moved state differs, or cannot be read: %v", moved.Check())
+	}
+	if err := s.Begin().Move(first, second); !errors.Is(err, trie.ErrStorage) {
+		t.Errorf("a move from a failed disk ends with %v", err)
+	}
+}

@@ -46,7 +46,13 @@ func (x *Txn) Commit() *State {
 
 // Store moves nearly all of the state so far out of memory. It suits a long run of writes in key order: see trie.Builder.Storage.
 func (x *Txn) Store(storage trie.Storage) error {
-	tree, err := x.Commit().tree.Stored(storage)
+	return x.goOnFrom(x.Commit().tree.Stored(storage))
+}
+
+// Move is trie.Tree.Moved for the state so far.
+func (x *Txn) Move(from, to trie.Storage) error { return x.goOnFrom(x.Commit().tree.Moved(from, to)) }
+
+func (x *Txn) goOnFrom(tree trie.Tree, err error) error {
 	if err == nil {
 		x.txn, x.reader = tree.Begin(), tree.Reader()
 	}

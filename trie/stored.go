@@ -215,3 +215,37 @@ func copyAbovePacks(n *node) (_ *node, hasPack bool) {
 	c.child = [2]*node{low, high}
 	return &c, true
 }
+
+// Moved returns t with the bytes that it has in one Storage copied to another. It needs
+// nothing more of the first, which keeps every earlier version of them too.
+func (t Tree) Moved(from, to Storage) (Tree, error) {
+	m := mover{from: from, to: to}
+	root := m.move(t.root)
+	return Tree{root}, m.err
+}
+
+type mover struct {
+	from, to Storage
+	bytes    []byte
+	err      error
+}
+
+func (m *mover) move(n *node) *node {
+	if n == nil || n.weight < math.MaxUint16 || m.err != nil {
+		return n
+	}
+	if n.flags&stored == 0 {
+		c := *n
+		c.child = [2]*node{m.move(n.child[0]), m.move(n.child[1])}
+		return &c
+	}
+	p := n.asStored().place
+	if p.kept.storage != m.from {
+		return n
+	}
+	if m.bytes, m.err = p.kept.appendBytes(m.bytes[:0]); m.err == nil {
+		p.kept.storage = m.to
+		p.kept.offset, m.err = m.to.Append(m.bytes)
+	}
+	return &newStored(n.key(), n.hash, p).node
+}

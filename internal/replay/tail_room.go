@@ -2,6 +2,7 @@ package replay
 
 import (
 	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/state"
 )
 
@@ -12,6 +13,9 @@ type trieRoom struct {
 	full, floor uint64
 	// looked is the index at which it last read the heap.
 	looked uint64
+	// storage has what it stored, so many times.
+	storage *spill.Bytes
+	times   int
 }
 
 // makeRoom stores the state so far, if the heap has outgrown its room. Call it between entries.
@@ -30,5 +34,20 @@ func (room *trieRoom) makeRoom(r *run, index uint64, txn *state.Txn) error {
 		return nil
 	}
 	room.full = live
-	return txn.Store(r.newStorage())
+	return room.store(txn, r.Scratch)
+}
+
+// store starts a new file now and then, or a monitor's would grow for ever.
+func (room *trieRoom) store(txn *state.Txn, dir string) error {
+	const mostTimes = 4
+	if old := room.storage; old == nil || room.times == mostTimes {
+		room.storage, room.times = spill.NewBytes(dir, 0), 0
+		if old != nil {
+			if err := txn.Move(old, room.storage); err != nil {
+				return err
+			}
+		}
+	}
+	room.times++
+	return txn.Store(room.storage)
 }
