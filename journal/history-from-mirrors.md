@@ -25,6 +25,8 @@ Two things would have broken it:
 - An honest mirror on another branch finds nothing, truthfully. So the question names a root, and a mirror refuses any other.
 - A false mirror can answer first, having looked at one entry. A page ends where a quorum has looked, so a history would take a request for each entry. The replica therefore waits 0.3 s more for the others, unless the page is already full or final.
 
+A page from the mirrors counts against its asker's rate as 65,536 entries read, and a mirror searches on at most half its cores.
+
 ## Figures
 
 10 million changes and 1 million records (`--attack stolen-keys`), a log of 1.2 GB. One replica of 4 cores starts from a seed with no directories among its copies, and reaches three indexed mirrors through one paced link.

@@ -14,6 +14,9 @@ import (
 // entriesPerLookup is how many entries of a search count as one lookup.
 const entriesPerLookup = 16
 
+// readByMirrors is how many entries read a page from the mirrors counts as. Their own count could not be believed.
+const readByMirrors = 1 << 16
+
 // verdictBytesPerLookup is how many bytes of verdicts' lists in a reply count as one lookup.
 const verdictBytesPerLookup = 256
 
@@ -43,6 +46,7 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	}
 	ask := func() error {
 		return onDisk(ctx, func() (err error) {
+			read = readByMirrors
 			page, err = s.index.AskMirrors(context.Background(), v.Chain, v.Number, q)
 			return NotHeld(err)
 		})
