@@ -91,26 +91,6 @@ func (h *hasher) known(hash *Hash) uint32 {
 	return uint32(len(h.hashes) - 1)
 }
 
-// applyToOne returns the history of b, given those of its value and children. It leaves b as it is.
-func (h *hasher) applyToOne(b *branch, before Hash, parts ...history) *history {
-	h.begin()
-	var lines [3]timeline
-	for i, part := range parts {
-		lines[i] = timeline(len(h.marks))
-		for j := range part {
-			m := mark{from: part[j].from}
-			if hash := &part[j].hash; [8]byte(hash[:]) != [8]byte{} || *hash != (Hash{}) {
-				m.place = h.known(hash)
-			}
-			h.marks = append(h.marks, m)
-		}
-		h.marks = append(h.marks, mark{from: never})
-	}
-	line := h.merge(h.name(&b.label, b.keys), 0, h.known(&before), lines[0], lines[1], lines[2])
-	h.work()
-	return h.end(line)
-}
-
 func (h *hasher) end(line timeline) *history {
 	marks := h.marks[line : len(h.marks)-1]
 	all := newHistory(len(marks))
@@ -159,26 +139,29 @@ func (h *hasher) merge(name uint32, height int, before uint32, value, low, high 
 func (h *hasher) work() {
 	for height, jobs := range h.byHeight {
 		for i := range jobs {
-			h.writeMessage(&jobs[i])
+			j, hashes := &jobs[i], h.hashes
+			parts := oneIf(j.value != 0) | oneIf(j.low != 0)<<1 | oneIf(j.high != 0)<<2
+			h.writeMessage(&hashes[j.out], &h.names[j.name], h.keys, parts, &hashes[j.value], &hashes[j.low], &hashes[j.high])
 		}
 		h.rows.Flush()
 		h.byHeight[height] = jobs[:0]
 	}
 }
 
-// writeMessage writes the bytes that package trie hashes for a node.
-func (h *hasher) writeMessage(j *job) {
-	l, hashes := &h.names[j.name], h.hashes
-	value, low, high := oneIf(j.value != 0), oneIf(j.low != 0), oneIf(j.high != 0)
+// writeMessage gives h.rows the bytes that package trie hashes for a node. parts has a bit for each of the three hashes that exists.
+func (h *hasher) writeMessage(sum *Hash, l *label, long keys, parts int, value, low, high *Hash) {
+	const size = len(Hash{})
 	head := l.headSize()
-	m := h.rows.Next(head+len(Hash{})*(value+low+high), &hashes[j.out])
-	l.writeHead(m, byte(value|low<<1|high<<2), h.keys)
-	if value != 0 {
-		codec.Copy32(m[head:], hashes[j.value][:])
+	second := head + size*(parts&1)
+	third := second + size*(parts>>1&1)
+	m := h.rows.Next(third+size*(parts>>2), sum)
+	l.writeHead(m, byte(parts), long)
+	if parts&1 != 0 {
+		codec.Copy32(m[head:], value[:])
 	}
 	// One that is absent is overwritten by the next, or lies past the end.
-	codec.Copy32(m[head+len(Hash{})*value:], hashes[j.low][:])
-	codec.Copy32(m[head+len(Hash{})*(value+low):], hashes[j.high][:])
+	codec.Copy32(m[second:], low[:])
+	codec.Copy32(m[third:], high[:])
 }
 
 // headSize counts the bytes of a message that come before the hashes.

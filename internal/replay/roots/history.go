@@ -72,6 +72,45 @@ func (p pass) join(b *branch, before Hash, value, low, high *history) *history {
 	return chain(stretches)
 }
 
+// applyToOne returns the history of b, given those of its value and children. It leaves b as it is.
+// Half of all hashes are of such nodes, whose parts are known and need no marks or jobs.
+func (h *hasher) applyToOne(b *branch, before Hash, value, low, high history) *history {
+	all := newHistory(len(value) + len(low) + len(high) - 2)
+	versions, count := *all, 1
+	versions[0] = version{hash: before}
+	for ; ; count++ {
+		v, l, r := value.next(), low.next(), high.next()
+		now := min(v, l, r)
+		if now == never {
+			break
+		}
+		value, low, high = value[oneIf(v == now):], low[oneIf(l == now):], high[oneIf(r == now):]
+		own, left, right, out := &value[0].hash, &low[0].hash, &high[0].hash, &versions[count]
+		out.from = now
+		switch parts := exists(own) | exists(left)<<1 | exists(right)<<2; parts {
+		case 0, 2:
+			out.hash = *left
+		case 4:
+			out.hash = *right
+		default:
+			h.writeMessage(&out.hash, &b.label, b.keys, parts, own, left, right)
+		}
+	}
+	h.rows.Flush()
+	*all = versions[:count]
+	return all
+}
+
+// next is the time of the second version.
+func (h history) next() uint32 {
+	if len(h) < 2 {
+		return never
+	}
+	return h[1].from
+}
+
+func exists(hash *Hash) int { return oneIf([8]byte(hash[:]) != [8]byte{} || *hash != Hash{}) }
+
 // chain makes one history of consecutive ones, which it frees.
 func chain(stretches []*history) *history {
 	if len(stretches) == 1 {
