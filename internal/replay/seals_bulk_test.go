@@ -72,6 +72,10 @@ func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
 				job = replay.InPieces(job, 20_000)
 			}
 			if fillsMemory {
+				job.CountFrom = first
+				if got, end, err := replay.CheckSealsWithin(t.Context(), job, first, nil, replay.Cost{Reads: 1 << 40, Bytes: 1 << 30}); err != nil || got != want || end < job.Size {
+					t.Errorf("within an allowance it finds %+v up to entry %d, not %+v (%v)", got, end, want, err)
+				}
 				job = replay.InRoom(job, pick[int64](h.dice, 3000, 100_000, 1<<20))
 			}
 			if got, err := replay.CheckSeals(t.Context(), job, first, nil); err != nil || got.False != want || got.End < job.Size {

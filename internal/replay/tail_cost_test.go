@@ -34,19 +34,31 @@ func costlyOnTheTrie() map[string]string {
 }
 
 func TestCheckingSealsStopsAtItsAllowanceAndKeepsWhatItFound(t *testing.T) {
+	checkWithinAllowance(t, 0, 256<<20)
+}
+
+// The tables count less than the trie, and so may get to the end.
+func TestCheckingSealsInTablesKeepsToItsAllowanceToo(t *testing.T) { checkWithinAllowance(t, 2, 1<<30) }
+
+func checkWithinAllowance(t *testing.T, shards int, most uint64) {
 	testenv.Slow(t)
 	for name, lines := range costlyOnTheTrie() {
 		t.Run(name, func(t *testing.T) {
 			s := parseScript(t, twoHolders+"early: registrar add 11/8\npass 1\n"+lines+"\npass 1")
+			job := s.job(s.size())
+			job.Shards = shards
 			var found FalseSeals
 			var end uint64
 			var err error
 			cost := allocatedBy(func() {
-				found, end, err = CheckSealsWithin(t.Context(), s.job(s.size()), 0, nil, Cost{Reads: 1 << 17, Bytes: 32 << 20})
+				found, end, err = CheckSealsWithin(t.Context(), job, 0, nil, Cost{Reads: 1 << 17, Bytes: 32 << 20})
 			})
 			// Both seals are false, but the state at the second is not known.
 			early := s.labels["early"] + 1
-			if err != nil || found != (FalseSeals{early, early, 1}) || end <= early || end >= s.size()-1 || cost > 256<<20 {
+			if shards > 0 && end == s.size() && found == (FalseSeals{early, end - 1, 2}) && cost <= most {
+				return
+			}
+			if err != nil || found != (FalseSeals{early, early, 1}) || end <= early || end >= s.size()-1 || cost > most {
 				t.Errorf("it allocates %d MiB, finds %+v up to entry %d of %d, and ends with %v", cost>>20, found, end, s.size(), err)
 			}
 		})

@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -70,4 +72,34 @@ func TestAnAuditThatLeavesSealsUncheckedDoesNotPassForClean(t *testing.T) {
 	})
 	s.says(command.UnfinishedStatus, "--scan", s.auditArgs()...)
 	s.says(findings.FoundStatus, "FALSE SEALS", s.auditArgs("--scan")...)
+}
+
+func TestARulingMakesNoSealOfALongLogFalse(t *testing.T) {
+	testenv.Slow(t)
+	s := found(t)
+	s.StopReplicas()
+	var falseSeals []uint64
+	// Enough true seals to be checked in tables, and a false one.
+	logSeals := func(status int) {
+		s.says(status, "Replayed:", s.auditArgs()...)
+		s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+			s.Check(in.Raw(slices.Repeat([][]byte{entry.Seal(s.findings().HeadStateRoot)}, 2*segment.ChunkSize)...))
+			falseSeals = append(falseSeals, in.Size())
+			s.Check(in.Raw(entry.Seal(entry.Hash{1})))
+		})
+	}
+	logSeals(0)
+	ruling := s.Ruling(theft(s.acmeKey.Public(), fmt.Sprintf(`"from": %d`, s.forge(s.describe("Stolen"), s.acmeKey))))
+	logSeals(findings.FoundStatus)
+	auditAfresh := func(status int, flags ...string) {
+		s.AuditDir = t.TempDir()
+		s.says(status, "Replayed:", s.auditArgs(flags...)...)
+		want := []replay.FalseSeals{{First: falseSeals[0], Last: falseSeals[1], Count: 2}}
+		if f := s.findings(); !slices.Equal(f.Seals.False, want) || f.UncheckedSeals()+f.Seals.Unknowable > 0 {
+			t.Errorf("with the flags %q, it finds %+v, not %+v", flags, f.Seals, want)
+		}
+	}
+	auditAfresh(findings.FoundStatus, "--ruling", ruling)
+	s.Recover(0, "--ruling", ruling)
+	auditAfresh(0)
 }

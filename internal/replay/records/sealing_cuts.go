@@ -103,7 +103,7 @@ func (z *sealer) cutSold(index uint64) {
 			}
 			is := s.reader.current(r, was, &name, &part)
 			if s.plan.Brake.Counts(sale.index) {
-				s.plan.Brake.SpendWithCopies(stage.Cost{}, growth(&name, was, is))
+				s.plan.Brake.SpendWithCopies(stage.Cost{Reads: int64(len(is)) / stage.BytesPerRead}, growth(&name, was, is))
 			}
 			s.storeIfChanged(r, is)
 		}
