@@ -23,6 +23,10 @@ type pipeline struct {
 	// tables is set if it has shards of its own, and second once a replay without the ruling has begun.
 	tables *holdings.Tables
 	second *secondReplay
+	// secondPlan is that of the second replay, and is set from the start if there will be one.
+	secondPlan *stage.Plan
+	// scanned is set while scanners fill it.
+	scanned *chunkQueue
 	// sealCheck is set if seals are checked in bulk.
 	sealCheck *sealCheck
 	// keeping hands over a waypoint, while the replay goes on.

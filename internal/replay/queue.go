@@ -43,8 +43,9 @@ type chunkQueue struct {
 	// inspect sees each chunk, or its last piece, and the documents of all of it, on its scanner's goroutine.
 	inspect    func(*stage.Chunk, []Document)
 	pieceBytes int
-	// secondPlan, if set, is that of a second replay of each chunk.
+	// secondPlan, if set, is that of a second replay of each chunk from the entry at secondFrom on.
 	secondPlan *stage.Plan
+	secondFrom uint64
 	// passOn, if set, is given each finished chunk, and sees to its release.
 	passOn func(*pendingChunk)
 
@@ -185,10 +186,14 @@ func (q *chunkQueue) Filled(c *stage.Chunk) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	size := c.MemoryInFlight()
-	if q.secondPlan != nil {
+	if q.isReplayedTwice(c) {
 		size += size - c.Memory()
 	}
 	q.charge(q.taken[c.First], size)
+}
+
+func (q *chunkQueue) isReplayedTwice(c *stage.Chunk) bool {
+	return q.secondPlan != nil && c.First >= q.secondFrom
 }
 
 func (q *chunkQueue) charge(p *pendingChunk, size int) {
@@ -230,7 +235,7 @@ func (q *chunkQueue) Put(c *stage.Chunk) {
 // prepare readies a scanned chunk for the holdings, on its scanner's goroutine.
 func (q *chunkQueue) prepare(p *pendingChunk) {
 	p.Prepare(q.plan, &p.Chunk)
-	if q.secondPlan == nil {
+	if !q.isReplayedTwice(&p.Chunk) {
 		return
 	}
 	if p.second == nil {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
@@ -14,29 +15,6 @@ const scannerMemory = 256 << 20
 // mostInFlight bounds the memory of ordinary chunks, however many the cores.
 const mostInFlight = 2560 << 20
 
-// play passes the entries from p.start up to p.end through every stage.
-func (p *pipeline) play(ctx context.Context) error {
-	defer memory.Frugal()()
-	allowed := int(min(memory.Allowed(), 1<<40))
-	scanners := max(1, min(p.Workers, allowed/2/scannerMemory))
-	// Each scanner holds a span until its signatures are settled. The spare half keeps
-	// them busy while one slow span holds up the rest.
-	longest := max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), min(allowed/12, mostInFlight)/usualChunk*2/3/scanners))
-	chunks := scanners*longest*3/2 + 4
-	q := newChunkQueue(p.plan, p.start, chunks*usualChunk, p.reportDocuments)
-	q.pieceBytes = p.pieceBytes
-	p.second.borrowFrom(q)
-	// The spans that wait here are being read ahead, which takes a distant source three round trips.
-	spans := make(chan span, 2+scanners/2)
-	fillers := []filler{func(ctx context.Context) error { return p.cut(ctx, q, scanners, longest, spans) }}
-	for n := range scanners {
-		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
-		givesWay := n < p.plan.Shards
-		fillers = append(fillers, func(ctx context.Context) error { return p.scan(ctx, spans, q, givesWay) })
-	}
-	return p.drive(ctx, q, chunks, fillers, p.shardAppliers())
-}
-
 // usualSpan is how many chunks' signatures are settled together. A longer span sums each
 // key's term less often, and holds more memory, so only a few scanners take longer ones:
 // up to fewChunks between them.
@@ -45,33 +23,76 @@ const (
 	fewChunks = 64
 )
 
-// A span is some entries of one segment.
-type span struct{ first, end uint64 }
+// scanLimits say how many scanners there are, and how many chunks a span has at most.
+type scanLimits struct{ scanners, longest int }
 
-// cut sends the log's spans, in order. They are short at both ends of the log, so that
-// the later stages start early, and the scanners finish together.
-func (p *pipeline) cut(ctx context.Context, q *chunkQueue, scanners, longest int, spans chan<- span) error {
+func (r *run) scanLimits() scanLimits {
+	allowed := int(min(memory.Allowed(), 1<<40))
+	scanners := max(1, min(r.Workers, allowed/2/scannerMemory))
+	fitting := min(allowed/12, mostInFlight) / usualChunk * 2 / 3 / scanners
+	return scanLimits{scanners, max(1, min(segment.Chunks, max(usualSpan, fewChunks/scanners), fitting))}
+}
+
+// inFlight counts chunks. Each scanner holds a span until its signatures are settled. The spare
+// half keeps them busy while one slow span holds up the rest.
+func (l scanLimits) inFlight() int { return l.scanners*l.longest*3/2 + 4 }
+
+// play passes the entries from p.start up to p.end through every stage.
+func (p *pipeline) play(ctx context.Context) error {
+	if p.scanned == nil {
+		return p.whileScanning(ctx, p.end, p.play)
+	}
+	defer memory.Frugal()()
+	p.second.borrowFrom(p.scanned)
+	return p.drive(ctx, p.scanned, p.scanLimits().inFlight(), nil, p.shardAppliers())
+}
+
+// whileScanning has scanners fill p.scanned with the entries from p.counted up to end, which plays must take.
+func (p *pipeline) whileScanning(ctx context.Context, end uint64, plays func(context.Context) error) error {
+	limits := p.scanLimits()
+	q := newChunkQueue(p.plan, p.counted, limits.inFlight()*usualChunk, p.reportDocuments)
+	q.pieceBytes = p.pieceBytes
+	q.secondPlan, q.secondFrom = p.secondPlan, forkSize(p.Pending.Reach())
+	p.scanned = q
+
+	ctx, fail := context.WithCancelCause(ctx)
+	var scanning sync.WaitGroup
+	defer func() {
+		fail(nil)
+		q.stop()
+		scanning.Wait()
+		p.scanned = nil
+	}()
+	// The spans that wait here are being read ahead, which takes a distant source three round trips.
+	spans, cutter := make(chan span, 2+limits.scanners/2), &spanCutter{scanLimits: limits, first: p.counted, end: end}
+	scanning.Go(func() { p.sendSpans(ctx, q, cutter, spans) })
+	for n := range limits.scanners {
+		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
+		givesWay := n < p.plan.Shards
+		scanning.Go(func() {
+			if err := p.scan(ctx, spans, q, givesWay); err != nil {
+				fail(err)
+			}
+		})
+	}
+	return plays(ctx)
+}
+
+func (p *pipeline) sendSpans(ctx context.Context, q *chunkQueue, cutter *spanCutter, spans chan<- span) {
 	defer close(spans)
-	for first := p.start; first < p.end; {
-		fromEnds := min(first-p.start, (p.end-first)/2) / ChunkSize / uint64(scanners)
-		chunks := max(1, min(uint64(longest), fromEnds))
+	for cutter.first < cutter.end {
 		// Only the oldest few of large chunks have room. Those should not all be one scanner's, and the rest need not be read ahead.
 		large := q.hasLarge()
-		if large {
-			chunks = 1
-		}
-		end := min(p.end, (first/ChunkSize+chunks)*ChunkSize, first&^(segment.Size-1)+segment.Size)
+		s := cutter.next(large)
 		if p.Stored != nil && !large {
-			p.Stored.Expect(ctx, first/ChunkSize, end/ChunkSize)
+			p.Stored.Expect(ctx, s.first/ChunkSize, s.end/ChunkSize)
 		}
 		select {
-		case spans <- span{first, end}:
+		case spans <- s:
 		case <-ctx.Done():
-			return ctx.Err()
+			return
 		}
-		first = end
 	}
-	return nil
 }
 
 func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, givesWay bool) error {

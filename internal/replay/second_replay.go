@@ -87,7 +87,7 @@ type secondReplay struct {
 }
 
 // fork plays up to the size at which the ruling begins, and starts the second replay from the state there.
-func (p *pipeline) fork(ctx context.Context, size uint64) error {
+func (p *pipeline) fork(ctx context.Context, size uint64, startSecond func(from *Result)) error {
 	base, err := p.playUpTo(ctx, size)
 	if err == nil {
 		err = p.putWaypointState(ctx, base)
@@ -96,20 +96,29 @@ func (p *pipeline) fork(ctx context.Context, size uint64) error {
 		return err
 	}
 	waypoint := *base
-	p.second = p.startSecond(ctx, base)
+	startSecond(base)
 	p.keepWaypoint(&waypoint)
 	return nil
+}
+
+// withoutRuling is the run of the second replay.
+func (p *pipeline) withoutRuling() *run {
+	r := *p.run
+	r.Job = Job{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Scratch: p.Scratch, Workers: p.Workers, CountFrom: p.Pending.Reach()}.within(*p.Second)
+	r.ruled = r.withDraft()
+	return &r
+}
+
+// planSecond has the scan prepare chunks for the second replay too.
+func (p *pipeline) planSecond() {
+	p.secondPlan = p.withoutRuling().newPlan(p.plan.Shards)
+	p.secondPlan.Seed = p.plan.Seed // the scan shares out the records by the first plan
 }
 
 // startSecond starts the replay without the ruling, from the result up to the fork.
 func (p *pipeline) startSecond(ctx context.Context, base *Result) *secondReplay {
 	p.shards.ShareRoom(base.State)
-	r := *p.run
-	r.Job = Job{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Scratch: p.Scratch, Workers: p.Workers, CountFrom: p.Pending.Reach()}.within(*p.Second)
-	r.ruled = r.withDraft()
-	// The scan has shared out the records by the first plan.
-	plan := r.newPlan(p.plan.Shards)
-	plan.Seed = p.plan.Seed
+	r, plan := p.withoutRuling(), p.secondPlan
 	ctx, stop := context.WithCancelCause(ctx)
 	s := &secondReplay{plan: plan, queue: newChunkQueue(plan, base.Size, mostInFlight, nil), stop: stop, done: make(chan struct{})}
 	s.queue.passOn = s.giveBack
@@ -126,10 +135,10 @@ func (p *pipeline) startSecond(ctx context.Context, base *Result) *secondReplay 
 	return s
 }
 
-// borrowFrom has a queue's chunks prepared for the second replay too, and lent to it when they are finished.
+// borrowFrom has a queue's chunks lent to the second replay when they are finished.
 func (s *secondReplay) borrowFrom(first *chunkQueue) {
 	if s != nil {
-		s.first, first.secondPlan, first.passOn = first, s.plan, s.borrow
+		s.first, first.passOn = first, s.borrow
 	}
 }
 

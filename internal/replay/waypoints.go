@@ -73,7 +73,21 @@ func (r *run) newWaypoints(start uint64) (sizes []uint64) {
 // playPastWaypoints is play to the end of the log. It pauses at each new waypoint, and where the draft ruling
 // begins, and goes on with the same tables and shards: loading them again would take longer than all the rest.
 func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
-	fork, forks := forkSize(p.Pending.Reach()), p.Second != nil && p.forksAfter(base.Size)
+	if p.Second != nil && p.forksAfter(base.Size) {
+		p.planSecond()
+	}
+	// The second replay outlasts the scan, and so has a context that does.
+	startSecond := func(from *Result) { p.second = p.startSecond(ctx, from) }
+	plays := func(scanning context.Context) error { return p.playWithPauses(scanning, base, startSecond) }
+	// Scanners that run on through a pause have their chunks in memory while a state is built.
+	if int64(p.scanLimits().inFlight())*usualChunk > p.heapRoom()/16 {
+		return plays(ctx)
+	}
+	return p.whileScanning(ctx, p.Size, plays)
+}
+
+func (p *pipeline) playWithPauses(ctx context.Context, base *Result, startSecond func(from *Result)) error {
+	fork, forks := forkSize(p.Pending.Reach()), p.secondPlan != nil
 	sizes := p.newWaypoints(base.Size)
 	for i, size := range sizes {
 		if forks && size == fork {
@@ -94,9 +108,9 @@ func (p *pipeline) playPastWaypoints(ctx context.Context, base *Result) error {
 		p.keepWaypoint(waypoint)
 	}
 	if forks && fork == base.Size {
-		p.second = p.startSecond(ctx, base)
+		startSecond(base)
 	} else if forks {
-		if err := p.fork(ctx, fork); err != nil {
+		if err := p.fork(ctx, fork, startSecond); err != nil {
 			return err
 		}
 	}
