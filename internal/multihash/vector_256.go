@@ -86,7 +86,7 @@ func (h *Hasher) sumPadded(sums []*[32]byte, rows *[lanes]Row, blocks int) {
 		targets[lane] = &unwanted
 	}
 	if !wide {
-		for lane, k := 0, derive(); lane < len(sums); lane += 2 {
+		for lane, k := 0, deriveForPairs(); lane < len(sums); lane += 2 {
 			sumRows(targets[lane], targets[lane+1], rows[lane][:], rows[lane+1][:], blocks, k)
 		}
 		return
