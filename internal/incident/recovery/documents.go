@@ -72,6 +72,10 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	}
 	// Operations wait for these words, whether or not any document is left.
 	r.Log.Printf("replicas can start from %s now", r.dir.path(workdir.SeedDir))
+	r.awaitReport()
+	if r.examined == nil && !f.DocumentsPending { // the run that opened the epoch may have ended before its report
+		r.writeReport(f)
+	}
 	if f.DocumentsPending {
 		r.Log.Printf("checking the remaining documents")
 		if result.Documents.IsHeavy() {
@@ -112,7 +116,7 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 		sources.Key = r.LogKey
 	}
 	if r.examined != nil && !dropped {
-		return r.examined, nil
+		return r.examined.Result, nil
 	}
 	f, err := findings.Read(r.Dir)
 	if err != nil {

@@ -61,9 +61,15 @@ func (r *recovery) examineFenced(ctx context.Context, order *trust.Fence) (*exam
 	if err := result.KeepProgressBeforeLoss(r.Dir); err != nil {
 		return nil, err
 	}
+	dated := sync.OnceFunc(func() { result.DateCauses(ctx) })
+	result.findingsSaved = start(func() error {
+		dated()
+		return result.Findings.Write(r.Dir)
+	})
 	result.published = start(func() error {
-		result.DateCauses(ctx)
-		return r.publish(result.Findings)
+		dated()
+		r.writeReport(result.Findings)
+		return result.findingsSaved()
 	})
 	return result, nil
 }
@@ -123,12 +129,14 @@ func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.
 func (r *recovery) publish(f *findings.Findings) error {
 	var reported sync.WaitGroup
 	defer reported.Wait()
-	reported.Go(func() {
-		if err := report.Write(r.Dir, f); err != nil {
-			r.Log.Printf("going on without the report, since writes are stopped: %v", err)
-		}
-	})
+	reported.Go(func() { r.writeReport(f) })
 	return f.Write(r.Dir)
+}
+
+func (r *recovery) writeReport(f *findings.Findings) {
+	if err := report.Write(r.Dir, f); err != nil {
+		r.Log.Printf("going on without the report, since writes are stopped: %v", err)
+	}
 }
 
 // examined is an audit and the answers that its head rests on.
@@ -139,6 +147,6 @@ type examined struct {
 	decided []byte
 	// rivalHeads are to be given up by a draft (competing_records.go).
 	rivalHeads []checkpoint.Tree
-	// published waits until the findings are dated and on disk.
-	published func() error
+	// findingsSaved waits until the findings are dated and on disk, and published until their report is too.
+	findingsSaved, published func() error
 }

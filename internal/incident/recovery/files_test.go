@@ -88,6 +88,17 @@ func TestACompleteRecoveryWritesALostOrDamagedSeedAgain(t *testing.T) {
 	}
 }
 
+func TestARunThatEndedBetweenItsSeedAndItsReportLeavesTheReportToTheNext(t *testing.T) {
+	s := start(t, history.Standard)
+	s.recover()
+	s.check(os.Remove(s.file("report.html")))
+	s.check(os.WriteFile(s.file("documents.pending"), nil, 0o644))
+	s.recover()
+	if page := must(os.ReadFile(s.file("report.html"))); !bytes.Contains(page, []byte("</html>")) {
+		t.Errorf("the report is not whole: %.200s", page)
+	}
+}
+
 func TestTrusteesAtHandDoNotSignADamagedDraft(t *testing.T) {
 	s := start(t, history.Standard)
 	trustees := s.options.Signatures.AtHand

@@ -124,7 +124,7 @@ type recovery struct {
 	// cannotOpen is why the roll call allows no record, or nil.
 	cannotOpen *findings.Refusal
 	// examined is this run's audit, if it has led to a seed.
-	examined *audit.Result
+	examined *examined
 }
 
 // Run takes a recovery as far as it can go. If that is not to the end, the error
@@ -179,6 +179,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 
 // conclude does what is left once writes can resume.
 func (r *recovery) conclude(ctx context.Context) error {
+	defer r.awaitReport()
 	r.shareCertificate(ctx)
 	if err := r.dismiss(ctx); err != nil {
 		return err
@@ -224,7 +225,17 @@ func (r *recovery) run(ctx context.Context) error {
 		return err
 	}
 	err = r.open(ctx, c, saved)
-	return cmp.Or(saved(), err)
+	if err = cmp.Or(saved(), err); err != nil {
+		r.awaitReport()
+	}
+	return err
+}
+
+// awaitReport waits for the report of an audit that has led to a seed. Writes resume without it.
+func (r *recovery) awaitReport() {
+	if r.examined != nil {
+		_ = r.examined.published() // any error is that of the findings, which prepare has given
+	}
 }
 
 // prepare does everything short of showing the record to a witness, and returns
@@ -251,10 +262,10 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	if err != nil {
 		return nil, nil, errors.Join(err, r.putAway(ctx, result))
 	}
-	r.examined, r.drafted, r.body = result.Result, nil, nil
+	r.examined, r.drafted, r.body = result, nil, nil
 	uncosigned, isBeingSaved := *c, r.saved != nil
 	return c, start(func() error {
-		err := r.dir.writePartial(&uncosigned, sums, result.published)
+		err := r.dir.writePartial(&uncosigned, sums, result.findingsSaved)
 		if !isBeingSaved {
 			result.Replay.State = nil // the seed and the findings were the last to need it
 			returnMemory(result.Replay)
