@@ -48,6 +48,8 @@ type chunkQueue struct {
 	secondFrom uint64
 	// passOn, if set, is given each finished chunk, and sees to its release.
 	passOn func(*pendingChunk)
+	// endScan, if set, ends the scanners' context before a wait of theirs fails. Or a source would be blamed for the chunk.
+	endScan context.CancelCauseFunc
 
 	mu      sync.Mutex
 	changed *sync.Cond
@@ -94,7 +96,12 @@ func (q *chunkQueue) update(change func()) {
 }
 
 // stop ends every wait.
-func (q *chunkQueue) stop() { q.update(func() { q.stopped = true }) }
+func (q *chunkQueue) stop() {
+	if q.endScan != nil {
+		q.endScan(nil)
+	}
+	q.update(func() { q.stopped = true })
+}
 
 // await waits, with q.mu held, until ready. It reports false if the queue was stopped.
 func (q *chunkQueue) await(ready func() bool) bool {

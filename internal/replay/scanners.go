@@ -56,9 +56,9 @@ func (p *pipeline) whileScanning(ctx context.Context, end uint64, plays func(con
 	p.scanned = q
 
 	ctx, fail := context.WithCancelCause(ctx)
+	q.endScan = fail
 	var scanning sync.WaitGroup
 	defer func() {
-		fail(nil)
 		q.stop()
 		scanning.Wait()
 		p.scanned = nil
