@@ -5,6 +5,7 @@ package curve
 import (
 	"math"
 	"simd/archsimd"
+	"unsafe"
 )
 
 type floats = archsimd.Float64x4
@@ -22,20 +23,25 @@ type quad [6]floats
 
 var limbStart = [7]uint64{0, 43, 85, 128, 170, 213, 255}
 
-// Adding rounders[k] rounds a value to a multiple of 2^limbStart[k+1].
-var rounders = func() (r [6][4]float64) {
-	for k := range r {
-		for lane := range 4 {
-			r[k][lane] = math.Ldexp(3, int(limbStart[k+1])+51)
-		}
+type narrowConstants struct {
+	// Adding rounders[k] rounds a value to a multiple of 2^limbStart[k+1].
+	rounders [6]floats
+	// wrap brings what lies past 2^255 back to the bottom, as 2^255 = 19.
+	wrap floats
+}
+
+// narrow is filled without vector instructions, which the processor may lack.
+var narrow = func() *narrowConstants {
+	c := new(narrowConstants)
+	fill := func(to *floats, v float64) { *(*[4]float64)(unsafe.Pointer(to)) = [4]float64{v, v, v, v} }
+	for k := range c.rounders {
+		fill(&c.rounders[k], math.Ldexp(3, int(limbStart[k+1])+51))
 	}
-	return r
+	fill(&c.wrap, 0x13p-255)
+	return c
 }()
 
-// wraps brings what lies past 2^255 back to the bottom, as 2^255 = 19.
-var wraps = [4]float64{0x13p-255, 0x13p-255, 0x13p-255, 0x13p-255}
-
-func rounder(k int) floats { return archsimd.LoadFloat64x4(&rounders[k]) }
+func rounder(k int) floats { return narrow.rounders[k] }
 
 // open starts column k with the product ab. The column is high - rounder + low.
 func open(k int, a, b floats) (high, low floats) {
@@ -73,78 +79,130 @@ func (z *quad) butterfly(difference, a, b *quad) {
 // finished is what keeps the rest within the 15 registers that the compiler uses.
 // Each column's high part is owed to the next. One round of carries then leaves
 // every limb tight, give or take a part in 2^30.
+//
+// It spells out open, accumulate and split, because the compiler orders instructions by their place in the
+// source. With those inlined it would load a whole column's operands first, and spill.
 func (z *quad) multiply(a, b *quad) {
-	wrap := archsimd.LoadFloat64x4(&wraps)
+	c := narrow
+	wrap := c.wrap
 	w1, w2, w3, w4, w5 := b[1].Mul(wrap), b[2].Mul(wrap), b[3].Mul(wrap), b[4].Mul(wrap), b[5].Mul(wrap)
+	var r, high, next, low, owed, carry floats
 
 	b0 := b[0]
-	high, low := open(0, a[0], b0)
-	high, low = accumulate(high, low, a[1], w5)
-	high, low = accumulate(high, low, a[2], w4)
-	high, low = accumulate(high, low, a[3], w3)
-	high, low = accumulate(high, low, a[4], w2)
-	high, low = accumulate(high, low, a[5], w1)
-	z[0] = low
-	owed := high.Sub(rounder(0))
+	r = c.rounders[0]
+	high = a[0].MulAdd(b0, r)
+	low = a[0].MulAdd(b0, r.Sub(high))
+	next = a[1].MulAdd(w5, high)
+	high, low = next, low.Add(a[1].MulAdd(w5, high.Sub(next)))
+	next = a[2].MulAdd(w4, high)
+	high, low = next, low.Add(a[2].MulAdd(w4, high.Sub(next)))
+	next = a[3].MulAdd(w3, high)
+	high, low = next, low.Add(a[3].MulAdd(w3, high.Sub(next)))
+	next = a[4].MulAdd(w2, high)
+	high, low = next, low.Add(a[4].MulAdd(w2, high.Sub(next)))
+	next = a[5].MulAdd(w1, high)
+	high, low = next, low.Add(a[5].MulAdd(w1, high.Sub(next)))
+	z[0], owed = low, high.Sub(r)
 
 	b1 := b[1]
-	high, low = open(1, a[0], b1)
-	high, low = accumulate(high, low, a[1], b0)
-	high, low = accumulate(high, low, a[2], w5)
-	high, low = accumulate(high, low, a[3], w4)
-	high, low = accumulate(high, low, a[4], w3)
-	high, low = accumulate(high, low, a[5], w2)
-	c1, r1 := split(1, low.Add(owed))
-	z[1], owed = r1, high.Sub(rounder(1))
+	r = c.rounders[1]
+	high = a[0].MulAdd(b1, r)
+	low = a[0].MulAdd(b1, r.Sub(high))
+	next = a[1].MulAdd(b0, high)
+	high, low = next, low.Add(a[1].MulAdd(b0, high.Sub(next)))
+	next = a[2].MulAdd(w5, high)
+	high, low = next, low.Add(a[2].MulAdd(w5, high.Sub(next)))
+	next = a[3].MulAdd(w4, high)
+	high, low = next, low.Add(a[3].MulAdd(w4, high.Sub(next)))
+	next = a[4].MulAdd(w3, high)
+	high, low = next, low.Add(a[4].MulAdd(w3, high.Sub(next)))
+	next = a[5].MulAdd(w2, high)
+	high, low = next, low.Add(a[5].MulAdd(w2, high.Sub(next)))
+	low, owed = low.Add(owed), high.Sub(r)
+	next = low.Add(r).Sub(r)
+	z[1], carry = low.Sub(next), next
 
 	b2 := b[2]
-	high, low = open(2, a[0], b2)
-	high, low = accumulate(high, low, a[1], b1)
-	high, low = accumulate(high, low, a[2], b0)
-	high, low = accumulate(high, low, a[3], w5)
-	high, low = accumulate(high, low, a[4], w4)
-	high, low = accumulate(high, low, a[5], w3)
-	c2, r2 := split(2, low.Add(owed))
-	z[2], owed = r2.Add(c1), high.Sub(rounder(2))
+	r = c.rounders[2]
+	high = a[0].MulAdd(b2, r)
+	low = a[0].MulAdd(b2, r.Sub(high))
+	next = a[1].MulAdd(b1, high)
+	high, low = next, low.Add(a[1].MulAdd(b1, high.Sub(next)))
+	next = a[2].MulAdd(b0, high)
+	high, low = next, low.Add(a[2].MulAdd(b0, high.Sub(next)))
+	next = a[3].MulAdd(w5, high)
+	high, low = next, low.Add(a[3].MulAdd(w5, high.Sub(next)))
+	next = a[4].MulAdd(w4, high)
+	high, low = next, low.Add(a[4].MulAdd(w4, high.Sub(next)))
+	next = a[5].MulAdd(w3, high)
+	high, low = next, low.Add(a[5].MulAdd(w3, high.Sub(next)))
+	low, owed = low.Add(owed), high.Sub(r)
+	next = low.Add(r).Sub(r)
+	z[2], carry = low.Sub(next).Add(carry), next
 
 	b3 := b[3]
-	high, low = open(3, a[0], b3)
-	high, low = accumulate(high, low, a[1], b2)
-	high, low = accumulate(high, low, a[2], b1)
-	high, low = accumulate(high, low, a[3], b0)
-	high, low = accumulate(high, low, a[4], w5)
-	high, low = accumulate(high, low, a[5], w4)
-	c3, r3 := split(3, low.Add(owed))
-	z[3], owed = r3.Add(c2), high.Sub(rounder(3))
+	r = c.rounders[3]
+	high = a[0].MulAdd(b3, r)
+	low = a[0].MulAdd(b3, r.Sub(high))
+	next = a[1].MulAdd(b2, high)
+	high, low = next, low.Add(a[1].MulAdd(b2, high.Sub(next)))
+	next = a[2].MulAdd(b1, high)
+	high, low = next, low.Add(a[2].MulAdd(b1, high.Sub(next)))
+	next = a[3].MulAdd(b0, high)
+	high, low = next, low.Add(a[3].MulAdd(b0, high.Sub(next)))
+	next = a[4].MulAdd(w5, high)
+	high, low = next, low.Add(a[4].MulAdd(w5, high.Sub(next)))
+	next = a[5].MulAdd(w4, high)
+	high, low = next, low.Add(a[5].MulAdd(w4, high.Sub(next)))
+	low, owed = low.Add(owed), high.Sub(r)
+	next = low.Add(r).Sub(r)
+	z[3], carry = low.Sub(next).Add(carry), next
 
 	b4 := b[4]
-	high, low = open(4, a[0], b4)
-	high, low = accumulate(high, low, a[1], b3)
-	high, low = accumulate(high, low, a[2], b2)
-	high, low = accumulate(high, low, a[3], b1)
-	high, low = accumulate(high, low, a[4], b0)
-	high, low = accumulate(high, low, a[5], w5)
-	c4, r4 := split(4, low.Add(owed))
-	z[4], owed = r4.Add(c3), high.Sub(rounder(4))
+	r = c.rounders[4]
+	high = a[0].MulAdd(b4, r)
+	low = a[0].MulAdd(b4, r.Sub(high))
+	next = a[1].MulAdd(b3, high)
+	high, low = next, low.Add(a[1].MulAdd(b3, high.Sub(next)))
+	next = a[2].MulAdd(b2, high)
+	high, low = next, low.Add(a[2].MulAdd(b2, high.Sub(next)))
+	next = a[3].MulAdd(b1, high)
+	high, low = next, low.Add(a[3].MulAdd(b1, high.Sub(next)))
+	next = a[4].MulAdd(b0, high)
+	high, low = next, low.Add(a[4].MulAdd(b0, high.Sub(next)))
+	next = a[5].MulAdd(w5, high)
+	high, low = next, low.Add(a[5].MulAdd(w5, high.Sub(next)))
+	low, owed = low.Add(owed), high.Sub(r)
+	next = low.Add(r).Sub(r)
+	z[4], carry = low.Sub(next).Add(carry), next
 
 	b5 := b[5]
-	high, low = open(5, a[0], b5)
-	high, low = accumulate(high, low, a[1], b4)
-	high, low = accumulate(high, low, a[2], b3)
-	high, low = accumulate(high, low, a[3], b2)
-	high, low = accumulate(high, low, a[4], b1)
-	high, low = accumulate(high, low, a[5], b0)
-	c5, r5 := split(5, low.Add(owed))
-	z[5], owed = r5.Add(c4), high.Sub(rounder(5))
+	r = c.rounders[5]
+	high = a[0].MulAdd(b5, r)
+	low = a[0].MulAdd(b5, r.Sub(high))
+	next = a[1].MulAdd(b4, high)
+	high, low = next, low.Add(a[1].MulAdd(b4, high.Sub(next)))
+	next = a[2].MulAdd(b3, high)
+	high, low = next, low.Add(a[2].MulAdd(b3, high.Sub(next)))
+	next = a[3].MulAdd(b2, high)
+	high, low = next, low.Add(a[3].MulAdd(b2, high.Sub(next)))
+	next = a[4].MulAdd(b1, high)
+	high, low = next, low.Add(a[4].MulAdd(b1, high.Sub(next)))
+	next = a[5].MulAdd(b0, high)
+	high, low = next, low.Add(a[5].MulAdd(b0, high.Sub(next)))
+	low, owed = low.Add(owed), high.Sub(r)
+	next = low.Add(r).Sub(r)
+	z[5], carry = low.Sub(next).Add(carry), next
 
-	wrap = archsimd.LoadFloat64x4(&wraps)
-	c0, r0 := split(0, owed.MulAdd(wrap, z[0]))
-	z[0], z[1] = c5.MulAdd(wrap, r0), z[1].Add(c0)
+	r, wrap = c.rounders[0], c.wrap
+	low = owed.MulAdd(wrap, z[0])
+	next = low.Add(r).Sub(r)
+	z[0], z[1] = carry.MulAdd(wrap, low.Sub(next)), z[1].Add(next)
 }
 
 // square sets z, which must not be a, to a².
 func (z *quad) square(a *quad) {
-	wrap := archsimd.LoadFloat64x4(&wraps)
+	wrap := narrow.wrap
 	d0, d1, d2, d3, d4 := a[0].Add(a[0]), a[1].Add(a[1]), a[2].Add(a[2]), a[3].Add(a[3]), a[4].Add(a[4])
 	w3, w4, w5 := a[3].Mul(wrap), a[4].Mul(wrap), a[5].Mul(wrap)
 
@@ -187,7 +245,7 @@ func (z *quad) square(a *quad) {
 	c5, r5 := split(5, low.Add(owed))
 	z[5], owed = r5.Add(c4), high.Sub(rounder(5))
 
-	wrap = archsimd.LoadFloat64x4(&wraps)
+	wrap = narrow.wrap
 	c0, r0 := split(0, owed.MulAdd(wrap, z[0]))
 	z[0], z[1] = c5.MulAdd(wrap, r0), z[1].Add(c0)
 }

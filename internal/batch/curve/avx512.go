@@ -18,7 +18,10 @@ func (*avx512) signed(to, a *addend[avx512], signs *[lanes]int64) {
 	}
 }
 
-func (*avx512) turned(to, a *addend[avx512], turn uint8) {
+// unroll has nothing to do, since one instruction turns a limb.
+func (*avx512) unroll(*turnable[avx512]) {}
+
+func (*avx512) turned(to *addend[avx512], a *turnable[avx512], turn uint8) {
 	// Indexes from 8 to 15 pick from the second vector, which holds the negated points.
 	from := wide.turns[turn%turns]
 	var zero ints

@@ -14,10 +14,18 @@ type summingVector[V any] interface {
 	scatter(p *vectorPoint[V], buckets []bucket, at *[lanes]uint32)
 	// signed copies a, negated where signs has -1 and not 0.
 	signed(to, a *addend[V], signs *[lanes]int64)
+	// unroll prepares a, whose addend is set, for turned.
+	unroll(a *turnable[V])
 	// turned copies a, with its lanes moved and negated as a stop with that turn says.
-	turned(to, a *addend[V], turn uint8)
+	turned(to *addend[V], a *turnable[V], turn uint8)
 	// weights does what weightsAlong does.
 	weights(to *[lanes]Weight, multipliers []multiplierRow, route []stop)
+}
+
+// A turnable is an addend that will be turned several ways.
+type turnable[V any] struct {
+	addend[V]
+	unrolled [6]unrolledLimb
 }
 
 // A machine is the engine for a processor's own vectors.
@@ -35,7 +43,7 @@ type machine[V any, P summingVector[V]] struct {
 // registers are apart, like a decoder, so that they start on a cache line.
 type registers[V any] struct {
 	addend[V]
-	unturned               addend[V]
+	unturned               turnable[V]
 	twoD, e, f, g, h       V
 	next, running, weighed vectorPoint[V]
 

@@ -29,7 +29,8 @@ func (m *vectorMixer[V, P]) add(points *[lanes]Affine, route []stop) {
 	for lane := range points {
 		r.bytes[0][lane], r.bytes[1][lane] = points[lane].x, points[lane].y
 	}
-	m.loadAddend(&r.unturned)
+	m.loadAddend(&r.unturned.addend)
+	P(&r.e).unroll(&r.unturned)
 	for _, stop := range route {
 		row := &m.bins[stop.row]
 		P(&r.e).turned(&r.addend, &r.unturned, stop.turn)

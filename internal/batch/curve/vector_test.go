@@ -9,6 +9,7 @@ import (
 	"simd/archsimd"
 	"slices"
 	"testing"
+	"unsafe"
 
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
@@ -99,6 +100,8 @@ func TestAVX512IsExactAtTheLimbsBounds(t *testing.T) {
 		get:   func(v *avx512, k int) (units [lanes]int64) { v[k].Store(&units); return units },
 	})
 }
+
+func (z *avx2) limbs() *[2][6][4]float64 { return (*[2][6][4]float64)(unsafe.Pointer(z)) }
 
 func TestAVX2IsExactAtTheLimbsBounds(t *testing.T) {
 	needs(t, "avx2")
