@@ -60,6 +60,7 @@ type Verifier struct {
 	lastLines int
 	defers    bool // Defer has been called
 	wary      int  // how many more batches to search before they are summed
+	quiet     int  // how many batches have ended since a search last found errors
 
 	curve   curve.Workspace
 	decoder curve.HintedDecoder
@@ -148,6 +149,7 @@ func (v *Verifier) end() (bad []int) {
 	v.lastSize = max(v.queued, v.lastSize/2)
 	v.queued, v.summed, v.hints, v.bad = 0, 0, nil, nil
 	v.willDefer, v.forgotten = false, 0
+	v.quiet++
 	v.makeRoom()
 	return bad
 }
@@ -194,11 +196,14 @@ func (v *Verifier) searchAndSum(id int, mayDefer bool) {
 // third of what it costs to learn only from Settle that a batch failed. So searching
 // first pays when more than about one batch in three fails.
 func (v *Verifier) learn(failed bool) {
-	const gain, most = 2, 16
-	if failed {
+	const gain, most, soon = 2, 16, 3
+	if failed && v.quiet <= soon {
 		v.wary = min(most, v.wary+gain)
 	} else {
 		v.wary = max(0, v.wary-1)
+	}
+	if failed {
+		v.quiet = 0
 	}
 }
 

@@ -136,3 +136,18 @@ func TestErrorsThatEverySearchOverlooksAreStillFound(t *testing.T) {
 		t.Errorf("%d checks alone found %v, want all %d to find 20 and 70", *alone, got, n)
 	}
 }
+
+func TestOnlyFailuresCloseTogetherHaveLaterBatchesSearched(t *testing.T) {
+	for clean, want := range []bool{true, true, true, false, false} {
+		v := New()
+		v.learn(true)
+		v.end()
+		for range clean {
+			v.end()
+		}
+		v.wary = 1 // as Settle leaves it
+		if v.learn(true); v.wary > 0 != want {
+			t.Errorf("with %d clean batches between two failures, it searches %d more", clean, v.wary)
+		}
+	}
+}

@@ -17,9 +17,7 @@ func (v *Verifier) Settle() (failed []int) {
 	v.Discard()
 	v.checkDeferred(false)
 	failed, v.failed = v.failed, nil
-	if len(failed) > 0 {
-		v.wary = max(v.wary, 1) // a sum of the first would only fail again
-	}
+	v.wary = max(v.wary, len(failed)) // their sums would only fail again
 	return failed
 }
 
