@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -71,13 +72,14 @@ type chunkQueue struct {
 const usualChunk = 6 << 20
 
 // The budget goes by the cores, and a chunk is admitted before its size is known. So what an
-// intruder's chunks take beyond largeChunk has an allowance of its own, which is the same on
-// any machine. The oldest few may pass it, so that the stages still overlap.
+// intruder's chunks take beyond largeChunk has an allowance of its own, which goes by the
+// memory. The oldest few may pass it, so that the stages still overlap.
 const (
 	largeChunk = 2 * usualChunk
-	mostExcess = 512 << 20
 	fewOldest  = 3
 )
+
+func mostExcess() int { return int(min(max(memory.Allowed()/24, 128<<20), 1<<30)) }
 
 func excessOf(size int) int { return max(0, size-largeChunk) }
 
@@ -121,7 +123,7 @@ func (q *chunkQueue) hasRoom(first uint64) bool {
 func (q *chunkQueue) HasRoom(first uint64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !q.hasRoom(first) || q.excess > mostExcess/2 {
+	if !q.hasRoom(first) || q.excess > mostExcess()/2 {
 		return false
 	}
 	q.reserve(first)
@@ -175,7 +177,7 @@ func (q *chunkQueue) AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool {
 	p := q.taken[c.First]
 	ok := q.await(func() bool {
 		more := excessOf(size) - excessOf(p.charged)
-		return more <= 0 || q.excess+more <= mostExcess || oldest < q.done+fewOldest*ChunkSize
+		return more <= 0 || q.excess+more <= mostExcess() || oldest < q.done+fewOldest*ChunkSize
 	})
 	q.charge(p, max(size, usualChunk))
 	return ok
@@ -185,7 +187,7 @@ func (q *chunkQueue) AwaitRoom(c *stage.Chunk, oldest uint64, size int) bool {
 func (q *chunkQueue) hasLarge() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.excess > mostExcess/4
+	return q.excess > mostExcess()/4
 }
 
 // Filled implements scan.Sink.
