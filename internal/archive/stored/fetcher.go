@@ -24,7 +24,7 @@ type Fetcher struct {
 	hash          func(chunk uint64) (merkle.Hash, bool)
 	chunks, hints buffers
 	// mostAhead is how many chunks are read ahead while they are distant, which is
-	// while the last came from a node. Disks get half as many.
+	// while the last came from a node. Disks get half as many at most.
 	mostAhead int
 	distant   atomic.Bool
 	wary      atomic.Int32

@@ -2,6 +2,7 @@ package stored
 
 import (
 	"context"
+	"runtime"
 	"slices"
 )
 
@@ -56,7 +57,7 @@ func (f *Fetcher) Expect(ctx context.Context, first, end uint64) {
 func (f *Fetcher) readAhead() {
 	room := f.mostAhead
 	if !f.distant.Load() {
-		room = (room + 1) / 2
+		room = min((room+1)/2, runtime.GOMAXPROCS(0)*5/4+4) // a disk needs only to keep ahead of the cores
 	}
 	if f.helpers.Load() != nil { // each takes several buffers
 		room = (room + 1) / 2
