@@ -13,7 +13,9 @@ func TestSpansCoverEachEntryOnceAndOnlyTheLastComesEarly(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	inOrder := func(a, b span) int { return cmp.Compare(a.first, b.first) }
 	for range 2000 {
-		place := func(most uint64) uint64 { return random.Uint64N(most)*ChunkSize + random.Uint64N(2)*random.Uint64N(ChunkSize) }
+		place := func(most uint64) uint64 {
+			return random.Uint64N(most)*ChunkSize + random.Uint64N(2)*random.Uint64N(ChunkSize)
+		}
 		whole := spanCutter{scanLimits: scanLimits{1 + random.IntN(40), 1 + random.IntN(segment.Chunks)}, first: place(40)}
 		whole.end = whole.first + place(1<<random.IntN(10))
 		var spans []span

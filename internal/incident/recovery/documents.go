@@ -116,7 +116,7 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 		sources.Key = r.LogKey
 	}
 	if r.examined != nil && !dropped {
-		return r.examined.Result, nil
+		return r.examined, nil
 	}
 	f, err := findings.Read(r.Dir)
 	if err != nil {

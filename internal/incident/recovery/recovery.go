@@ -124,7 +124,9 @@ type recovery struct {
 	// cannotOpen is why the roll call allows no record, or nil.
 	cannotOpen *findings.Refusal
 	// examined is this run's audit, if it has led to a seed.
-	examined *examined
+	examined *audit.Result
+	// published waits for the report of that audit.
+	published func() error
 }
 
 // Run takes a recovery as far as it can go. If that is not to the end, the error
@@ -233,8 +235,8 @@ func (r *recovery) run(ctx context.Context) error {
 
 // awaitReport waits for the report of an audit that has led to a seed. Writes resume without it.
 func (r *recovery) awaitReport() {
-	if r.examined != nil {
-		_ = r.examined.published() // any error is that of the findings, which prepare has given
+	if r.published != nil {
+		_ = r.published() // any error is that of the findings, which prepare has given
 	}
 }
 
@@ -262,7 +264,8 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 	if err != nil {
 		return nil, nil, errors.Join(err, r.putAway(ctx, result))
 	}
-	r.examined, r.drafted, r.body = result, nil, nil
+	r.examined, r.drafted, r.body = result.Result, nil, nil
+	r.published = result.published
 	uncosigned, isBeingSaved := *c, r.saved != nil
 	return c, start(func() error {
 		err := r.dir.writePartial(&uncosigned, sums, result.findingsSaved)
