@@ -32,6 +32,8 @@ type Log struct {
 	Fingerprints *Fingerprints
 	// Progress, if not nil, is told what long reads will download, and how they are going.
 	Progress *progress.Log
+	// ProveElsewhere, if not nil, is offered the chunks of ProveRest first. It calls TookElsewhere for those that it has had proven.
+	ProveElsewhere func(ctx context.Context, chunks []uint64)
 
 	readers sync.Pool
 

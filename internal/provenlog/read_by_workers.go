@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
@@ -34,13 +35,18 @@ func (l *Log) TookElsewhere(n uint64, found stored.Found) {
 	l.took(n, found)
 }
 
-// Forget drops the tallies, before the whole log is read again.
-func (l *Log) Forget() {
+// Forget drops the tallies from the nth chunk on, before those are read again.
+func (l *Log) Forget(n uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.holes = nil
-	clear(l.read)
-	clear(l.repaired)
-	clear(l.used)
-	clear(l.damaged)
+	first := n * stitch.ChunkSize
+	l.holes = slices.DeleteFunc(l.holes, func(h merkle.Subtree) bool { return h.First() >= first })
+	for ; n < l.Tree.Chunks(); n++ {
+		delete(l.read, n)
+		delete(l.repaired, n)
+		delete(l.used, n)
+	}
+	for source, spans := range l.damaged {
+		l.damaged[source] = slices.DeleteFunc(spans, func(s stitch.Span) bool { return s.First >= first })
+	}
 }

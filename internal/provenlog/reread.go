@@ -35,7 +35,10 @@ func (l *Log) proveBut(ctx context.Context, skip func(chunk uint64) bool) error 
 			rest = append(rest, n)
 		}
 	}
-	return l.prove(ctx, rest)
+	if l.ProveElsewhere != nil {
+		l.ProveElsewhere(ctx, rest)
+	}
+	return l.prove(ctx, slices.DeleteFunc(rest, func(n uint64) bool { return l.read[n] }))
 }
 
 // Probe is a quick ProveRest for a monitor, which certifies nothing. It proves the chunks
@@ -112,11 +115,7 @@ func (l *Log) prove(ctx context.Context, chunks []uint64) error {
 		group.Go(func() error {
 			walker := new(segment.Walker)
 			isTrue := func(p *segment.Packed, want entry.Hash) bool {
-				if l.Fingerprints.match(merkle.Hash(want), p) {
-					return true
-				}
-				got, err := walker.Walk(p, func(*segment.Run) error { return nil })
-				return err == nil && entry.Hash(got) == want
+				return l.Fingerprints.match(merkle.Hash(want), p) || walker.Proves(p, want)
 			}
 			for n := range waiting {
 				meter.Add(stitch.ChunkSize)

@@ -63,6 +63,9 @@ func TestTheFastReplayAgreesWithThePlainRules(t *testing.T) {
 			if h.firstLost >= midway.Size {
 				job.From, want.documents = saved, nil
 				compare(t, "from the replay midway", job, want)
+				if job.Shards = 3; seed%3 == 1 {
+					compareOnWorkers(t, 2, job, want)
+				}
 			}
 		})
 	}

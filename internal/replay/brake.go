@@ -36,7 +36,7 @@ func (job Job) within(allowance Cost) Job {
 	return job
 }
 
-// uncounted is how many entries the run may take from a waypoint or a fleet, neither of which counts anything.
+// uncounted is how many entries the run may take from a waypoint, which has counted nothing.
 func (r *run) uncounted() uint64 {
 	if r.loadsAtCount {
 		return min(r.Size, forkSize(r.CountFrom))
@@ -52,8 +52,8 @@ func (r *run) replayUncounted(ctx context.Context, base *Result) (*Result, error
 	}
 	plain := *r
 	plain.allowance, plain.loadsAtCount, plain.onlyAuthority = nil, false, false
-	if base.Size == 0 && plain.canSpreadUpTo(size) {
-		return plain.spreadUpTo(ctx, size)
+	if plain.canSpreadUpTo(base, size) {
+		return plain.spreadUpTo(ctx, base, size)
 	}
 	p := plain.loadResult(base)
 	defer p.sequence.Finish()

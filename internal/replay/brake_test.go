@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,17 @@ import (
 func CostOf(r *Result) Cost { return r.cost }
 
 func JudgingCostOf(r *Result) Cost { return r.judgingCost }
+
+// CountedAlike reports whether two results of RunWithin agree in all that a later one goes by.
+func CountedAlike(a, b *Result) bool {
+	if a.Ledger.Root() != b.Ledger.Root() || a.judgingCost != b.judgingCost || !slices.Equal(a.count.titleStarts, b.count.titleStarts) {
+		return false
+	}
+	if a.State == nil || b.State == nil {
+		return a.State == b.State
+	}
+	return a.State.Root() == b.State.Root() && a.cost == b.cost && a.count.largestUncut == b.count.largestUncut
+}
 
 func WithRoom(d *Doubts, room int) *Doubts {
 	d.room = room

@@ -121,6 +121,18 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 				job.Fleet = ruled.Fleet
 				check("on workers", job)
 				beside("after workers", ruled)
+
+				job.Shards, ruled.Shards, ruled.Second = 3, 2, &anyCost
+				job.Fleet, ruled.Fleet = workertest.Strict(t, 2), workertest.Strict(t, 2)
+				first := must(replay.Run(t.Context(), ruled))
+				if !sameOutcome(first, wantRuled) {
+					t.Error("workers that stop at the ruling's start give another result")
+				}
+				job.From, job.Other = first.OnlySignatures(), first.TakeRulingStart()
+				if job.Other != nil {
+					job.NewReader = readingOnlyFrom(job.Other.Size, job.NewReader)
+				}
+				check("counted by workers", job)
 			}
 		})
 	}

@@ -11,7 +11,9 @@ import (
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // A Fleet is other machines, which can take over the scan and the shards of records.
@@ -27,6 +29,10 @@ type Task struct {
 	Checked   stage.Checked
 	NewReader func() Reader
 	Scratch   string
+	// First is the index at which it begins. Base is the state there, and BaseEffects lead to that.
+	First       uint64
+	Base        *state.State
+	BaseEffects stage.Effects
 }
 
 // A Coordinator is a Fleet at work on one replay. It is asked about each chunk in order,
@@ -49,55 +55,77 @@ type Coordinator interface {
 // ErrAlone is how a Coordinator leaves its replay to this machine.
 var ErrAlone = errors.New("replaying on this machine alone")
 
+// fleetPays reports whether the run has a fleet, which would be quicker for the entries from base up to end.
+func (r *run) fleetPays(base *Result, end uint64) bool {
+	if r.Fleet == nil || r.onlyAuthority || end <= base.Size {
+		return false
+	}
+	if base.Size == 0 || r.Shards > 0 {
+		return true
+	}
+	// To send a record to a worker and take it back costs this machine as much as to replay so many entries.
+	const entriesEach, every = 8, 128
+	cost := uint64(2 * ChunkSize)
+	base.State.SampleRecords(every, func(number.Range) { cost += every * entriesEach })
+	// A check of the seals replays those entries here in any case.
+	return end-base.Size > cost && len(r.sealsOnTheWay(base)) == 0
+}
+
 // spread is bulk with a fleet's help, for as long as that lasts.
-func (r *run) spread(ctx context.Context) (*Result, error) {
+func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	r.reportOnce()
 	tables := holdings.NewTables()
 	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards()))
-	p := r.newPipeline(new(Result), plan, tables.NewSequence(plan, holdings.Tally{}))
-	p.coordinator = r.Fleet.Start(ctx, Task{Plan: p.plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch})
-	result, err := p.complete(p.playRemotely(ctx))
-	final := stage.NewFinal(r.newStorage())
-	if err == nil {
+	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch}
+	task.First, task.Base, task.BaseEffects = base.Size, base.State, tables.Load(base.State, base.Opened)
+	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
+	p.tables, p.coordinator = tables, r.Fleet.Start(ctx, task)
+	result, err := p.completeRemotely(ctx, p.playRemotely(ctx))
+	if !errors.Is(err, ErrAlone) {
+		return result, err
+	}
+	// A gap may have been filled since, and its signatures were never checked.
+	checked := p.counted
+	if gaps := p.result.Gaps; len(gaps) > 0 {
+		checked = gaps[0].First / ChunkSize * ChunkSize
+	}
+	if checked > r.checked().Size && !p.result.forgot {
+		r.From = &Result{Size: checked, bad: p.result.bad}
+	}
+	return r.bulk(ctx, base)
+}
+
+// completeRemotely is completeTables for shards on a fleet. It closes the coordinator.
+func (p *pipeline) completeRemotely(ctx context.Context, played error) (*Result, error) {
+	result, err := p.complete(played)
+	brake, final := p.plan.Brake, stage.NewFinal(p.newStorage())
+	if result.judgingCost = brake.Spent(); err == nil {
 		err = p.coordinator.Finish(ctx, p.lastChange, final)
 	}
 	p.coordinator.Close()
-	if err == nil {
-		final.EachOrder(tables.PutOrdered)
-		err = r.buildState(result, r.Size, tables, final, r.Building)
-	}
-	if errors.Is(err, ErrAlone) {
-		// A gap may have been filled since, and its signatures were never checked.
-		checked := p.counted
-		if gaps := p.result.Gaps; len(gaps) > 0 {
-			checked = gaps[0].First / ChunkSize * ChunkSize
-		}
-		if checked > r.checked().Size && !p.result.forgot {
-			r.From = &Result{Size: checked, bad: p.result.bad}
-		}
-		return r.bulk(ctx, nothingYet())
-	}
 	if err != nil {
+		return nil, err
+	}
+	if result.cost = brake.Spent(); p.allowance != nil {
+		result.count = &count{from: p.CountFrom, titleStarts: final.TitleStarts, largestUncut: brake.LargestCut()}
+	}
+	if errors.Is(brake.Err(), ErrTooWide) { // the verdicts are complete
+		return result, nil
+	}
+	final.EachOrder(p.tables.PutOrdered)
+	if err := p.buildState(result, p.end-p.start, p.tables, final, p.Building); err != nil {
 		return nil, err
 	}
 	return result, nil
 }
 
-// forksNearEnd reports whether a fleet should stop where the draft ruling begins. Its shards give their records only
-// when it stops, and this machine takes less time for a short rest than the fleet would for a second replay up to there.
-func (r *run) forksNearEnd() bool {
-	const shortRest = 16
-	size := forkSize(r.Pending.Reach())
-	return r.Second != nil && r.forksAfter(0) && r.Size-size <= max(2*ChunkSize, r.Size/shortRest) && r.canSpreadUpTo(size)
+// canSpreadUpTo reports whether the fleet pays, and there is no recovery's ruling that a log of that size would not know.
+func (r *run) canSpreadUpTo(base *Result, size uint64) bool {
+	return r.fleetPays(base, size) && !slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= size })
 }
 
-// canSpreadUpTo reports whether the run has a fleet, and no recovery's ruling that a log of that size would not know.
-func (r *run) canSpreadUpTo(size uint64) bool {
-	return r.Fleet != nil && size > 0 && !slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= size })
-}
-
-// spreadUpTo is spread for the first entries, which the draft ruling does not reach.
-func (r *run) spreadUpTo(ctx context.Context, size uint64) (*Result, error) {
+// spreadUpTo is spread for the entries up to size, which the draft ruling does not reach.
+func (r *run) spreadUpTo(ctx context.Context, base *Result, size uint64) (*Result, error) {
 	first := *r
 	first.Job = r.EndingAt(size)
 	first.Pending, first.Second, first.KeepWaypoint, first.Building = rules.Ruling{}, nil, nil, nil
@@ -105,7 +133,35 @@ func (r *run) spreadUpTo(ctx context.Context, size uint64) (*Result, error) {
 		first.From = r.From.signaturesUpTo(size)
 	}
 	first.ruled = first.withDraft()
-	return first.spread(ctx)
+	return first.spread(ctx, base)
+}
+
+// spreadAroundFork stops the fleet where the draft ruling begins, since its shards give their records only when it
+// stops. Both replays go on from the state there: here from one scan if the rest is short, or else on the fleet in turn.
+func (r *run) spreadAroundFork(ctx context.Context, base *Result) (*Result, error) {
+	start, err := r.spreadUpTo(ctx, base, forkSize(r.Pending.Reach()))
+	if err != nil {
+		return nil, err
+	}
+	if r.KeepWaypoint != nil && !start.isSwollen() { // as in pipeline.keepWaypoint
+		r.KeepWaypoint(new(*start))
+	}
+	if !r.fleetPays(start, r.Size) {
+		return r.bulk(ctx, start)
+	}
+	result, err := r.spread(ctx, start)
+	if err == nil {
+		result.rulingStart = start
+	}
+	return result, err
+}
+
+// TakeRulingStart returns, once, the result up to the chunk in which the draft ruling begins, if
+// a fleet left that in place of a Fork. As a Job.Other it spares RunWithin the entries before.
+func (r *Result) TakeRulingStart() *Result {
+	start := r.rulingStart
+	r.rulingStart = nil
+	return start
 }
 
 // reportOnce keeps Documents from hearing of a chunk again if the replay starts over.
@@ -125,8 +181,8 @@ func (r *run) reportOnce() {
 func (p *pipeline) playRemotely(ctx context.Context) error {
 	// The chunks between the holdings and the judge cover the time that shards take to answer.
 	const mostRemote = 1 << 30
-	q := newChunkQueue(p.plan, 0, int(min(memory.Allowed()/4, mostRemote)), p.reportDocuments)
-	q.least = segment.Size
+	q := newChunkQueue(p.plan, p.start, int(min(memory.Allowed()/4, mostRemote)), p.reportDocuments)
+	q.least, q.replaced = segment.Size, p.start
 	taken := make(chan *stage.Chunk)
 	fillers := []filler{func(ctx context.Context) error { return p.admit(ctx, q, taken) }}
 	for range p.Workers {
@@ -141,7 +197,7 @@ func (p *pipeline) playRemotely(ctx context.Context) error {
 // admit takes memory for each chunk in turn, once a worker has scanned it.
 func (p *pipeline) admit(ctx context.Context, q *chunkQueue, taken chan<- *stage.Chunk) error {
 	defer close(taken)
-	for first := uint64(0); first < p.Size; first += ChunkSize {
+	for first, end := range stage.Cut(p.start, p.Size, ChunkSize) {
 		if err := p.coordinator.Await(ctx, first); err != nil {
 			return err
 		}
@@ -150,7 +206,7 @@ func (p *pipeline) admit(ctx context.Context, q *chunkQueue, taken chan<- *stage
 		if err != nil {
 			return err
 		}
-		c.First, c.End = first, min(p.Size, first+ChunkSize)
+		c.First, c.End = first, end
 		select {
 		case taken <- c:
 		case <-ctx.Done():

@@ -20,7 +20,7 @@ type pipeline struct {
 	// It has either shards of its own, or a coordinator that runs them and the scan.
 	shards      *records.Set
 	coordinator Coordinator
-	// tables is set if it has shards of its own, and second once a replay without the ruling has begun.
+	// second is set once a replay without the ruling has begun.
 	tables *holdings.Tables
 	second *secondReplay
 	// secondPlan is that of the second replay, and is set from the start if there will be one.
@@ -51,7 +51,7 @@ func (r *run) newPlan(shards int) *stage.Plan {
 func (r *run) newPipeline(base *Result, plan *stage.Plan, sequence *holdings.Sequence) *pipeline {
 	p := &pipeline{run: r, plan: plan, result: *base, counted: base.Size, start: base.Size, end: r.Size}
 	p.result.bad, p.result.Gaps, p.result.fork = slices.Clip(base.bad), slices.Clone(base.Gaps), nil
-	p.result.count, p.result.Sealed = nil, nil
+	p.result.count, p.result.Sealed, p.result.rulingStart = nil, nil, nil
 	p.result.State = nil // the stages have taken what they need of it
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)

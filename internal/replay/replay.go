@@ -81,9 +81,9 @@ type Job struct {
 	// Workers is the number of cores to use, or 0 for all.
 	Workers int
 	// Shards is how many ways to split the records, or 0 for what suits the cores. If it is
-	// set, even a short tail is replayed in shards.
+	// set, even a short tail is replayed in shards, and by any Fleet.
 	Shards int
-	// Fleet, if set, scans the log and applies its record changes, unless only a tail is added.
+	// Fleet, if set, scans the log and applies its record changes, unless few entries are added for the size of the state.
 	Fleet Fleet
 
 	// From is an earlier result for a prefix of the same log, or nil. Its
@@ -197,8 +197,9 @@ type Result struct {
 	trieRoom trieRoom
 	// sharing says where the bulk of a large State lies.
 	sharing sharing
-	// fork is as in TakeFork. It is not saved.
-	fork *Fork
+	// fork is as in TakeFork, and rulingStart as in TakeRulingStart. They are not saved.
+	fork        *Fork
+	rulingStart *Result
 }
 
 // Outdated reports whether a release up to 0.4.0 saved r. Those could take an unchecked
@@ -231,10 +232,6 @@ func Run(ctx context.Context, job Job) (*Result, error) {
 		r.startOver()
 	}
 	onTrie := r.CheckSeals || base != nil && r.isShortTail(base)
-	// A fleet starts from the founding, so it does not pay for the last part of a log.
-	if base != nil && !onTrie && r.Fleet != nil && base.Size+r.Size/4 < r.uncounted() {
-		base = nil
-	}
 	if base == nil {
 		base = nothingYet()
 		if err := r.recallQuarantine(ctx); err != nil {
@@ -261,17 +258,17 @@ func (r *run) inTables(ctx context.Context, base *Result) (*Result, error) {
 	if r.Size >= 1<<20 {
 		growHeap()
 	}
-	var err error
-	switch onFleet := r.Fleet != nil && base.Size == 0 && r.Size > 0; {
-	case r.loadsAtCount:
-		base, err = r.replayUncounted(ctx, base)
-	case onFleet && r.forksNearEnd():
-		base, err = r.spreadUpTo(ctx, forkSize(r.Pending.Reach()))
-	case onFleet:
-		return r.spread(ctx)
+	if r.Second != nil && r.forksAfter(base.Size) && r.canSpreadUpTo(base, forkSize(r.Pending.Reach())) {
+		return r.spreadAroundFork(ctx, base)
 	}
-	if err != nil {
-		return nil, err
+	if r.loadsAtCount {
+		var err error
+		if base, err = r.replayUncounted(ctx, base); err != nil {
+			return nil, err
+		}
+	}
+	if r.fleetPays(base, r.Size) {
+		return r.spread(ctx, base)
 	}
 	return r.bulk(ctx, base)
 }

@@ -1,6 +1,8 @@
 package replay_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -32,4 +34,54 @@ func TestWorkersJoinPiecesThatTwoChangesWroteAlike(t *testing.T) {
 func compareOnWorkers(t *testing.T, count int, job replay.Job, want outcome) {
 	job.Fleet = workertest.Strict(t, count)
 	compare(t, fmt.Sprint("on ", count, " workers"), job, want)
+}
+
+// readingOnlyFrom fails a replay that asks for a chunk before the one with the entry at index.
+func readingOnlyFrom(index uint64, newReader func() replay.Reader) func() replay.Reader {
+	return func() replay.Reader {
+		read := newReader()
+		return func(ctx context.Context, first, count uint64) ([][]byte, error) {
+			if first/replay.ChunkSize < index/replay.ChunkSize {
+				return nil, fmt.Errorf("entry %d is read again, before %d", first, index)
+			}
+			return read(ctx, first, count)
+		}
+	}
+}
+
+func TestWorkersGoOnFromAnEarlierState(t *testing.T) {
+	for seed := range *histories / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := shortHistory(seed)
+			earlier := must(replay.Run(t.Context(), h.job()))
+			h.run(h.log.size + 1000)
+			h.calmChunks(2, 500)
+			job := h.job()
+			want := replayPlainly(h.log, job)
+			job.From, job.Shards, job.NewReader, want.documents = earlier, 1+h.IntN(3), readingOnlyFrom(earlier.Size, job.NewReader), nil
+			compareOnWorkers(t, 2, job, want)
+		})
+	}
+}
+
+func TestWorkersGiveUpAtTheSameAllowanceAsOneMachine(t *testing.T) {
+	for seed := range *histories / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			job := shortHistory(seed).job()
+			whole := must(replay.RunWithin(t.Context(), job, anyCost))
+			spread := job
+			spread.Shards, spread.Fleet = 1+int(seed%3), workertest.Start(t, 2).For(nil)
+			for _, cost := range []replay.Cost{replay.JudgingCostOf(whole), replay.CostOf(whole)} {
+				for _, allowance := range []replay.Cost{cost, {Reads: cost.Reads, Bytes: anyCost.Bytes}, {Reads: cost.Reads - 1, Bytes: anyCost.Bytes}, {Reads: cost.Reads, Bytes: cost.Bytes - 1}} {
+					want, wantErr := replay.RunWithin(t.Context(), job, allowance)
+					got, err := replay.RunWithin(t.Context(), spread, allowance)
+					if !errors.Is(err, wantErr) || err == nil && !replay.CountedAlike(got, want) {
+						t.Errorf("within %+v workers end otherwise: %v for %v", allowance, err, wantErr)
+					}
+				}
+			}
+		})
+	}
 }

@@ -227,6 +227,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
 	job.Fleet = a.Pool.For(read)
+	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { a.Pool.Prove(ctx, read, chunks) }
 	meter := read.Meter(ctx, "replay", min(r.Findings.Resumed, job.Pending.Reach()))
 	job.Progress = meter.Set
 	r.job = job

@@ -70,6 +70,7 @@ func (u *Unruled) isOf(h *Hearing) bool {
 func (h *Hearing) findUnruled(ctx context.Context) (*Unruled, error) {
 	h.Log.Printf("looking for forgeries that the ruling makes valid")
 	u, job := &Unruled{of: h.unruledInput(), gaps: h.Replay.Gaps}, h.unruledJob()
+	job.Other = cmp.Or(h.Undecided.TakeRulingStart(), job.Other)
 	if job.Fork = h.Undecided.TakeFork(); !job.Fork.CountsFrom(job.CountFrom) && h.Counted != nil {
 		job.Counted = h.Counted()
 	}

@@ -74,7 +74,20 @@ func (b *Brake) SpendWithCopies(c Cost, copied int64) {
 	if c.Bytes <= usual.Bytes {
 		c.Bytes = copied
 	}
-	if c.Reads > usual.Reads && b.reads.Add(c.Reads) > b.Allowance.Reads {
+	if c.Reads <= usual.Reads {
+		c.Reads = 0
+	}
+	b.add(c)
+}
+
+// AddCounted takes over what a brake on another machine has counted, and its LargestCut.
+func (b *Brake) AddCounted(c Cost, largestCut int64) {
+	b.add(c)
+	b.AllowsCuts(0, largestCut)
+}
+
+func (b *Brake) add(c Cost) {
+	if c.Reads > 0 && b.reads.Add(c.Reads) > b.Allowance.Reads {
 		b.spent.Store(true)
 	}
 	if c.Bytes > 0 && b.bytes.Add(c.Bytes) > b.Allowance.Bytes {

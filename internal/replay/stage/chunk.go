@@ -3,6 +3,7 @@ package stage
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -226,4 +227,15 @@ func (c Checked) Within(first, end uint64) []BadSignature {
 	from, _ := slices.BinarySearchFunc(c.Bad, BadSignature{Index: first}, BadSignature.Compare)
 	to, _ := slices.BinarySearchFunc(c.Bad, BadSignature{Index: max(first, min(end, c.Size))}, BadSignature.Compare)
 	return c.Bad[from:to:to]
+}
+
+// Cut yields the stretches into which the multiples of size divide the entries from first up to end.
+func Cut(first, end, size uint64) iter.Seq2[uint64, uint64] {
+	return func(yield func(first, end uint64) bool) {
+		for at := first; at < end; at += size - at%size {
+			if !yield(at, min(end, at+size-at%size)) {
+				return
+			}
+		}
+	}
 }

@@ -17,6 +17,9 @@ import (
 // A Final is what shards on other machines end with. It is a state.RecordSource, and
 // keeps in memory only where each few records are stored.
 type Final struct {
+	// TitleStarts is as in records.Shard, if the replay has an allowance.
+	TitleStarts []number.Range
+
 	storage trie.Storage
 
 	mu     sync.Mutex
@@ -52,11 +55,12 @@ func (f *Final) Absorb(part *Final) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.blocks = append(f.blocks, part.blocks...)
+	f.TitleStarts = append(f.TitleStarts, part.TitleStarts...)
 	part.EachOrder(f.PutOrdered)
 }
 
-// PutOrdered adds the stamp of the latest order on a record.
-func (f *Final) PutOrdered(s rules.Subject, stamp entry.Stamp) { f.orders[s] = stamp }
+// PutOrdered adds the stamp of the latest order on a record that some shard knows of.
+func (f *Final) PutOrdered(s rules.Subject, stamp entry.Stamp) { f.orders[s] = f.orders[s].Max(stamp) }
 
 // EachOrder visits those.
 func (f *Final) EachOrder(visit func(rules.Subject, entry.Stamp)) {

@@ -37,11 +37,11 @@ type Plan struct {
 	// IgnoreExpiries clears every transfer without that.
 	SeenBy         []int64
 	IgnoreExpiries bool
-	// IgnoreIrregular spares finding the irregular changes that no ruling voids. Workers are never told of it.
+	// IgnoreIrregular spares finding the irregular changes that no ruling voids.
 	IgnoreIrregular bool
 	// OnlyAuthority has no change judged or applied at any number. Workers are never told of it.
 	OnlyAuthority bool
-	// Brake may be nil. Workers are never told of it.
+	// Brake may be nil.
 	Brake *Brake
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64

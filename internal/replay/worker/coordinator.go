@@ -27,9 +27,9 @@ type Log interface {
 	Locations() []string
 	// ChunkHash reports false for a chunk that must come through a reader.
 	ChunkHash(n uint64) (merkle.Hash, bool)
-	// TookElsewhere notes where a worker found a chunk, and Forget drops all notes.
+	// TookElsewhere notes where a worker found a chunk, and Forget drops the notes from the nth chunk on.
 	TookElsewhere(n uint64, found stored.Found)
-	Forget()
+	Forget(n uint64)
 }
 
 // For returns the pool as a replay.Job's Fleet. The pool and the log may be nil.
@@ -49,7 +49,7 @@ type onlyReader struct{}
 func (onlyReader) Locations() []string                  { return nil }
 func (onlyReader) ChunkHash(uint64) (merkle.Hash, bool) { return merkle.Hash{}, false }
 func (onlyReader) TookElsewhere(uint64, stored.Found)   {}
-func (onlyReader) Forget()                              {}
+func (onlyReader) Forget(uint64)                        {}
 
 type fleet struct {
 	pool *Pool
@@ -74,7 +74,7 @@ type coordinator struct {
 	supply  *supply
 	traffic traffic
 	spans   []*span
-	// spanSize is how many entries each span has, but the last.
+	// spanSize is how many entries each span has, but the first and the last.
 	spanSize uint64
 
 	// effects are those of the span that the holdings are in, and skips those of the span being judged.
@@ -120,6 +120,10 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	c.supply = newSupply(c)
+	if task.First > 0 {
+		c.effects = codec.AppendBytes(nil, task.BaseEffects)
+		c.running.Go(func() { _, _ = c.supply.base() }) // which ends the replay if it fails
+	}
 	c.cutSpans()
 	c.edition.Store(&edition{news: news{Holders: make([]byte, len(c.spans))}, nodes: slices.Clone(c.nodes), outdated: make(chan struct{})})
 	for n := range task.Plan.Shards {
@@ -180,17 +184,17 @@ func (c *coordinator) await(ctx context.Context, done <-chan struct{}) error {
 // giveUp leaves the replay to the coordinator.
 func (c *coordinator) giveUp(why error) { c.fail(fmt.Errorf("%w: %w", replay.ErrAlone, why)) }
 
-func (c *coordinator) spanOf(chunk *stage.Chunk) *span { return c.spans[chunk.First/c.spanSize] }
+func (c *coordinator) spanOf(index uint64) *span { return c.spans[index/c.spanSize-c.First/c.spanSize] }
 
 // Await implements replay.Coordinator.
 func (c *coordinator) Await(ctx context.Context, first uint64) error {
-	return c.await(ctx, c.spans[first/c.spanSize].scanned)
+	return c.await(ctx, c.spanOf(first).scanned)
 }
 
 // Fill implements replay.Coordinator.
 func (c *coordinator) Fill(chunk *stage.Chunk) error {
-	s := c.spanOf(chunk)
-	ordered := &s.ordered[(chunk.First-s.first)/stage.ChunkSize]
+	s := c.spanOf(chunk.First)
+	ordered := &s.ordered[chunk.First/stage.ChunkSize-s.first/stage.ChunkSize]
 	defer c.keeper.release(ordered)
 	b, err := ordered.read()
 	if err != nil {
@@ -207,7 +211,7 @@ func (c *coordinator) Fill(chunk *stage.Chunk) error {
 // Follow implements replay.Coordinator.
 func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	c.effects = codec.AppendBytes(c.effects, effects)
-	s := c.spanOf(chunk)
+	s := c.spanOf(chunk.First)
 	if chunk.End < s.end {
 		return
 	}
@@ -224,7 +228,7 @@ func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 
 // Skips implements replay.Coordinator.
 func (c *coordinator) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Skip, err error) {
-	if s := c.spanOf(chunk); chunk.First == s.first {
+	if s := c.spanOf(chunk.First); chunk.First == s.first {
 		if err := c.await(ctx, s.applied); err != nil {
 			return nil, err
 		}
@@ -254,7 +258,7 @@ func (c *coordinator) Finish(ctx context.Context, lastChange uint64, into *stage
 	c.supply.stopReading()
 	c.noting.Lock()
 	defer c.noting.Unlock()
-	each := func(bytes *atomic.Uint64) float64 { return float64(bytes.Load()) / float64(c.Plan.Size) }
+	each := func(bytes *atomic.Uint64) float64 { return float64(bytes.Load()) / float64(c.Plan.Size-c.First) }
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.report()
@@ -279,6 +283,6 @@ func (c *coordinator) Close() {
 	c.keeper.close()
 	if cause := context.Cause(c.ctx); errors.Is(cause, replay.ErrAlone) {
 		c.pool.log.Printf("%v", cause)
-		c.log.Forget()
+		c.log.Forget(c.First / stage.ChunkSize)
 	}
 }

@@ -46,6 +46,30 @@ func TestKilledWorkerCostsOnlyItsOwnWork(t *testing.T) {
 	}
 }
 
+func TestAShardThatWentOnFromAStateIsRebuiltFromIt(t *testing.T) {
+	for _, moment := range []string{"apply", "effects", "mid-finish"} {
+		t.Run(moment, func(t *testing.T) {
+			withFault(t, func(s *scene) {
+				s.before = s.at(moment, func(m *machine) { m.stop() })
+				s.locations, s.midway = []string{shared.Copy("mirror0")}, 100_000
+				s.add(4, s.locations...)
+				s.expectRight("rebuilding shard")
+			})
+		})
+	}
+}
+
+func TestLosingAllWorkersKeepsTheTalliesOfTheEntriesBeforeTheirs(t *testing.T) {
+	withFault(t, func(s *scene) {
+		s.before = s.at("finish", func(m *machine) { m.stop() })
+		s.locations, s.midway = []string{shared.Copy("mirror0")}, 300_000
+		s.add(1, s.locations...)
+		if got, want := s.expectRight("alone").log.Used(0), alone().log.Used(0); got != want {
+			s.Errorf("the source is said to have given %d entries of %d", got, want)
+		}
+	})
+}
+
 func TestFirstOfSeveralSlowWorkersDoesNotGetEveryShard(t *testing.T) {
 	s := newScene(t)
 	s.before = func(m *machine, r *http.Request) {

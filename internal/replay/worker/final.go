@@ -22,12 +22,15 @@ import (
 )
 
 // finish streams the shard's final records in frames, each after its length. It closes
-// with a length of 0, and the number of spans that the shard has applied.
+// with a length of 0, and the number of spans that the shard has applied. Its final count follows.
 func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	shard, badShard := s.appliedShard(r)
 	last, badLast := number(r, "last", math.MaxInt)
 	if err := errors.Join(badShard, badLast); err != nil {
 		return err
+	}
+	if shard.finished.Swap(true) && shard.brake != nil {
+		return errors.New("its final records have been counted already")
 	}
 	var sending sync.Mutex
 	send := func(records []byte) {
@@ -50,9 +53,15 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 		group.Go(func() error { return shard.sendPart(ctx, part, uint64(last), send) })
 	}
 	shard.abortOn(r, group.Wait())
-	_, _ = w.Write(binary.AppendUvarint([]byte{0}, uint64(s.Spans))) // as above
+	_, _ = w.Write(codec.AppendBytes(closingMark(s.Spans), shard.finalCount())) // as above
 	return nil
 }
+
+// frameSize is about the most bytes of records that are packed together.
+const frameSize = 256 << 10
+
+// closingMark ends the frames of a shard's records as of so many spans.
+func closingMark(spans int) []byte { return binary.AppendUvarint([]byte{0}, uint64(spans)) }
 
 // sendPart sends one part of the shard, as it is after the change at index.
 func (h *hostedShard) sendPart(ctx context.Context, part iter.Seq2[entry.Name, rules.Record], index uint64, send func(records []byte)) error {
@@ -69,7 +78,6 @@ func (h *hostedShard) sendPart(ctx context.Context, part iter.Seq2[entry.Name, r
 	if err := h.fill(ctx, blanks); err != nil {
 		return err
 	}
-	const frameSize = 256 << 10
 	var frame []byte
 	var editor rules.Editor
 	for _, r := range all {
@@ -96,8 +104,9 @@ func (c *coordinator) collect(ctx context.Context, r *runner) error {
 	}
 	defer resp.Body.Close()
 	records := c.final.into.NewPart()
-	size, err := readFrames(bufio.NewReader(resp.Body), len(c.spans), func(frame []byte) error {
-		if err := wire.ReadFinal(frame, records); err != nil {
+	in := bufio.NewReader(resp.Body)
+	size, err := readFrames(in, len(c.spans), func(frame []byte) error {
+		if err := wire.ReadRecords(frame, records); err != nil {
 			return err
 		}
 		err := records.Flush()
@@ -107,6 +116,13 @@ func (c *coordinator) collect(ctx context.Context, r *runner) error {
 		return err
 	})
 	if err != nil {
+		return err
+	}
+	count, err := readSpanFrame(in)
+	if err != nil {
+		return err
+	}
+	if records.TitleStarts, err = c.readFinalCount(count, r.shard); err != nil {
 		return err
 	}
 	c.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,9 @@ type hostedShard struct {
 	*session
 	number  int
 	records *records.Shard
+	// brake is nil unless the replay has an allowance. It would count a second reading of the final records too.
+	brake    *stage.Brake
+	finished atomic.Bool
 	// digests has, for each span that is applied, that of the values which its placeholders stand for.
 	digests [][sha256.Size]byte
 	// ahead are the fetches of the next spans, in order.
@@ -31,7 +35,7 @@ type hostedShard struct {
 }
 
 // apply sends a frame for each span in turn, after its length. A frame has the bytes that
-// were fetched from other workers, and then each chunk's skips.
+// were fetched from other workers, any count of its cost, and then each chunk's skips.
 func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	n, err := number(r, "shard", s.Plan.Shards)
 	if err != nil {
@@ -41,7 +45,9 @@ func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	h := &hostedShard{session: s, number: n, records: records.New(plan, n), digests: make([][sha256.Size]byte, s.Spans)}
+	own := *plan
+	own.Brake = s.Plan.newBrake()
+	h := &hostedShard{session: s, number: n, records: records.New(&own, n), brake: own.Brake, digests: make([][sha256.Size]byte, s.Spans)}
 	// The skips of a few spans may wait for their values, while the shard goes on.
 	const mostWaiting = 16
 	frames := make(chan chan []byte, mostWaiting)
@@ -149,6 +155,11 @@ func (h *hostedShard) applyNext(ctx context.Context, span int) (skips [][]stage.
 		return nil, 0, err
 	}
 	effects := codec.NewReader(all)
+	if span == 0 && h.HasBase {
+		if err := h.load(ctx, effects.Bytes()); err != nil {
+			return nil, 0, err
+		}
+	}
 	skips = make([][]stage.Skip, len(h.batches.Chunks))
 	for i := range skips {
 		skips[i] = h.records.Apply(&h.batches.Chunks[i], &h.batches.Batches[i], effects.Bytes())
@@ -176,7 +187,7 @@ func (h *hostedShard) report(ctx context.Context, skips [][]stage.Skip, done cha
 	for _, skip := range incomplete {
 		skip.Act.ID = records.Identify(skip.Act)
 	}
-	frame := binary.AppendUvarint(nil, h.fetched.Swap(0))
+	frame := appendCount(binary.AppendUvarint(nil, h.fetched.Swap(0)), h.brake)
 	var chunk []byte
 	for _, some := range skips {
 		chunk = wire.AppendSkips(chunk[:0], some)

@@ -93,7 +93,7 @@ func (c *coordinator) employ(m *member) {
 }
 
 func (c *coordinator) open(m *member) (*node, error) {
-	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, Spans: len(c.spans), Self: m.number, Sources: c.sources}
+	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, HasBase: c.First > 0, Spans: len(c.spans), Self: m.number, Sources: c.sources}
 	for _, other := range c.pool.members {
 		b.Workers = append(b.Workers, other.Member)
 	}

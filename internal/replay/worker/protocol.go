@@ -39,9 +39,10 @@ import (
 
 // The version in the paths covers the formats of entries and of package wire too.
 const (
-	prefix    = "/worker/v6/"
+	prefix    = "/worker/v7/"
 	helloPath = prefix + "hello" // answered with a greeting
 	pingPath  = prefix + "ping"
+	provePath = prefix + "prove" // takes a proofOrder
 	// A replay's calls are under its ID, and a disk's under its number.
 	replayPath = prefix + "replay/"
 	diskPath   = prefix + "disk/"
@@ -64,7 +65,9 @@ type briefing struct {
 	// Plan lacks its Earlier, which the worker fetches if HasEarlier.
 	Plan       plan
 	HasEarlier bool
-	Spans      int
+	// HasBase says that the first span does not begin the log.
+	HasBase bool
+	Spans   int
 	// Workers are all of them, and Self is this one's place.
 	Workers []peer.Member
 	Self    int
@@ -79,14 +82,29 @@ type plan struct {
 	Ruled              []rules.Epoch
 	EarlierFor, Shards int
 	Seed               [2]uint64
+	IgnoreIrregular    bool
+	// Counts says that its Brake has this Allowance, from CountFrom on.
+	Counts    bool
+	Allowance stage.Cost
+	CountFrom uint64
 }
 
 func planOf(p *stage.Plan) plan {
-	return plan{Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed}
+	plain := plan{
+		Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
+		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
+	}
+	if p.Brake.HasAllowance() {
+		plain.Counts, plain.Allowance, plain.CountFrom = true, *p.Brake.Allowance, p.Brake.From
+	}
+	return plain
 }
 
 func (p plan) unprepared() *stage.Plan {
-	return &stage.Plan{Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed}
+	return &stage.Plan{
+		Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
+		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
+	}
 }
 
 // A source is one of the audit's. It is at a URL, on some workers' disks, or else

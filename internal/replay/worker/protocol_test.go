@@ -10,9 +10,8 @@ import (
 )
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
-	// Earlier is fetched apart. The others are for checking seals, which is never spread.
-	// So is a replay whose Brake has an allowance.
-	apart := []string{"Earlier", "Seals", "IgnoreIrregular", "OnlyAuthority", "Brake"}
+	// Earlier is fetched apart, and each shard has a Brake of its own. A replay with either of the others is never spread.
+	apart := []string{"Earlier", "Seals", "OnlyAuthority", "Brake"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {

@@ -71,7 +71,7 @@ func (s *session) scan(w http.ResponseWriter, r *http.Request) (err error) {
 		return err
 	}
 	job.fetcher = s.fetcherFor(&job.scanOrder)
-	for first := job.First; first < job.End; first += stage.ChunkSize {
+	for range stage.Cut(job.First, job.End, stage.ChunkSize) {
 		job.chunks = append(job.chunks, spareChunks.Get().(*stage.Chunk))
 	}
 	defer job.release()
@@ -116,8 +116,8 @@ func (s *session) scanAll(ctx context.Context, job *scanJob) (err error) {
 	done := make(chan error, len(job.chunks))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for first := job.First; first < job.End; first += job.Part * stage.ChunkSize {
-		p := part{job, ctx, first, min(job.End, first+job.Part*stage.ChunkSize), done}
+	for first, end := range stage.Cut(job.First, job.End, job.Part*stage.ChunkSize) {
+		p := part{job, ctx, first, end, done}
 		job.Expect(ctx, p.first/stage.ChunkSize, p.end/stage.ChunkSize)
 		parts = append(parts, p)
 	}
@@ -180,6 +180,7 @@ func (s *session) keepBatches(job *scanJob) error {
 		packing.Go(func() {
 			p := sparePackers.Get().(*packer)
 			defer sparePackers.Put(p)
+			p.WholeValues = s.Plan.Counts
 			for shard := core; shard < len(batches); shard += cores {
 				batches[shard], errs[shard] = p.pack(s.keeper, job.chunks, shard)
 			}
@@ -223,24 +224,36 @@ func (j *scanJob) Expect(ctx context.Context, first, end uint64) { j.fetcher.Exp
 // Offer implements stage.Stored.
 func (j *scanJob) Offer(ctx context.Context, chunk uint64, prove func(*segment.Packed, entry.Hash) bool) bool {
 	return j.fetcher.Find(ctx, chunk, prove, func(found stored.Found) {
-		noted := stored.Found{Source: -1, Damaged: j.renumber(found.Damaged), Doubted: j.renumber(found.Doubted)}
-		if found.Source >= 0 {
-			noted.Source = j.Sources[found.Source]
-		} else { // the seed needs a chunk that no one source holds
-			noted.Packed = &segment.Packed{Words: found.Words, Blocks: slices.Clone(found.Blocks), Tiles: slices.Clone(found.Tiles), Hints: slices.Clone(found.Hints)}
-		}
+		noted := renumbered(lasting(found), j.Sources)
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.report.Found[chunk] = noted
 	})
 }
 
-// renumber turns places among the fetcher's sources into places among the briefing's.
-func (j *scanJob) renumber(places []int) (sources []int) {
-	for _, place := range places {
-		sources = append(sources, j.Sources[place])
+// lasting returns what a scanReport has of a find. Only a chunk that no one source holds keeps its bytes, which the seed needs.
+func lasting(found stored.Found) stored.Found {
+	if found.Source >= 0 {
+		found.Packed = nil
+	} else {
+		found.Packed = &segment.Packed{Words: found.Words, Blocks: slices.Clone(found.Blocks), Tiles: slices.Clone(found.Tiles), Hints: slices.Clone(found.Hints)}
 	}
-	return sources
+	return found
+}
+
+// renumbered turns places among a fetcher's sources into the numbers of those sources.
+func renumbered(found stored.Found, sources []int) stored.Found {
+	numbers := func(places []int) (list []int) {
+		for _, place := range places {
+			list = append(list, sources[place])
+		}
+		return list
+	}
+	found.Damaged, found.Doubted = numbers(found.Damaged), numbers(found.Doubted)
+	if found.Source >= 0 {
+		found.Source = sources[found.Source]
+	}
+	return found
 }
 
 // HasRoom implements scan.Sink. A job has memory for all its chunks.
@@ -248,7 +261,7 @@ func (j *scanJob) HasRoom(uint64) bool { return true }
 
 // Take implements scan.Sink.
 func (j *scanJob) Take(ctx context.Context, first uint64) (*stage.Chunk, error) {
-	return j.chunks[(first-j.First)/stage.ChunkSize], ctx.Err()
+	return j.chunks[first/stage.ChunkSize-j.First/stage.ChunkSize], ctx.Err()
 }
 
 // AwaitTurn implements scan.Sink. A huge chunk never reaches a worker.

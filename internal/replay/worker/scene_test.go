@@ -70,6 +70,8 @@ type scene struct {
 	readAs func(replay.Reader) replay.Reader
 	// finished, if set, runs once the workers have delivered their last records.
 	finished func()
+	// midway, unless 0, is how many entries are replayed without workers first.
+	midway uint64
 
 	mu   sync.Mutex
 	said strings.Builder
@@ -204,18 +206,31 @@ type outcome struct {
 	documents atomic.Int64
 }
 
-func (s *scene) replay(ctx context.Context) (*outcome, error) {
+// dial returns nil if the scene has no workers.
+func (s *scene) dial(ctx context.Context) *worker.Pool {
+	if len(s.machines) == 0 {
+		return nil
+	}
 	var members []peer.Member
 	for _, m := range s.machines {
 		members = append(members, m.Member)
 	}
-	var pool *worker.Pool
-	if len(members) > 0 {
-		pool = must(worker.Dial(ctx, trusttest.Key("auditor"), members, progress.New(s)))
-	}
+	return must(worker.Dial(ctx, trusttest.Key("auditor"), members, progress.New(s)))
+}
+
+func (s *scene) open(ctx context.Context, pool *worker.Pool) (*outcome, error) {
 	o := &outcome{copies: provenlog.Sources{Locations: s.locations, Attached: pool.Attached(s.locations)}.Open(ctx, s.chain)}
 	if o.log = o.copies.Prove(s.expected.Head, nil); o.log == nil {
 		return nil, errors.New("the sources do not prove the head")
+	}
+	return o, nil
+}
+
+func (s *scene) replay(ctx context.Context) (*outcome, error) {
+	pool := s.dial(ctx)
+	o, err := s.open(ctx, pool)
+	if err != nil {
+		return nil, err
 	}
 	newReader := o.log.NewReader
 	if s.readAs != nil {
@@ -225,11 +240,15 @@ func (s *scene) replay(ctx context.Context) (*outcome, error) {
 	if s.finished != nil {
 		fleet = hookedFleet{fleet, s.finished}
 	}
-	var err error
-	o.Result, err = replay.Run(ctx, replay.Job{
-		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: newReader, Fleet: fleet,
+	job := replay.Job{
+		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: newReader,
 		Documents: func(_ uint64, named []replay.Document) { o.documents.Add(int64(len(named))) },
-	})
+	}
+	if s.midway > 0 {
+		job.From, job.Shards = must(replay.Run(ctx, job.EndingAt(s.midway))), len(s.machines)
+	}
+	job.Fleet = fleet
+	o.Result, err = replay.Run(ctx, job)
 	return o, err
 }
 

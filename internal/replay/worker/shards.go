@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
@@ -25,6 +26,8 @@ type shard struct {
 	done      bool
 	delivered int
 	has       map[int]bool
+	// spent is the most that any runner has counted.
+	spent stage.Cost
 }
 
 // A runner takes a shard through the whole log, on one node.
@@ -110,8 +113,12 @@ func (c *coordinator) run(ctx context.Context, r *runner) error {
 		if err != nil {
 			return err
 		}
-		c.traffic.batches.Add(uvarint(&frame))
-		if err := c.deliver(r, s, frame); err != nil {
+		head := codec.NewReader(frame)
+		c.traffic.batches.Add(head.Uint())
+		if err := c.readCount(&head, r.shard); err != nil {
+			return err
+		}
+		if err := c.deliver(r, s, head.Rest()); err != nil {
 			return err
 		}
 	}
@@ -121,7 +128,7 @@ func (c *coordinator) run(ctx context.Context, r *runner) error {
 	return c.collect(ctx, r)
 }
 
-// readSpanFrame reads what a shard sends for each span.
+// readSpanFrame reads what a shard sends for each span, or after its final records.
 func readSpanFrame(in *bufio.Reader) ([]byte, error) {
 	length, err := binary.ReadUvarint(in)
 	if err != nil {

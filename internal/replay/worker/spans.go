@@ -55,7 +55,7 @@ type attempt struct {
 	turns float64
 }
 
-func (s *span) chunks() int { return int((s.end - s.first + stage.ChunkSize - 1) / stage.ChunkSize) }
+func (s *span) chunks() int { return int((s.end-1)/stage.ChunkSize-s.first/stage.ChunkSize) + 1 }
 
 func floorPowerOfTwo(n, most int) int { return 1 << (bits.Len(uint(min(max(n, 1), most))) - 1) }
 
@@ -63,11 +63,11 @@ func floorPowerOfTwo(n, most int) int { return 1 << (bits.Len(uint(min(max(n, 1)
 // once a span, so longer ones send less.
 func (c *coordinator) cutSpans() {
 	const leastEach = 6
-	chunks := int(c.Plan.Size / stage.ChunkSize)
+	chunks := int((c.Plan.Size - c.First) / stage.ChunkSize)
 	c.spanSize = uint64(floorPowerOfTwo(chunks/leastEach/len(c.nodes), segment.Chunks)) * stage.ChunkSize
-	for first := uint64(0); first < c.Plan.Size; first += c.spanSize {
+	for first, end := range stage.Cut(c.First, c.Plan.Size, c.spanSize) {
 		s := &span{
-			number: len(c.spans), first: first, end: min(c.Plan.Size, first+c.spanSize), skips: make([]kept, c.Plan.Shards),
+			number: len(c.spans), first: first, end: end, skips: make([]kept, c.Plan.Shards),
 			scanned: make(chan struct{}), followed: make(chan struct{}), applied: make(chan struct{}),
 		}
 		s.home = c.homeOf(first)
@@ -161,12 +161,12 @@ func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) err
 	s := a.span
 	var ordered [][]byte
 	checked := &stage.Checked{Size: s.end}
-	for first := s.first; first < s.end && !order.Again; first += stage.ChunkSize {
-		ordered = append(ordered, r.Bytes())
-		checked.Bad = append(checked.Bad, wire.BadIn(ordered[len(ordered)-1], first)...)
-	}
 	var names []byte
 	if !order.Again {
+		for first := range stage.Cut(s.first, s.end, stage.ChunkSize) {
+			ordered = append(ordered, r.Bytes())
+			checked.Bad = append(checked.Bad, wire.BadIn(ordered[len(ordered)-1], first)...)
+		}
 		names = r.Bytes()
 	}
 	if err := r.Finish(); err != nil {

@@ -19,6 +19,7 @@ import (
 
 // The paths at which workers call the coordinator.
 const (
+	basePath    = "/base/"
 	earlierPath = "/earlier"
 	effectsPath = "/effects/"
 	entriesPath = "/entries/"
@@ -29,6 +30,8 @@ const (
 type supply struct {
 	*http.ServeMux
 	coordinator *coordinator
+	// base is coordinator.divideBase, done once.
+	base func() ([][]kept, error)
 	// reading ends when no more entries are to be read.
 	reading     context.Context
 	stopReading func()
@@ -54,6 +57,8 @@ func newSupply(c *coordinator) *supply {
 			<-s.readers
 		}
 	})
+	s.base = sync.OnceValues(c.divideBase)
+	s.Handle("POST "+basePath+"{shard}", handler(s.serveBase))
 	s.Handle("POST "+earlierPath, handler(s.serveEarlier))
 	s.Handle("POST "+effectsPath+"{span}", handler(s.serveEffects))
 	s.Handle("POST "+entriesPath+"{chunk}", handler(s.serveEntries))

@@ -87,7 +87,7 @@ func readOutcome(r *codec.Reader) rules.Outcome {
 	return o
 }
 
-// AppendRecord appends one of a shard's final records.
+// AppendRecord appends one of a shard's records.
 func AppendRecord(b []byte, name entry.Name, value rules.Record) []byte {
 	return codec.AppendBytes(name.Range.Append(append(b, 1+byte(name.Kind))), value)
 }
@@ -97,8 +97,14 @@ func AppendOrder(b []byte, subject rules.Subject, stamp entry.Stamp) []byte {
 	return stamp.Append(append(append(b, 0), subject[:]...))
 }
 
-// ReadFinal puts the records and orders in b.
-func ReadFinal(b []byte, into *stage.Final) error {
+// Records takes copies of a shard's records and orders.
+type Records interface {
+	PutRecord(entry.Name, rules.Record)
+	PutOrdered(rules.Subject, entry.Stamp)
+}
+
+// ReadRecords puts the records and orders in b.
+func ReadRecords(b []byte, into Records) error {
 	r := codec.NewReader(b)
 	for r.Len() > 0 {
 		if tag := r.Byte(); tag == 0 {
