@@ -144,6 +144,8 @@ type Job struct {
 	sealsFrom uint64
 	// sealsInBulk lets a job with onlySeals check them in tables, which may stop short of its Size.
 	sealsInBulk bool
+	// storesTail leaves none of a long tail's trie in memory, for a state that tables will lie over.
+	storesTail bool
 	// onlyAuthority is as in stage.Plan.
 	onlyAuthority bool
 }

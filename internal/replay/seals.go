@@ -153,7 +153,7 @@ func (job Job) upTo(size uint64) Job {
 // stateAt replays the first size entries. It goes on from known, which may be nil, if it can.
 func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result, error) {
 	part := job.upTo(size)
-	part.allowance, part.CountFrom = job.allowance, job.CountFrom
+	part.allowance, part.CountFrom, part.storesTail = job.allowance, job.CountFrom, true
 	if job.From != nil {
 		part.From = job.From.signaturesUpTo(size)
 	}

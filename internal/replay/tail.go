@@ -37,6 +37,12 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 	if err != nil {
 		return nil, err
 	}
+	const fewEntries = 4096 // take some 40 MB
+	if r.storesTail && r.Size-base.Size > fewEntries {
+		if err := t.room.store(t.Txn, r.Scratch); err != nil {
+			return nil, err
+		}
+	}
 	result.FalseSeals, result.weighed, result.trieRoom = t.found, len(t.bulky) == 0, t.room
 	if !result.weighed && base.bulky != nil {
 		maps.Copy(t.bulky, base.bulky)
