@@ -15,7 +15,7 @@ const (
 	frugalFrom = 2 << 30
 	// frugalPercent is how far the heap may then grow between collections.
 	frugalPercent = 20
-	leanPercent   = 6
+	leanPercent   = 4
 )
 
 // Frugal has a large heap collected sooner, until done is called. It is for long work that

@@ -14,30 +14,18 @@ import (
 // real registry has millions, nearly all alone in their buckets, so it has no pointers and no prefixes.
 type raggedNames struct {
 	chains []chain
-	links  []link
 	// longest is the length of the longest chain.
 	longest uint32
 }
 
-// A chain and a link name a link by its place plus one. The newest comes first.
-type (
-	chain struct{ first, length uint32 }
-	link  struct {
-		bits uint64
-		next uint32
-		tag  tag
-	}
-)
+// A chain has the place of its first record in the table, plus one. The newest comes first.
+type chain struct{ first, length uint32 }
 
 // reset empties the lists, for a table with so many places.
-func (n *raggedNames) reset(places int) {
-	// The links will grow as the table has.
-	expected := len(n.links) * (places / 8) / max(1, len(n.chains)) * 33 / 32
-	*n = raggedNames{chains: make([]chain, places/8), links: make([]link, 0, expected)}
-}
+func (n *raggedNames) reset(places int) { *n = raggedNames{chains: make([]chain, places/8)} }
 
 func (n *raggedNames) memory() int64 {
-	return int64(len(n.chains))*int64(unsafe.Sizeof(chain{})) + int64(cap(n.links))*int64(unsafe.Sizeof(link{}))
+	return int64(len(n.chains)) * int64(unsafe.Sizeof(chain{}))
 }
 
 // chainOf returns that of a name's covering prefix.
@@ -49,12 +37,11 @@ func (s *Shard) chainOf(name *number.Range) *chain {
 	return &s.ragged.chains[place]
 }
 
-// noteRagged lists a name under its covering prefix, unless it is that prefix.
-func (s *Shard) noteRagged(k key, name *number.Range) {
+// noteRagged lists a record under its covering prefix, unless its name is that prefix.
+func (s *Shard) noteRagged(r *record, name *number.Range) {
 	if !name.IsPrefix() {
 		n, c := &s.ragged, s.chainOf(name)
-		n.links = append(n.links, link{k.bits, c.first, k.tag})
-		c.first, c.length = uint32(len(n.links)), c.length+1
+		r.next, c.first, c.length = c.first, s.table.placeOf(r)+1, c.length+1
 		n.longest = max(n.longest, c.length)
 	}
 }
@@ -92,10 +79,10 @@ func (s *Shard) bucket(prefix *number.Range) iter.Seq[*record] {
 			}
 		}
 		var name entry.Name
-		for at := s.chainOf(prefix).first; at != 0; at = s.ragged.links[at-1].next { // the newest are the least likely to be gone
-			l := &s.ragged.links[at-1]
-			s.nameOf(&record{bits: l.bits, tag: l.tag}, &name)
-			if rules.CoveringPrefix(name.Range) == *prefix && !yield(s.seek(key{l.bits, l.tag})) {
+		for at := s.chainOf(prefix).first; at != 0; at = s.table.records[at-1].next { // the newest are the least likely to be gone
+			r := &s.table.records[at-1]
+			s.nameOf(r, &name)
+			if rules.CoveringPrefix(name.Range) == *prefix && !yield(r) {
 				return
 			}
 		}

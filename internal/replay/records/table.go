@@ -3,6 +3,7 @@ package records
 import (
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -32,6 +33,8 @@ type record struct {
 	bits uint64
 	// title, if it is not 0 and not stale, covers the whole name.
 	title spans.ID
+	// next goes on with its chain of raggedNames.
+	next uint32
 	// packed is the value's block, and size its length, up to the most that fits.
 	packed uint32
 	size   uint16
@@ -62,6 +65,10 @@ func (r *record) last() uint64 { return uint64(r.lastHigh)<<32 | uint64(r.lastLo
 type recordTable struct {
 	records []record
 	count   int
+}
+
+func (t *recordTable) placeOf(r *record) uint32 {
+	return uint32((uintptr(unsafe.Pointer(r)) - uintptr(unsafe.Pointer(&t.records[0]))) / unsafe.Sizeof(*r))
 }
 
 // home is where the search for a name begins, whatever its kind. The shard was chosen by the hash's other half.
@@ -104,7 +111,7 @@ func (s *Shard) claim(r *record, k key, name *entry.Name) {
 	if k.tag.shape() == oddShape && k.bits == uint64(len(s.odd)) {
 		s.oddNumbers[name.Range], s.odd = k.bits, append(s.odd, name.Range)
 	}
-	s.noteRagged(k, &name.Range)
+	s.noteRagged(r, &name.Range)
 	if s.sealer != nil {
 		s.sealer.noteClaim(r, name)
 	}
@@ -161,10 +168,10 @@ func (s *Shard) reserve(n int, index uint64) {
 			}
 			r.bits = s.oddNumbers[name.Range]
 		}
-		k := key{r.bits, r.tag}
-		*s.seek(k) = *r
+		moved := s.seek(key{r.bits, r.tag})
+		*moved = *r
 		s.nameOf(r, &name)
-		s.noteRagged(k, &name.Range)
+		s.noteRagged(moved, &name.Range)
 	}
 }
 
