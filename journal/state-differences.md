@@ -99,14 +99,14 @@ The drill's hint is the state at the head, as after a clean stop. That of a kill
 
 ## Founding, import and export
 
-| 4 million records: peak GiB | 0.8.0 | Now | Now, at the pace of a large heap |
+| 4 million records: peak GiB | 0.8.0 | 0.9.0 | 0.9.0, at the pace of a large heap |
 |---|---|---|---|
 | `init` from a manifest | 5.65 | 2.34 | 1.24 with `GOGC=20` |
 | `import` of a dump | | 3.31 | 2.47 with `GOGC=20` |
 | `export --format rpsl` | 3.71 | 2.35 | 1.52 with `GOMEMLIMIT=1600MiB` |
 
-A founding puts its trie away as bytes after each 4 MiB of the import, for a sixth more processor time. It and the import set that pace themselves above 2 GiB. Both still hold the whole manifest, and
-the import sorts all objects in memory. The export's gain is the replay's own.
+A founding puts its trie away as bytes after each 4 MiB of the import, for a sixth more processor time. It and the import set that pace themselves above 2 GiB. Both still held the whole manifest, and
+the import sorted all objects in memory. The export's gain is the replay's own.
 
 ## The exchange, in version 1
 
@@ -129,3 +129,24 @@ An answer lists the node's pieces under the prefix in key order, each after a `u
 
 A reply holds at most 8 MiB. After an answer with the wrong hash, or an empty one, the caller asks again alone, at depth 1 and with no fingerprints.
 That reply may be 1 GiB longer, and if it is wrong too, the source has lied.
+
+### Streaming them
+
+The real commands on 8 cores, in single runs, on records from `populate` (175 bytes each). The dump is their RPSL export. Temporary files were on a RAM disk, and are not counted.
+
+| Peak GiB, before and after | 1 million | 4 million | 8 million | 20 million, extrapolated |
+|---|---|---|---|---|
+| `init` from a manifest | 0.79, 0.37 | 2.3, 0.51 | 0.67 | 1.2 |
+| `import` | 0.69, 0.37 | 2.84, 1.28 | 1.52 | 3.5 to 4.5 |
+| `export --format rpsl`; `delegated`, `jsonl` and `vrp` are within 0.1 | 0.95, 0.79 | 2.46, 1.79 | 2.68 | 5.5 |
+| A replica, idle | 0.71 | 2.09 | 4.08, and 4.48 under 20,000 lookups and 2,000 updates a second | 9 |
+
+The import of 8 million wrote no manifest. A smaller run like it was refused at the last check, for two fields that the load had added. At 1 and 4 million, and for LACNIC's files, the manifests are those of before.
+
+- **The import** keeps fields in pages of a temporary file, and sorts 80 bytes an object. Two flags spare most passes from reading the fields. A chunk names the next by hash, so chunks are written unlinked, and a pass backwards keeps 32 bytes for each. It takes a quarter more processor time. Its peak is where the list of objects grows.
+- **The founding** reads the chunks twice, and hashes them both times.
+- **The export** had two causes, and the first guess, a tighter pace during the replay, made it worse: 2.9 GiB. The peak came after the replay, when the heap grew to twice the dead tables. One collection there ended that.
+  And on a log of over a million entries, the collector was paused while the state was stored, though that makes more garbage than the tables take. At 2 million records and 12 million changes the replay's peak went from 2.1 or 2.2 GiB to 1.9.
+- **A bound on the export's tables by default** would meet 4 GiB at any size, and was rejected. On a log that is only an import it is cheap: 8 million records took 1.3 GiB and 37% more processor time under `GOMEMLIMIT=1500MiB`.
+  But with 2 million records and 12 million changes, that limit took 3.1 times the processor time, and 1 GiB took 4.9 times.
+- **A replica** holds 395 bytes a record, which is 7.4 GiB at 20 million before any garbage. So 6 GiB needs another form of the trie in memory. Its garbage is now bounded by 1 GiB and not by 30%, which saves 1.2 GiB there by arithmetic. That bound starts above 8 million records, and was not measured.
