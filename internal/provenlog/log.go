@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -29,7 +30,7 @@ type Log struct {
 	// Repairs, if not nil, takes the whole chunks that have to be pieced together.
 	Repairs *Repairs
 	// Fingerprints, if not nil, are shared with the earlier and later readings of this process.
-	Fingerprints *Fingerprints
+	Fingerprints *stored.Fingerprints
 	// Progress, if not nil, is told what long reads will download, and how they are going.
 	Progress *progress.Log
 	// ProveElsewhere, if not nil, is offered the chunks of ProveRest first. It calls TookElsewhere for those that it has had proven.

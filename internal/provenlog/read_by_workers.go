@@ -21,6 +21,9 @@ func (l *Log) Locations() (locations []string) {
 	return locations
 }
 
+// KeepsFingerprints reports whether the chunks will be hashed again soon, so that workers should keep their own.
+func (l *Log) KeepsFingerprints() bool { return l.Fingerprints != nil }
+
 // TookElsewhere is took for a chunk that no other source was compared with.
 func (l *Log) TookElsewhere(n uint64, found stored.Found) {
 	for source, end := range l.ScanTo {

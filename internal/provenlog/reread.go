@@ -114,9 +114,7 @@ func (l *Log) prove(ctx context.Context, chunks []uint64) error {
 	for range min(cores, len(chunks)) {
 		group.Go(func() error {
 			walker := new(segment.Walker)
-			isTrue := func(p *segment.Packed, want entry.Hash) bool {
-				return l.Fingerprints.match(merkle.Hash(want), p) || walker.Proves(p, want)
-			}
+			isTrue := func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(walker, p, want) }
 			for n := range waiting {
 				meter.Add(stitch.ChunkSize)
 				if stored.Offer(ctx, n, isTrue) {

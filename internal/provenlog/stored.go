@@ -58,7 +58,7 @@ func (l *Log) took(n uint64, found stored.Found) {
 	if found.Source < 0 { // no one source holds it, so a seed will need it
 		l.Repairs.keepPacked(n, root, found.Packed)
 	} else if found.Packed != nil {
-		l.Fingerprints.add(root, found.Packed)
+		l.Fingerprints.Add(root, found.Packed)
 		keeperAmong(l.Tree.Sources()).keepFound(l.Tree, n, root, found)
 	}
 }

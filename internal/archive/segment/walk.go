@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/multihash"
 )
@@ -80,12 +79,6 @@ func (w *Walker) Walk(p *Packed, visit func(*Run) error) (merkle.Hash, error) {
 		w.roots[i] = w.hasher.Root(w.leaves[:])
 	}
 	return w.hasher.Root(w.roots[:]), nil
-}
-
-// Proves reports whether a chunk can be walked, and has this hash.
-func (w *Walker) Proves(p *Packed, want entry.Hash) bool {
-	got, err := w.Walk(p, func(*Run) error { return nil })
-	return err == nil && entry.Hash(got) == want
 }
 
 // blockAt returns the ith block, given a chunk's block table and blocks.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
@@ -57,7 +58,7 @@ type Request struct {
 	// Progress, if set, is a saved.Prefetch of Dir. An audit uses it up.
 	Progress func() (*saved.Progress, error)
 	// Fingerprints, if set, speed up the second proof of a chunk that an audit with the same has read.
-	Fingerprints *provenlog.Fingerprints
+	Fingerprints *stored.Fingerprints
 	// Building is as in replay.Job.
 	Building func(*state.Preview)
 }

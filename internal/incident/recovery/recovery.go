@@ -30,6 +30,7 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
@@ -39,7 +40,6 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -150,7 +150,7 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 	sender := delivery.NewSender(ctx, options.LogKey, options.Deliver, options.Log)
 	defer sender.Wait()
 	defer cancel()
-	held := &standby{seed: newSeedWriter(&options, sender), fingerprints: provenlog.NewFingerprints()}
+	held := &standby{seed: newSeedWriter(&options, sender), fingerprints: stored.NewFingerprints()}
 	for awaited := uint64(0); ; { // the epoch in which the last pass waited
 		// Signatures can take days, so each pass checks the directory and the cosigners as a new run would.
 		r := &recovery{

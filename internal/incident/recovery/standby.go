@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
 
@@ -19,7 +19,7 @@ type standby struct {
 	live     *audit.Result
 	followed time.Time
 	// fingerprints are those of the chunks that such audits have read.
-	fingerprints *provenlog.Fingerprints
+	fingerprints *stored.Fingerprints
 	// drafted is the audit that gives the record with draftDigest, and body the beginning of its seed.
 	drafted     *examined
 	draftDigest trust.Hash

@@ -30,6 +30,7 @@ type Log interface {
 	// TookElsewhere notes where a worker found a chunk, and Forget drops the notes from the nth chunk on.
 	TookElsewhere(n uint64, found stored.Found)
 	Forget(n uint64)
+	KeepsFingerprints() bool
 }
 
 // For returns the pool as a replay.Job's Fleet. The pool and the log may be nil.
@@ -50,6 +51,7 @@ func (onlyReader) Locations() []string                  { return nil }
 func (onlyReader) ChunkHash(uint64) (merkle.Hash, bool) { return merkle.Hash{}, false }
 func (onlyReader) TookElsewhere(uint64, stored.Found)   {}
 func (onlyReader) Forget(uint64)                        {}
+func (onlyReader) KeepsFingerprints() bool              { return false }
 
 type fleet struct {
 	pool *Pool

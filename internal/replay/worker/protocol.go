@@ -130,6 +130,8 @@ type scanOrder struct {
 	// Part is how many chunks to give each core.
 	Part  uint64
 	Again bool
+	// Fingerprint has the worker remember the chunks, for a later proofOrder.
+	Fingerprint bool
 }
 
 // A scanReport says where each chunk was found, by the numbers of the briefing's sources.

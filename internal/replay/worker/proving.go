@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
@@ -179,10 +180,11 @@ func (s *Server) prove(w http.ResponseWriter, r *http.Request) error {
 	})
 	walker := spareWalkers.Get().(*segment.Walker)
 	defer spareWalkers.Put(walker)
+	isTrue := func(p *segment.Packed, want entry.Hash) bool { return s.fingerprints.Prove(walker, p, want) }
 	report := scanReport{Found: map[uint64]stored.Found{}}
 	for _, n := range slices.Sorted(maps.Keys(order.Hashes)) {
 		fetcher.Expect(r.Context(), n+1, n+2)
-		fetcher.Find(r.Context(), n, walker.Proves, func(found stored.Found) { report.Found[n] = lasting(found) })
+		fetcher.Find(r.Context(), n, isTrue, func(found stored.Found) { report.Found[n] = lasting(found) })
 	}
 	return reply(w, encode(report))
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay/stage"
 )
@@ -48,13 +49,16 @@ func TestWorkersHashTheirOwnDisksThoughOneIsLostOrHangs(t *testing.T) {
 	}
 }
 
-func TestWorkersVouchForNoDamagedChunk(t *testing.T) {
+func TestWorkersVouchForNoChunkThatWasDamagedSinceTheyScannedIt(t *testing.T) {
 	s := newScene(t)
 	s.locations = []string{s.copyOf("mirror0")}
-	spoil(s.locations[0])
-	want, _ := s.proveRest()
 	s.add(1, s.locations...)
+	s.fingerprints = stored.NewFingerprints()
+	s.expectRight()
+	spoil(s.locations[0])
 	got, byWorkers := s.proveRest()
+	s.machines = nil
+	want, _ := s.proveRest()
 	if len(want.NewHoles()) == 0 || !slices.Equal(got.NewHoles(), want.NewHoles()) || byWorkers > 0 {
 		t.Errorf("with %d entries hashed by workers there are %d holes, and without %d", byWorkers, len(got.NewHoles()), len(want.NewHoles()))
 	}

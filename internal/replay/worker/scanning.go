@@ -26,6 +26,8 @@ type scanJob struct {
 	plan    *stage.Plan
 	fetcher *stored.Fetcher
 	chunks  []*stage.Chunk
+	// fingerprints is nil unless the order asks for them.
+	fingerprints *stored.Fingerprints
 
 	mu     sync.Mutex
 	report scanReport
@@ -69,6 +71,9 @@ func (s *session) scan(w http.ResponseWriter, r *http.Request) (err error) {
 	}
 	if job.plan, err = s.plan(); err != nil {
 		return err
+	}
+	if job.Fingerprint {
+		job.fingerprints = s.server.fingerprints
 	}
 	job.fetcher = s.fetcherFor(&job.scanOrder)
 	for range stage.Cut(job.First, job.End, stage.ChunkSize) {
@@ -224,6 +229,7 @@ func (j *scanJob) Expect(ctx context.Context, first, end uint64) { j.fetcher.Exp
 // Offer implements stage.Stored.
 func (j *scanJob) Offer(ctx context.Context, chunk uint64, prove func(*segment.Packed, entry.Hash) bool) bool {
 	return j.fetcher.Find(ctx, chunk, prove, func(found stored.Found) {
+		j.fingerprints.Add(j.Hashes[chunk], found.Packed)
 		noted := renumbered(lasting(found), j.Sources)
 		j.mu.Lock()
 		defer j.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/progress"
@@ -71,7 +72,8 @@ type scene struct {
 	// finished, if set, runs once the workers have delivered their last records.
 	finished func()
 	// midway, unless 0, is how many entries are replayed without workers first.
-	midway uint64
+	midway       uint64
+	fingerprints *stored.Fingerprints
 
 	mu   sync.Mutex
 	said strings.Builder
@@ -223,6 +225,7 @@ func (s *scene) open(ctx context.Context, pool *worker.Pool) (*outcome, error) {
 	if o.log = o.copies.Prove(s.expected.Head, nil); o.log == nil {
 		return nil, errors.New("the sources do not prove the head")
 	}
+	o.log.Fingerprints = s.fingerprints
 	return o, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/sig"
@@ -32,10 +33,11 @@ type Server struct {
 	Log     *slog.Logger
 
 	// release, if set, frees the memory that was reserved for a replay.
-	release  func()
-	ctx      context.Context // a session outlasts the request that opens it
-	mu       sync.Mutex
-	sessions map[string]*session
+	release      func()
+	ctx          context.Context // a session outlasts the request that opens it
+	mu           sync.Mutex
+	sessions     map[string]*session
+	fingerprints *stored.Fingerprints
 }
 
 // ServeAsProcess is Serve for a process that does nothing else.
@@ -59,7 +61,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 }
 
 func (s *Server) routes(ctx context.Context) http.Handler {
-	s.ctx, s.sessions = ctx, map[string]*session{}
+	s.ctx, s.sessions, s.fingerprints = ctx, map[string]*session{}, stored.NewFingerprints()
 	s.Cores = cmp.Or(s.Cores, runtime.GOMAXPROCS(0))
 	s.Memory = cmp.Or(s.Memory, defaultMemory())
 	mux := http.NewServeMux()

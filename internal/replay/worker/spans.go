@@ -79,7 +79,7 @@ func (c *coordinator) cutSpans() {
 }
 
 func (c *coordinator) startScan(n *node, s *span, cores int) {
-	order := scanOrder{Span: s.number, First: s.first, End: s.end, Sources: c.sourcesFor(s), Checked: c.Checked}
+	order := scanOrder{Span: s.number, First: s.first, End: s.end, Sources: c.sourcesFor(s), Checked: c.Checked, Fingerprint: c.log.KeepsFingerprints()}
 	// A longer part sums each key's term less often. Short ones at both ends of the log let
 	// the holdings start early and the workers finish together, and others wait for a repeat.
 	const longestPart, repeatedPart = 8, 2

@@ -1,4 +1,4 @@
-package provenlog
+package stored
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ func TestAFingerprintMatchesOnlyTheProvenBytes(t *testing.T) {
 		return &segment.Packed{Words: []byte(words), Blocks: []byte(blocks)}
 	}
 	known, root := NewFingerprints(), merkle.Hash{1}
-	known.add(root, stored("words", "blocks"))
+	known.Add(root, stored("words", "blocks"))
 	if !known.match(root, stored("words", "blocks")) {
 		t.Error("the same bytes do not match")
 	}

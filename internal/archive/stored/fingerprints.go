@@ -1,4 +1,4 @@
-package provenlog
+package stored
 
 import (
 	"crypto/aes"
@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"sync"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -42,14 +43,23 @@ func (f *Fingerprints) of(p *segment.Packed) (sums fingerprint) {
 	return sums
 }
 
-// add notes that p was proven to have this hash.
-func (f *Fingerprints) add(root merkle.Hash, p *segment.Packed) {
+// Add notes that p was proven to have this hash.
+func (f *Fingerprints) Add(root merkle.Hash, p *segment.Packed) {
 	if f == nil {
 		return
 	}
 	if _, known := f.proven.Load(root); !known {
 		f.proven.Store(root, f.of(p))
 	}
+}
+
+// Prove reports whether p has this hash. It has the walker hash only bytes that it does not recognise.
+func (f *Fingerprints) Prove(walker *segment.Walker, p *segment.Packed, want entry.Hash) bool {
+	if f.match(merkle.Hash(want), p) {
+		return true
+	}
+	got, err := walker.Walk(p, func(*segment.Run) error { return nil })
+	return err == nil && entry.Hash(got) == want
 }
 
 // match reports whether p is the very bytes that were proven to have this hash. Other bytes may have it too.
