@@ -123,14 +123,15 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 				beside("after workers", ruled)
 
 				job.Shards, ruled.Shards, ruled.Second = 3, 2, &anyCost
-				job.Fleet, ruled.Fleet = workertest.Strict(t, 2), workertest.Strict(t, 2)
+				job.Fleet = workertest.Strict(t, 2)
+				ruled.Fleet = job.Fleet
 				first := must(replay.Run(t.Context(), ruled))
 				if !sameOutcome(first, wantRuled) {
 					t.Error("workers that stop at the ruling's start give another result")
 				}
 				job.From, job.Other = first.OnlySignatures(), first.TakeRulingStart()
 				if job.Other != nil {
-					job.NewReader = readingOnlyFrom(job.Other.Size, job.NewReader)
+					job.NewReader = readingOnlyFrom(job.Size+replay.ChunkSize, job.NewReader)
 				}
 				check("counted by workers", job)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -33,6 +34,18 @@ type Task struct {
 	First       uint64
 	Base        *state.State
 	BaseEffects stage.Effects
+	// KeepScans says that a replay of the same entries may follow, with the same seed and shards. That one has Scans.
+	KeepScans bool
+	Scans     Scans
+}
+
+// Scans are what a Fleet has kept of a replay. They serve once, and only with the same workers.
+type Scans any
+
+// keptScans are those of the entries after a result, under a draft ruling.
+type keptScans struct {
+	plan  *stage.Plan
+	scans Scans
 }
 
 // A Coordinator is a Fleet at work on one replay. It is asked about each chunk in order,
@@ -50,6 +63,8 @@ type Coordinator interface {
 	Finish(ctx context.Context, lastChange uint64, into *stage.Final) error
 	// Close must be called in any case.
 	Close()
+	// Scans may be called after that, if the task has KeepScans and was finished.
+	Scans() Scans
 }
 
 // ErrAlone is how a Coordinator leaves its replay to this machine.
@@ -77,10 +92,18 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	tables := holdings.NewTables()
 	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards()))
 	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch}
+	task.KeepScans = r.Second != nil && r.forksAfter(base.Size) && base.Size == forkSize(r.Pending.Reach())
+	if kept := r.takeScans(base); kept != nil {
+		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans
+	}
 	task.First, task.Base, task.BaseEffects = base.Size, base.State, tables.Load(base.State, base.Opened)
 	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
 	p.tables, p.coordinator = tables, r.Fleet.Start(ctx, task)
 	result, err := p.completeRemotely(ctx, p.playRemotely(ctx))
+	if err == nil && task.KeepScans {
+		result.rulingStart = new(*base)
+		result.rulingStart.scans = &keptScans{plan, p.coordinator.Scans()}
+	}
 	if !errors.Is(err, ErrAlone) {
 		return result, err
 	}
@@ -149,15 +172,26 @@ func (r *run) spreadAroundFork(ctx context.Context, base *Result) (*Result, erro
 	if !r.fleetPays(start, r.Size) {
 		return r.bulk(ctx, start)
 	}
-	result, err := r.spread(ctx, start)
-	if err == nil {
-		result.rulingStart = start
+	return r.spread(ctx, start)
+}
+
+// takeScans returns the scans of the entries after base, if the run is the one without their ruling, or else nil.
+func (r *run) takeScans(base *Result) *keptScans {
+	if r.Other == nil || r.Other.scans == nil || r.Other.Size != base.Size {
+		return nil
 	}
-	return result, err
+	kept := r.Other.scans
+	r.Other.scans = nil
+	unruled := slices.Clone(kept.plan.Ruled)
+	unruled[len(unruled)-1].Ruling = rules.Ruling{}
+	if !reflect.DeepEqual(unruled, r.ruled) {
+		return nil
+	}
+	return kept
 }
 
 // TakeRulingStart returns, once, the result up to the chunk in which the draft ruling begins, if
-// a fleet left that in place of a Fork. As a Job.Other it spares RunWithin the entries before.
+// a fleet left that in place of a Fork. As a Job.Other it spares RunWithin the entries before, and the scan of the rest.
 func (r *Result) TakeRulingStart() *Result {
 	start := r.rulingStart
 	r.rulingStart = nil

@@ -51,7 +51,7 @@ func (r *run) newPlan(shards int) *stage.Plan {
 func (r *run) newPipeline(base *Result, plan *stage.Plan, sequence *holdings.Sequence) *pipeline {
 	p := &pipeline{run: r, plan: plan, result: *base, counted: base.Size, start: base.Size, end: r.Size}
 	p.result.bad, p.result.Gaps, p.result.fork = slices.Clip(base.bad), slices.Clone(base.Gaps), nil
-	p.result.count, p.result.Sealed, p.result.rulingStart = nil, nil, nil
+	p.result.count, p.result.Sealed, p.result.rulingStart, p.result.scans = nil, nil, nil, nil
 	p.result.State = nil // the stages have taken what they need of it
 	if base.Ledger == nil {
 		p.result.Ledger = newLedger(r.Scratch)

@@ -199,9 +199,10 @@ type Result struct {
 	trieRoom trieRoom
 	// sharing says where the bulk of a large State lies.
 	sharing sharing
-	// fork is as in TakeFork, and rulingStart as in TakeRulingStart. They are not saved.
+	// fork is as in TakeFork, and rulingStart as in TakeRulingStart. Only such a one has scans. They are not saved.
 	fork        *Fork
 	rulingStart *Result
+	scans       *keptScans
 }
 
 // Outdated reports whether a release up to 0.4.0 saved r. Those could take an unchecked

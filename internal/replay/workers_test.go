@@ -10,6 +10,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker/workertest"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // Workers' shards have placeholders for values, and so see two equal values as different.
@@ -28,7 +30,14 @@ func TestWorkersJoinPiecesThatTwoChangesWroteAlike(t *testing.T) {
 			h.write(entry.CodeEditRecord, entry.Fields{}.With("remarks", "the last write of both"))
 		})
 	}
-	compareOnWorkers(t, 2, h.job(), replayPlainly(h.log, h.job()))
+	job := h.job()
+	compareOnWorkers(t, 2, job, replayPlainly(h.log, job))
+
+	want := must(replay.RunWithin(t.Context(), job, anyCost))
+	job.Fleet = workertest.Start(t, 2).For(nil)
+	if got := must(replay.RunWithin(t.Context(), job, anyCost)); !replay.CountedAlike(got, want) {
+		t.Errorf("workers count %+v, and one machine %+v", replay.CostOf(got), replay.CostOf(want))
+	}
 }
 
 func compareOnWorkers(t *testing.T, count int, job replay.Job, want outcome) {
@@ -84,4 +93,37 @@ func TestWorkersGiveUpAtTheSameAllowanceAsOneMachine(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWorkersFindNoRecordTooLargeForPiecesThatTheRulesJoin(t *testing.T) {
+	h := newHistory(1)
+	for seed := uint64(2); h.epochs[0].Version < rules.Version; seed++ {
+		h = newHistory(seed)
+	}
+	large := entry.Fields{}.With("descr", strings.Repeat("x", 7000))
+	for range 20 {
+		h.focus = h.name()
+		h.flawlessly(func() {
+			h.write(entry.CodeCreateRecord, nil)
+			stamp := h.draft(h.recordOp(entry.CodeEditRecord, large)).Stamp
+			edit := func(addresses number.Range, fields entry.Fields) {
+				op := h.recordOp(entry.CodeEditRecord, fields)
+				op.Addresses = addresses
+				change := h.draft(op)
+				change.Stamp = stamp
+				h.signAndLog(change, h.signersFor(op.Holder, entry.RoleEdit))
+			}
+			// Every second number gets the value, and then those between them.
+			all := h.focus.Range
+			for i, n := 0, all.First; i < 8 && n.Less(all.Last); i, n = i+1, n.Next().Next() {
+				edit(number.Single(all.Family, n), large)
+			}
+			edit(all, large)
+			h.write(entry.CodeEditRecord, entry.Fields{}.With("remarks", "this joins them"))
+			h.write(entry.CodeEditRecord, entry.Fields{}.With("remarks", strings.Repeat("y", 7000)))
+		})
+	}
+	job := h.job()
+	job.Pending.VoidIrregular = &rules.Stretch{End: job.Size}
+	compareOnWorkers(t, 2, job, replayPlainly(h.log, job))
 }

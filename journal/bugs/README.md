@@ -672,6 +672,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [withdrawal-of-an-order-says-nothing](withdrawal-of-an-order-says-nothing.md) | A contact's `change withdraw` of an order did not say that the order still stood |
 | [worker-death-in-seals-says-no-copy](worker-death-in-seals-says-no-copy.md) | A worker that died in the check of seals gave only "no copy holds entry 0" |
 | [workers-lost-after-the-replay-erase-its-holes](workers-lost-after-the-replay-erase-its-holes.md) | Workers that were lost after a replay had finished erased its record of missing entries |
+| [workers-void-a-change-for-unjoined-pieces](workers-void-a-change-for-unjoined-pieces.md) | Workers found a change irregular that one machine did not, and voided it |
 | [witness-refuses-two-keys-for-one-log](witness-refuses-two-keys-for-one-log.md) | A witness refused two keys for one log, and took settings that the specs forbid |
 | [roster-counts-one-member-twice](roster-counts-one-member-twice.md) | A roster could count one key or one server as two members |
 | [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |

@@ -65,6 +65,9 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		}
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
+	if s.Join != nil && out.Effect {
+		is = s.Join(op.Name, is)
+	}
 	s.outcome = out // so that out stays off the heap
 	if counts {
 		s.plan.Brake.Spend(s.costOf(&op.Name, r, is, &s.outcome))

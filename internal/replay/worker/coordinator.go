@@ -68,14 +68,16 @@ type coordinator struct {
 	fail    context.CancelCauseFunc
 	running sync.WaitGroup
 	// noting is shared by those who tell the log of chunks.
-	noting  sync.RWMutex
-	path    string
-	began   time.Time
-	sources []source
-	keeper  *keeper
-	supply  *supply
-	traffic traffic
-	spans   []*span
+	noting   sync.RWMutex
+	id, path string
+	began    time.Time
+	sources  []source
+	keeper   *keeper
+	supply   *supply
+	traffic  traffic
+	spans    []*span
+	// reused is nil unless an earlier replay scanned them.
+	reused *scans
 	// spanSize is how many entries each span has, but the first and the last.
 	spanSize uint64
 
@@ -114,19 +116,23 @@ type traffic struct{ batches, ordered, effects, final atomic.Uint64 }
 
 // Start implements replay.Fleet.
 func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
+	id := rand.Text()
 	c := &coordinator{
-		fleet: f, Task: task, path: replayPath + rand.Text() + "/", began: time.Now(), sources: f.pool.sourcesOf(f.log.Locations()),
+		fleet: f, Task: task, id: id, path: replayPath + id + "/", began: time.Now(), sources: f.pool.sourcesOf(f.log.Locations()),
 		keeper: &keeper{dir: task.Scratch, room: int64(min(memory.Allowed()/4, 1<<40))},
 		nodes:  make([]*node, len(f.pool.members)), starting: len(f.pool.members),
 		finishing: make(chan struct{}), finished: make(chan struct{}),
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	c.supply = newSupply(c)
+	c.cutSpans()
+	if earlier, ok := task.Scans.(*scans); ok {
+		c.reuse(earlier)
+	}
 	if task.First > 0 {
 		c.effects = codec.AppendBytes(nil, task.BaseEffects)
 		c.running.Go(func() { _, _ = c.supply.base() }) // which ends the replay if it fails
 	}
-	c.cutSpans()
 	c.edition.Store(&edition{news: news{Holders: make([]byte, len(c.spans))}, nodes: slices.Clone(c.nodes), outdated: make(chan struct{})})
 	for n := range task.Plan.Shards {
 		c.shards = append(c.shards, &shard{number: n, has: map[int]bool{}})
@@ -197,7 +203,7 @@ func (c *coordinator) Await(ctx context.Context, first uint64) error {
 func (c *coordinator) Fill(chunk *stage.Chunk) error {
 	s := c.spanOf(chunk.First)
 	ordered := &s.ordered[chunk.First/stage.ChunkSize-s.first/stage.ChunkSize]
-	defer c.keeper.release(ordered)
+	defer c.releaseScanned(ordered)
 	b, err := ordered.read()
 	if err != nil {
 		return err
@@ -217,7 +223,7 @@ func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	if chunk.End < s.end {
 		return
 	}
-	c.keeper.release(&s.names)
+	c.releaseScanned(&s.names)
 	var err error
 	if s.effects, err = c.keeper.keep(c.effects); err != nil {
 		c.fail(err)
@@ -282,7 +288,9 @@ func (c *coordinator) Close() {
 	c.update(func() { c.fail(nil) })
 	c.running.Wait()
 	c.supply.stopReading()
-	c.keeper.close()
+	if !c.leavesScans() {
+		c.keeper.close()
+	}
 	if cause := context.Cause(c.ctx); errors.Is(cause, replay.ErrAlone) {
 		c.pool.log.Printf("%v", cause)
 		c.log.Forget(c.First / stage.ChunkSize)

@@ -21,15 +21,15 @@ func (p plan) newBrake() *stage.Brake {
 	return &stage.Brake{Allowance: &stage.Cost{Reads: p.Allowance.Reads, Bytes: p.Allowance.Bytes / int64(p.Shards)}, From: p.CountFrom}
 }
 
-// appendCount appends all that a shard's brake has counted, if it has one.
-func appendCount(b []byte, brake *stage.Brake) []byte {
-	if brake == nil {
+// appendCount appends all that the shard's brake has counted, if it has one.
+func (h *hostedShard) appendCount(b []byte) []byte {
+	if h.brake == nil {
 		return b
 	}
-	for _, n := range []int64{brake.Spent().Reads, brake.Spent().Bytes, brake.LargestCut()} {
+	for _, n := range []int64{h.brake.Spent().Reads, h.brake.Spent().Bytes, h.brake.LargestCut()} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
-	return codec.AppendBool(b, brake.Stopped())
+	return codec.AppendBool(b, h.brake.Stopped())
 }
 
 var errOverShare = errors.New("a shard has passed its share of the allowance")
@@ -55,7 +55,7 @@ func (c *coordinator) readCount(r *codec.Reader, s *shard) error {
 
 // finalCount follows a shard's final records. Every shard has the same titles, so only the first lists them.
 func (h *hostedShard) finalCount() []byte {
-	b := appendCount(nil, h.brake)
+	b := h.appendCount(nil)
 	if h.brake != nil && h.number == 0 {
 		for _, start := range h.records.TitleStarts() {
 			b = start.Append(b)

@@ -15,6 +15,8 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 )
 
 const spans = 9
@@ -377,4 +379,30 @@ func TestDisksOfASilentWorkerCountAsUnread(t *testing.T) {
 	if unread := s.expectRight().copies.Unread(); len(unread) != 1 || !strings.Contains(unread[0].Name, s.machines[1].Addr) {
 		t.Errorf("unread: %v", unread)
 	}
+}
+
+func TestTheReplayWithoutARulingReusesTheScansThoughAWorkerIsLost(t *testing.T) {
+	withFault(t, func(s *scene) {
+		s.locations = []string{shared.Copy("mirror0")}
+		s.add(3, s.locations...)
+		pool, allowance := s.dial(s.Context()), replay.Cost{Reads: 1 << 40, Bytes: 1 << 40}
+		log := must(s.open(s.Context(), pool)).log
+		job := replay.Job{Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Shards: 3, NewReader: log.NewReader, Fleet: pool.For(log)}
+		ruled := job
+		ruled.Pending.Stolen, ruled.Second = []rules.Theft{{Key: trusttest.Key("unused").Public(), From: 100_000}}, &allowance
+		first := must(replay.Run(s.Context(), ruled))
+
+		s.machines[0].stop()
+		job.From, job.Other, job.CountFrom = first.OnlySignatures(), first.TakeRulingStart(), ruled.Pending.Reach()
+		again := log.Again()
+		job.NewReader, job.Fleet = again.NewReader, pool.For(again)
+		got := must(replay.RunWithin(s.Context(), job, allowance))
+		if got.State.Root() != alone().State.Root() || got.Ledger.Root() != alone().Ledger.Root() || strings.Contains(s.text(), "alone") {
+			s.Errorf("the workers did not give the plain result:\n%s", s.text())
+		}
+		// Only a span's first scan is tallied.
+		if used := again.Used(0); used > 0 {
+			s.Errorf("%d entries were scanned as if for the first time", used)
+		}
+	})
 }

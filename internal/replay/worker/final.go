@@ -50,7 +50,7 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(mostAtOnce)
 	for _, part := range shard.records.Ordered(recordsEach, uint64(last)) {
-		group.Go(func() error { return shard.sendPart(ctx, part, uint64(last), send) })
+		group.Go(func() error { return shard.sendPart(ctx, part, send) })
 	}
 	shard.abortOn(r, group.Wait())
 	_, _ = w.Write(codec.AppendBytes(closingMark(s.Spans), shard.finalCount())) // as above
@@ -63,8 +63,8 @@ const frameSize = 256 << 10
 // closingMark ends the frames of a shard's records as of so many spans.
 func closingMark(spans int) []byte { return binary.AppendUvarint([]byte{0}, uint64(spans)) }
 
-// sendPart sends one part of the shard, as it is after the change at index.
-func (h *hostedShard) sendPart(ctx context.Context, part iter.Seq2[entry.Name, rules.Record], index uint64, send func(records []byte)) error {
+// sendPart sends one part of the shard.
+func (h *hostedShard) sendPart(ctx context.Context, part iter.Seq2[entry.Name, rules.Record], send func(records []byte)) error {
 	type record struct {
 		name  entry.Name
 		value rules.Record
@@ -79,10 +79,8 @@ func (h *hostedShard) sendPart(ctx context.Context, part iter.Seq2[entry.Name, r
 		return err
 	}
 	var frame []byte
-	var editor rules.Editor
 	for _, r := range all {
-		// That joins pieces which differed only in their placeholders.
-		frame = wire.AppendRecord(frame, r.name, editor.Prune(r.name, r.value, index))
+		frame = wire.AppendRecord(frame, r.name, r.value)
 		if len(frame) >= frameSize {
 			send(frame)
 			frame = frame[:0]

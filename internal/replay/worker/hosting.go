@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
+	"meridian.example/cadastre/rules"
 )
 
 // A hostedShard is a shard of records on a worker. One call takes it through the whole
@@ -27,6 +29,9 @@ type hostedShard struct {
 	// brake is nil unless the replay has an allowance. It would count a second reading of the final records too.
 	brake    *stage.Brake
 	finished atomic.Bool
+	// joins counts the records that join has fetched values for. After joinErr, nothing of the shard is right.
+	joins   atomic.Int64
+	joinErr error
 	// digests has, for each span that is applied, that of the values which its placeholders stand for.
 	digests [][sha256.Size]byte
 	// ahead are the fetches of the next spans, in order.
@@ -35,7 +40,7 @@ type hostedShard struct {
 }
 
 // apply sends a frame for each span in turn, after its length. A frame has the bytes that
-// were fetched from other workers, any count of its cost, and then each chunk's skips.
+// were fetched from other workers, whether the shard has passed mostJoins, any count of its cost, and then each chunk's skips.
 func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	n, err := number(r, "shard", s.Plan.Shards)
 	if err != nil {
@@ -102,6 +107,7 @@ func sendFrames(ctx context.Context, w http.ResponseWriter, frames <-chan chan [
 // applyAll gives frames a channel for each span's, which group's goroutines complete.
 func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frames chan<- chan []byte) error {
 	defer close(frames)
+	h.records.Join = func(name entry.Name, value rules.Record) rules.Record { return h.join(ctx, name, value) }
 	fetching, cancel := context.WithCancel(ctx)
 	defer h.discardAhead()
 	defer cancel()
@@ -165,7 +171,7 @@ func (h *hostedShard) applyNext(ctx context.Context, span int) (skips [][]stage.
 		skips[i] = h.records.Apply(&h.batches.Chunks[i], &h.batches.Batches[i], effects.Bytes())
 		count += len(skips[i])
 	}
-	return skips, count, effects.Finish()
+	return skips, count, cmp.Or(h.joinErr, effects.Finish())
 }
 
 // report gives a span's skips their true values and IDs, and sends its frame.
@@ -187,7 +193,8 @@ func (h *hostedShard) report(ctx context.Context, skips [][]stage.Skip, done cha
 	for _, skip := range incomplete {
 		skip.Act.ID = records.Identify(skip.Act)
 	}
-	frame := appendCount(binary.AppendUvarint(nil, h.fetched.Swap(0)), h.brake)
+	frame := binary.AppendUvarint(nil, h.fetched.Swap(0))
+	frame = h.appendCount(codec.AppendBool(frame, h.joins.Load() > mostJoins))
 	var chunk []byte
 	for _, some := range skips {
 		chunk = wire.AppendSkips(chunk[:0], some)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -29,6 +30,8 @@ const (
 type node struct {
 	*member
 	cores int
+	// inherited is as session.inherit returns it.
+	inherited []byte
 	// ctx ends with the session.
 	ctx  context.Context
 	drop context.CancelCauseFunc
@@ -74,7 +77,9 @@ func (c *coordinator) employ(m *member) {
 	for sessions := 0; sessions < mostSessions; {
 		n, err := c.open(m)
 		c.update(func() {
-			c.nodes[m.number] = n
+			if c.nodes[m.number] = n; n != nil {
+				c.noteInherited(n)
+			}
 			if !started {
 				c.starting--
 			}
@@ -94,16 +99,20 @@ func (c *coordinator) employ(m *member) {
 
 func (c *coordinator) open(m *member) (*node, error) {
 	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, HasBase: c.First > 0, Spans: len(c.spans), Self: m.number, Sources: c.sources}
+	if c.reused != nil {
+		b.Inherits, b.ScanPlan = c.reused.id, &c.reused.plan
+	}
 	for _, other := range c.pool.members {
 		b.Workers = append(b.Workers, other.Member)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, deadTime)
 	defer cancel()
-	cores, err := m.call(ctx, c.path+"open", encode(b))
+	answer, err := m.call(ctx, c.path+"open", encode(b))
 	if err != nil {
 		return nil, err
 	}
-	n := &node{member: m, cores: max(1, int(uvarint(&cores))), heard: time.Now()}
+	r := codec.NewReader(answer)
+	n := &node{member: m, cores: max(1, int(r.Uint())), inherited: r.Rest(), heard: time.Now()}
 	n.ctx, n.drop = context.WithCancelCause(c.ctx)
 	return n, nil
 }
@@ -120,7 +129,7 @@ func (c *coordinator) attend(n *node) {
 			c.pool.log.Printf("going on, on %d workers: %v", len(c.usable()), n.failure(context.Cause(n.ctx)))
 		}
 	})
-	if c.ctx.Err() != nil {
+	if c.ctx.Err() != nil && !c.leavesScans() {
 		go func() { // to free its memory sooner than it would by itself
 			ctx, cancel := context.WithTimeout(context.Background(), deadTime)
 			defer cancel()

@@ -68,6 +68,9 @@ type briefing struct {
 	// HasBase says that the first span does not begin the log.
 	HasBase bool
 	Spans   int
+	// Inherits, if set, is the ID of the replay whose scans this one reuses, and ScanPlan is its plan.
+	Inherits string
+	ScanPlan *plan
 	// Workers are all of them, and Self is this one's place.
 	Workers []peer.Member
 	Self    int

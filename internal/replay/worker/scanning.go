@@ -69,7 +69,7 @@ func (s *session) scan(w http.ResponseWriter, r *http.Request) (err error) {
 	if job.First >= job.End || job.End-job.First > segment.Size || job.Part == 0 {
 		return &statusError{http.StatusBadRequest, fmt.Sprintf("entries %d to %d are no span", job.First, job.End)}
 	}
-	if job.plan, err = s.plan(); err != nil {
+	if job.plan, err = s.scanPlan(); err != nil {
 		return err
 	}
 	if job.Fingerprint {
@@ -185,7 +185,6 @@ func (s *session) keepBatches(job *scanJob) error {
 		packing.Go(func() {
 			p := sparePackers.Get().(*packer)
 			defer sparePackers.Put(p)
-			p.WholeValues = s.Plan.Counts
 			for shard := core; shard < len(batches); shard += cores {
 				batches[shard], errs[shard] = p.pack(s.keeper, job.chunks, shard)
 			}

@@ -112,11 +112,16 @@ func (s *Server) forAuditors(serve handler) handler {
 	}
 }
 
+// sessionOf returns nil if there is no such replay.
+func (s *Server) sessionOf(id string) *session {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sessions[id]
+}
+
 func (s *Server) inSession(serve func(*session, http.ResponseWriter, *http.Request) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		s.mu.Lock()
-		open := s.sessions[r.PathValue("id")]
-		s.mu.Unlock()
+		open := s.sessionOf(r.PathValue("id"))
 		if open == nil || open.ctx.Err() != nil {
 			return errNoSession
 		}
@@ -135,7 +140,7 @@ func (s *Server) hello(w http.ResponseWriter, _ *http.Request) error {
 	return reply(w, encode(greeting{Cores: s.Cores, Disks: s.describeDisks()}))
 }
 
-// open begins a session, in place of any with the same ID. It answers with the number of cores.
+// open begins a session, in place of any with the same ID. It answers with the number of cores, and the spans that it has inherited.
 func (s *Server) open(w http.ResponseWriter, r *http.Request) error {
 	var b briefing
 	if err := decode(r.Body, &b); err != nil {
@@ -164,5 +169,5 @@ func (s *Server) open(w http.ResponseWriter, r *http.Request) error {
 			delete(s.sessions, id)
 		}
 	})
-	return reply(w, binary.AppendUvarint(nil, uint64(s.Cores)))
+	return reply(w, binary.AppendUvarint(nil, uint64(s.Cores)), fresh.inherited)
 }

@@ -34,10 +34,14 @@ type session struct {
 	workers     []link
 	coordinator link
 	callbacks   chan net.Conn
-	plan        func() (*stage.Plan, error)
-	sources     []*stored.Source
-	parts       chan part
-	keeper      *keeper
+	// plan is that of the shards, and scanPlan that of the scan.
+	plan, scanPlan func() (*stage.Plan, error)
+	sources        []*stored.Source
+	parts          chan part
+	keeper         *keeper
+	// spareKeeper keeps that open when the session ends, and reports whether it was in time.
+	spareKeeper func() bool
+	inherited   []byte
 	board       *board
 	effects     []spanEffects
 	fetchTurns  chan struct{}
@@ -66,12 +70,14 @@ func (s *Server) newSession(id string, b briefing) (*session, error) {
 		return nil, err
 	}
 	n.workers, n.coordinator, n.plan = links, linkOver("https://coordinator.invalid", n.dialCoordinator), sync.OnceValues(n.preparePlan)
+	n.scanPlan, n.inherited = sync.OnceValues(n.prepareScanPlan), n.inherit(s.sessionOf(b.Inherits))
 	for i, src := range b.Sources {
 		n.sources = append(n.sources, n.reach(i, src))
 	}
 	n.ctx, n.end = context.WithCancel(s.ctx)
 	n.orphan = time.AfterFunc(orphanTime, n.end)
 	context.AfterFunc(n.ctx, n.release)
+	n.spareKeeper = context.AfterFunc(n.ctx, n.keeper.close)
 	for span := range b.Spans {
 		n.effects = append(n.effects, n.newSpanEffects(span))
 	}
@@ -123,6 +129,17 @@ func (s *session) preparePlan() (*stage.Plan, error) {
 	return p.Prepare(), err
 }
 
+// prepareScanPlan has a second scan of a span lay out its values as the first did.
+func (s *session) prepareScanPlan() (*stage.Plan, error) {
+	own, err := s.plan()
+	if err != nil || s.ScanPlan == nil {
+		return own, err
+	}
+	p := s.ScanPlan.unprepared()
+	p.Earlier = own.Earlier
+	return p.Prepare(), nil
+}
+
 func (s *session) includes(key sig.PublicKey) bool {
 	return slices.ContainsFunc(s.Workers, func(m peer.Member) bool { return m.Key == key })
 }
@@ -143,7 +160,6 @@ func (s *session) close(w http.ResponseWriter, _ *http.Request) error {
 
 func (s *session) release() {
 	s.orphan.Stop()
-	s.keeper.close()
 	for _, l := range s.workers {
 		l.http.CloseIdleConnections()
 	}

@@ -115,6 +115,10 @@ func (c *coordinator) run(ctx context.Context, r *runner) error {
 		}
 		head := codec.NewReader(frame)
 		c.traffic.batches.Add(head.Uint())
+		if head.Bool() {
+			c.giveUp(errManyJoins)
+			return errManyJoins
+		}
 		if err := c.readCount(&head, r.shard); err != nil {
 			return err
 		}
@@ -163,11 +167,4 @@ func (c *coordinator) deliver(r *runner, s *span, skips []byte) (err error) {
 		close(s.applied)
 	}
 	return nil
-}
-
-// uvarint cuts a number from the start of b.
-func uvarint(b *[]byte) uint64 {
-	v, n := binary.Uvarint(*b)
-	*b = (*b)[max(n, 0):]
-	return v
 }

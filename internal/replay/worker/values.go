@@ -14,9 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/rules"
 )
 
 // A shardPart is what a worker keeps of a span for one shard.
@@ -73,6 +75,23 @@ func (h *hostedShard) fill(ctx context.Context, blanks []wire.Blank) error {
 		}
 	}
 	return nil
+}
+
+// A shard stands still while join fetches, so a log that needs more of that is left to the coordinator.
+const mostJoins = 1 << 12
+
+var errManyJoins = errors.New("too many records have pieces that only their values tell apart")
+
+// join returns a record as the rules would have written it with its values. Only changes that share a stamp make that differ.
+func (h *hostedShard) join(ctx context.Context, name entry.Name, value rules.Record) rules.Record {
+	if h.joinErr != nil || !wire.MayJoin(name, value) || h.joins.Add(1) > mostJoins {
+		return value
+	}
+	filled := slices.Clone(value)
+	if h.joinErr = h.fill(ctx, wire.AppendRecordBlanks(nil, name, filled)); h.joinErr != nil {
+		return value
+	}
+	return new(rules.Editor).Prune(name, filled, 0) // nothing has expired by then
 }
 
 func splitBySpan(sorted []wire.Blank) (spans [][]wire.Blank) {

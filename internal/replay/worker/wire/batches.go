@@ -16,10 +16,6 @@ var le = binary.LittleEndian
 
 // A Packer encodes batches. It keeps its memory for the next.
 type Packer struct {
-	// WholeValues leaves no value out. Pieces of a record that differ only in their placeholders are
-	// not joined, and cost more, so a replay with an allowance can have none.
-	WholeValues bool
-
 	// numbers has, for each of a chunk's words that is in words, its place there plus one.
 	numbers []uint32
 	words   []byte
@@ -34,7 +30,7 @@ type Packer struct {
 // It leaves out the long values, which Values then returns.
 func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
 	p.names, p.values = names{}, p.values[:0]
-	b = binary.AppendUvarint(codec.AppendBool(b, p.WholeValues), uint64(len(chunks)))
+	b = binary.AppendUvarint(b, uint64(len(chunks)))
 	p.words = p.words[:0]
 	var numbered *byte
 	for _, c := range chunks {
@@ -46,11 +42,7 @@ func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
 		b = appendBad(append(binary.AppendUvarint(b, c.First), c.Context[:]...), c)
 		b = binary.AppendUvarint(b, uint64(len(batch.Tuples)))
 		b = codec.AppendBytes(b, p.pack(c, batch.Tuples))
-		fields := batch.Fields
-		if !p.WholeValues {
-			fields = p.outline(fields)
-		}
-		b = codec.AppendBytes(codec.AppendBytes(b, fields), batch.Whole)
+		b = codec.AppendBytes(codec.AppendBytes(b, p.outline(batch.Fields)), batch.Whole)
 	}
 	p.digest = sha256.Sum256(p.values)
 	return append(codec.AppendBytes(b, p.words), p.digest[:]...)
@@ -86,19 +78,14 @@ func (s *Batches) Read(b []byte, span int) error {
 	s.fields, s.next = s.fields[:0], locationOf(span, 0)
 	r := codec.NewReader(b)
 	s.Chunks, s.Batches, s.tuples = s.Chunks[:0], s.Batches[:0], s.tuples[:0]
-	wholeValues := r.Bool()
 	for range r.Count(1) {
 		c := stage.Chunk{First: r.Uint(), Context: r.Hash()}
 		c.Bad = readBad(&r, c.First)
 		start, count := len(s.tuples), r.Count(1)
 		s.tuples = slices.Grow(s.tuples, count)[:start+count]
 		r.Fail(unpack(s.tuples[start:], r.Bytes()))
-		fields := r.Bytes()
-		if !wholeValues {
-			var err error
-			fields, err = s.expand(fields)
-			r.Fail(err)
-		}
+		fields, err := s.expand(r.Bytes())
+		r.Fail(err)
 		s.Chunks = append(s.Chunks, c)
 		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: fields, Whole: r.Bytes()})
 	}

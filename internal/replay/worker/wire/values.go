@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -40,8 +41,12 @@ type Blank struct {
 	Bytes []byte
 }
 
+func isPlaceholder(value []byte) bool {
+	return len(value) >= placeholderSize && value[0] == placeholderMark
+}
+
 func appendBlank(blanks []Blank, value []byte) []Blank {
-	if len(value) < placeholderSize || value[0] != placeholderMark {
+	if !isPlaceholder(value) {
 		return blanks
 	}
 	return append(blanks, Blank{Location(le.Uint64(value) >> 8), value})
@@ -63,6 +68,33 @@ func AppendRecordBlanks(blanks []Blank, name entry.Name, record rules.Record) []
 		}
 	}
 	return blanks
+}
+
+// MayJoin reports whether a record has neighbouring pieces that could be alike if they had their values.
+func MayJoin(name entry.Name, record rules.Record) bool {
+	var before rules.Piece
+	for piece := range record.Pieces(name) {
+		if len(before.Cell) == len(piece.Cell) && before.Range.Abuts(piece.Range) && before.Cell.Open().Last == piece.Cell.Open().Last {
+			a, blanksInA := masked(before.Cell)
+			b, blanksInB := masked(piece.Cell)
+			if (blanksInA || blanksInB) && bytes.Equal(a, b) {
+				return true
+			}
+		}
+		before = piece
+	}
+	return false
+}
+
+// masked returns a copy of a cell with zeros for each value that a placeholder could stand for, and whether any does.
+func masked(cell rules.Cell) (_ rules.Cell, hasBlanks bool) {
+	cell = slices.Clone(cell)
+	for field := range cell.Open().Fields.Rows() {
+		if hasBlanks = hasBlanks || isPlaceholder(field.Value); len(field.Value) >= placeholderSize {
+			clear(field.Value)
+		}
+	}
+	return cell, hasBlanks
 }
 
 // An outline stands for some fields. It has, for each, a slot for its name, the name if
