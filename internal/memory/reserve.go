@@ -49,6 +49,18 @@ func (l *Loan) Release() {
 	})
 }
 
+// GrowingBy is Growing for work in which many cores make about size bytes of small objects. They would all
+// reach each fresh huge page at once, and the system would clear one for each of them, and keep just one.
+func GrowingBy(size uint64) (done func()) {
+	done = Growing()
+	if loan := Borrow(min(size, Allowed()/4), runtime.GOMAXPROCS(0)); len(loan.pieces) > 0 {
+		loan.Wait()
+		loan.Release()
+		runtime.GC()
+	}
+	return done
+}
+
 // Reserve is Borrow for a process that is idle now and will soon be in a hurry. Once
 // release is called, the heap keeps the memory for good.
 func Reserve(size uint64) (release func()) {

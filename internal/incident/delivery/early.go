@@ -43,7 +43,8 @@ func (e *earlyLoad) follow(dir string, starting func()) {
 		defer close(result)
 		defer f.Close()
 		starting()
-		defer memory.Growing()()
+		// A state takes up to twice its file. A large one gets no more than it surely needs.
+		defer memory.GrowingBy(uint64(info.Size() + min(info.Size(), 256<<20)))()
 		// After a failure the replica reads the file itself, and says what is wrong.
 		if s, err := state.ReadSnapshot(f); err == nil {
 			result <- s
