@@ -92,10 +92,14 @@ func (s *State) AllHoldings() iter.Seq[rules.Holding] {
 	}
 }
 
+// CutEvery parts the holdings and records into intervals of about so many bytes.
+func (s *State) CutEvery(bytes int) Cuts {
+	return Cuts{trie.CutEvery(1, slices.DeleteFunc(s.tree.Sample(bytes), func(k trie.Key) bool { return k.Compare(otherKeys) >= 0 }))}
+}
+
 // skimHoldings returns their items, in parts.
 func (s *State) skimHoldings() []bucket {
-	const eachPart = 4 << 20 // bytes of the state
-	cuts := Cuts{trie.CutEvery(1, slices.DeleteFunc(s.tree.Sample(eachPart), func(k trie.Key) bool { return k.Compare(otherKeys) >= 0 }))}
+	cuts := s.CutEvery(4 << 20)
 	parts := make([]bucket, cuts.Intervals())
 	var skimming errgroup.Group
 	skimming.SetLimit(runtime.GOMAXPROCS(0))

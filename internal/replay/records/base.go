@@ -2,6 +2,8 @@ package records
 
 import (
 	"cmp"
+	"runtime"
+	"sync"
 	"unsafe"
 
 	"meridian.example/cadastre/entry"
@@ -56,17 +58,46 @@ func (s *Shard) adoptBucket(prefix *number.Range) {
 	s.noteBaseErr(s.base.Bucket(*prefix, s.adopt))
 }
 
-// adoptAll takes all the shard's records from its base, and then goes without that.
-func (s *Shard) adoptAll() {
-	base := s.base
-	if s.base = nil; base == nil {
-		return
-	}
-	s.noteBaseErr(base.Interval(state.Cuts{}, 0, func(name entry.Name, value rules.Record) {
-		if s.plan.ShardOfRange(name.Range) == s.number {
-			s.adopt(name, value)
+// adoptAll has the shards take all the records of the base, which are about so many, and go on without it.
+// In each round, every core sorts an interval by shard, and then every shard takes its own.
+func (all *Set) adoptAll(expected int) {
+	// Each counts its memory anew at the end.
+	all.each(func(s *Shard) {
+		all.gauge.add(-s.memory())
+		s.base = nil
+		s.reserve(expected/len(all.shards)*3/4, 0)
+	})
+	cuts, sorted := all.base.CutEvery(1<<20), make([]sortedInterval, runtime.GOMAXPROCS(0))
+	for first := 0; first < cuts.Intervals(); first += len(sorted) {
+		round := sorted[:min(len(sorted), cuts.Intervals()-first)]
+		var sorting sync.WaitGroup
+		for i := range round {
+			sorting.Go(func() { round[i].fill(all, cuts, first+i) })
 		}
-	}))
+		sorting.Wait()
+		all.each(func(s *Shard) {
+			for _, in := range round {
+				in[s.number].emptyInto(s)
+			}
+		})
+	}
+	for _, s := range all.shards {
+		all.gauge.add(s.memory())
+	}
+	all.base = state.Empty()
+}
+
+// A sortedInterval has, for each shard, copies of its records in one interval of the base.
+type sortedInterval []baseReader
+
+func (in *sortedInterval) fill(all *Set, cuts state.Cuts, n int) {
+	if *in == nil {
+		*in = make(sortedInterval, len(all.shards))
+	}
+	err := all.base.Skimmer().Interval(cuts, n, func(name entry.Name, value rules.Record) {
+		(*in)[all.plan.ShardOfRange(name.Range)].add(name, value)
+	})
+	(*in)[0].err = err
 }
 
 // adopt adds a record of the base. It reports false if that is there already, and so is all of its bucket.

@@ -27,11 +27,25 @@ type copiedRecord struct {
 func (b *baseReader) read(base state.Skimmer, prefixes []number.Range) {
 	for i := 0; i < len(prefixes) && b.err == nil; i++ {
 		b.err = base.Bucket(prefixes[i], func(name entry.Name, value rules.Record) bool {
-			b.values = append(b.values, value...)
-			b.records = append(b.records, copiedRecord{name, len(b.values)})
+			b.add(name, value)
 			return true
 		})
 	}
+}
+
+func (b *baseReader) add(name entry.Name, value rules.Record) {
+	b.values = append(b.values, value...)
+	b.records = append(b.records, copiedRecord{name, len(b.values)})
+}
+
+func (b *baseReader) emptyInto(s *Shard) {
+	start := 0
+	for _, r := range b.records {
+		s.adopt(r.name, b.values[start:r.end])
+		start = r.end
+	}
+	s.noteBaseErr(b.err)
+	*b = baseReader{records: b.records[:0], values: b.values[:0]}
 }
 
 var spareBaseReaders = sync.Pool{New: func() any { return new(baseReader) }}
@@ -50,13 +64,7 @@ func (s *Shard) adoptAhead(tuples []stage.Tuple) {
 	}
 	reading.Wait()
 	for _, b := range readers {
-		start := 0
-		for _, r := range b.records {
-			s.adopt(r.name, b.values[start:r.end])
-			start = r.end
-		}
-		s.noteBaseErr(b.err)
-		*b = baseReader{records: b.records[:0], values: b.values[:0]}
+		b.emptyInto(s)
 		spareBaseReaders.Put(b)
 	}
 }

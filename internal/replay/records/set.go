@@ -57,18 +57,8 @@ func (all *Set) Expect(entries uint64) {
 	var count int64
 	all.base.SampleRecords(every, func(number.Range) { count += every })
 	if _, spare := all.gauge.read(); count < 6*int64(entries) && 2*count*eachRecord < spare {
-		all.adoptAll()
+		all.adoptAll(int(count))
 	}
-}
-
-// adoptAll leaves the shards with no base.
-func (all *Set) adoptAll() {
-	all.each(func(s *Shard) {
-		before := s.memory()
-		s.adoptAll()
-		all.gauge.add(s.memory() - before)
-	})
-	all.base = state.Empty()
 }
 
 // rebase empties the shards. base must have all of their records.
