@@ -102,7 +102,8 @@ func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, g
 			return err
 		}
 		if givesWay {
-			q.awaitBacklog(p.Workers + 2*usualSpan)
+			// What is left of the backlog when the scan ends has only the shards' cores.
+			q.awaitBacklog(min(p.Workers+2*usualSpan, usualSpan+int((p.Size-s.end)/ChunkSize)/8))
 		}
 	}
 	return nil

@@ -24,8 +24,8 @@ func (c *spanCutter) next(single bool) (s span) {
 		return s
 	}
 	// The first spans grow, so that they end in their order and the later stages start early. The last
-	// ones shrink, so that the scanners finish together.
-	chunks := max(1, min(c.longest, 1+c.given*c.longest/max(c.scanners, c.longest), (left+c.scanners-1)/c.scanners))
+	// ones shrink, so that the scanners finish together and leave those stages little.
+	chunks := max(1, min(c.longest, 1+c.given*c.longest/max(c.scanners, c.longest), 1+left*3/5/c.scanners))
 	if single {
 		chunks = 1
 	}
