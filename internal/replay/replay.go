@@ -68,7 +68,7 @@ type Job struct {
 	// SeenBy, as in stage.Plan, spares the remarks on transfers that cannot have lapsed.
 	// Nearly every transfer has an expiry, and there are millions.
 	// IgnoreExpiries spares them all, for a caller who will not ask what has lapsed, nor what swells answers.
-	SeenBy         []int64
+	SeenBy         func() []int64
 	IgnoreExpiries bool
 	// Scratch is the directory for long lists, or "" for the system's.
 	Scratch string

@@ -124,7 +124,7 @@ func TestOnlyTransfersThatMayHaveLapsedAreRemarkedOn(t *testing.T) {
 		pass 65536
 		undated: registrar+a transfer pool alpha 10.4/16 until 1000`)
 	job := s.job(s.size())
-	job.SeenBy = []int64{100, 0}
+	job.SeenBy = func() []int64 { return []int64{100, 0} }
 	var got []uint64
 	for remark := range s.run(job).Remarks(0) {
 		got = append(got, remark.Index)

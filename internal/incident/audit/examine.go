@@ -53,8 +53,9 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	r := a.begin(s)
 	f, tree := r.Findings, s.Head.Tree
 	a.Log.Printf("head: %d entries, containing the last checkpoints of %d witnesses", tree.Size(), len(s.Head.Within))
-	seen := make(chan []int64, 1)
-	beside.Go(func() { seen <- seenBy(ctx, r.witnesses, tree) })
+	// The scan starts meanwhile, since only the holdings need these.
+	seen := sync.OnceValue(func() []int64 { return seenBy(ctx, r.witnesses, tree) })
+	beside.Go(func() { seen() })
 	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
 	agreed := sync.OnceValue(func() (agreed []uint64) {
 		f.Sources = sources.Bisect(s.Copies, tree, a.Scan)
@@ -114,7 +115,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
 	})
 	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
-	job.SeenBy = <-seen
+	job.SeenBy = seen
 	if drafted != nil {
 		job.Rules = uint64(drafted.Config.Rules)
 	}

@@ -33,9 +33,9 @@ type Plan struct {
 	Shards int
 	// Seals has the scan keep them: in a chunk's Seals, or with no shards among the Ordered.
 	Seals bool
-	// SeenBy has, for each chunk, a Unix time by which it had been witnessed, or 0.
+	// SeenBy, if set, gives for each chunk a Unix time by which it had been witnessed, or 0. Its first call may wait.
 	// IgnoreExpiries clears every transfer without that.
-	SeenBy         []int64
+	SeenBy         func() []int64
 	IgnoreExpiries bool
 	// IgnoreIrregular spares finding the irregular changes that no ruling voids.
 	IgnoreIrregular bool
@@ -108,16 +108,25 @@ func (p *Plan) RulesWithin(first, end uint64) bool {
 	return false
 }
 
+// SeenTimes is what SeenBy gives, or nil.
+func (p *Plan) SeenTimes() []int64 {
+	if p.SeenBy == nil {
+		return nil
+	}
+	return p.SeenBy()
+}
+
 // MayHaveLapsed reports whether SeenBy does not clear a transfer at index that has this expiry.
 func (p *Plan) MayHaveLapsed(expires, index uint64) bool {
 	if p.IgnoreExpiries {
 		return false
 	}
 	chunk := index / ChunkSize
-	if chunk >= uint64(len(p.SeenBy)) || p.SeenBy[chunk] == 0 {
+	seen := p.SeenTimes()
+	if chunk >= uint64(len(seen)) || seen[chunk] == 0 {
 		return expires != 0
 	}
-	return rules.HasLapsed(&entry.Transfer{Expires: expires}, time.Unix(p.SeenBy[chunk], 0))
+	return rules.HasLapsed(&entry.Transfer{Expires: expires}, time.Unix(seen[chunk], 0))
 }
 
 // Settle applies to a the rulings and the verdict of an earlier recovery. It

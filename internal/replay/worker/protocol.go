@@ -94,7 +94,7 @@ type plan struct {
 
 func planOf(p *stage.Plan) plan {
 	plain := plan{
-		Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
+		Size: p.Size, SeenBy: p.SeenTimes(), IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
 		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
 	}
 	if p.Brake.HasAllowance() {
@@ -105,7 +105,7 @@ func planOf(p *stage.Plan) plan {
 
 func (p plan) unprepared() *stage.Plan {
 	return &stage.Plan{
-		Size: p.Size, SeenBy: p.SeenBy, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
+		Size: p.Size, SeenBy: func() []int64 { return p.SeenBy }, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
 		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
 	}
 }
