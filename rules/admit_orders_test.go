@@ -198,3 +198,33 @@ func TestARecordThatSalesHaveCutCanStillBeCorrectedAndSlowsNobody(t *testing.T) 
 		t.Errorf("a new assignment under that record took %d reads: %v", reads, err)
 	}
 }
+
+func TestAHeldBackOrderUndoesNoLaterOneForTheHolderInBetween(t *testing.T) {
+	const name = "10.0.0/23"
+	actions := []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord}
+	for _, first := range actions {
+		for _, second := range actions {
+			l := newLeader(t)
+			held := l.draft(l.record(first, name, "earlier"), trustee)
+			l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+			later := l.record(second, name, "later")
+			later.Holder = l.b
+			l.want("", l.draft(later, trustee))
+			l.want("", l.draft(&entry.Transfer{From: l.b, To: l.a, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+			if l.want("superseded", held); rules.Apply(l.txn, held).Effect {
+				t.Errorf("a %v that skips admission undoes a later %v", first, second)
+			}
+		}
+	}
+}
+
+func TestAdoptingVersion5NeitherRepeatsAnOrderNorVoidsADraft(t *testing.T) {
+	for _, action := range []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord} {
+		l := newLeader(t).under(4)
+		applied := l.draft(l.record(action, "10.0.0/23", "applied"), trustee)
+		l.want("", applied)
+		waiting := l.draft(l.record(action, "10.0.0/23", "waiting"), trustee)
+		l.under(5).want("superseded", applied)
+		l.want("", waiting)
+	}
+}

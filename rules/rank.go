@@ -111,18 +111,20 @@ func (s *scope) writeFields(kind byte, id entry.HolderID, object []byte, fields 
 	}
 }
 
-func (s *scope) record(meta *Meta, op *entry.RecordOp) {
+// recordScope has the subjects of a record order under the name of one holder.
+func recordScope(meta *Meta, id entry.HolderID, op *entry.RecordOp) (s scope) {
 	name := op.Name.Append(nil)
-	whole, edits := subject(subjectRecord, op.Holder, name...), subject(subjectRecordEdits, op.Holder, name...)
+	whole, edits := subject(subjectRecord, id, name...), subject(subjectRecordEdits, id, name...)
 	switch {
 	case !meta.since4():
 		s.write(whole)
 	case op.Action != entry.CodeEditRecord:
 		s.write(whole, edits)
 	default:
-		s.writeFields(subjectRecordField, op.Holder, name, op.Fields)
+		s.writeFields(subjectRecordField, id, name, op.Fields)
 		s.writes, s.rivals = append(s.writes, edits), append(s.rivals, whole)
 	}
+	return s
 }
 
 // scopeOf is empty for a change that no stamp can stop.
@@ -160,7 +162,13 @@ func scopeOf(meta *Meta, a *Act) (s scope) {
 	case *entry.AddEvidence:
 		s.write(subject(subjectChange, op.Holder, a.ID[:]...), subject(subjectNumbers, op.Holder))
 	case *entry.RecordOp:
-		s.record(meta, op)
+		s = recordScope(meta, op.Holder, op)
+		if meta.since5() {
+			// A record can change hands and come back, so the orders of all its holders share the pool's subjects.
+			// The holder's own remain rivals, or orders of earlier versions would apply a second time.
+			shared := recordScope(meta, entry.Pool, op)
+			s = scope{rivals: append(s.rivals, shared.rivals...), writes: shared.writes}
+		}
 	}
 	return s
 }
