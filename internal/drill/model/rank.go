@@ -44,8 +44,21 @@ func (s Seat) roles() []Hash {
 // parts returns the subjects of a contact's roles and details.
 func (s Seat) parts() []Hash { return append(s.roles(), s.subject(ofDetails)) }
 
-// subjects is the table under Rank. An order also writes the noted subjects, which are no rivals.
+// subjects returns what an order writes, and its further rivals. It also writes the noted subjects, which are no rivals.
+// From version 5 a record order's subjects name the pool, and those that name its holder are only rivals.
 func (c *Change) subjects(version int) (written, further, noted []Hash) {
+	written, further, noted = c.tableSubjects(version)
+	if version < 5 || c.Op < CreateRecord {
+		return written, further, noted
+	}
+	holderRivals, pooled := slices.Concat(written, further), *c
+	pooled.Holder = Pool
+	written, further, noted = pooled.tableSubjects(version)
+	return written, slices.Concat(further, holderRivals), noted
+}
+
+// tableSubjects is the table under Rank.
+func (c *Change) tableSubjects(version int) (written, further, noted []Hash) {
 	record, edits := subject(ofRecord, c.Holder, c.Name.bytes()...), subject(ofEdits, c.Holder, c.Name.bytes()...)
 	switch {
 	case version >= 4:

@@ -28,7 +28,7 @@ func noContactBlocksShuffledOrders(t *testing.T, course course) {
 				return
 			}
 			later := slices.DeleteFunc(slices.Clone(effective), func(o *model.Change) bool { return o.Stamp.Seq < c.Stamp.Seq })
-			excused := slices.ContainsFunc(later, func(o *model.Change) bool { return contradicts(o, c) }) || d.overtakenByNumber(c)
+			excused := slices.ContainsFunc(later, func(o *model.Change) bool { return contradicts(o, c, d.believed.Version) }) || d.overtakenByNumber(c)
 			faults := d.order(b)
 			if len(faults) == 0 || !slices.Contains(faults, rules.Withdrawn) && len(faults) < len(d.believed.Atoms.In(c.Numbers)) {
 				effective = append(effective, c)
@@ -66,7 +66,7 @@ func (d *duel) overtakenByNumber(c *model.Change) bool {
 
 // contradicts reports whether a later order decides something that an earlier one
 // is about. It does not use the model's subjects, which it is there to judge.
-func contradicts(later, earlier *model.Change) bool {
+func contradicts(later, earlier *model.Change, version int) bool {
 	sameField := false
 	for name := range earlier.Fields {
 		_, named := later.Fields[name]
@@ -79,7 +79,8 @@ func contradicts(later, earlier *model.Change) bool {
 	case earlier.Op == model.SetThreshold:
 		return alike && later.Role == earlier.Role
 	case earlier.Op >= model.CreateRecord:
-		return later.Holder == earlier.Holder && later.Name == earlier.Name && (sameField || !alike || earlier.Op != model.EditRecord)
+		sameRecord := later.Name == earlier.Name && (version >= 5 || later.Holder == earlier.Holder)
+		return sameRecord && (sameField || !alike || earlier.Op != model.EditRecord)
 	case earlier.Op == model.SetRole && later.Op == model.SetRole:
 		return later.Seat() == earlier.Seat() && later.Role == earlier.Role
 	case later.Op == model.SetDetails && (earlier.Op == model.SetRole || earlier.Op == model.RemoveContact),

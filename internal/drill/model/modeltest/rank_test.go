@@ -36,7 +36,12 @@ var (
 	underThree = course{"version 3", []uint64{3}, false}
 	underFour  = course{"version 4", []uint64{4}, false}
 	underFive  = course{"version 5", []uint64{5}, false}
-	courses    = []course{underThree, underFour, underFive, {"upkeep", []uint64{3, 4}, false}, {"recoveries", []uint64{3, 3, 4}, true}}
+	courses    = []course{
+		underThree, underFour, underFive,
+		{"upkeep", []uint64{3, 4}, false},
+		{"upkeep to version 5", []uint64{4, 5}, false},
+		{"recoveries", []uint64{3, 3, 4}, true},
+	}
 )
 
 // onEachCourse runs a test on every course, and each must meet its cases by itself.
@@ -268,9 +273,7 @@ func heldBackOrdersUndoNothing(t *testing.T, course course) {
 			d.order(b)
 			for _, later := range standing {
 				seen.add(1, "overtaken %v", entry.Code(c.Op))
-				// See TestKnownIssueAHeldBackOrderUndoesALaterOneForAnotherHolder. No other course's seeds meet it.
-				known := course.name == underFive.name && c.Name.Assignment && later.Name == c.Name && later.Holder != c.Holder
-				if !d.stands(later) && !wouldHaveFailed(later, c) && !known {
+				if !d.stands(later) && !wouldHaveFailed(later, c) {
 					t.Errorf("the %v at %d undid a later %v", entry.Code(c.Op), d.Size-1, entry.Code(later.Op))
 				}
 			}
@@ -340,23 +343,71 @@ func TestAHeldBackTransferTakesNothingThatALaterOrderBought(t *testing.T) {
 	}
 }
 
-// A record's subjects name its holder, but an assignment can change hands and come back.
-func TestKnownIssueAHeldBackOrderUndoesALaterOneForAnotherHolder(t *testing.T) {
-	s, numbers := newScene(registrar), theirRange(asNumbers(0, 0))
-	create := func(holder entry.Hash, value string) entry.Op {
-		name := entry.Name{Kind: entry.KindAssignment, Range: numbers}
-		return &entry.RecordOp{Action: model.CreateRecord, Holder: holder, Name: name, Addresses: numbers, Fields: entry.Fields{}.With("a", value)}
+// An order for the first holder is held back while an assignment goes to the second, who gets a later order, and comes back.
+func TestAHeldBackOrderUndoesNoLaterOneForAnotherHolder(t *testing.T) {
+	const pool, one, other = 0, 1, 2
+	actions := []entry.Code{model.CreateRecord, model.EditRecord, model.DeleteRecord}
+	numbers := theirRange(asNumbers(0, 0))
+	write := func(action entry.Code, holder entry.Hash, value string) entry.Op {
+		op := &entry.RecordOp{Action: action, Holder: holder, Name: entry.Name{Kind: entry.KindAssignment, Range: numbers}, Addresses: numbers}
+		if action != model.DeleteRecord {
+			op.Fields = entry.Fields{}.With("a", value)
+		}
+		return op
 	}
-	buyer := s.do(&entry.Enrol{Fields: entry.Fields{}.With("handle", "buyer"), Setup: everyRole(registrar), LastResort: true}, registrar).ID
-	s.do(&entry.AddNumbers{Range: numbers}, registrar)
-	held := must(entry.ParseChange(signed(s.draft(create(entry.Pool, "earlier")), trusteeKeys[:1])))
-	s.do(&entry.Transfer{From: entry.Pool, To: buyer, Range: numbers}, registrar)
-	s.do(create(buyer, "later"), trusteeKeys[0])
-	s.do(&entry.Transfer{From: buyer, To: entry.Pool, Range: numbers, KeepAssignments: true}, registrar)
-	s.superseded(t)
+	for name, c := range map[string]struct {
+		first, second        int
+		drafted, later, sent uint64 // the version at each step
+		prevails             bool
+	}{
+		"version 5":                        {one, other, 5, 5, 5, false},
+		"version 5, from the pool":         {pool, one, 5, 5, 5, false},
+		"version 5, through the pool":      {one, pool, 5, 5, 5, false},
+		"an upkeep before the later order": {one, other, 4, 5, 5, false},
+		"an upkeep after it, and no sale":  {one, one, 4, 4, 5, false},
+		"an upkeep after one for the pool": {one, pool, 4, 4, 5, false},
+		// Earlier versions, in docs/rules.md, leaves these two.
+		"an upkeep after the later order": {one, other, 4, 4, 5, true},
+		"version 4":                       {one, other, 4, 4, 4, true},
+	} {
+		play := func(t *testing.T, heldAction, laterAction entry.Code) {
+			s, holders := newScene(registrar), []entry.Hash{entry.Pool}
+			s.Epochs[0].Version = c.drafted
+			for _, handle := range []string{"one", "other"} {
+				holders = append(holders, s.do(&entry.Enrol{Fields: entry.Fields{}.With("handle", handle), Setup: everyRole(registrar), LastResort: true}, registrar).ID)
+			}
+			sell := func(from, to int) {
+				if from != to {
+					s.do(&entry.Transfer{From: holders[from], To: holders[to], Range: numbers, KeepAssignments: true}, registrar)
+				}
+			}
+			s.do(&entry.AddNumbers{Range: numbers}, registrar)
+			sell(pool, c.first)
+			s.do(write(model.CreateRecord, holders[c.first], "first"), registrar)
+			order := signed(s.draft(write(heldAction, holders[c.first], "earlier")), trusteeKeys[:1])
+			sell(c.first, c.second)
+			s.upgrade(c.later)
+			s.do(write(laterAction, holders[c.second], "later"), trusteeKeys[0])
+			sell(c.second, c.first)
+			s.upgrade(c.sent)
+			// A contact writes last, so the held-back order applies only if it prevails.
+			s.do(write(model.CreateRecord, holders[c.first], "last"), registrar)
 
-	txn := agreed(t, "a scene", model.Read(s.Entries), s.Job(s.Size, 1)).State.Begin()
-	if rules.Admit(txn, rules.NewAct(s.Size, held.ID(), held, func(int) bool { return true }), time.Time{}) == nil {
-		t.Skip("known issue: the leader admits the earlier order, which undoes the later one")
+			held := must(entry.ParseChange(order))
+			txn := agreed(t, name, model.Read(s.Entries), s.Job(s.Size, len(s.Epochs))).State.Begin()
+			if refusal := rules.Admit(txn, rules.NewAct(s.Size, held.ID(), held, func(int) bool { return true }), time.Time{}); (refusal == nil) != c.prevails {
+				t.Errorf("the leader answers %v, want admitted to be %v", refusal, c.prevails)
+			}
+			if s.log(order); c.prevails {
+				s.superseded(t)
+			} else {
+				s.superseded(t, s.Size-1)
+			}
+		}
+		for _, held := range actions {
+			for _, later := range actions {
+				t.Run(fmt.Sprintf("%s/%v after %v", name, held, later), func(t *testing.T) { play(t, held, later) })
+			}
+		}
 	}
 }

@@ -84,6 +84,17 @@ func newLax(seed, version uint64) *lax {
 	return x
 }
 
+// upgrade moves to a version of the rules by an upkeep, unless it is in force.
+func (s *scene) upgrade(version uint64) {
+	upkeep := s.Epochs[len(s.Epochs)-1]
+	if upkeep.Version == version {
+		return
+	}
+	upkeep.Index, upkeep.Version, upkeep.Pool, upkeep.Import = s.Size, version, nil, entry.Hash{}
+	s.Epochs = append(s.Epochs, upkeep)
+	s.Size++
+}
+
 // appoint names the registrars of the newest epoch.
 func (x *lax) appoint(registrars []model.Key) {
 	pool := everyRole(registrars...)
@@ -213,10 +224,7 @@ func TestMergesAndMissingApprovalsDoNotDiffer(t *testing.T) {
 		x := newLax(seed, []uint64{5, 4, 4}[seed%3])
 		x.grow(60)
 		if seed%3 == 1 {
-			upkeep := x.Epochs[0]
-			upkeep.Index, upkeep.Version, upkeep.Pool, upkeep.Import = x.Size, 5, nil, entry.Hash{}
-			x.Epochs = append(x.Epochs, upkeep)
-			x.Size++
+			x.upgrade(5)
 		}
 		x.grow(200)
 		kept := x.compare(t, nil, &seen)
