@@ -19,8 +19,8 @@ import (
 
 // A Fleet is other machines, which can take over the scan and the shards of records.
 type Fleet interface {
-	// Shards is how many the plan should have.
-	Shards() int
+	// Shards is how many the plan should have, given its Task.KeepScans.
+	Shards(keepScans bool) int
 	Start(ctx context.Context, task Task) Coordinator
 }
 
@@ -90,9 +90,9 @@ func (r *run) fleetPays(base *Result, end uint64) bool {
 func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	r.reportOnce()
 	tables := holdings.NewTables()
-	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards()))
-	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch}
-	task.KeepScans = r.Second != nil && r.forksAfter(base.Size) && base.Size == forkSize(r.Pending.Reach())
+	keepScans := r.Second != nil && r.forksAfter(base.Size) && base.Size == forkSize(r.Pending.Reach())
+	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(keepScans)))
+	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch, KeepScans: keepScans}
 	if kept := r.takeScans(base); kept != nil {
 		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans
 	}

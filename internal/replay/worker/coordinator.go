@@ -58,7 +58,14 @@ type fleet struct {
 	log  Log
 }
 
-func (f fleet) Shards() int { return f.pool.shards() }
+// Shards implements replay.Fleet. Each shard follows all the effects, and gets its own words, so there are no more than it takes.
+func (f fleet) Shards(keepScans bool) int {
+	if keepScans { // the next replay has nothing else for the cores to do
+		return f.pool.shards(1)
+	}
+	const scannersEach = 3
+	return f.pool.shards(scannersEach)
+}
 
 // A coordinator is the coordinator's side of one replay. It is a replay.Coordinator.
 type coordinator struct {

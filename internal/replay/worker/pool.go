@@ -26,6 +26,8 @@ const (
 type Pool struct {
 	log     *progress.Log
 	members []*member
+	// fingerprinted maps the first index of a chunk to the member that has its fingerprint.
+	fingerprinted sync.Map
 }
 
 // A member is one worker of a pool.
@@ -98,10 +100,9 @@ func (m *member) failure(cause error) error {
 	return fmt.Errorf("the worker at %s failed: %w", m.Addr, cause)
 }
 
-// shards is how many ways to split the records. A shard keeps up with about three
-// scanners, but each follows all the effects, and gets its own words.
-func (p *Pool) shards() int {
-	const coresEach, most = 3, 64
+// shards is how many ways to split the records, for one shard to so many cores.
+func (p *Pool) shards(coresEach int) int {
+	const most = 64
 	workers, cores := 0, 0
 	for _, m := range p.members {
 		workers, cores = workers+min(1, m.Cores), cores+m.Cores

@@ -35,6 +35,8 @@ type proofJob struct {
 	// first is the index of an entry in their segment.
 	first  uint64
 	hashes map[uint64]merkle.Hash
+	// quickest is the *member that has their fingerprints, or nil.
+	quickest any
 	// triedBy are the workers that it was given to.
 	triedBy []*member
 }
@@ -82,7 +84,8 @@ func (p *proving) cut(chunks []uint64) {
 		}
 		first := n / chunksPerProof * chunksPerProof * stage.ChunkSize
 		if len(p.left) == 0 || p.left[len(p.left)-1].first != first {
-			p.left = append(p.left, &proofJob{first: first, hashes: map[uint64]merkle.Hash{}})
+			quickest, _ := p.pool.fingerprinted.Load(first)
+			p.left = append(p.left, &proofJob{first: first, quickest: quickest, hashes: map[uint64]merkle.Hash{}})
 		}
 		p.left[len(p.left)-1].hashes[n] = hash
 	}
@@ -137,15 +140,22 @@ func (p *proving) take(m *member) *proofJob {
 	const mostTries = 3
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for tries := range mostTries {
-		for _, job := range p.left {
-			if len(job.triedBy) == tries && !slices.Contains(job.triedBy, m) && p.suits(m, job) {
-				job.triedBy = append(job.triedBy, m)
-				return job
-			}
+	rank := func(job *proofJob) int {
+		if job.quickest == m {
+			return 2 * len(job.triedBy)
+		}
+		return 2*len(job.triedBy) + 1
+	}
+	var best *proofJob
+	for _, job := range p.left {
+		if (best == nil || rank(job) < rank(best)) && len(job.triedBy) < mostTries && !slices.Contains(job.triedBy, m) && p.suits(m, job) {
+			best = job
 		}
 	}
-	return nil
+	if best != nil {
+		best.triedBy = append(best.triedBy, m)
+	}
+	return best
 }
 
 // finish reports whether a job's result is its first, and whether no other job is left.

@@ -186,6 +186,9 @@ func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) err
 	}
 	for n, found := range report.Found {
 		c.log.TookElsewhere(n, found)
+		if order.Fingerprint {
+			c.pool.fingerprinted.Store(n*stage.ChunkSize, a.node.member)
+		}
 	}
 	return nil
 }
