@@ -38,7 +38,24 @@ func (l *Log) proveBut(ctx context.Context, skip func(chunk uint64) bool) error 
 	if l.ProveElsewhere != nil {
 		l.ProveElsewhere(ctx, rest)
 	}
-	return l.prove(ctx, slices.DeleteFunc(rest, func(n uint64) bool { return l.read[n] }))
+	return l.prove(ctx, l.slowestFirst(slices.DeleteFunc(rest, func(n uint64) bool { return l.read[n] })))
+}
+
+// slowestFirst brings forward the chunks that have no fingerprint. Those must be mended or parsed
+// again, and lie mostly near the end, where all else would wait for them.
+func (l *Log) slowestFirst(chunks []uint64) []uint64 {
+	if l.Fingerprints == nil {
+		return chunks
+	}
+	var slow, quick []uint64
+	for _, n := range chunks {
+		if root, whole := l.ChunkHash(n); whole && l.Fingerprints.Has(root) {
+			quick = append(quick, n)
+		} else {
+			slow = append(slow, n)
+		}
+	}
+	return append(slow, quick...)
 }
 
 // Probe is a quick ProveRest for a monitor, which certifies nothing. It proves the chunks

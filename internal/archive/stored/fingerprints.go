@@ -45,10 +45,7 @@ func (f *Fingerprints) of(p *segment.Packed) (sums fingerprint) {
 
 // Add notes that p was proven to have this hash.
 func (f *Fingerprints) Add(root merkle.Hash, p *segment.Packed) {
-	if f == nil {
-		return
-	}
-	if _, known := f.proven.Load(root); !known {
+	if f != nil && !f.Has(root) {
 		f.proven.Store(root, f.of(p))
 	}
 }
@@ -69,4 +66,13 @@ func (f *Fingerprints) match(root merkle.Hash, p *segment.Packed) bool {
 	}
 	want, known := f.proven.Load(root)
 	return known && want == f.of(p)
+}
+
+// Has reports whether any bytes were proven to have this hash.
+func (f *Fingerprints) Has(root merkle.Hash) bool {
+	if f == nil {
+		return false
+	}
+	_, known := f.proven.Load(root)
+	return known
 }
