@@ -43,8 +43,8 @@ func (e *earlyLoad) follow(dir string, starting func()) {
 		defer close(result)
 		defer f.Close()
 		starting()
-		// A state takes up to twice its file. A large one gets no more than it surely needs.
-		defer memory.GrowingBy(uint64(info.Size() + min(info.Size(), 256<<20)))()
+		// A state takes twice its file, and each core some megabytes. A large one gets no more than it surely needs.
+		defer memory.GrowingBy(uint64(info.Size() + min(2*info.Size(), 320<<20)))()
 		// After a failure the replica reads the file itself, and says what is wrong.
 		if s, err := state.ReadSnapshot(f); err == nil {
 			result <- s
