@@ -69,6 +69,7 @@ func (c *sealCheck) take(end uint64, seals []stage.Seal, writes ...*roots.Writes
 func (c *sealCheck) apply() error {
 	tree, window, seals := c.tree, c.window, c.seals
 	c.window, c.seals = new(roots.Window), slices.Grow([]stage.Seal(nil), len(seals)*9/8)
+	window.Sort()
 	if c.applying.Wait(); c.err != nil {
 		return c.err
 	}

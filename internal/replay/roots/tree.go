@@ -8,7 +8,6 @@
 package roots
 
 import (
-	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/spill"
@@ -23,8 +22,7 @@ type Tree struct {
 	root  *branch
 	pages pages
 	// hashers has one for each core that it may use.
-	hashers     chan *hasher
-	refs, spare []ref
+	hashers chan *hasher
 }
 
 // A branch is a node above the pages, or else stands for all of one page.
@@ -102,9 +100,8 @@ func New(cores int, room int64, dir string) *Tree {
 // Apply applies the writes of a window, and empties it. It calls root with the root after each of
 // the first so many batches. It fails only if the disk does, and the tree is then of no more use.
 func (t *Tree) Apply(w *Window, batches int, root func(batch int, hash Hash)) error {
-	t.refs = w.appendRefs(t.refs[:0])
-	t.spare = slices.Grow(t.spare[:0], len(t.refs))[:len(t.refs)]
-	all := pass{w, t.hashers}.apply(&t.root, group{refs: t.refs, spare: t.spare})
+	w.Sort()
+	all := pass{w, t.hashers}.apply(&t.root, *w.sorted)
 	defer all.free()
 	w.reset()
 	if err := t.pages.failed.Load(); err != nil {
@@ -130,7 +127,7 @@ const (
 	// fewWrites is how many a subtree may have for all its hashes to be worked out together, in the cache.
 	fewWrites = 512
 	// manyWrites are worth a goroutine.
-	manyWrites = 1024
+	manyWrites = 64
 )
 
 // apply applies the writes to a subtree, and returns the hashes that it has had.

@@ -80,6 +80,8 @@ func (w *Writes) Flush() {
 type Window struct {
 	lists []windowList
 	count int
+	// sorted is nil until Sort is called.
+	sorted *group
 }
 
 type windowList struct {
@@ -96,7 +98,20 @@ func (w *Window) Add(writes *Writes, first int) {
 // IsFull reports whether it is time to apply the window. In a longer one, each write would cost hardly less.
 func (w *Window) IsFull() bool { return w.count >= 1<<19 || len(w.lists) >= 1<<10 }
 
+var spareGroups = sync.Pool{New: func() any { return new(group) }}
+
+// Sort does the part of Tree.Apply that needs no tree and only one core, so that it can overlap the window before. No Add may follow.
+func (w *Window) Sort() {
+	if w.sorted == nil {
+		all := spareGroups.Get().(*group)
+		all.refs, all.spare = w.appendRefs(all.refs[:0]), slices.Grow(all.spare[:0], w.count)[:w.count]
+		all.sort()
+		w.sorted = all
+	}
+}
+
 func (w *Window) reset() {
+	spareGroups.Put(w.sorted)
 	const usualSize = 2 << 20 // an import's are far larger
 	for _, l := range w.lists {
 		if l.Batch, l.list, l.keys, l.hashes = 0, l.list[:0], l.keys[:0], l.hashes[:0]; l.Memory() <= usualSize {
