@@ -71,7 +71,9 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 		return nil, err
 	}
 	const mostEffectBytes = 32 << 20 // a chunk of nothing but sales has 20 MB
-	plan := r.newPlan(r.shardsNeeded())
+	// The stages after the scan now have half of the work, and a scanner gives way for each shard.
+	const mostShards = 18
+	plan := r.newPlan(cmp.Or(r.Shards, max(r.shardsNeeded(), min(mostShards, r.Workers*9/16))))
 	limit := plan.SealLimit()
 	plan.Seals, limit.Work, limit.EffectBytes = true, r.costlyChunk(), int(min(mostEffectBytes, r.heapRoom()))
 	limit.Lower(forkSize(stretches[len(stretches)-1].End+ChunkSize-1) + 1)

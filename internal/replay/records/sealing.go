@@ -21,6 +21,8 @@ type sealer struct {
 	shard *Shard
 	state.Writer
 	writes *roots.Writes
+	// lastWrites counts those of the chunk before.
+	lastWrites int
 	// seals are those of the chunk in hand that it has yet to pass.
 	seals []stage.Seal
 	// due is the first index at which reach has anything to do.
@@ -82,6 +84,7 @@ func (s *Shard) beginSealing(c *stage.Chunk) {
 	z := s.sealer
 	z.work = 0
 	z.writes, z.seals, z.due, z.pruneAt = roots.NewWrites(), c.Seals, 0, math.MaxUint64
+	z.writes.Expect(min(z.lastWrites, stage.ChunkSize))
 	if z.To = z.writes; c.Changes > 0 {
 		z.pruneAt = c.FirstChange
 	}
@@ -92,6 +95,7 @@ func (z *sealer) end() {
 	z.reach(math.MaxUint64 - 1)
 	z.writeBuckets()
 	z.writes.Flush()
+	z.lastWrites = z.writes.Len()
 }
 
 // Writes returns those of the last chunk, once, if the plan checks seals. Past the plan's limit they are nil, or incomplete.

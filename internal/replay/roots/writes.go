@@ -36,6 +36,15 @@ var spareWrites = sync.Pool{New: func() any {
 // NewWrites returns an empty list, at batch 0.
 func NewWrites() *Writes { return spareWrites.Get().(*Writes) }
 
+// Expect makes room for about so many writes. Growing by appends would touch five times the memory.
+func (w *Writes) Expect(count int) {
+	const usualKey = 12
+	if cap(w.list) < count {
+		count += count / 4
+		w.list, w.hashes, w.keys = slices.Grow(w.list, count), slices.Grow(w.hashes, count), slices.Grow(w.keys, usualKey*count)
+	}
+}
+
 // Len is the number of writes.
 func (w *Writes) Len() int { return len(w.list) }
 
