@@ -26,6 +26,8 @@ Two things would have broken it:
 - A false mirror can answer first, having looked at one entry. A page ends where a quorum has looked, so a history would take a request for each entry. The replica therefore waits 0.3 s more for the others, unless the page is already full or final.
 
 A page from the mirrors counts against its asker's rate as 65,536 entries read, and a mirror searches on at most half its cores.
+That bounded too little. With 16 requests at once from each of 140 addresses, a replica held all 2,048 connections that a mirror allows one address, so the leader could open none. 9 of 6,856 requests were answered in time.
+A replica now has 8 questions open, and an address 2 of them. The same flood then held 8 connections, and got 57 answers, with `busy` for the rest.
 
 ## Figures
 

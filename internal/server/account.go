@@ -14,11 +14,11 @@ import (
 
 // An account is what one address is using.
 type account struct {
-	connections int // guarded by table.mu
-	work        *rate.Limiter
-	cores, disk *semaphore.Weighted
-	pending     *semaphore.Weighted
-	memory      *semaphore.Weighted
+	connections          int // guarded by table.mu
+	work                 *rate.Limiter
+	cores, disk, mirrors *semaphore.Weighted
+	pending              *semaphore.Weighted
+	memory               *semaphore.Weighted
 }
 
 // An accountTable holds the account of every connected address.
@@ -57,6 +57,7 @@ func (l *accountTable) open(address netip.Prefix) *account {
 			work:    rate.NewLimiter(rate.Limit(l.limits.Rate), l.limits.Rate),
 			cores:   semaphore.NewWeighted(int64(l.limits.CoresPerAddress)),
 			disk:    semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
+			mirrors: semaphore.NewWeighted(questionsPerAddress),
 			pending: semaphore.NewWeighted(int64(l.limits.PendingPerAddress)),
 			memory:  semaphore.NewWeighted(l.limits.MemoryPerAddress),
 		}

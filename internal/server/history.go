@@ -17,6 +17,9 @@ const entriesPerLookup = 16
 // readByMirrors is how many entries read a page from the mirrors counts as. Their own count could not be believed.
 const readByMirrors = 1 << 16
 
+// questionsPerAddress is an address's share of the searches that the mirrors make at once for this replica.
+const questionsPerAddress = logindex.MostQuestions / 4
+
 // verdictBytesPerLookup is how many bytes of verdicts' lists in a reply count as one lookup.
 const verdictBytesPerLookup = 256
 
@@ -45,9 +48,15 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 		})
 	}
 	ask := func() error {
-		return onDisk(ctx, func() (err error) {
+		if !Spend(ctx.Conn(), costSlow) {
+			return errRate
+		}
+		return inTurn(connOf(ctx.Conn()).mirrors, func() (err error) {
 			read = readByMirrors
 			page, err = s.index.AskMirrors(context.Background(), v.Chain, v.Number, q)
+			if errors.Is(err, logindex.ErrBusy) {
+				return failure(api.CodeBusy, "%v", err)
+			}
 			return NotHeld(err)
 		})
 	}

@@ -80,17 +80,27 @@ func (x *Index) Handler(chain func() *trust.Chain) http.HandlerFunc {
 }
 
 func (x *Index) answer(chain *trust.Chain, q question) ([]byte, error) {
-	if root, err := merkle.Root(x.log, q.tree.Size); err != nil || root != q.tree.Root || chain.Epoch(q.epoch) == nil {
-		return nil, fmt.Errorf("this log does not hold that tree of size %d in epoch %d", q.tree.Size, q.epoch)
+	if err := x.checkTree(chain, q); err != nil {
+		return nil, err
 	}
 	page, _, err := x.find(chain, checkpoint.Number{Epoch: q.epoch, Size: q.tree.Size}, q.Request)
 	if err == nil {
 		err = x.prove(nil, page) // the asker has the verdicts
 	}
+	if err == nil {
+		err = x.checkTree(chain, q) // the mirror may have left that branch meanwhile
+	}
 	if err != nil {
 		return nil, err
 	}
 	return encodeAnswer(page), nil
+}
+
+func (x *Index) checkTree(chain *trust.Chain, q question) error {
+	if root, err := merkle.Root(x.log, q.tree.Size); err != nil || root != q.tree.Root || chain.Epoch(q.epoch) == nil {
+		return fmt.Errorf("this log does not hold that tree of size %d in epoch %d", q.tree.Size, q.epoch)
+	}
+	return nil
 }
 
 func encodeAnswer(page *history.Page) []byte {

@@ -25,6 +25,8 @@ const (
 	soon = time.Second
 	// wordSize is that of a holder and a signer in a segment's dictionary.
 	wordSize = 64
+	// spareDisk is what a Gentle build leaves free for the log, without which a mirror cosigns nothing.
+	spareDisk = 1 << 30
 )
 
 // A Pace is how much of the machine building filters may take.
@@ -34,7 +36,7 @@ type Pace int
 const (
 	// Eager is half a core, or half of all cores with a backlog. It is for a node whose readers wait.
 	Eager Pace = iota
-	// Gentle is a quarter of a core. It is for a mirror, for which writes wait.
+	// Gentle is a quarter of a core, and never the last of the disk. It is for a mirror, for which writes wait.
 	Gentle
 )
 
@@ -105,6 +107,10 @@ func (x *Index) buildAbsent(size uint64, pace Pace, rest func(time.Duration) boo
 		workers.Go(func() {
 			b := &builder{Index: x}
 			for chunk := range absent {
+				if err := x.checkRoom(pace); err != nil {
+					errs[worker] = err
+					return
+				}
 				began := time.Now()
 				if err := b.build(chunk); err != nil {
 					errs[worker] = cmp.Or(errs[worker], fmt.Errorf("indexing chunk %d for history: %w", chunk, err))
@@ -119,6 +125,13 @@ func (x *Index) buildAbsent(size uint64, pace Pace, rest func(time.Duration) boo
 	}
 	workers.Wait()
 	return built.Load(), cmp.Or(errs...)
+}
+
+func (x *Index) checkRoom(pace Pace) error {
+	if free, err := x.free(x.dir); pace == Gentle && err == nil && free < spareDisk {
+		return fmt.Errorf("the disk of %s has under %d MiB free, which is left for the log; make room", x.dir, spareDisk>>20)
+	}
+	return nil
 }
 
 // A builder makes one chunk's filters at a time, and reuses its memory.

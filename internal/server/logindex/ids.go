@@ -59,9 +59,19 @@ func (x *Index) idsPath(chunk uint64) string {
 	return filepath.Join(x.dir, fmt.Sprintf("%06d.ids", chunk))
 }
 
+// An idsKey has the chunk's hash, since a recovery can move a running mirror to another branch.
+type idsKey struct {
+	chunk uint64
+	hash  merkle.Hash
+}
+
 // ids returns the list of a whole saved chunk, if there is a sound one.
 func (x *Index) ids(chunk uint64) (idList, bool) {
-	if l, ok := x.idLists.Load(chunk); ok {
+	hash, err := x.log.Hash(segment.ChunkLevel, chunk)
+	if err != nil {
+		return nil, false
+	}
+	if l, ok := x.idLists.Load(idsKey{chunk, hash}); ok {
 		return l.(idList), true
 	}
 	f, _, err := segment.OpenRegular(x.idsPath(chunk))
@@ -70,12 +80,11 @@ func (x *Index) ids(chunk uint64) (idList, bool) {
 	}
 	defer f.Close()
 	file, _ := io.ReadAll(io.LimitReader(f, 5*segment.ChunkSize)) // a short read fails the checksum
-	hash, err := x.log.Hash(segment.ChunkLevel, chunk)
 	l, sound := decodeIDs(file, hash)
-	if err != nil || !sound {
+	if !sound {
 		return nil, false
 	}
-	x.idLists.Store(chunk, l)
+	x.idLists.Store(idsKey{chunk, hash}, l)
 	return l, true
 }
 

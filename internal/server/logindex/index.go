@@ -16,10 +16,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -37,8 +40,10 @@ type Index struct {
 	archive, dir string
 	log          Log
 	segments     *segment.Dir
-	idLists      sync.Map                // by chunk
+	free         func(dir string) (bytes uint64, _ error)
+	idLists      sync.Map                // by idsKey
 	mirrors      atomic.Pointer[mirrors] // nil if there are too few
+	questions    *semaphore.Weighted     // that are open at the mirrors
 
 	mu         sync.Mutex
 	quarantine *history.Quarantine
@@ -48,7 +53,10 @@ type Index struct {
 
 // New returns the index of the archive in dir. It reads and writes nothing yet.
 func New(dir string, log Log) *Index {
-	return &Index{archive: dir, dir: archive.IndexDir(dir), log: log, segments: segment.NewDir(archive.LogDir(dir))}
+	return &Index{
+		archive: dir, dir: archive.IndexDir(dir), log: log, segments: segment.NewDir(archive.LogDir(dir)),
+		questions: semaphore.NewWeighted(MostQuestions), free: durable.Free,
+	}
 }
 
 func (x *Index) path(chunk uint64) string {

@@ -26,7 +26,13 @@ const (
 	mirrorPatience = 5 * time.Second
 	// mirrorRest is how long a search prefers its own slow way, after too few mirrors answered.
 	mirrorRest = 15 * time.Second
+	// MostQuestions is how many a replica has open at once. Anyone can cause one, and more would use up the
+	// connections that a mirror allows an address, which the leader needs for writes. They would also all time out.
+	MostQuestions = 8
 )
+
+// ErrBusy means that the mirrors were not asked, since too many questions came first.
+var ErrBusy = errors.New("this replica has too many histories waiting for the mirrors; try again")
 
 type mirrors struct {
 	remotes []*archive.Remote
@@ -70,6 +76,10 @@ func (x *Index) AskMirrors(ctx context.Context, chain *trust.Chain, at checkpoin
 	if err != nil {
 		return nil, err
 	}
+	if x.awaitTurn(ctx) != nil {
+		return nil, ErrBusy
+	}
+	defer x.questions.Release(1)
 	page, err := m.ask(ctx, question{r, at.Epoch, checkpoint.Tree{Size: size, Root: root}})
 	if err != nil {
 		m.failed.Store(new(time.Now()))
@@ -91,6 +101,12 @@ func (x *Index) AskMirrors(ctx context.Context, chain *trust.Chain, at checkpoin
 		l.Proof = append(l.Proof[:segment.ChunkLevel], above...)
 	}
 	return page, x.prove(recovery, page)
+}
+
+func (x *Index) awaitTurn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, mirrorPatience)
+	defer cancel()
+	return x.questions.Acquire(ctx, 1)
 }
 
 func (m *mirrors) ask(ctx context.Context, q question) (page *history.Page, _ error) {

@@ -5,7 +5,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -171,6 +174,83 @@ func TestANewReplicaGivesWholeHistoriesBeforeItHasTheLog(t *testing.T) {
 		r.meet(t, 1, mirrors...)
 		if page, err := r.replica.AskMirrors(t.Context(), r.chain, r.at.Number, Request{stolen, history.Newest, 20}); err == nil {
 			t.Errorf("a mirror is believed %s: %+v", name, page)
+		}
+	}
+}
+
+// silence is a link to mirrors that never answer, which counts the questions that reach it.
+type silence struct{ questions atomic.Int64 }
+
+func (s *silence) RoundTrip(req *http.Request) (*http.Response, error) {
+	s.questions.Add(1)
+	<-req.Context().Done()
+	return nil, req.Context().Err()
+}
+
+func TestAFloodOfHistoriesTakesFewOfAMirrorsConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, link := New(t.TempDir(), zeroHashes{}), new(silence)
+		mirror := archive.NewRemote("http://mirror.invalid", nil, &http.Client{Transport: link})
+		x.SetMirrors([]*archive.Remote{mirror, mirror}, 2)
+		var readers sync.WaitGroup
+		for range 100 {
+			readers.Go(func() {
+				if _, err := x.AskMirrors(t.Context(), nil, checkpoint.Number{Epoch: 1, Size: 1}, Request{Before: 1, Limit: 1}); err == nil {
+					t.Error("a page came from nowhere")
+				}
+			})
+		}
+		synctest.Wait()
+		if open := link.questions.Load(); open != 2*MostQuestions {
+			t.Errorf("two mirrors have %d questions at once", open)
+		}
+		readers.Wait()
+		if !x.questions.TryAcquire(MostQuestions) {
+			t.Error("questions that failed keep their turns")
+		}
+	})
+}
+
+// A movingLog becomes another at its first read, as a mirror's does that leaves its branch.
+type movingLog struct {
+	Log
+	next Log
+}
+
+func (l *movingLog) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, error) {
+	l.Log = l.next
+	return l.Log.Read(first, count, buf)
+}
+
+func TestAMirrorThatChangesItsBranchHidesNothing(t *testing.T) {
+	r := newRecovered(t)
+	dead := r.archiveOf(slices.Repeat([][]byte{entry.Seal([32]byte{})}, segment.ChunkSize))
+	leaving := New(t.TempDir(), &movingLog{r.honest.log, dead.Log})
+	q := question{Request{history.Subject{Holder: entry.HolderID{0, 1}}, 2, 20}, 2, checkpoint.Tree{Size: 2, Root: logtest.Root(r.entries[:2])}}
+	if reply, err := leaving.answer(r.chain, q); err == nil {
+		t.Errorf("a mirror that left the branch during its search answers %x", reply)
+	}
+
+	joined := New(dead.Dir, dead.Log)
+	logtest.Must(t, errors.Join(joined.PutVerdicts(r.verdicts.Store()), joined.Build(segment.ChunkSize, func(time.Duration) bool { return true })))
+	if joined.MayHold(0, r.verdicts[1].ID) {
+		t.Fatal("the dead branch has no list of IDs")
+	}
+	joined.log = r.honest.log
+	page, _, err := joined.Search(r.chain, r.at.Number, Request{history.Subject{Handle: "SHELL"}, 2, 20})
+	if err != nil || len(page.Entries) != 1 {
+		t.Errorf("a mirror that had indexed a dead branch finds %+v (%v)", page, err)
+	}
+}
+
+func TestAMirrorsIndexLeavesTheLastOfItsDiskToTheLog(t *testing.T) {
+	a := (&recovered{t: t}).archiveOf(slices.Repeat([][]byte{entry.Seal([32]byte{})}, segment.ChunkSize))
+	x := New(a.Dir, a.Log.Local())
+	for _, free := range []uint64{spareDisk - 1, spareDisk} {
+		x.free = func(string) (uint64, error) { return free, nil }
+		_, err := x.buildAbsent(segment.ChunkSize, Gentle, func(time.Duration) bool { return true })
+		if hasRoom := free == spareDisk; (err == nil) != hasRoom || exists(x.path(0)) != hasRoom {
+			t.Errorf("with %d bytes free, a filter exists: %v (%v)", free, exists(x.path(0)), err)
 		}
 	}
 }
