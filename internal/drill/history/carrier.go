@@ -2,7 +2,6 @@ package history
 
 import (
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -27,9 +26,6 @@ type carrier struct {
 	// truth parts from the registry's state at the first step that has a verdict, and is nil until then.
 	truth *state.Txn
 	err   error
-	// queued are changes to records that are not applied yet, and ranges has their places.
-	queued []move
-	ranges []number.Range
 }
 
 func newCarrier(p *planner) *carrier {
@@ -38,31 +34,8 @@ func newCarrier(p *planner) *carrier {
 	return c
 }
 
-// carry takes the planner's latest move. A change to a record needs nothing that the planner alters
-// later, so it waits for others: one by one, most of their time would go to cache misses.
+// carry applies the planner's latest move. After a failure, which stays in c.err, it does nothing.
 func (c *carrier) carry(m *move) {
-	const together = 32
-	if m.kind > moveSpoiled {
-		c.flush()
-		c.carryNow(m)
-		return
-	}
-	c.queued, c.ranges = append(c.queued, *m), append(c.ranges, c.layout.name(c.layout.places[m.subject]).Range)
-	if len(c.queued) == together {
-		c.flush()
-	}
-}
-
-func (c *carrier) flush() {
-	c.txn.Warm(c.ranges)
-	for i := range c.queued {
-		c.carryNow(&c.queued[i])
-	}
-	c.queued, c.ranges = c.queued[:0], c.ranges[:0]
-}
-
-// carryNow applies a move. After a failure, which stays in c.err, it does nothing.
-func (c *carrier) carryNow(m *move) {
 	if c.err != nil {
 		return
 	}

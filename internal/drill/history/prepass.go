@@ -104,9 +104,6 @@ func (s *prepass) advance(end uint64) {
 			}
 		}
 	}
-	if s.carrier != nil {
-		s.carrier.flush()
-	}
 }
 
 // trueState is the state that the changes that stand have led to so far.
