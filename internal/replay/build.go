@@ -28,8 +28,16 @@ func (r *run) newBuilder(s sharing) *state.Builder {
 	return b
 }
 
+// building is held by each build while memory is short. A builder has a copy of all the
+// holdings, and the replays with and without a ruling end together.
+var building sync.Mutex
+
 // buildState gives a result the state of the tables and the records, after a replay of so many entries. show is as Job.Building.
 func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Tables, records state.RecordSource, show func(*state.Preview)) (err error) {
+	if int64(memory.Live()) > r.heapRoom()/2 {
+		building.Lock()
+		defer building.Unlock()
+	}
 	var collecting sync.WaitGroup
 	if replayed >= 1<<20 {
 		// The state then reuses the memory of the work that was in flight.

@@ -29,6 +29,7 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	result, err := p.completeTables(ctx, played)
 	sealed, unchecked := p.sealCheck.finish()
 	err = cmp.Or(err, unchecked)
+	p.tables, p.shards, p.sequence = nil, nil, nil // the second replay may need their memory
 	if fork := p.second.await(err); err == nil {
 		result.fork, result.Sealed = fork, sealed
 	}
