@@ -73,6 +73,7 @@ func (s *Standby) pause(waiting context.Context, last ruling.Draft) bool {
 }
 
 func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
+	s.putAwayBefore(draft)
 	a := *s.Auditor
 	isNews := !s.isReady || draft.Digest() != a.Draft.Digest()
 	if a.Draft = draft; !isNews || s.trouble != "" && a.From != nil {
@@ -105,6 +106,18 @@ func (s *Standby) turn(ctx, waiting context.Context, draft ruling.Draft) error {
 	}
 	s.saveIfDue(r)
 	return nil
+}
+
+// putAwayBefore leaves the held audit to the disk if a new draft reaches back into it. Its state is then of no
+// use, and the two replays that follow need all the memory.
+func (s *Standby) putAwayBefore(draft ruling.Draft) {
+	a := s.Auditor
+	if !s.isReady || s.trouble != "" || a.From == nil || draft.Digest() == a.Draft.Digest() || draft.KnownReach() >= a.From.Findings.Head.Size {
+		return
+	}
+	if s.Wait(); a.From.SaveKeepingLost(a.Dir) == nil {
+		a.From = nil
+	}
 }
 
 func (s *Standby) saveIfDue(r *audit.Result) {
