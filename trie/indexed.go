@@ -23,13 +23,13 @@ import (
 //
 // Version 2 has two more forms of stored node, which need a Reference. An extent of that is a uvarint offset, a size and a CRC-32C.
 // The rest of indexedShared is the extent that has its pairs. That of indexedDiffering is the size and the CRC-32C of
-// an S2 block, which lies in the place of its pairs, their uvarint size, and the extent that is the block's dictionary.
+// a delta (delta.go), which lies in the place of its pairs, their uvarint size, and the extent of the old bytes.
 const (
 	indexedMagic     = "cadastre trie indexed v1\n"
 	indexedMagicV2   = "cadastre trie indexed v2\n"
 	indexedStored    = 8
 	indexedShared    = 9
-	indexedDiffering = 10
+	indexedDiffering = 11 // 10 was another coding, and is refused
 	trailerSize      = 8 + 4
 )
 
@@ -227,7 +227,7 @@ func (x *indexReader) extent(storage io.ReaderAt, offset int64) extent {
 // node reads a subtree whose key has at least so many bits. It returns nil once the reader has failed.
 func (x *indexReader) node(least uint64) *node {
 	form, bits := x.Byte(), x.Uint()
-	if form == 0 || form > indexedDiffering || bits < least || bits > MaxKeyBits {
+	if form == 0 || form > indexedShared && form != indexedDiffering || bits < least || bits > MaxKeyBits {
 		x.Fail(errors.New("a node has no form, or its key is out of place"))
 		return nil
 	}

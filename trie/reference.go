@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 )
 
 // Trees of nearly the same time differ in almost every stored node, and in few of its bytes. So a stored
-// node can be compressed with the pairs of an earlier one as the dictionary. See journal/shared-states.md.
+// node can be kept as a delta from the pairs of an earlier one. See journal/shared-states.md.
 
 // A Reference is the stored pairs of one tree, against which other trees keep only what differs.
 // With the zero Reference they keep everything.
@@ -67,33 +64,20 @@ func (r Reference) encode(b []byte, k Key, pairs []byte) ([]byte, place) {
 	p, start := place{size: uint32(len(pairs)), like: r.near(k)}, len(b)
 	old := pairBuffers.Get().(*[]byte)
 	defer pairBuffers.Put(old)
-	var dictionary *s2.Dict
+	var err error
 	if p.like != nil {
-		dictionary, _ = p.like.readDictionary(old) // without it the pairs are kept whole
+		*old, err = p.like.appendBytes((*old)[:0])
 	}
 	switch {
-	case dictionary == nil:
+	case p.like == nil || err != nil:
 		b, p.like = append(b, pairs...), nil
-	case bytes.Equal((*old)[1:], pairs):
+	case bytes.Equal(*old, pairs):
 		return b, place{kept: *p.like, size: p.size}
 	default:
-		b = slices.Grow(b, s2.MaxEncodedLen(len(pairs)))
-		b = append(b, dictionary.Encode(b[start:cap(b)], pairs)...)
+		b = appendDelta(b, *old, pairs)
 	}
 	p.kept = extentOf(b[start:], nil, int64(start))
 	return b, p
-}
-
-// readDictionary reads e into a buffer, after the byte with which s2 wants a dictionary to start.
-func (e *extent) readDictionary(buffer *[]byte) (_ *s2.Dict, err error) {
-	if *buffer, err = e.appendBytes(append((*buffer)[:0], 0)); err != nil {
-		return nil, err
-	}
-	dictionary := s2.NewDict(*buffer)
-	if dictionary == nil {
-		return nil, fmt.Errorf("%w: the %d bytes at offset %d are no dictionary", ErrStorage, e.size, e.offset)
-	}
-	return dictionary, nil
 }
 
 // appendDecoded is appendPairs for a place that has only what differs.
@@ -101,18 +85,15 @@ func (p *place) appendDecoded(b []byte) ([]byte, error) {
 	old, difference := pairBuffers.Get().(*[]byte), pairBuffers.Get().(*[]byte)
 	defer pairBuffers.Put(old)
 	defer pairBuffers.Put(difference)
-	dictionary, err := p.like.readDictionary(old)
-	if err != nil {
+	var err error
+	if *old, err = p.like.appendBytes((*old)[:0]); err != nil {
 		return b, err
 	}
 	if *difference, err = p.kept.appendBytes((*difference)[:0]); err != nil {
 		return b, err
 	}
-	if size, err := s2.DecodedLen(*difference); err == nil && size == int(p.size) {
-		b = slices.Grow(b, size)
-		if pairs, err := dictionary.Decode(b[len(b):len(b)+size], *difference); err == nil {
-			return append(b, pairs...), nil
-		}
+	if whole, ok := appendUndelta(b, *old, *difference, int(p.size)); ok {
+		return whole, nil
 	}
 	return b, fmt.Errorf("%w: the %d bytes at offset %d are malformed", ErrStorage, p.kept.size, p.kept.offset)
 }

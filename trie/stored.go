@@ -58,7 +58,7 @@ type storedNode struct {
 // A place is where the pairs of a subtree lie.
 type place struct {
 	kept extent
-	// like, unless nil, is the part of a Reference against which the bytes are compressed.
+	// like, unless nil, is the part of a Reference from which the bytes are a delta.
 	like *extent
 	// size is that of the pairs.
 	size uint32
