@@ -66,7 +66,9 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 	if len(stretches) == 0 {
 		return r.loadResult(base), nil
 	}
-	check := newSealCheck(roots.New(r.Workers, r.heapRoom()/3, r.Scratch), base.Size, stretches)
+	// A follower's own state may take most of the room.
+	treeRoom := max(r.heapRoom()-int64(memory.Live()), r.heapRoom()/8) * 3 / 8
+	check := newSealCheck(roots.New(r.Workers, treeRoom, r.Scratch), base.Size, stretches)
 	if err := check.load(base.State); err != nil {
 		return nil, err
 	}
