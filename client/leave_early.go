@@ -25,14 +25,20 @@ const (
 	maxDebt  = 32 * moveCost
 )
 
-// patienceWith returns how long a short lookup waits for e. That is less than
+// patienceWith returns how long a short lookup waits for e. Among several, that is less than
 // readAttempt only while there is a replica in good standing to move to.
 func (t *failover) patienceWith(e *endpoint) time.Duration {
 	// Few calls go to a shunned replica, so leaving it again needs no ration.
 	if t.patient || t.rounds > 0 || e.shunned.Load() == 0 && t.client.replicas.debt.Load() >= maxDebt {
 		return readAttempt
 	}
-	if !slices.ContainsFunc(*t.client.replicas.list.Load(), func(other *endpoint) bool {
+	replicas := *t.client.replicas.list.Load()
+	// A request that stays open needs a goroutine and timers, which cost a quarter of a lookup. So a lone
+	// URL that is usually quick, such as a load balancer's, is left too, and then asked again with no hurry.
+	if usual := time.Duration(e.usual.Load()); len(replicas) == 1 && e.shunned.Load() == 0 && usual != 0 && slowFactor*usual < firstWait {
+		return firstWait
+	}
+	if !slices.ContainsFunc(replicas, func(other *endpoint) bool {
 		return other != e && other.shunned.Load() == 0 && !t.hasFailed(other)
 	}) {
 		return readAttempt

@@ -98,3 +98,11 @@ func TestSlowReplicaIsAskedAgainWhenTheOthersAreWorse(t *testing.T) {
 		}
 	}
 }
+
+func TestLoneReplicaThatTurnsSlowStillAnswers(t *testing.T) {
+	r, _ := aliceWrites(t)
+	c := withReplicas(t, r, 1, func(int, *http.Request) { time.Sleep(400 * time.Millisecond) })
+	if holder := holderAt(t, c, "10.1.0.1"); holder != "ALICE" {
+		t.Fatalf("got holder %q", holder)
+	}
+}
