@@ -33,6 +33,7 @@ type outbox struct {
 	roundTrip func() time.Duration
 	// returning counts the requests that are between two tries.
 	returning atomic.Int64
+	refusedAt atomic.Pointer[time.Time]
 
 	mu         sync.Mutex
 	queue      fairqueue.Queue[*request]
@@ -60,7 +61,17 @@ func (o *outbox) refuses(client netip.Prefix) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := time.Now()
-	return o.queue.Refuses(client, now) || o.queue.StillRefuses(client, int(o.returning.Load()), now)
+	refuses := o.queue.Refuses(client, now) || o.queue.StillRefuses(client, int(o.returning.Load()), now)
+	if refuses {
+		o.refusedAt.Store(new(now))
+	}
+	return refuses
+}
+
+// isOverloaded reports whether a request was refused of late. Refusals come in bursts, a round or two apart.
+func (o *outbox) isOverloaded() bool {
+	last := o.refusedAt.Load()
+	return last != nil && time.Since(*last) < 3*time.Second
 }
 
 // send puts a batch to a leader, and waits for its decisions.

@@ -133,6 +133,23 @@ func TestChangeInAnOpenRoundJoinsTheQueueInAnOverload(t *testing.T) {
 	}
 }
 
+func TestOverloadOutlastsItsLastRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o outbox
+		o.queue.Push(netip.Prefix{}, new(request), api.MaxBulkChanges, time.Now())
+		if o.refuses(netip.Prefix{}) || o.isOverloaded() {
+			t.Error("a burst counts as an overload")
+		}
+		time.Sleep(time.Second)
+		o.refuses(netip.Prefix{})
+		for _, want := range []bool{true, false} {
+			if time.Sleep(2 * time.Second); o.isOverloaded() != want {
+				t.Errorf("overloaded is not %v", want)
+			}
+		}
+	})
+}
+
 func FuzzReadAnswers(f *testing.F) {
 	f.Add(`{"request":1,"decisions":[{"outcome":"saved"}]}` + "\n" + `{"request":1,"decisions":[{}]}` + "\n" + `{"request":2}`)
 	f.Fuzz(func(t *testing.T, reply string) {

@@ -279,7 +279,8 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	node := consensus.New(consensus.Config{
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log,
-		Pressed: func() bool { return r.advancer.roundTimes.Load().Pressed() },
+		Overloaded: r.outbox.isOverloaded,
+		Pressed:    func() bool { return r.advancer.roundTimes.Load().Pressed() },
 	})
 	node.Mount(private)
 	r.node.Store(node)

@@ -179,6 +179,9 @@ func (u *submitter) pursue(ctx context.Context, batch []server.Submission, ask q
 			at := u.momentOf(status.Term)
 			answers := ask(ctx, status, part, u.patience(began, true))
 			until := time.Now().Add(doubtPatience)
+			if u.outbox.isOverloaded() { // that round is sure to come, and is slow
+				until = until.Add(submitTimeout)
+			}
 			for j, d := range answers {
 				i := waiting[j]
 				decisions[i] = weigh(&doubts[i], at, u.endDoubt(ctx, &doubts[i], batch[i], d, until))

@@ -63,6 +63,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Pressed, if set, reports whether commands have no time to spare for an election. See [lead.Silence].
 	Pressed func() bool
+	// Overloaded, if set, reports whether this replica is turning a flood away. It must not wait for a lock.
+	Overloaded func() bool
 
 	// CompactAfter is the number of entries between snapshots; 0 means 1,000.
 	CompactAfter int

@@ -22,6 +22,8 @@ const (
 	tick           = 25 * time.Millisecond
 	heartbeatTicks = 2
 	electionTicks  = 12 // so an election starts after 300 ms of silence, or 3 round trips
+	// In a flood a leader's heartbeats can wait over 500 ms for a processor, and an election only stops the writes for longer.
+	overloadedTick = 4 * tick
 	// A node that keeps failing, as on a full disk, pauses ever longer between incarnations.
 	firstRestart, lastRestart = 100 * time.Millisecond, 2 * time.Second
 	// patienceTicks is how long a node first waits, without a leader, for a log as long as
@@ -169,7 +171,13 @@ func (s *session) run() error {
 
 // period is the time between ticks. An election takes two round trips, and a
 // leader steps down unless a majority answers within electionTicks.
-func (s *session) period() time.Duration { return max(tick, s.Group.RoundTrip()/4) }
+func (s *session) period() time.Duration {
+	least := tick
+	if s.Overloaded != nil && s.Overloaded() {
+		least = overloadedTick
+	}
+	return max(least, s.Group.RoundTrip()/4)
+}
 
 // begin starts the library, on the survey's findings.
 func (s *session) begin(term uint64, floor position) error {

@@ -28,7 +28,8 @@ func (s *session) keepTime() error {
 	return tickThrough(s.ctx, read, write, s.period, func() { s.do(s.tick) }, func() { s.do(s.showLife) })
 }
 
-// tickThrough calls ticked once a period, or else late while the last tick is still in the pipe. It closes both ends.
+// tickThrough calls ticked once a period, if the last tick is out of the pipe. It calls late
+// whenever a node with the shortest period would tick, and this one does not. It closes both ends.
 func tickThrough(ctx context.Context, read io.ReadCloser, write io.WriteCloser, period func() time.Duration, ticked, late func()) error {
 	var unread atomic.Bool
 	var reading sync.WaitGroup
@@ -45,20 +46,19 @@ func tickThrough(ctx context.Context, read io.ReadCloser, write io.WriteCloser, 
 	})
 	// Short sleeps, so that a period which was long for a moment does not hold up the next tick.
 	for last := time.Now(); sleep.For(ctx, tick); {
-		if time.Since(last) < period() {
+		if time.Since(last) < period() || unread.Swap(true) {
+			late()
 			continue
 		}
 		last = time.Now()
-		if unread.Swap(true) {
-			late()
-		} else if _, err := write.Write([]byte{0}); err != nil {
+		if _, err := write.Write([]byte{0}); err != nil {
 			return fmt.Errorf("write to Raft's clock: %w", err)
 		}
 	}
 	return ctx.Err()
 }
 
-// showLife stands in for the heartbeats of a leader whose ticks are late. As with those
+// showLife stands in for the heartbeats of a leader whose ticks are slower than its followers' may be. As with those
 // of heedArrivals, they commit nothing and answer no poll, so they only put off an election.
 func (s *session) showLife() {
 	status := s.raft.BasicStatus()
@@ -66,7 +66,9 @@ func (s *session) showLife() {
 		return
 	}
 	for _, id := range s.Group.Others() {
-		s.send(emptyHeartbeat(s.Group.Self(), id, status.GetTerm()))
+		if len(s.outbox[id]) == 0 {
+			s.send(emptyHeartbeat(s.Group.Self(), id, status.GetTerm()))
+		}
 	}
 }
 

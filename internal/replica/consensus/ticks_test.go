@@ -24,13 +24,17 @@ func (r laggingReader) Read(b []byte) (int, error) {
 
 func TestNoSilenceIsCountedWhileSocketsLieUnread(t *testing.T) {
 	const periods = 20
-	for lag, want := range map[time.Duration]int32{0: periods, 10*tick - time.Millisecond: 2} {
+	for _, c := range []struct {
+		lag, period time.Duration
+		ticks       int32
+	}{{0, tick, periods}, {10*tick - time.Millisecond, tick, 2}, {0, overloadedTick, 5}} {
+		lag, want := c.lag, c.ticks
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), periods*tick+tick/2)
 			defer cancel()
 			read, write := io.Pipe()
 			var ticks, late atomic.Int32
-			_ = tickThrough(ctx, laggingReader{read, lag}, write, func() time.Duration { return tick }, func() { ticks.Add(1) }, func() { late.Add(1) })
+			_ = tickThrough(ctx, laggingReader{read, lag}, write, func() time.Duration { return c.period }, func() { ticks.Add(1) }, func() { late.Add(1) })
 			if ticks.Load() != want || late.Load() != periods-want {
 				t.Errorf("with a lag of %v there were %d ticks and %d signs of life", lag, ticks.Load(), late.Load())
 			}
