@@ -112,7 +112,7 @@ func oneIf(b bool) int {
 func (h *hasher) merge(name uint32, height int, before uint32, value, low, high timeline) timeline {
 	h.reach(height)
 	line := timeline(len(h.marks))
-	marks, jobs, next, place := append(h.marks, mark{place: before}), h.byHeight[height], uint32(len(h.hashes)), before
+	marks, jobs, next := append(h.marks, mark{place: before}), h.byHeight[height], uint32(len(h.hashes))
 	for {
 		a, b, c := marks[value+1].from, marks[low+1].from, marks[high+1].from
 		now := min(a, b, c)
@@ -121,7 +121,8 @@ func (h *hasher) merge(name uint32, height int, before uint32, value, low, high 
 		}
 		value, low, high = value+timeline(oneIf(a == now)), low+timeline(oneIf(b == now)), high+timeline(oneIf(c == now))
 		own, left, right := marks[value].place, marks[low].place, marks[high].place
-		if place = left | right; own != 0 || min(left, right) != 0 {
+		place := left | right
+		if own != 0 || min(left, right) != 0 {
 			// Field by field: a processor stalls when it copies a struct that it has just written.
 			jobs = append(jobs, job{})
 			j := &jobs[len(jobs)-1]
