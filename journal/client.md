@@ -125,3 +125,17 @@ writers and one fsync of the directory it took 15 s. For 5,000 rows: 7.9, 19.6 a
 After a refusal with `retry`, the Go client tries each replica twice more, within 2.5 s.
 Past a limit at most replicas, it lets one call at a time wait and try again, for up to 2.5 s,
 and fails the others at once.
+
+## A lookup's processor time
+
+512 callers on four cores asked the same five replicas of 0.7.0, with 200,000 records, in a closed loop. Three runs in turn, on a shared machine:
+
+| Microseconds a lookup | 0.7.0 | d3e7ef06 | A lone URL is left after 300 ms too |
+|---|---|---|---|
+| Five URLs | 33.1, 32.8, 34.4 | 31.5, 30.0, 31.3 | The same code |
+| One URL | 40.2, 39.7, 41.6 | 41.3, 42.5, 42.6 | 27.9, 27.6, 28.5 |
+
+With nowhere else to go, each lookup had taken the path that keeps a late request open, with a goroutine and timers. The rest of the profile is flat: the proof takes half, and the sockets a quarter.
+
+Before that change, `bench serve` was in turn with 0.7.0 at one replica on 8 cores, with a million records. The load's 22 cores were the limit in both: 247,000 to 300,000 a second against 272,000 to 313,000.
+The replica took 16.6 to 18.4 µs a lookup there, against 14.8 to 16.0. That tenth more is not explained.

@@ -20,15 +20,15 @@ Traces of each round's milestones showed this sum, and one trip more. Reading th
 | A replica froze between its reply and the fetch of the head | 3 s | Others are asked for the head after 200 ms |
 | The silence before an election | 300 ms | 175, only where rounds take 450 to 900 ms and no heartbeat was missed for 10 s |
 
-The gains are from traces and arithmetic. Only their sum was [measured](../docs/figures.md#five-replicas). The client's waits shrank with E, from 550 ms to 350, or its write would miss the first round.
+The gains are from traces and arithmetic. Only their sum was measured. The client's waits shrank with E, from 550 ms to 350, or its write would miss the first round.
 
-## What was not built
+## What 0.9.0 did not build
 
 - **A short silence for all.** A starved leader is often silent for 200 ms, and giving it up puts every change under way in doubt. Near cosigners leave over a second to spare, so they would pay that for nothing.
 - **A follower that repeats the lost trip during the silence.** It gains about 75 ms more. But it would write to cosigners with no lease, and the new leader would have to seal before it has votes under its own term.
 - **Overlapping rounds.** Only they can reach 1.5 s, or 1.2 s with no fault, since 2D is 1.26. A starting replica infers what is saved from there being one open round.
 
-## Not explained
+## The slow runs of 0.9.0
 
 One kill at 2,000 updates a second took 2.67 s, on a host that withheld processor time. Its logs were not kept.
 Twenty traced kills at that rate, on a shared machine with a load average near 30, took 1.48 to 1.93 s.
@@ -41,3 +41,59 @@ Whether they or chance made the difference from 1 of 12 is not known.
 
 Those runs sent for as little as 5 s. The first set took 1.41 to 1.76 s at 200 a second, and 1.57 to 1.90 at 2,000 but for that kill. The second took 1.54 to 2.25.
 With 7 s again, 2 of 12 passed 2 s even at 200 a second, and 4 of 12 at the peak. All six had a silent leader, and kills were no slower than before. So the first suspect is 8a076c19, which keeps a call to a silent leader open.
+
+## The timeline of those runs
+
+Traces of all processes on one clock, at 2,000 a second on a machine with a load average of 25 to 70, cleared that suspect: calls were given up when the term changed.
+This is one run of 2.04 s, in milliseconds from the freeze of a site.
+
+```text
+-452   -440        0       214          473             819                        1535  1586
+sent   the round   freeze  new leader   its inherited   1,900 requests admitted    saved  receipt
+       before it is sealed              round is saved  one by one, and sealed
+```
+
+| Part | Traced | Floor |
+|---|---|---|
+| Detection and election | 150 to 400 ms | 175, or 225 for a site |
+| The inherited round | 260 to 810 | W to D, by where it stood |
+| Admitting those that waited | 100 to 370 | 0, if done during a trip |
+| The update's own round | 640 to 750 | D |
+| A round more, for a write that was sent just after the freeze | In 2 of 6 runs | 0 |
+
+The last had two likely causes. Each write had to be late at the frozen replica by itself, and then waited for any comparison that was under way. And a new leader's status waits 500 ms for its
+cosigners, so clients took it for silent too. But with all that gone, the floor of rounds in turn is still 2D + W + E = 1.69 to 1.86 s. So the design was the limit.
+
+## Rounds that overlap
+
+| The next round is sealed | Between seals, P | No fault: P + D | Silent leader: and W + E | Open rounds |
+|---|---|---|---|---|
+| When the last is saved | 630 ms | 1.26 s | 1.69 to 1.86 s | 1 |
+| **When it is escrowed** | 370 | 1.00 | 1.43 to 1.60 | 2 |
+| When it has its votes | 270 | 0.90 | 1.33 to 1.50 | 3 |
+
+The last row was not built. It gains 100 ms, but two rounds could have votes and no copy that a mirror has signed for, which the rules for lost rounds do not cover.
+In the chosen one, the earlier round is escrowed and so can have no rival. No message or format changes, since a vote already carried the last round's escrowed note.
+
+- **The later round never waits for the earlier.** The first plan held its votes back from the mirrors until the earlier was saved. But anyone can collect votes that were cast, and relay
+  an escrowed note. Witnesses would then be past the earlier round, and the leader would wait for ever. Now the earlier note is committed if it comes, and the later one covers it if not.
+- **A new leader saves the earlier round from the replies to its first votes.** If it asked only for its tip, the oldest update would take 2P + W + E + D, or 1.8 s and more.
+  The same replies give it the witnesses' time. So it admits the waiting requests, by parcel, while the mirrors cosign, and the gap of 100 to 370 ms became 4 to 70.
+- **Only slow rounds overlap.** With near cosigners the pace sets the wait, and on slow disks the second commit would delay the first round's note.
+- **What a start infers.** A round that witnesses have gone beyond counts as saved. Liars that vote for one round and withhold their cosignatures from the one before can now make that false, while
+  they stop writes. Counting only the round before that would be exact, but would let an old disk serve a round more. So a replica discounts the claim only if it holds both rounds as open.
+  A follower that starts in just that state serves nothing until writes resume.
+
+Overlap was also forced on every round, for the replica's tests, the fault tests of a round and the outside recorder. That struck at each step of a round, and found no violation in 127,963 operations.
+The gains were measured only together. By arithmetic, the overlap gives 260 ms, and makes a missed round cost 370 ms in place of 630.
+
+| Slowest update at 2,000 a second, three runs in turn | 0.9.0 | d7102fac |
+|---|---|---|
+| No fault | 1.32, 1.34, 1.33 s | 1.04, 1.04, 1.04 s |
+| Killed | 1.54, 1.53, 1.62 | 1.27, 1.17, 1.34 |
+| Frozen | 2.21, 2.06, 2.06 | 1.39, 1.25, 1.31 |
+| A site frozen | 2.02, 2.28, 1.77 | 1.34, 1.37, 1.35 |
+| A site without power | 1.94, 2.13, 1.86 | 1.41, 1.74, 1.33 |
+
+The run of 1.74 s was not traced. On the shared machine, at a load average of 55 to 80, 14 losses of power took 1.36 to 1.95 s, and one 2.56 s with some updates not saved. In the slow ones that were read, resent writes
+reached the new leader after its first seal, and so paid P again, or the election took 370 to 440 ms. A starved machine still uses up any margin.

@@ -73,6 +73,7 @@ every replica is known to be upgraded: by a record of version 2, by their own wo
 
 A replacement says who may vote in Raft, so it is needed before there is a leader, and this list is read by a leader. The replica that was locked out may be among the three that
 go on, and may lead. Each replica would have to hear the witnesses before it joins, also when they have no quorum, and the list would publish the replicas' private addresses.
+Holders that return could propose it again. But the old key would have voted until then, they refuse that key if it leads, and a replacement that an operator has since decided against would come back.
 Its lasting home stays the `--peer` lists, which the command tells the operator to change.
 
 ## The order of editions

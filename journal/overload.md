@@ -29,6 +29,32 @@ They were kept because a pause takes more from a slight overload than its excess
 - **Turns by request were unfair.** In the test's model, a sender of 500 at a time got 164,000 places and a sender of single changes 29,000. A lane now keeps its debt when it is empty.
 - **A refusal is not free.** By the first row of parcels it took about 100 µs, against 480 for a saved change on all five replicas. The replicas alone therefore keep 80 to 87% of the peak at 2.3 times the load. With the Go client's help they keep all of it.
 
+## Why changes still ended as unknown
+
+The outside recorder offers five one-core replicas twice what they carry, beside ordinary clients that send conflicting and repeated changes. At a load average of 35 to 150, each build showed the next cause.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| Go runs timers before it reads sockets, so Raft counted silence while messages lay unread | By reading; the fix alone did not end the elections | Each tick passes through a pipe. A leader whose tick is late sends an empty heartbeat. |
+| A flooded leader is slow to hear the cosigners, and a follower timed its own pings | The lead went from 2 to 1 and back in 1.3 s, and the slowest save took 7.7 s | The leader times the follower's whole answer. No later run had a handover. |
+| A change in an open round was sent again, and could be neither refused nor awaited | 4 unknown at once | It joins the queue |
+| The leader's heartbeats waited for its one processor, and its own slow pings spaced them out | Traced gaps of 150 to 560 ms, and one election in 2 to 4 floods | Heartbeats keep their pace. A replica that is refusing a flood waits four times as long. No election in 13 floods. |
+| After an election, no refusal could stand | Conflicting changes were unknown | The doubt ends with the new leader's first saved round, if no replica has started |
+| The client closed a request after 3 s | The same, with no election | It stays open, and a refusal waits for it |
+| Two calls sent one change, and the second was refused as busy | One unknown in three floods | It asks again for the receipt |
+| A connection past the limit was closed | 28 unknown in one flood | 429 |
+
+Before, two floods left 6 and 10 of the ordinary changes unknown. With all of these, seven left none of any kind, in 1.3 million operations. The one outage of 30 s was not seen again.
+Handovers back and forth would explain it, since that run's proxies also delayed the leader's pings, but its logs are gone.
+
+Those floods are mostly plain HTTP, which no client holds back, and the one core pays for each refusal. They saved 73 to 97% of what was carried before. With 10 cores and the Go client, in turn with 0.7.0:
+
+| Offered a second | 0.7.0: saved; unknown in all | d3e7ef06: saved; none unknown |
+|---|---|---|
+| 14,000 | 7,800, 10,500, 10,400; none | 13,300, 12,900, 13,000 |
+| 18,000 | 8,200, 9,800, 10,800; 3,387, 6,919, 0 | 16,300, 14,900, 16,000 |
+| 36,000 | 5,600, 5,900, 7,600; 105,000 to 126,000 | 15,600, 14,100, 16,100 |
+
 ## What is left
 
 Nothing slows the leader for a follower that lags. With five replicas on 4 cores of a machine at a load average of 50, a follower's receipts took 2.5 s on average, and 128 of 80,000 updates ran out of time in one run.

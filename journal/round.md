@@ -22,7 +22,7 @@ The decisions are `cosign/tally`, with scenario files. These differ from the fir
 | A push ends after 1 s without votes, and is made again | The status would call healthy mirrors hanging whenever witnesses are down | `TestMirrorsThatWaitForVotesAreNotBlamed` |
 | Lost rounds are sought among the votes, and what is saved among the cosignatures | A round that only votes show would never be taken back | `TestLostRoundThatOnlyVotesShowIsTakenBackFromTheMirror` in `replica` |
 
-Rounds do not overlap. That would take one D off the slowest update, but a replica that starts infers what is saved from "a round is sealed only once the last is saved",
+Rounds did not overlap, until [0.10.0](failover.md#rounds-that-overlap). That would take one D off the slowest update, but a replica that starts infers what is saved from "a round is sealed only once the last is saved",
 and admission needs the witnesses' time. Stock witnesses that were needed once are not sent first from then on: under load they would stay exposed to lost rounds for good. So where they are needed, each round pays the 300 ms.
 
 ## A round that has votes and no copy
@@ -127,6 +127,8 @@ Staying (828093ec) showed no gain, so it was reverted. The row for 200 ms still 
 |---|---|---|---|---|
 | 200 ms | 145, 147, 148 | 255, 259, 261 | 0.85, 0.82, 0.82 | 18, 12, 10 |
 | 75 ms | 80, 80, 84 | 130, 130, 141 | 0.98, 1.12, 1.18 | 60, 18, 18 |
+
+Overlapping rounds do not change this choice. A cached answer lasts one round, and at 200 ms the [cache's hits](caching.md) are only just 60%.
 
 ## The stall at a chunk's end
 

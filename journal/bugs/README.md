@@ -89,6 +89,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
+| [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
 | [core-catch-up-capped-at-a-minute](core-catch-up-capped-at-a-minute.md) | A replica that was behind by large entries never caught up on a modest link |
 | [core-catch-up-outlasts-sigterm](core-catch-up-outlasts-sigterm.md) | A catch-up did not end when the node was told to stop |
@@ -206,11 +207,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
+| [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
+| [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
@@ -339,6 +342,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [roster-takes-a-registrars-negative](roster-takes-a-registrars-negative.md) | A roster still counted one registrar, or one server, as two |
 | [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
 | [scan-refetches-on-a-narrow-link](scan-refetches-on-a-narrow-link.md) | On a narrow link, `audit --scan` dropped large chunks and fetched them again |
+| [silent-leader-costs-over-2-s](silent-leader-costs-over-2-s.md) | Updates took over 2 s when a leader among far cosigners went silent |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [one-sale-renames-the-export](one-sale-renames-the-export.md) | One member's IPv6 sale renamed the whole export |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
@@ -668,6 +672,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [whois-hides-pieces-of-a-split-record](whois-hides-pieces-of-a-split-record.md) | WHOIS said "no entries found" for a range that had a piece of a record in it |
 | [whois-m-many-pieces](whois-m-many-pieces.md) | WHOIS `-m` fails on one record with 360 edited parts, even with `limit=1` |
 | [whois-m-skips-a-piece-beyond-a-gap](whois-m-skips-a-piece-beyond-a-gap.md) | WHOIS `-m` left out pieces of split records, and listed objects that lie in others |
+| [whole-state-has-no-time-limit](whole-state-has-no-time-limit.md) | A peer that hung while it sent a whole state held a replica for ever |
 | [wide-enrolments-block-recovery](wide-enrolments-block-recovery.md) | Voided enrolments with many contacts ran a recovery out of memory |
 | [withdrawal-of-an-order-says-nothing](withdrawal-of-an-order-says-nothing.md) | A contact's `change withdraw` of an order did not say that the order still stood |
 | [worker-death-in-seals-says-no-copy](worker-death-in-seals-says-no-copy.md) | A worker that died in the check of seals gave only "no copy holds entry 0" |
