@@ -23,6 +23,11 @@ func TestSpotsShowHowMuchOfAStateIsLacking(t *testing.T) {
 				t.Errorf("with %d holdings the share is %.2f", held, got)
 			}
 		}
+		// A key with another value is lacking too. Spots go by bytes, and an edit changes the larger of a holding's two keys.
+		half, all := statetest.Edited(wanted, 0, size/2).ShareLacking(spots), statetest.Edited(wanted, 0, size).ShareLacking(spots)
+		if all < 0.5 || half < all/2-0.1 || half > all/2+0.1 {
+			t.Errorf("the share is %.2f with half the holdings edited, and %.2f with all", half, all)
+		}
 	}
 }
 
