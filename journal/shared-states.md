@@ -17,14 +17,15 @@ Each was measured on the saved states of one trustee, with a million records and
 | The same, 2% of the log apart; 6% | 95%; 98% | |
 | Keep the pairs that differ: 2% apart; 6%; 25% | 17%; 40%; 81% | A merge at each read |
 | The same, less their common beginnings and ends | 11%; 27%; 61% | |
-| **S2, with the earlier node's pairs as the dictionary** | **5%; 12%; 31%** | 0.6 s to write. A read takes a second system call, and 2 µs. |
+| S2, with the earlier node's pairs as the dictionary (e9d541ed) | 5%; 12%; 31% | 0.6 s to write, and 32 KiB of garbage a node. A read takes a second system call, and 2 µs. |
+| **Copies from the earlier node's pairs, and new bytes** | About the same | No garbage |
 
 The first guess was a store of nodes by their hash. But a node has 20 records, and 2% of the log edits 15% of all pairs, so nearly every node differs. An edit changes one field and two stamps, so nearly no byte does.
 
 ## The design
 
-A waypoint whose state does not fit in memory is built straight into a file, the reference. Every later state of that replay, and of those that go on from it, is compressed against it, node by node. So are the shards' bases. Saving one copies only its differences and its index.
-There is no chain: a node needs one extent of the reference, and both parts have a checksum. Any dictionary gives the right pairs, so the nearest is only a hint, and a damaged one is passed over.
+A waypoint whose state does not fit in memory is built straight into a file, the reference. Every later state of that replay, and of those that go on from it, is a delta from it, node by node. So are the shards' bases. Saving one copies only its differences and its index.
+There is no chain: a node needs one extent of the reference, and both parts have a checksum. Any extent gives the right pairs, so the nearest is only a hint, and a damaged one is passed over.
 
 - A reference is never changed. It goes when no saved state names it.
 - Once it spares under half, the next save writes a new one. So does the first save of an earlier release's progress.
@@ -34,6 +35,8 @@ There is no chain: a node needs one extent of the reference, and both parts have
 ## Result
 
 With 20 million records, an audit of the first 62 million entries and then a ruling left 5.3 GB in the reference, and 8.1 GB in all, with 0.9 of the log. The peak was 11.3 GB, while the shards' last base and the reference both existed.
+
+S2 was landed first, and its garbage showed only at full size: 30 GB for each state. See [the whole incident](incident-benchmark.md#at-full-size).
 
 One bug was met on the way. The collector removes a reference that was never named, and did so during the very flush before its naming, since only a closure was still in use.
 

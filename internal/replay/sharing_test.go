@@ -15,7 +15,7 @@ func TestLargeStatesAfterAWaypointShareItsReference(t *testing.T) {
 	h.episode(4, 1000)
 	for range 3 {
 		h.nextChunk()
-		h.run(h.log.size + 500)
+		h.run(h.log.size + 50) // a reference is shared only while it spares half
 	}
 	job := h.job()
 	want := replayPlainly(h.log, job)
