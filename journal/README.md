@@ -72,6 +72,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Why a change costs more on 32 cores](many-cores.md)
 - [Spreading a recovery over small machines](workers.md)
 - [What workers send one another](shuffle.md)
+- [What is left on the coordinator](coordinator.md)
 - [One pass for a ruling](ruling-fork.md)
 - [A directory that has audited is prepared](prepared-directory.md)
 - [One state on disk, and differences from it](shared-states.md)
