@@ -80,9 +80,10 @@ In the chosen one, the earlier round is escrowed and so can have no rival. No me
 - **A new leader saves the earlier round from the replies to its first votes.** If it asked only for its tip, the oldest update would take 2P + W + E + D, or 1.8 s and more.
   The same replies give it the witnesses' time. So it admits the waiting requests, by parcel, while the mirrors cosign, and the gap of 100 to 370 ms became 4 to 70.
 - **Only slow rounds overlap.** With near cosigners the pace sets the wait, and on slow disks the second commit would delay the first round's note.
-- **What a start infers.** A round that witnesses have gone beyond counts as saved. Liars that vote for one round and withhold their cosignatures from the one before can now make that false, while
-  they stop writes. Counting only the round before that would be exact, but would let an old disk serve a round more. So a replica discounts the claim only if it holds both rounds as open.
-  A follower that starts in just that state serves nothing until writes resume.
+- **What a start infers, which the first build got wrong.** A replica or follower that starts serves nothing until it has the note of a round that witnesses have gone beyond. That note used to reach the mirrors
+  with the next round's entries, which now leave before it exists. A model that checked the promises found a replica that so answered no read, with all cosigners up. The note now goes beside the next round's votes.
+  Liars that vote for one round and withhold their cosignatures from the one before can also leave it with no note at all. Counting only the round before that would be exact, but would let an old disk serve a round more.
+  So that is done only if a quorum of mirrors has cosigned the later round and lacks the note. A first try went by the replica's own open rounds, which it does not have without a majority.
 
 Overlap was also forced on every round, for the replica's tests, the fault tests of a round and the outside recorder. That struck at each step of a round, and found no violation in 127,963 operations.
 The gains were measured only together. By arithmetic, the overlap gives 260 ms, and makes a missed round cost 370 ms in place of 630.

@@ -17,6 +17,9 @@ import (
 // surveyEvery separates the questions to the cosigners, which are asked only while no checkpoint comes.
 const surveyEvery = 2 * time.Second
 
+// mirrorsPatience is enough to connect across an ocean, and ask twice.
+const mirrorsPatience = 3 * time.Second
+
 // keepSurveying learns of a fence, of later rounds, and of a later epoch whose nodes may all be new. The upstreams may hide each.
 func (u *upstreams) keepSurveying(ctx context.Context) {
 	for u.survey(ctx); sleep.For(ctx, surveyEvery/20); {
@@ -29,17 +32,22 @@ func (u *upstreams) keepSurveying(ctx context.Context) {
 
 func (u *upstreams) survey(ctx context.Context) {
 	u.mu.Lock()
-	chain, heard := u.lead, gate.Survey{}
+	chain, best, heard := u.lead, u.best.number, gate.Survey{}
 	u.mu.Unlock()
 	asking, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	found, err := u.cosigners.Survey(asking, chain, heard)
+	askingMirrors, cancel := context.WithTimeout(ctx, mirrorsPatience)
+	defer cancel()
+	size := cosigners.Saved(askingMirrors, u.cosigners, found.Chain, heard, best.Size)
 	u.mu.Lock()
-	// Only an honest leader saves one round before it seals the next, and a fence is how an intrusion ends.
+	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.
 	if epoch := found.Chain.Current(); found.Fence != nil {
 		u.fence, u.saved = found.Fence, checkpoint.Number{}
-	} else if saved := (checkpoint.Number{Epoch: epoch.Number, Size: heard.Saved(epoch)}); saved.Size > 0 && u.saved.Less(saved) {
+	} else if saved := (checkpoint.Number{Epoch: epoch.Number, Size: size}); saved.Size > 0 && u.saved.Less(saved) {
 		u.saved = saved
+	} else if u.saved == (checkpoint.Number{Epoch: epoch.Number, Size: heard.Saved(epoch)}) {
+		u.saved = saved // the mirrors were silent when that round was taken for saved
 	}
 	u.surveyed = true
 	u.mu.Unlock()

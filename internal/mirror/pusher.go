@@ -62,6 +62,8 @@ type Round struct {
 	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. It is nil in an
 	// epoch of the old kind. It may be called several times, and must return when its context ends.
 	Votes func(context.Context) ([]byte, error)
+	// Earlier, if set, returns a newer note than Previous that may have come with the votes, or nil.
+	Earlier func() []byte
 	// Verdicts is the path of the epoch's quarantine, for a recovery's first checkpoint.
 	Verdicts string
 	// Slack is added to each call's time limit, as in cosign.Client.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/witness/gate"
@@ -49,10 +50,24 @@ func (p *Pusher) sendVotes(ctx context.Context, r Round) *voteCall {
 		lingering, stop := context.WithCancel(context.WithoutCancel(ctx))
 		defer stop()
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(voteCallGrace, stop) })()
+		var beside sync.WaitGroup
+		defer beside.Wait()
+		beside.Go(func() { p.sendEarlier(lingering, r) })
 		lines, err := p.call(lingering, addVotesPath, votes, r.Slack)
 		c.lines, c.err = lines, refusal(err)
 	}()
 	return c
+}
+
+// sendEarlier gives the mirror the note of the round that r overlaps. Once witnesses
+// cosign r, a replica that starts waits for that note, and may have only the mirrors to ask.
+func (p *Pusher) sendEarlier(ctx context.Context, r Round) {
+	if r.Earlier == nil {
+		return
+	}
+	if note := r.Earlier(); note != nil {
+		_, _ = p.call(ctx, addCosignedPath, note, r.Slack) // the next push brings it too
+	}
 }
 
 // wait returns the mirror's signature lines. With again, it has not cosigned, but may if all is sent again.

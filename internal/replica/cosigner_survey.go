@@ -133,16 +133,28 @@ func (v *surveyor) completeSurvey(ctx context.Context, found witnessSurvey, also
 	}
 	v.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(found.took, longestLimit/2))
 	s.count(heard)
+	asking, cancel := context.WithTimeout(ctx, max(2*found.took, v.group.Patience(surveyTimeout)))
+	defer cancel()
 	s.saved = heard.Saved(epoch)
+	if !mirrorsSilent(epoch, heard) {
+		s.saved = cosigners.Saved(asking, v.cosigners, s.chain, heard, v.savedSize())
+	}
 	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.
 	if s.fenced && mirrorsBelow(epoch, heard, s.saved) {
 		s.saved = 0
 	}
-	// Liars can vote for a round and withhold their cosignatures from the one before. Both then stay open.
-	if line := v.line.Load(); s.saved < line.tip().size() {
-		s.saved = min(s.saved, line.base().size())
-	}
 	return s
+}
+
+// mirrorsSilent reports whether too few mirrors were heard for another question to be worth the wait.
+func mirrorsSilent(epoch *trust.Epoch, heard gate.Survey) bool {
+	answered := 0
+	for _, m := range epoch.Config.Mirrors.Members {
+		if _, ok := heard[m.Key]; ok {
+			answered++
+		}
+	}
+	return answered < epoch.Config.Mirrors.Quorum
 }
 
 // poll adds to heard the statuses of the cosigners that answer quickly.

@@ -144,9 +144,9 @@ func TestTwoOpenRoundsOutlastARestartOfAllReplicas(t *testing.T) {
 // Two witnesses go past the earlier round, and so seem to show that it was saved.
 func TestWitnessThatVotesAndNeverCosignsStopsNoReads(t *testing.T) {
 	testenv.Slow(t)
-	g := newRegistry(t, 1)
-	g.openTwoRounds()
-	saved, tip := g.at(0).savedSize(), g.at(0).line.Load().tip().tree
+	g := newRegistry(t, 3)
+	leader, _, _ := g.openTwoRounds()
+	saved, tip := g.at(leader).savedSize(), g.at(leader).line.Load().tip().tree
 	g.intercept.Store(new(func(name string, req *http.Request) bool {
 		if name != "w3" && name != "w4" || !escrowsBeyond(saved, req) {
 			return true
@@ -160,10 +160,30 @@ func TestWitnessThatVotesAndNeverCosignsStopsNoReads(t *testing.T) {
 		s, err := g.at(0).surveyor.surveyCosigners(t.Context(), g.chain.Current().Config.Witnesses.Members...)
 		return err == nil && s.cosigned[tip] == 2
 	})
-	g.kill(0)
-	g.start(0)
+	for i := range 3 {
+		g.kill(i)
+	}
+	g.start(0) // alone, so that Raft gives it no round
 	g.eventually("it serves", func() bool { return g.at(0).View() != nil })
 	if size := g.at(0).View().Tree.N; uint64(size) != saved {
 		t.Errorf("it serves size %d, and %d is saved", size, saved)
 	}
+}
+
+// The mirror gets the later round's entries before the earlier round has a note.
+func TestReplicaThatMissedTwoOverlappingRoundsAnswersReadsAlone(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	missed := g.follower()
+	g.stop(missed)
+	leader, first, second := g.openTwoRounds()
+	time.Sleep(200 * time.Millisecond) // the mirror is fed the later round
+	g.silence()
+	saved := g.save(leader, first)
+	g.save(leader, second)
+	g.kill((missed + 1) % 3)
+	g.kill((missed + 2) % 3)
+	g.start(missed)
+	g.hold(saved)
 }

@@ -244,6 +244,15 @@ func (c *Client) Status(ctx context.Context, from trust.Cosigner, chain *trust.C
 	return c.status(ctx, from, chain, call{})
 }
 
+// Newest returns what a mirror shows as its newest fully cosigned checkpoint. It is not verified.
+func (c *Client) Newest(ctx context.Context, mirror trust.Cosigner) (*checkpoint.Signed, error) {
+	reply, err := c.do(ctx, mirror, call{path: "/log/checkpoint", limit: checkpoint.MaxNoteBytes})
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint.Parse(reply)
+}
+
 // ProbeParameter has a cosigner try its disk before it gives its status.
 const ProbeParameter = "probe"
 

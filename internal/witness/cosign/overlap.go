@@ -23,6 +23,16 @@ func (r *Round) Overlaps() bool {
 	return before != nil && !before.delivered()
 }
 
+// EarlierNote returns the fully cosigned checkpoint of the round that r overlaps, or nil if there is none yet.
+func (r *Round) EarlierNote() []byte {
+	if before := r.before.Load(); before != nil {
+		if note := read(before, (*tally.Tally).CosignedNote); note != nil {
+			return note.Bytes()
+		}
+	}
+	return nil
+}
+
 // AwaitEarlier returns the fully cosigned checkpoint of the round that r overlaps, and how
 // long that round took. It returns nil if ctx ends first, or r does.
 func (c *Collector) AwaitEarlier(ctx context.Context, r *Round) (_ *checkpoint.Signed, took time.Duration) {

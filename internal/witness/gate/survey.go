@@ -135,13 +135,18 @@ func (s Survey) Floor(e *trust.Epoch) checkpoint.Tree {
 
 // Saved returns a size that an honest witness has signed and then gone beyond, or 0.
 // The next round needed a quorum, and a leader asks each witness to cosign one round before it asks about the next.
-func (s Survey) Saved(e *trust.Epoch) uint64 {
+func (s Survey) Saved(e *trust.Epoch) uint64 { return s.passedBy(e, 1) }
+
+// SavedBefore is Saved for the round before that one. No leader seals a round while two are open, so that one has a note.
+func (s Survey) SavedBefore(e *trust.Epoch) uint64 { return s.passedBy(e, 2) }
+
+func (s Survey) passedBy(e *trust.Epoch, rounds int) uint64 {
 	var passed []uint64
 	for _, w := range e.Config.Witnesses.Members {
 		status := s[w.Key]
 		recent := slices.Compact(slices.Clone(status.Recent))
-		if n := len(recent); status.Epoch == e.Number && n >= 2 && recent[n-2].Size > e.Record.Head.Size {
-			passed = append(passed, recent[n-2].Size)
+		if i := len(recent) - 1 - rounds; status.Epoch == e.Number && i >= 0 && recent[i].Size > e.Record.Head.Size {
+			passed = append(passed, recent[i].Size)
 		}
 	}
 	credible := e.Config.Witnesses.Credible()
