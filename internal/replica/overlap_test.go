@@ -32,7 +32,7 @@ func (g *registry) openTwoRounds() (leader int, first, second server.Submission)
 	g.t.Helper()
 	g.eventually("two rounds are open", func() bool { // a starved leader may refuse the second change
 		g.silence()
-		g.hold(g.save(0, g.fresh()))
+		g.hold(g.save(g.leading(), g.fresh()))
 		leader, first, second = g.leading(), g.fresh(), g.fresh()
 		r := g.at(leader)
 		saved := r.savedSize()
