@@ -9,8 +9,8 @@ import (
 // WriteIndexed writes the state for OpenIndexed. It is a few percent longer than a snapshot.
 func (s *State) WriteIndexed(w io.Writer) error { return s.tree.WriteIndexed(w) }
 
-// OpenIndexed is trie.OpenIndexed for a state that is the size bytes at an offset in file. Unless
-// Check has passed, reading the state may panic with an error that wraps trie.ErrStorage.
+// OpenIndexed is trie.OpenIndexed for a state that is the size bytes at an offset in file. It reads
+// all of them once, as Check does. If they change later, reading the state may panic with an error that wraps trie.ErrStorage.
 func OpenIndexed(file io.ReaderAt, offset, size int64) (*State, error) {
 	return OpenIndexedAgainst(nil, file, offset, size)
 }
@@ -33,6 +33,9 @@ func (s *State) WriteAsReference(w io.Writer, file trie.Storage) error {
 // OpenIndexedAgainst is OpenIndexed for a state that was written against a reference.
 func OpenIndexedAgainst(reference, file io.ReaderAt, offset, size int64) (*State, error) {
 	t, err := trie.Reference{File: reference}.OpenIndexed(io.NewSectionReader(file, offset, size), size)
+	if err == nil {
+		err = t.Check() // first, since adopt reads the state and can report no damage
+	}
 	if err != nil {
 		return nil, err
 	}

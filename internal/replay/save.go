@@ -111,11 +111,7 @@ func openState(from io.Reader, ahead int, reference io.ReaderAt) (*state.State, 
 	if err != nil {
 		return nil, err
 	}
-	s, err := state.OpenIndexedAgainst(reference, file, offset, file.Size()-offset)
-	if err != nil {
-		return nil, err
-	}
-	return s, s.Check()
+	return state.OpenIndexedAgainst(reference, file, offset, file.Size()-offset)
 }
 
 // Load reads what Save wrote. It notices damage, but trusts the writer.

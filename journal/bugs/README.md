@@ -691,6 +691,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
 | [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
+| [damaged-progress-ends-every-run](damaged-progress-ends-every-run.md) | Damage to one part of a saved state ended every run |
 | [set-edit-takes-a-hidden-slot](set-edit-takes-a-hidden-slot.md) | An AS set's new edit or page overwrote, by chance, one that a forgery had hidden |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |

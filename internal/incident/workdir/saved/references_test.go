@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/reference"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trie"
 )
 
 // With so little memory allowed, a state of a few hundred kilobytes counts as large.
@@ -99,5 +100,28 @@ func TestProgressInAnotherFolderKeepsItsReference(t *testing.T) {
 	err := errors.Join(linkReference(dir, kept), os.Link(filepath.Join(dir, workdir.ProgressFile), filepath.Join(kept, workdir.ProgressFile)), os.RemoveAll(dir))
 	if _, unread := Read(kept, workdir.ProgressFile); err != nil || unread != nil {
 		t.Error(err, unread)
+	}
+}
+
+// Opening a state reads a few of its keys, and damage there must not end the program either.
+func TestDamageAnywhereInAStateIsAnErrorOfReading(t *testing.T) {
+	_, dir := largeProgress(t)
+	path := filepath.Join(dir, reference.List(dir)[0])
+	whole, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const page = 4096
+	for start := 0; start < len(whole); start += page {
+		damaged := slices.Clone(whole)
+		for i := start; i < min(start+page, len(whole)); i++ {
+			damaged[i] ^= 1
+		}
+		if err := os.WriteFile(path, damaged, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Read(dir, workdir.ProgressFile); !errors.Is(err, trie.ErrStorage) {
+			t.Fatalf("with the page at %d damaged, reading gives %v", start, err)
+		}
 	}
 }
