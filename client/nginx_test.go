@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -65,7 +67,7 @@ func startNginx(t testing.TB, workers, requestsPerConnection int, servers ...str
 	defer socket.Close()
 	var upstream strings.Builder
 	for _, s := range servers {
-		fmt.Fprintf(&upstream, "server %s; ", strings.TrimPrefix(s, "http://"))
+		fmt.Fprintf(&upstream, "server %s; server %[1]s backup max_fails=0; ", strings.TrimPrefix(s, "http://"))
 	}
 	dir := t.TempDir()
 	config := fmt.Appendf(nil, nginxConfig, workers, requestsPerConnection, upstream.String(), listener.Addr())
@@ -161,6 +163,29 @@ func TestClientsBehindNginxShareAnswersAndNeverGoBack(t *testing.T) {
 	readers.Wait()
 	if hits, lookups := stop(); hits == 0 {
 		t.Errorf("none of %d lookups was a hit", lookups)
+	}
+}
+
+func TestNginxAnswersAsSoonAsOneServerIsBack(t *testing.T) {
+	var down [2]atomic.Bool
+	var servers []string
+	for i := range down {
+		down[i].Store(true)
+		s := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			if down[i].Load() {
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		defer s.Close()
+		servers = append(servers, s.URL)
+	}
+	url, stop := startNginx(t, 1, 50, servers...)
+	defer stop()
+	for _, want := range []int{http.StatusBadGateway, http.StatusOK} {
+		if status, _, err := fasthttp.Get(nil, url+api.PathHead); status != want {
+			t.Errorf("it answers %d (%v), not %d", status, err, want)
+		}
+		down[1].Store(false)
 	}
 }
 

@@ -314,6 +314,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [more-limits-turn-slow-into-never](more-limits-turn-slow-into-never.md) | More limits failed every time on a link that was only slow |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
 | [narrow-link-times-out-honest-mirrors](narrow-link-times-out-honest-mirrors.md) | On a narrow link, honest mirrors were timed out and read twice |
+| [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
