@@ -138,4 +138,4 @@ and fails the others at once.
 With nowhere else to go, each lookup had taken the path that keeps a late request open, with a goroutine and timers. The rest of the profile is flat: the proof takes half, and the sockets a quarter.
 
 Before that change, `bench serve` was in turn with 0.7.0 at one replica on 8 cores, with a million records. The load's 22 cores were the limit in both: 247,000 to 300,000 a second against 272,000 to 313,000.
-The replica took 16.6 to 18.4 µs a lookup there, against 14.8 to 16.0. That tenth more is not explained.
+The replica took 16.6 to 18.4 µs a lookup there, against 14.8 to 16.0. That tenth more is not explained. With one client for both and 200,000 records, it took 7.6 to 8.2 against 7.4 to 7.7.
