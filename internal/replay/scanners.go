@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
@@ -37,6 +38,13 @@ func (r *run) scanLimits() scanLimits {
 // half keeps them busy while one slow span holds up the rest.
 func (l scanLimits) inFlight() int { return l.scanners*l.longest*3/2 + 4 }
 
+// memoryOfMany is about what the scanners beyond the first few take, with their chunks. That
+// comes with the cores and not with the registry, so it is no reason to collect more often.
+func (l scanLimits) memoryOfMany() uint64 {
+	const few, each = fewChunks / usualSpan, 112 << 20
+	return uint64(max(0, l.scanners-few)) * each
+}
+
 // play passes the entries from p.start up to p.end through every stage.
 func (p *pipeline) play(ctx context.Context) error {
 	if p.scanned == nil {
@@ -54,6 +62,12 @@ func (p *pipeline) whileScanning(ctx context.Context, end uint64, plays func(con
 	q.pieceBytes = p.pieceBytes
 	q.secondPlan, q.secondFrom = p.secondPlan, forkSize(p.Pending.Reach())
 	p.scanned = q
+	if limits.memoryOfMany() > 0 && end-p.counted >= 1<<20 {
+		// They take gigabytes as they start, and each collection on the way would stop them all and free nothing.
+		resume := memory.Growing()
+		defer resume()
+		defer time.AfterFunc(time.Second, resume).Stop()
+	}
 
 	ctx, fail := context.WithCancelCause(ctx)
 	q.endScan = fail

@@ -23,7 +23,7 @@ func (job *Job) checksSealsInBulk(base *Result) bool {
 // checkSealsInBulk replays the entries after base in tables, only to compare the seals from index first on. The result has
 // FalseSeals, and the Size up to which those were sought. That is less than the job's if a chunk cost too much.
 func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) (*Result, error) {
-	defer memory.Lean()()
+	defer memory.Lean(r.scanLimits().memoryOfMany())()
 	p, err := r.loadSealing(base, []rules.Stretch{{First: first, End: r.Size}})
 	if err != nil {
 		return nil, err
