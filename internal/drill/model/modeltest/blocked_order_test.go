@@ -80,7 +80,7 @@ func contradicts(later, earlier *model.Change, version int) bool {
 		return alike && later.Role == earlier.Role
 	case earlier.Op >= model.CreateRecord:
 		sameRecord := later.Name == earlier.Name && (version >= 5 || later.Holder == earlier.Holder)
-		return sameRecord && (sameField || !alike || earlier.Op != model.EditRecord)
+		return sameRecord && (sameField || later.Op != earlier.Op || earlier.Op != model.EditRecord)
 	case earlier.Op == model.SetRole && later.Op == model.SetRole:
 		return later.Seat() == earlier.Seat() && later.Role == earlier.Role
 	case later.Op == model.SetDetails && (earlier.Op == model.SetRole || earlier.Op == model.RemoveContact),
