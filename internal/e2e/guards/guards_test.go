@@ -128,6 +128,6 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 	s.Check(worker.Start())
 	defer func() { _ = worker.Process.Kill(); _ = worker.Wait() }()
 	time.Sleep(500 * time.Millisecond)
-	expect("worker hello", "operator", private(peer.Member{Key: key.Public(), Addr: address}, "/worker/v6/hello"))
+	expect("worker hello", "operator", private(peer.Member{Key: key.Public(), Addr: address}, "/worker/v7/hello"))
 	t.Log(checks, "checks")
 }
