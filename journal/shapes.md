@@ -97,7 +97,7 @@ The first version was slower than the old one (2,660 against 2,383). It read eac
 
 Each waypoint ended the replay, and the next part began by taking that state apart again, for 3.7 s with 4.4 million records.
 Now the replay pauses while the state is built, and goes on with the same tables and shards. Such an audit took 22.4 s, and takes 14.1, with the
-further shards. A recovery takes about 10 until its seed is ready. Letting the scanners run on during the pause was not built: their chunks and the trie would be in memory together.
+further shards. A recovery takes about 10 until its seed is ready. Scanners [run on](cold-recovery.md) during the pause only where their chunks and the trie fit in memory together.
 
 ## Two cores
 

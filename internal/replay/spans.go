@@ -6,7 +6,7 @@ import "meridian.example/cadastre/internal/archive/segment"
 type span struct{ first, end uint64 }
 
 // A spanCutter shares out the entries from first up to end. To settle a span's signatures costs about as much as
-// to scan half a chunk, so spans are as long as they can be while all stages stay busy. See journal/many-cores.md.
+// to scan half a chunk, so spans are as long as they can be while all stages stay busy. See journal/cold-recovery.md.
 type spanCutter struct {
 	scanLimits
 	first, end uint64
