@@ -63,6 +63,7 @@ The holders and private IPv6 addresses that it adds stay, so use a trial registr
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "The load runs for %s.\n", duration)
 			sleep.For(cmd.Context(), duration)
+			fmt.Fprintf(cmd.ErrOrStderr(), "Reading back from every node. One that is down or behind is given %s.\n", traffic.Patience)
 			if err := load.Finish(cmd.Context(), documentKey); err != nil {
 				return err
 			}

@@ -2,9 +2,11 @@ package traffic
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -58,7 +60,9 @@ func (l *Load) browsed(random *rand.Rand) number.Range {
 }
 
 func (l *Load) restartClient(_ context.Context, random *rand.Rand) {
-	if err := l.roamer(random).restart(); err != nil {
+	if err := l.roamer(random).restart(); errors.Is(err, syscall.EMFILE) {
+		l.outOfFiles.Store(true)
+	} else if err != nil {
 		l.recorder.Saw(promises.P2, "a client could not reopen its memory: %v", err)
 	}
 }

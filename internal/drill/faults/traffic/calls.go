@@ -12,7 +12,8 @@ import (
 
 // read looks up numbers and records the call. It returns nil if there was no answer.
 func (l *Load) read(ctx context.Context, u *user, query number.Range) *client.Answer {
-	c := u.client.Load()
+	c, done := u.call()
+	defer done()
 	began := l.recorder.Now()
 	answer, err := c.Lookup(ctx, promises.Query(query))
 	read := promises.Read{Span: l.recorder.Since(began), Client: u.name, Query: query}
@@ -70,7 +71,8 @@ func (l *Load) deliver(ctx context.Context, u *user, batch ...*sent) (results []
 		inDoubt = append(inDoubt, s.InDoubt)
 	}
 	l.mu.Unlock()
-	c := u.client.Load()
+	c, done := u.call()
+	defer done()
 	began := l.recorder.Now()
 	ends := c.SubmitMany(ctx, changes)
 	span := l.recorder.Since(began)

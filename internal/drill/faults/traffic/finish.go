@@ -13,7 +13,6 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -27,12 +26,17 @@ import (
 
 var web = &http.Client{Timeout: 20 * time.Second}
 
+var errOutOfFiles = errors.New("the load ran out of open files, so it shows nothing of the registry: raise ulimit -n, or lower the rate")
+
 // Finish ends the load and reads back what every node holds. No fault may be in
 // force. With a key that may read the mirrors' documents, those are read too.
 // Liars are witnesses whose history is not to be judged.
 func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ...string) error {
 	calm := l.Calm(ctx)
 	l.Close()
+	if l.outOfFiles.Load() {
+		return errOutOfFiles
+	}
 	patience := Patience
 	if !calm {
 		patience = 0 // That is a violation already. What is left may still show why.
@@ -49,7 +53,9 @@ func (l *Load) Finish(ctx context.Context, documentKey *sig.PrivateKey, liars ..
 	}
 	failures := map[string]error{}
 	for _, server := range slices.Concat(last.options.Replicas, l.options.Followers) {
-		failures[server] = l.readState(ctx, patience, last.name, server)
+		if failures[server] = l.readState(ctx, patience, last.name, server); failures[server] != nil {
+			patience = 0 // as above
+		}
 	}
 	head, err := c.Refresh(ctx)
 	if err != nil {
@@ -125,7 +131,7 @@ func (l *Load) readState(ctx context.Context, patience time.Duration, name, repl
 type documentSource func(index uint64, hash entry.Hash) ([]byte, error)
 
 func (l *Load) replicaDocuments(ctx context.Context, name, replica string) documentSource {
-	open := sync.OnceValues(func() (*client.Client, error) {
+	open := sync.OnceValues(func() (*openClient, error) {
 		u, err := l.newUser(name, []string{replica})
 		return u.client.Load(), err
 	})

@@ -69,6 +69,9 @@ type Load struct {
 	followerTaps []*Tap
 	allocated    atomic.Uint64
 
+	// outOfFiles is set once calls may have failed through no fault of the registry's.
+	outOfFiles atomic.Bool
+
 	// newestSaved is when the latest new change that has been saved was first sent.
 	newestSaved atomic.Int64
 	mu          sync.Mutex
@@ -140,7 +143,25 @@ type user struct {
 	name    string
 	chain   *trust.Chain
 	options client.Options
-	client  atomic.Pointer[client.Client]
+	client  atomic.Pointer[openClient]
+}
+
+// An openClient counts its calls under way.
+type openClient struct {
+	*client.Client
+	calls atomic.Int32
+}
+
+// call returns the client for one call. Calls that outlast a restart leave their connections
+// open, so the last of them closes its client again.
+func (u *user) call() (_ *client.Client, done func()) {
+	c := u.client.Load()
+	c.calls.Add(1)
+	return c.Client, func() {
+		if c.calls.Add(-1) == 0 && u.client.Load() != c {
+			c.Close()
+		}
+	}
 }
 
 func (l *Load) newUser(name string, replicas []string) (*user, error) {
@@ -158,7 +179,7 @@ func (u *user) restart() error {
 	if err != nil {
 		return err
 	}
-	if old := u.client.Swap(c); old != nil {
+	if old := u.client.Swap(&openClient{Client: c}); old != nil {
 		old.Close()
 	}
 	return nil
