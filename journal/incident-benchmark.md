@@ -69,6 +69,35 @@ These are single runs on the same size, of the new kind, under a load of 50 to 1
   Before that, the prepared stop was 9.9 s: the record has a briefing of 4.3 MB, which takes 2.3 s each way at 15 Mbit/s.
 - The opening takes 1.4 s at 80 ms. Its round trips were not traced.
 
+## At full size
+
+The history has 200 million changes, 20 million records and 120,000 holders, and was written by 0.9.0. L is 25,916 MB. [Figures](../docs/figures.md#the-whole-incident) has the commands.
+The disk had 33 GB left, and four parties needed an estimated 180. So states now [share a reference](shared-states.md), three homes were in memory, and `--link-copies` frees each segment of the operator's copy once it is written.
+
+| Run | Outcome |
+|---|---|
+| 1. The first 62 million entries, one audit on 4 cores and 12 GiB | 351 s, and 130 more for a ruling. It peaked at 12.1 GiB, since garbage filled all of `GOMEMLIMIT`. The product now leaves a tenth. Stopped before the fence, when the machine ran out of memory beside the generator. |
+| 2. The same on 8 cores and 16 GiB, with every seal checked | Stopped after 124 s, for the same reason |
+| 3. Prepared, e3b60360 | No wrong verdict, and writes stopped for 8.2 s. **Trustees peaked at 13.9 GiB**, and took 378 s over the ruling. **The operator pulled 299 MB after the fence**, against a target of 271. |
+
+**A trustee's memory.** Three things met at the end of the replay under the ruling. Both replays built their states at once. The audit without the ruling was still held, with every node that its tail had opened.
+And S2 made a table for each node's dictionary. All three were mended together, while the shards were made leaner too, so none was measured alone. One trustee from the same waypoint then took 136 s and 10.2 GiB.
+
+**The stop grew with the holders, and not with the records.** Five steps asked every holder for every stolen key: the draft, its account, the trustee's root and account, and the last check. One pass over the stored contacts now finds them.
+With 120,000 holders and only 500,000 records, that alone took the stop from 14.6 s to 7.5.
+
+**The briefing** had up to 2 MiB of changes and 200 proofs, in Base64 twice over. With 256 KiB, and proofs only of the holders whom it names, the record is 1.0 MB in place of 4.3.
+With both changes, the prepared stop at a twentieth went from 12.6 s to 7.5. A trustee who is offline sees fewer of the dependent changes.
+
+**The documents.** The operator's 8 MB after the clock, in the tables above, were not documents: the mirrors [refused its key](bugs/final-report-leaves-documents-unread.md). Now it reads them again once writes have resumed, and they are 0.0114 L.
+That alone is over the target of 0.01 L. Gzip leaves 68% of a pack. It was not built: real evidence is scans, which do not compress, and a stream would compress personal data together with text that any member chooses.
+
+**Without a waiting check** (`--order fence-first`), the stop at a twentieth is 23.3 s, and was 32.8. About half is 20 MB at 15 Mbit/s. What grows with the records there is the replay under the ruling, over two minutes at full size. That order was not run at full size.
+
+**The member's watch** pulled 0.1 MB across the recovery, at a twentieth. From 117,000 entries behind it pulled 29 MB, for entries that take 11 MB as stored.
+
+Two faults were the benchmark's own. Writing the past founded the registry again, which gives another record under a later version of the rules. And it edited the seed through a temporary file, the likely cause of one failed delivery.
+
 ## The link
 
 The relays of `--distance` delay HTTP requests, and those of the fault drills shape one pair of nodes. Neither has one rate for all of a party's connections, and a reader that opens more would gain.
@@ -94,5 +123,6 @@ A writer begins from its commit, and holds only what one segment changes. There 
 | | 24 | 4.8 | 209 |
 | 4 million records | 6 | 13.3 | 239 |
 
-The log takes 118 bytes an imported record, and 109 a change. By a straight line, 20 million records and 200 million changes take 24 GB of disk and 60 GiB of memory. That was not run.
+The log takes 118 bytes an imported record, and 109 a change. With 20 million records and 200 million changes, 0.9.0 took 3,099 s on 3.4 cores, 62.6 GiB of memory, and 37 GB of disk, of which two states are 11.
 The price is that the carrier is one core, so more cores do not help. Slices of one chunk would hold less, but each needs a copy of the planner, which has 48 bytes a record. They were not tried.
+At that size over a third of all its time goes to walking the trie. Walking 32 paths side by side (eb6f54e7) took a million records from 74.5 s to 69.8, in one run each, and the memory from 4.7 GiB to 5.8. It was reverted, and not tried at full size.
