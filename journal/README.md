@@ -37,6 +37,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [A replay says what it went without](gaps.md)
 - [An earlier quarantine counts only by its root](quarantine.md)
 - [Which seals were checked](seals.md)
+- [Seals on the way](seals-on-the-way.md)
 - [What bounds the replay without the ruling](counted-allowance.md)
 - [What comes after an audit](after-an-audit.md)
 - [Simulating the rules of evidence](simulation.md)

@@ -66,7 +66,29 @@ Letting the system page a mapped arena was not tried: every edit would dirty a p
 So it takes 0.76 of the time and 4.0 GiB, where the aims were 0.7 and 3.5. Twenty million records were not run.
 A replica or a follower that replays its log builds the whole trie in memory as before, since it will answer lookups from it.
 
+## A second pass
+
+At 5M the live heap was 3.5 GiB: 1.6 for records, 0.4 for holdings, and 1.4 for the scan and its sources, and the collector added a fifth.
+"Half" is 5M with 25 million changes, of whose 75 s of processor time the scan took 34, the shards 17, building the state 6.5 and the collector 6.
+
+So dividing by key is not the limit. Shards that owned prefixes would spare only the sorting and copying before a build, which is 2.4 s of those 75, and their copies of the titles, 1.4 s.
+With 11 shards on the standard history, the busiest took 1.15 times the mean. The scan alone is about half of the work, so no change to the shards can halve the time.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Titles lie in pages, and a record names one by a number (b0150317) | The collector's processor time at half, two runs | 6.1, 5.4 s | 0.9, 0.8 s |
+| That, with blocks of 16 bytes and less garbage in an import (c322d801) | Peak at half | 3,876, 4,008 MiB | 3,708, 3,898 |
+| Collecting at 6% growth (438a8709), which takes 1 s more | The same | 3,708, 3,898 | 3,605, 3,649 |
+| Ragged names chained through their records, and 4% (da1b3c68) | Not measured by itself; 130 MB by arithmetic | | |
+| A chunk's misses in the base are read in key order, on 16 goroutines | `recover` of 2 million records in 1,500 MiB on 4 threads | 34.7 s; 48 s in the shards | 24.8 s; 38 s |
+| A state's holdings are skimmed on all cores | Not timed after. Before, every pack was built and hashed on one core. | 17 s at 20 million | |
+
+To hide the records' pointers from the collector, as the trie's packs do, was not built: one title freed too early would give a wrong verdict in silence.
+
+5M itself was not run again: the quiet machine had not written that history after the 390 s that we allowed. So neither 0.7 of the time nor 3.5 GiB is shown.
+At 1M, on the shared machine and in turn, 2836b1e2 took 3.3, 4.0 and 3.8 s to the first update, and 0.7.0 took 5.5, 4.5 and 5.1.
+
 ## What is left
 
-At 5M on 8 cores the live heap is 3.5 GiB: 1.6 for records, 0.4 for holdings, of which each shard has a copy, and 1.4 for the scan and its sources. The collector adds up to a fifth.
-An import's holdings are applied on one core, which takes 1 to 1.5 s there while the others wait.
+An import is two fifths of the time at half, and uses about 4.5 of 8 cores: its holdings take 0.9 s on one, and its records then wait for three shards. The scan's chunks and signatures
+hold 0.9 GB, and each cut in those costs over 2% of the time. For 2 GiB the records must go to disk, which `GOMEMLIMIT` does at two or three times the processor time.

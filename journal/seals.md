@@ -81,7 +81,7 @@ passes its room, the state is written to disk, and the trie goes on from there: 
 | Tables with no bound | 2,371 MiB | 87 s | 38 s |
 | In turns | 1,391 MiB | 290 s | 156 s |
 
-All found the same 10,489 false seals. The peak is still 16% over the limit, and we have not found at which step.
+All found the same 10,489 false seals. The peak was still 16% over the limit. These turns are gone: see [seals on the way](seals-on-the-way.md).
 
 ## The bounds at release 0.9.0
 
