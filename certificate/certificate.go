@@ -60,7 +60,7 @@ func (c *Certificate) Marshal() ([]byte, error) {
 		Quarantine any `json:"quarantine,omitempty"`
 	}{Format: c.Format, Records: c.recordTexts(), Certificate: c}
 	var b bytes.Buffer
-	err := codec.WriteJSONWithList(&b, rest, "quarantine", c.Quarantine)
+	err := codec.WriteJSONWithLists(&b, rest, codec.ListOf("quarantine", c.Quarantine))
 	return b.Bytes(), err
 }
 

@@ -1,47 +1,48 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"meridian.example/cadastre/internal/parallel"
 )
 
-// WriteJSONWithList writes object, which has some keys but not this one, as a
-// line of JSON that ends with the key and list. The list may run to millions
-// of items, so it is encoded on all cores, a part at a time.
-func WriteJSONWithList[T any](w io.Writer, object any, key string, list []T) error {
-	const part = 2048
+// A List is a key of a JSON object, and what writes its items.
+type List struct {
+	key   string
+	write func(io.Writer) error
+}
+
+// ListOf returns one that may run to millions of items, and so is encoded on all cores, a part at a time.
+func ListOf[T any](key string, items []T) List {
+	return List{key, func(w io.Writer) error {
+		var separator []byte
+		return parallel.InOrder(slices.Values(items), func(part []T) ([]byte, error) { return json.Marshal(part) }, func(b []byte) error {
+			_, err := w.Write(append(separator, b[1:len(b)-1]...))
+			separator = []byte{','}
+			return err
+		})
+	}}
+}
+
+// WriteJSONWithLists writes object, which has some keys but not theirs, as a line of JSON that ends with the lists.
+func WriteJSONWithLists(w io.Writer, object any, lists ...List) error {
 	b, err := json.Marshal(object)
 	if err != nil {
 		return err
 	}
-	if _, err := w.Write(append(b[:len(b)-1], `,"`+key+`":[`...)); err != nil {
-		return err
-	}
-	separator := []byte(nil)
-	for round := range slices.Chunk(list, part*runtime.GOMAXPROCS(0)) {
-		parts := slices.Collect(slices.Chunk(round, part))
-		encoded := make([][]byte, len(parts))
-		var group errgroup.Group
-		for i := range parts {
-			group.Go(func() (err error) {
-				encoded[i], err = json.Marshal(parts[i])
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+	b = bytes.TrimSuffix(b, []byte("}"))
+	for _, list := range lists {
+		if _, err := w.Write(append(b, `,"`+list.key+`":[`...)); err != nil {
 			return err
 		}
-		for _, b := range encoded {
-			if _, err := w.Write(append(separator, b[1:len(b)-1]...)); err != nil {
-				return err
-			}
-			separator = []byte{','}
+		if err := list.write(w); err != nil {
+			return err
 		}
+		b = []byte("]")
 	}
-	_, err = io.WriteString(w, "]}\n")
+	_, err = w.Write(append(b, "}\n"...))
 	return err
 }

@@ -13,10 +13,10 @@ func TestALongListIsWrittenAsPackageJSONWould(t *testing.T) {
 			list[i] = i
 		}
 		var got bytes.Buffer
-		if err := WriteJSONWithList(&got, map[string]string{"a": "<"}, "list", list); err != nil {
+		if err := WriteJSONWithLists(&got, map[string]string{"a": "<"}, ListOf("list", list), ListOf("more", list)); err != nil {
 			t.Fatal(err)
 		}
-		if want, _ := json.Marshal(map[string]any{"a": "<", "list": list}); got.String() != string(want)+"\n" {
+		if want, _ := json.Marshal(map[string]any{"a": "<", "list": list, "more": list}); got.String() != string(want)+"\n" {
 			t.Errorf("%d items gave %.80s", n, &got)
 		}
 	}

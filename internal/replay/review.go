@@ -21,6 +21,9 @@ type Reviewed struct {
 // Action is the change. It outlasts r.
 func (r Reviewed) Action() Action { return parseAction(r.Index, bytes.Clone(r.action)) }
 
+// Clone returns a copy that lasts.
+func (r Reviewed) Clone() Reviewed { return Reviewed{r.Index, bytes.Clone(r.action)} }
+
 // Code is the change's operation.
 func (r Reviewed) Code() entry.Code { return codeOf(r.action) }
 

@@ -333,9 +333,10 @@ func (f *Findings) Write(dir string) error {
 	rest := struct {
 		*Findings
 		Quarantine any `json:"quarantine,omitempty"`
+		Review     any `json:"review,omitempty"`
 	}{Findings: f}
 	err := durable.StreamUncached(filepath.Join(dir, workdir.FindingsFile), 0o644, func(w io.Writer) error {
-		return cmp.Or(codec.WriteJSONWithList(w, rest, "quarantine", f.Quarantine), lists())
+		return cmp.Or(codec.WriteJSONWithLists(w, rest, codec.ListOf("review", f.Review), codec.ListOf("quarantine", f.Quarantine)), lists())
 	})
 	return cmp.Or(lists(), err, f.noteIrregular(dir))
 }

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/parallel"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -39,6 +40,36 @@ func (i reviewItem) describe() Change {
 	c := Describe(a.Index, a.Change, a.Signers)
 	c.Unsigned, c.StolenApproval = nil, i.stolen
 	return c
+}
+
+// lasting yields copies of the items that are wanted.
+func lasting(items iter.Seq[reviewItem], wanted func(reviewItem) bool) iter.Seq[reviewItem] {
+	return func(yield func(reviewItem) bool) {
+		for item := range items {
+			if wanted(item) && !yield(reviewItem{item.Clone(), item.stolen}) {
+				return
+			}
+		}
+	}
+}
+
+func describeItems(items []reviewItem) ([]Change, error) {
+	changes := make([]Change, len(items))
+	for i, item := range items {
+		changes[i] = item.describe()
+	}
+	return changes, nil
+}
+
+func encodeItems(items []reviewItem) (*bytes.Buffer, error) {
+	b := new(bytes.Buffer)
+	lines := json.NewEncoder(b)
+	for _, item := range items {
+		if err := lines.Encode(item.describe()); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
 }
 
 // reviewItems yields, in order, what stands on the registrar's word, and what stands although a stolen key signed it.
@@ -87,9 +118,8 @@ func (f *Findings) listReview(r *replay.Result) {
 	clear(stolen)
 	// From here on, registrars has the weight that is still to come, and stolen the weight so far.
 	f.Review = []Change{}
-	for item := range reviewItems(r) {
+	isListed := func(item reviewItem) (listed bool) {
 		code := item.Code()
-		var listed bool
 		if item.stolen {
 			stolen[code] += item.weight()
 			listed = stolen[code] <= stolenShare
@@ -97,9 +127,15 @@ func (f *Findings) listReview(r *replay.Result) {
 			listed = registrars[code] <= registrarsShare
 			registrars[code] -= item.weight()
 		}
-		if listed {
-			f.Review = append(f.Review, item.describe())
-		}
+		return listed
+	}
+	var parts [][]Change
+	_ = parallel.InOrder(lasting(reviewItems(r), isListed), describeItems, func(part []Change) error { // neither fails
+		parts = append(parts, part)
+		return nil
+	})
+	if len(parts) > 0 {
+		f.Review = slices.Concat(parts...)
 	}
 	f.UnlistedReview = f.Reviewable - uint64(len(f.Review))
 	if f.UnlistedReview > 0 {
@@ -116,13 +152,11 @@ func (f *Findings) writeReview(dir string) error {
 		return nil // these findings were read from dir, and its file is theirs
 	}
 	return durable.Stream(path, 0o644, func(w io.Writer) error {
-		lines := json.NewEncoder(w)
-		for item := range reviewItems(f.toReview) {
-			if err := lines.Encode(item.describe()); err != nil {
-				return err
-			}
-		}
-		return nil
+		all := lasting(reviewItems(f.toReview), func(reviewItem) bool { return true })
+		return parallel.InOrder(all, encodeItems, func(lines *bytes.Buffer) error {
+			_, err := lines.WriteTo(w)
+			return err
+		})
 	})
 }
 

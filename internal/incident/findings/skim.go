@@ -24,7 +24,8 @@ const (
 	reviewMark     = `,"review":[` + changeMark
 )
 
-var afterReview = []string{`}],"irregular":[`, `}],"holders":{`}
+// Releases up to 0.9.0 wrote one of the first two after the review.
+var afterReview = []string{`}],"irregular":[`, `}],"holders":{`, `}],"quarantine":`}
 
 // A foldedList is the JSON of changes in order of index, between a list's brackets.
 type foldedList []byte
@@ -70,7 +71,7 @@ func (f *Findings) fold(file []byte) []byte {
 	rest, list, found := bytes.Cut(file, []byte(quarantineMark))
 	if found && bytes.HasSuffix(list, []byte("}]}\n")) {
 		f.foldedQuarantine = file[len(rest)+len(quarantineMark)-len(changeMark) : len(file)-len("]}\n")]
-		file = slices.Concat(rest, []byte("}"))
+		file = slices.Concat(rest, []byte(`,"quarantine":null}`))
 	}
 	start := bytes.Index(file, []byte(reviewMark))
 	if start < 0 {
