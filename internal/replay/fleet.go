@@ -34,6 +34,8 @@ type Task struct {
 	First       uint64
 	Base        *state.State
 	BaseEffects stage.Effects
+	// Final takes the records as they are after the last change.
+	Final *stage.Final
 	// KeepScans says that a replay of the same entries may follow, with the same seed and shards. That one has Scans.
 	KeepScans bool
 	Scans     Scans
@@ -59,8 +61,8 @@ type Coordinator interface {
 	// Follow takes a chunk's effects, and Skips returns what all shards skipped of it.
 	Follow(c *stage.Chunk, effects stage.Effects)
 	Skips(ctx context.Context, c *stage.Chunk) ([]stage.Skip, error)
-	// Finish puts the records as they are after the last change.
-	Finish(ctx context.Context, lastChange uint64, into *stage.Final) error
+	// Finish waits until Task.Final is complete.
+	Finish(ctx context.Context) error
 	// Close must be called in any case.
 	Close()
 	// Scans may be called after that, if the task has KeepScans and was finished.
@@ -92,14 +94,14 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	tables := holdings.NewTables()
 	keepScans := r.Second != nil && r.forksAfter(base.Size) && base.Size == forkSize(r.Pending.Reach())
 	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(keepScans)))
-	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch, KeepScans: keepScans}
+	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch, KeepScans: keepScans, Final: stage.NewFinal(r.newStorage())}
 	if kept := r.takeScans(base); kept != nil {
 		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans
 	}
 	task.First, task.Base, task.BaseEffects = base.Size, base.State, tables.Load(base.State, base.Opened)
 	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
 	p.tables, p.coordinator = tables, r.Fleet.Start(ctx, task)
-	result, err := p.completeRemotely(ctx, p.playRemotely(ctx))
+	result, err := p.completeRemotely(ctx, p.playRemotely(ctx), task.Final)
 	if err == nil && task.KeepScans {
 		result.rulingStart = new(*base)
 		result.rulingStart.scans = &keptScans{plan, p.coordinator.Scans()}
@@ -119,11 +121,11 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 }
 
 // completeRemotely is completeTables for shards on a fleet. It closes the coordinator.
-func (p *pipeline) completeRemotely(ctx context.Context, played error) (*Result, error) {
+func (p *pipeline) completeRemotely(ctx context.Context, played error, final *stage.Final) (*Result, error) {
 	result, err := p.complete(played)
-	brake, final := p.plan.Brake, stage.NewFinal(p.newStorage())
+	brake := p.plan.Brake
 	if result.judgingCost = brake.Spent(); err == nil {
-		err = p.coordinator.Finish(ctx, p.lastChange, final)
+		err = p.coordinator.Finish(ctx)
 	}
 	p.coordinator.Close()
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
@@ -229,7 +230,7 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	}
 	job.Fleet = a.Pool.For(read)
 	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { a.Pool.Prove(ctx, read, chunks) }
-	meter := read.Meter(ctx, "replay", min(r.Findings.Resumed, job.Pending.Reach()))
+	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, job.Pending.Reach()))
 	job.Progress = meter.Set
 	r.job = job
 	r.job.KeepWaypoint, r.job.Scanned, r.job.Second = nil, nil, nil // they are for this replay alone
@@ -247,6 +248,14 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 	}
 	a.Log.Printf("replayed %d changes: %d quarantined", r.Replay.Changes, r.Replay.Ledger.Len())
 	return nil
+}
+
+// replayMeter makes no forecast of downloads for workers, which read the log themselves, and would have to wait for it.
+func (a *Auditor) replayMeter(ctx context.Context, read *provenlog.Log, first uint64) *progress.Meter {
+	if a.Pool != nil {
+		return a.Log.Follow("replay", progress.Work{First: first, End: read.Tree.Size()})
+	}
+	return read.Meter(ctx, "replay", first)
 }
 
 // conclude gathers what the replay and the checks beside it found.

@@ -33,8 +33,9 @@ func (s *Sender) Prepare(ctx context.Context, audited *state.State) {
 }
 
 // Hint sends the newest state file among these suspect archives to the replicas that hold no state.
-// Locations that are no directories are passed over. If it is not sent by the end of the replay, it is dropped.
-func (s *Sender) Hint(ctx context.Context, locations []string) {
+// Locations that are no directories are passed over. If none has one, it sends what elsewhere writes, unless that is nil.
+// If it is not sent by the end of the replay, it is dropped.
+func (s *Sender) Hint(ctx context.Context, locations []string, elsewhere func(context.Context, io.Writer) error) {
 	var newest fs.FileInfo
 	var dir string
 	for _, location := range locations {
@@ -43,13 +44,17 @@ func (s *Sender) Hint(ctx context.Context, locations []string) {
 			newest, dir = info, location
 		}
 	}
-	if newest == nil {
+	write := elsewhere
+	if newest != nil {
+		write = func(_ context.Context, w io.Writer) error { return storedState(dir)(w) }
+	}
+	if write == nil {
 		return
 	}
 	ctx = s.guess(ctx)
 	s.step(func() {
 		s.hinted = true
-		s.spread(ctx, s.holdingNone(ctx), hintPrefix+rand.Text(), storedState(dir))
+		s.spread(ctx, s.holdingNone(ctx), hintPrefix+rand.Text(), func(w io.Writer) error { return write(ctx, w) })
 	})
 }
 

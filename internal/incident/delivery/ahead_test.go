@@ -81,7 +81,7 @@ func TestAHintChangesOnlyWhatIsSent(t *testing.T) {
 	} {
 		w := wait(t)
 		sender := send(t, logKey, w.Member)
-		sender.Hint(t.Context(), []string{c.suspect})
+		sender.Hint(t.Context(), []string{c.suspect}, nil)
 		sender.Wait()
 		if deliver(t, sender, recovered); w.mustHold(t, recovered) != c.used {
 			t.Errorf("a hint %s: want used to be %v", name, c.used)
@@ -93,7 +93,7 @@ func TestNoDifferencesAreSentAgainstAFalseHint(t *testing.T) {
 	recovered, w := statetest.New(6000), wait(t)
 	var said strings.Builder
 	sender := NewSender(t.Context(), logKey, []peer.Member{w.Member}, progress.New(&said))
-	sender.Hint(t.Context(), []string{writeSeed(t, statetest.Edited(recovered, 0, 4000))})
+	sender.Hint(t.Context(), []string{writeSeed(t, statetest.Edited(recovered, 0, 4000))}, nil)
 	sender.Wait()
 	deliver(t, sender, recovered)
 	if w.mustHold(t, recovered) || !strings.Contains(said.String(), "after 0 bytes of differences: "+errTooDifferent.Error()) {

@@ -113,7 +113,7 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 	if isFirst {
 		hinting, stop := context.WithCancel(ctx)
 		defer stop() // or a fence would wait for the hint, after an audit that failed
-		r.seed.sender.Hint(hinting, r.Sources.Locations)
+		r.seed.sender.Hint(hinting, r.Sources.Locations, r.Setup.Pool.NewestState())
 	}
 	var result *audit.Result
 	if keep {

@@ -47,7 +47,7 @@ func (r *recovery) examineFenced(ctx context.Context, order *trust.Fence) (*exam
 		r.known.Fingerprints = r.fingerprints
 	} else {
 		r.known.Progress = saved.Prefetch(replay.LoadInto, r.Dir)
-		r.seed.sender.Hint(ctx, r.Sources.Locations)
+		r.seed.sender.Hint(ctx, r.Sources.Locations, r.Setup.Pool.NewestState())
 		// With trustees who sign apart, this run may end before it has a seed.
 		if r.Record != nil && r.approved(r.Record) || r.trusteesAreAtHand() {
 			r.known.Building = func(p *state.Preview) { r.seed.preview(ctx, p) }

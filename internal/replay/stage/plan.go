@@ -33,7 +33,8 @@ type Plan struct {
 	Shards int
 	// Seals has the scan keep them: in a chunk's Seals, or with no shards among the Ordered.
 	Seals bool
-	// SeenBy, if set, gives for each chunk a Unix time by which it had been witnessed, or 0. Its first call may wait.
+	// SeenBy, if set, gives for each chunk a Unix time by which it had been witnessed, or 0. Its first call may wait,
+	// so workers are never told of it.
 	// IgnoreExpiries clears every transfer without that.
 	SeenBy         func() []int64
 	IgnoreExpiries bool
@@ -108,8 +109,7 @@ func (p *Plan) RulesWithin(first, end uint64) bool {
 	return false
 }
 
-// SeenTimes is what SeenBy gives, or nil.
-func (p *Plan) SeenTimes() []int64 {
+func (p *Plan) seenTimes() []int64 {
 	if p.SeenBy == nil {
 		return nil
 	}
@@ -122,7 +122,7 @@ func (p *Plan) MayHaveLapsed(expires, index uint64) bool {
 		return false
 	}
 	chunk := index / ChunkSize
-	seen := p.SeenTimes()
+	seen := p.seenTimes()
 	if chunk >= uint64(len(seen)) || seen[chunk] == 0 {
 		return expires != 0
 	}

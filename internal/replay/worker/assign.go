@@ -93,14 +93,16 @@ func (c *coordinator) chunkTimeOf(a *attempt) *time.Duration {
 	return &c.ownChunkTime
 }
 
+// mostAttempts is how many nodes may scan one span at once.
+const mostAttempts = 3
+
 // wantedAgain returns the spans whose batches are lost, or whose scans are all overdue.
 func (c *coordinator) wantedAgain() (wanted []*span) {
-	const mostAttempts = 3
-	lateness := 2.5
-	if c.freshCount == 0 {
-		lateness = 1.6 // cores are idle anyway
-	}
 	timely := func(a *attempt) bool {
+		lateness := 2.5
+		if c.freshCount == 0 || int64(a.span.number) <= c.followed.Load() {
+			lateness = 1.6 // cores are idle anyway, or the shards soon will be
+		}
 		// Until one of its kind has finished, the other kind gives only a rough guess.
 		const roughly = 4
 		usual := cmp.Or(*c.chunkTimeOf(a), roughly*max(c.ownChunkTime, c.borrowedChunkTime))
@@ -120,14 +122,22 @@ func (c *coordinator) wantedAgain() (wanted []*span) {
 
 // choose returns the span that n should scan now, or nil.
 func (c *coordinator) choose(n *node, again *[]*span) *span {
-	// The spare half keeps its cores busy while results and orders travel.
-	if len(n.scans) >= 2 && 2*n.parts() >= 3*n.cores || time.Now().Before(n.restsUntil) {
+	if time.Now().Before(n.restsUntil) {
 		return nil
 	}
-	if i := slices.IndexFunc(*again, func(s *span) bool { return c.mayRepeat(n, s) }); i >= 0 {
+	// The spare half keeps its cores busy while results and orders travel.
+	full := len(n.scans) >= 2 && 2*n.parts() >= 3*n.cores
+	// Every shard waits for a late span, so one of its few owners takes it even then.
+	mayTake := func(s *span) bool {
+		return (!full || s.home.includes(n) && len(s.home.owners) <= mostAttempts && n.parts() < 2*n.cores) && c.mayRepeat(n, s)
+	}
+	if i := slices.IndexFunc(*again, mayTake); i >= 0 {
 		s := (*again)[i]
 		*again = slices.Delete(*again, i, i+1)
 		return s
+	}
+	if full {
+		return nil
 	}
 	// Spans that no owner is at work on are as urgent as its own.
 	own := c.earliest(func(h *home) int {
@@ -136,6 +146,10 @@ func (c *coordinator) choose(n *node, again *[]*span) *span {
 		}
 		return len(h.fresh)
 	})
+	// Shards cannot move, so a node whose shards fall behind leaves what it can of the scan to others.
+	if len(n.scans) > 0 && (own == nil || len(own.home.owners) > 1) && slices.ContainsFunc(n.shards, c.trails) {
+		return nil
+	}
 	if own != nil || n.parts() >= n.cores {
 		return own
 	}

@@ -94,10 +94,10 @@ type coordinator struct {
 	// followed counts the spans whose effects are known.
 	followed atomic.Int64
 	edition  atomic.Pointer[edition]
-	// final is set before finishing is closed. finished counts the shards that have put their records.
-	final     final
-	finishing chan struct{}
-	finished  chan struct{}
+	// lastChange is set before finishing is closed. finished counts the shards that have put their records.
+	lastChange uint64
+	finishing  chan struct{}
+	finished   chan struct{}
 
 	mu sync.Mutex
 	// nodes has each member's, or nil. starting counts those that have yet to open or fail once.
@@ -225,7 +225,7 @@ func (c *coordinator) Fill(chunk *stage.Chunk) error {
 
 // Follow implements replay.Coordinator.
 func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
-	c.effects = codec.AppendBytes(c.effects, effects)
+	c.effects, c.lastChange = codec.AppendBytes(c.effects, effects), max(c.lastChange, chunk.LastChange)
 	s := c.spanOf(chunk.First)
 	if chunk.End < s.end {
 		return
@@ -239,6 +239,10 @@ func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	c.effects = make([]byte, 0, len(c.effects)*9/8)
 	close(s.followed)
 	c.followed.Add(1)
+	// The quick shards deliver while the slow ones go on, unless what that costs must be counted apart.
+	if s.end == c.Plan.Size && !c.Plan.Brake.HasAllowance() {
+		close(c.finishing)
+	}
 }
 
 // Skips implements replay.Coordinator.
@@ -264,9 +268,10 @@ func (c *coordinator) Skips(ctx context.Context, chunk *stage.Chunk) (skips []st
 }
 
 // Finish implements replay.Coordinator.
-func (c *coordinator) Finish(ctx context.Context, lastChange uint64, into *stage.Final) error {
-	c.final = final{lastChange, into}
-	close(c.finishing)
+func (c *coordinator) Finish(ctx context.Context) error {
+	if c.Plan.Brake.HasAllowance() {
+		close(c.finishing)
+	}
 	if err := c.await(ctx, c.finished); err != nil {
 		return err
 	}

@@ -21,10 +21,11 @@ type diskInfo struct {
 	// Identity is the same on every machine that has these very files at that path.
 	Identity string
 	Segments []uint64
+	State    stateFile
 }
 
 func describeDisk(dir string) diskInfo {
-	d := diskInfo{Path: dir, Segments: archive.Segments(dir)}
+	d := diskInfo{Path: dir, Segments: archive.Segments(dir), State: describeStateFile(dir)}
 	if path, err := filepath.Abs(dir); err == nil {
 		d.Path = path
 	}

@@ -96,12 +96,12 @@ func packFrame(frame []byte) []byte { return codec.AppendBytes(nil, packing.Pack
 
 // collect keeps a shard's final records apart until it has them all, since its node may fail midway.
 func (c *coordinator) collect(ctx context.Context, r *runner) error {
-	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/finish/%d", c.path, r.shard.number, c.final.lastChange), nil)
+	resp, err := r.node.open(ctx, fmt.Sprintf("%sshard/%d/finish/%d", c.path, r.shard.number, c.lastChange), nil)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	records := c.final.into.NewPart()
+	records := c.Final.NewPart()
 	in := bufio.NewReader(resp.Body)
 	size, err := readFrames(in, len(c.spans), func(frame []byte) error {
 		if err := wire.ReadRecords(frame, records); err != nil {
@@ -134,7 +134,7 @@ func (c *coordinator) collect(ctx context.Context, r *runner) error {
 		return nil
 	}
 	c.traffic.final.Add(size)
-	c.final.into.Absorb(records)
+	c.Final.Absorb(records)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.lastStep.pass(len(c.shards)) {

@@ -46,6 +46,7 @@ const (
 	// A replay's calls are under its ID, and a disk's under its number.
 	replayPath = prefix + "replay/"
 	diskPath   = prefix + "disk/"
+	statePath  = prefix + "state/"
 )
 
 const (
@@ -80,7 +81,6 @@ type briefing struct {
 // A plan is the plain part of a stage.Plan.
 type plan struct {
 	Size               uint64
-	SeenBy             []int64
 	IgnoreExpiries     bool
 	Ruled              []rules.Epoch
 	EarlierFor, Shards int
@@ -94,7 +94,7 @@ type plan struct {
 
 func planOf(p *stage.Plan) plan {
 	plain := plan{
-		Size: p.Size, SeenBy: p.SeenTimes(), IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
+		Size: p.Size, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
 		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
 	}
 	if p.Brake.HasAllowance() {
@@ -105,7 +105,7 @@ func planOf(p *stage.Plan) plan {
 
 func (p plan) unprepared() *stage.Plan {
 	return &stage.Plan{
-		Size: p.Size, SeenBy: func() []int64 { return p.SeenBy }, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
+		Size: p.Size, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
 		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
 	}
 }

@@ -10,8 +10,9 @@ import (
 )
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
-	// Earlier is fetched apart, and each shard has a Brake of its own. A replay with either of the others is never spread.
-	apart := []string{"Earlier", "Seals", "OnlyAuthority", "Brake"}
+	// Earlier is fetched apart, only the holdings read SeenBy, and each shard has a Brake of its own.
+	// A replay with either of the others is never spread.
+	apart := []string{"Earlier", "SeenBy", "Seals", "OnlyAuthority", "Brake"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {

@@ -21,7 +21,6 @@ import (
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -269,9 +268,9 @@ type hookedCoordinator struct {
 	finished func()
 }
 
-func (c hookedCoordinator) Finish(ctx context.Context, lastChange uint64, into *stage.Final) error {
+func (c hookedCoordinator) Finish(ctx context.Context) error {
 	defer c.finished()
-	return c.Coordinator.Finish(ctx, lastChange, into)
+	return c.Coordinator.Finish(ctx)
 }
 
 // alone is the replay with no workers.

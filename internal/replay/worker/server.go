@@ -67,6 +67,7 @@ func (s *Server) routes(ctx context.Context) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+helloPath, s.forAuditors(s.hello))
 	mux.Handle("POST "+pingPath, s.forAuditors(func(w http.ResponseWriter, _ *http.Request) error { return reply(w) }))
+	mux.Handle("POST "+statePath+"{disk}/{offset}", s.forAuditors(s.serveState))
 	mux.Handle("POST "+provePath, s.forAuditors(s.prove))
 	mux.Handle("POST "+replayPath+"{id}/open", s.forAuditors(s.open))
 	for path, serve := range map[string]func(*session, http.ResponseWriter, *http.Request) error{

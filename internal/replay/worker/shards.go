@@ -56,17 +56,15 @@ func (s *step) pass(shards int) bool {
 	return s.count == shards
 }
 
-// final is where the final records go, as of the last change.
-type final struct {
-	lastChange uint64
-	into       *stage.Final
-}
-
 // assignShards starts each shard that runs nowhere, or too slowly.
 func (c *coordinator) assignShards() {
+	doubled := 0
+	for _, s := range c.shards {
+		doubled += max(0, len(s.runners)-1)
+	}
 	for _, s := range c.shards {
 		live := slices.DeleteFunc(slices.Clone(s.runners), func(r *runner) bool { return !r.node.usable() })
-		if s.done || len(live) > 1 || len(live) == 1 && (live[0].late || !c.lags(s)) {
+		if s.done || len(live) > 1 || len(live) == 1 && (live[0].late || !c.lags(s, doubled)) {
 			continue
 		}
 		free := slices.DeleteFunc(c.usable(), func(n *node) bool { return len(live) == 1 && live[0].node == n })
@@ -80,6 +78,7 @@ func (c *coordinator) assignShards() {
 		ctx, cancel := context.WithCancel(n.ctx)
 		r := &runner{shard: s, node: n, cancel: cancel, late: s.delivered > 0}
 		if len(s.runners) > 0 {
+			doubled++
 			c.pool.log.Printf("rebuilding shard %d on the worker at %s", s.number, n.Addr)
 		}
 		s.runners, n.shards = append(s.runners, r), append(n.shards, r)
@@ -92,12 +91,27 @@ func (c *coordinator) assignShards() {
 	}
 }
 
-func (c *coordinator) lags(s *shard) bool {
+// lags reports whether a second node should run s, given how many shards have been started again.
+func (c *coordinator) lags(s *shard, doubled int) bool {
 	next := &c.lastStep
 	if s.delivered < len(c.spans) {
 		next = &c.spans[s.delivered].step
 	}
-	return !next.halfway.IsZero() && time.Since(next.halfway) > lagTime+time.Since(c.began)/4
+	allowed := lagTime + time.Since(c.began)/4
+	// A large fleet always has a slow machine, and can afford to start a few shards again while that still gains time.
+	if doubled < len(c.shards)/8-2 && s.delivered < len(c.spans)/2 {
+		allowed /= 4
+	}
+	return !next.halfway.IsZero() && time.Since(next.halfway) > allowed
+}
+
+// trails reports whether half of the shards passed a runner's next span a while ago, though it began with them.
+func (c *coordinator) trails(r *runner) bool {
+	if r.late || r.next == len(c.spans) {
+		return false
+	}
+	halfway := c.spans[r.next].halfway
+	return !halfway.IsZero() && time.Since(halfway) > lagTime/5
 }
 
 // run takes the skips of every span from r's node, and then its final records.

@@ -97,7 +97,8 @@ func (c *coordinator) startScan(n *node, s *span, cores int) {
 		part = min(part, longestPart/2)
 		s.home.lent++
 	}
-	part = floorPowerOfTwo(part, min(longestPart, each))
+	// The shards wait for each span in turn, so half of a worker's cores share one.
+	part = floorPowerOfTwo(min(part, max(2*each/n.cores, longestPart/2)), min(longestPart, each))
 	order.Part = uint64(part)
 	order.Again = s.checked != nil
 	if order.Again && s.checked.Size > 0 {

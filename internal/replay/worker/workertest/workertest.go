@@ -11,7 +11,6 @@ import (
 
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -69,8 +68,8 @@ type watchedCoordinator struct {
 	of *watchedFleet
 }
 
-func (c watchedCoordinator) Finish(ctx context.Context, lastChange uint64, into *stage.Final) error {
-	err := c.Coordinator.Finish(ctx, lastChange, into)
+func (c watchedCoordinator) Finish(ctx context.Context) error {
+	err := c.Coordinator.Finish(ctx)
 	if err == nil {
 		c.of.finished++
 	}
