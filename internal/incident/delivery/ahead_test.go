@@ -3,6 +3,7 @@ package delivery
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -86,6 +87,18 @@ func TestAHintChangesOnlyWhatIsSent(t *testing.T) {
 		if deliver(t, sender, recovered); w.mustHold(t, recovered) != c.used {
 			t.Errorf("a hint %s: want used to be %v", name, c.used)
 		}
+	}
+}
+
+func TestAHintMayComeFromElsewhere(t *testing.T) {
+	recovered, w := statetest.New(6000), wait(t)
+	sender := send(t, logKey, w.Member)
+	sender.Hint(t.Context(), []string{t.TempDir()}, func(_ context.Context, to io.Writer) error {
+		return statetest.Edited(recovered, 5990, 30).WriteSnapshot(to)
+	})
+	sender.Wait()
+	if deliver(t, sender, recovered); !w.mustHold(t, recovered) {
+		t.Error("it was not used")
 	}
 }
 

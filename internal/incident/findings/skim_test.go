@@ -47,3 +47,11 @@ func TestUsersTextCannotPassForTheMarksThatFindingsAreSkimmedBy(t *testing.T) {
 		}
 	}
 }
+
+func TestAReviewIsSkimmedWhereEarlierReleasesPutIt(t *testing.T) {
+	f := new(Findings)
+	rest := f.fold([]byte(`{"version":1,"review":[{"index":4}],"holders":{},"quarantine":[{"index":7}]}` + "\n"))
+	if !json.Valid(rest) || f.Reviewed(4) == nil || f.Skipped(7) == nil {
+		t.Errorf("it left %s", rest)
+	}
+}
