@@ -90,3 +90,15 @@ With 0.8.0 among the nodes, it found none in 65,392. The gains were [measured](.
 
 The run of 1.74 s was not traced. On the shared machine, at a load average of 55 to 80, 14 losses of power took 1.36 to 1.95 s, and one 2.56 s with some updates not saved. In the slow ones that were read, resent writes
 reached the new leader after its first seal, and so paid P again, or the election took 370 to 440 ms. A starved machine still uses up any margin.
+
+Three later runs of e4ed9c57 had no rival, and hosts that withheld 1.4, 4 and 24% of all cores. The last was stopped by its time limit before its final case.
+
+| The slowest update, in seconds | 200 a second | 2,000 a second |
+|---|---|---|
+| No fault | 1.04, 1.04, 1.35 | 1.14, 1.34 |
+| Killed | 1.27, 1.12, 1.52 | 1.40, 1.44, **2.43** |
+| Frozen | 1.28, 1.38, 1.35 | 1.89, 1.41, 1.61 |
+| A site frozen | 1.35, 1.46, 1.49 | 1.26, 1.34, 1.48 |
+| A site without power | 1.38, 1.93, 1.75 | 1.54, 1.79, 1.70 |
+
+None was traced. A site without power is often the slowest, even at 200 a second, and whether its loss or its return costs that is not known.
