@@ -7,3 +7,59 @@ So that machine cannot show what binds when 256 cores feed a coordinator of 8 th
 
 **With 600 million changes on 32 workers of 8 cores, which of the coordinator's steps take the 19 to 22 s, and can they fit in 14?** The candidates are its intake, the holdings, the effects that every shard follows, the final records, their hashing, and the delivery.
 Fewer machines would not answer that, since the scan would hide the coordinator. So it takes 32 workers, a coordinator, and a small machine for the mirrors.
+
+## The answer
+
+**They do not fit, and the coordinator is not the largest part.** Its cores are half idle until the last records come. The time goes to the shards, and to waiting for the slowest machine.
+
+The machines were virtual, of the Zen 4 generation, where those of [the earlier runs](shuffle.md) were Zen 5. Their traffic crosses tunnels that use their own cores. At any time a few lost a quarter to a half of their cores to other tenants, and the coordinator up to a third.
+The method is that of [the drill](../docs/drill.md#on-separate-machines), on `generate --changes 600000000 --old-kind --rules 4`. Five workers' machines also ran the new replicas. It took 117 core-hours.
+
+| Seconds to the first update, in turn | 0.7.0 | 0d08c4b3 |
+|---|---|---|
+| Each segment on two workers | 25.4, 25.2, 24.7 | 19.3, 19.9, 20.8 |
+| The same, with one worker killed after 5 s | 25.7 | 22.9 |
+| Each segment on one worker | 27.0 | 23.2 |
+| On two, under a ruling that reaches back half the log | Not run | 38.7 |
+
+None had a wrong verdict. So it takes 0.79 of the time. The lost worker cost 3 s, against 0.5 s in 0.7.0, where it may have hidden behind a slow one. It had been given a third shard just before.
+
+| When each step ended, in one run each | Before | After |
+|---|---|---|
+| Workers begin | 2.0 | 1.5 |
+| The last span is scanned, and the holdings follow within 0.5 s | 13.3 | 10.5 |
+| Half of the shards are done | 15.0 | 13.3 |
+| The last shard is done | 19.4 | 15.7 |
+| Its records have come | 20.6 | 15.9 |
+| The state is built | 23.2 | 17.4 |
+| The record is signed | 24.2 | 17.9 |
+| The epoch is open | 25.7 | 18.5 |
+| The first update | 26.4 | 19.4 |
+
+The first of those had each segment on one worker, and the second on two. A worker took 65 s of processor time: 37 for the scan, and 8.6 for each of its two shards, of which 3 went to effects.
+The coordinator took 67: 14 for the holdings, 10 for the state, 8 to pack it for the replicas, and 4 to write the registrar's actions for review.
+
+## What each change gains
+
+Runs of one build differ by up to 2 s, so each gain is read from its own step in the timelines, of one or two runs.
+
+| Change | Its step before | After |
+|---|---|---|
+| Workers are not sent the witnesses' dates, which only the holdings read | 1.4 and 1.7 s from the head to the first scan | 1.3 and 1.4 |
+| No forecast of downloads, which proved every chunk's hash first | 1.3 and 1.4 | 0.5 and 0.6 |
+| A shard delivers its records once it is through, and not once all are | 1.0 and 1.3 s after the last shard | 0.1 to 0.4 |
+| The replicas get a hint, which may now come from a worker's disk | 2.5 s to build, and the delivery ends 2.1 s later | 1.7 s, and nothing is left to deliver. The replicas' machines are slower as workers meanwhile. |
+| The actions to review are described and encoded on all cores | 2.3 to 3.0 s from the root to the open epoch | 1.0 to 1.8 |
+| Four cores share a span, a late span goes to its other owner at once, a worker whose shards trail scans less, and a lagging shard is started again early. The last rule and the second came together, and none was timed alone. | The last shard ends at 17.5 to 19.4 s | 14.4 to 16.3, of which 0.8 is the earlier start |
+
+**More shards gain nothing.** With 96 it took 20.8 and 18.5 s, in turn with 19.9 and 19.4 for 64. With 128 it took as long as with 96. Each is shorter, but follows all the effects again, on cores that the scan needs.
+
+One run on the way reported a difference. It was given an eighth of a copy as a directory of the coordinator's, for the sake of its state file. All 5.5 million documents that it lacked then counted as restored, and the planted one was not among the 100,000 that are listed.
+
+## Wrong guesses, and what is left
+
+- **That hashing the state was the serial part to remove.** It takes 1.3 s of the 1.7 s build. Workers could hash intervals after a second shuffle, but the coordinator must still receive and store every byte. That might gain a second, and was not built.
+- **That a transfer could go only to the shards that need it.** A shard has its records by a hash, and must know the holder of any address at which one may be created next. So it needs every transfer. The two shards of one worker could share a copy, which would save 5% of its processor time and none of a shard's own 8.6 s.
+- **That the holdings bind.** They took up to 200 spans a second when there was a backlog, and the scan gives 70 to 100.
+
+The workers' own 65 s on about seven cores come to over 9 s. With 1.5 s before and 3.5 s after, these machines would need 14 s if none were slow. To go below that, shards must own ranges of addresses, and be able to move from a slow machine with their state.

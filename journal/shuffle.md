@@ -44,7 +44,7 @@ That is a round trip in the shard's one goroutine some 300 times at full size, a
 Two things could have made it wrong:
 
 - The rules join neighbouring pieces of a record whose bytes are equal. Two changes with one stamp and one value leave pieces that are equal but for their placeholders.
-  So records are joined again once they are filled. `TestWorkersJoinPiecesThatTwoChangesWroteAlike` fails without that.
+  So records were joined again once they were filled, which [was not enough](bugs/workers-void-a-change-for-unjoined-pieces.md). `TestWorkersJoinPiecesThatTwoChangesWroteAlike` fails without that.
 - A second scan of a span can lay its values out differently, if it reads the entries in another form. So a shard asks by the SHA-256 of the values that its placeholders came from.
   If that differs the shard fails, and is rebuilt.
 
