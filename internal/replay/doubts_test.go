@@ -131,7 +131,7 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 				}
 				job.From, job.Other = first.OnlySignatures(), first.TakeRulingStart()
 				if job.Other != nil {
-					job.NewReader = readingOnlyFrom(job.Size+replay.ChunkSize, job.NewReader)
+					job.NewReader = readingOnlyFrom(job.Other.Size, job.NewReader)
 				}
 				check("counted by workers", job)
 			}

@@ -400,8 +400,8 @@ func TestTheReplayWithoutARulingReusesTheScansThoughAWorkerIsLost(t *testing.T) 
 		if got.State.Root() != alone().State.Root() || got.Ledger.Root() != alone().Ledger.Root() || strings.Contains(s.text(), "alone") {
 			s.Errorf("the workers did not give the plain result:\n%s", s.text())
 		}
-		// Only a span's first scan is tallied.
-		if used := again.Used(0); used > 0 {
+		// Only a span's first scan is tallied, and any reading of the last chunk.
+		if used := again.Used(0); used > replay.ChunkSize {
 			s.Errorf("%d entries were scanned as if for the first time", used)
 		}
 	})
