@@ -20,6 +20,22 @@ From the command's own log and from samples of `/proc/stat`, on 32 virtual cores
 
 In a profile on 8 cores, the unexplained end was three things in a row: a last chunk that is searched or parsed on one core, the shards' backlog on theirs, and the building of the state.
 
+## Outcome
+
+One history of 100 million changes that 0.7.0 wrote, on 32 cores without AVX-512, in turn. Its mirrors have no history index, so the new ones build theirs meanwhile, on three quarters of a core.
+
+| | 0.7.0 | New | Ratio of medians | Target |
+|---|---|---|---|---|
+| Seconds, 3e499e32, on a quiet host | 12.13, 11.55, 11.26, 11.00, 10.45 | 10.55, 10.03, 9.56, 9.93, 9.93 | 0.88 | 0.85: missed |
+| Processor seconds of those | 294, 283, 271, 268, 250 | 267, 251, 239, 250, 245 | 0.92 | |
+| `BenchmarkScan` on every core just after, median ns a change | 1,985, 1,615, 1,652, 1,623, 1,614 | 1,801, 1,683, 1,510, 1,586, 1,603 | 0.99 | |
+| Seconds, 4dd99420, on a busy host | 12.05, 13.71, 17.04 | 13.23, 13.94, 12.39 | 0.96 | |
+| Against that row's new times: a ruling that reaches back 4% | | 16.70, 15.93, 15.27 | 1.20 | 1.15: missed |
+| One that reaches back 90% | | 15.78, 15.54, 16.34 | 1.19 | 1.5 |
+| A step of the first | | 3.03, 3.70, 3.42 | 0.26 | 0.25: missed |
+
+A ruling's costs are mostly fixed, so against the quiet host's time its ratios are probably worse. They were not timed there.
+
 ## Roofline
 
 The 32 virtual cores behave as 16 real ones of about 3 GHz, with AVX2 and the SHA instructions. These floors are counts, and were not timed.
@@ -55,6 +71,7 @@ Ratios are medians of 15 or more pairs in turn. Such a median can be off by 0.04
 | **A new replica touches its memory first** | 0.56 and 0.81 s to the first lookup became 0.42 and 0.48. In a third pair, on a machine short of memory, 0.75 became 1.09. |
 | **Scanners run on while the state at a ruling's start is built**, where memory is ample | Not timed apart |
 | **A loaded state is skimmed once**, and not by every shard | 2.8 s of processor time became 1.4 in a ruling's step, with three shards |
+| **No collection while many scanners start**, and their memory does not bring on the leanest pace. This came after 4dd99420. | With 32 scanners on 8 cores and 20 million changes, 6.8 and 6.2 s became 6.1 and 5.5 |
 | **After the fence, chunks without a fingerprint are checked first** | Not timed apart. Mending one took 0.2 s at the very end. |
 
 A replica spent half of its loading in the kernel's clearing of pages. Its cores take small objects from one frontier, so they all fault on the same fresh huge page. We believe that Linux then clears a page for each, and keeps one.
@@ -88,6 +105,7 @@ Whether a batch is searched before its sum decides only the order of work: a sum
 
 ## Wrong guesses
 
+- **The scan's 0.87 did not carry over.** It was tuned on Zen 5 with AVX-512 switched off. On the machine that lacks AVX-512, with every thread busy, the pairs above give 0.91 to 1.04. We did not find why. Its caches may be the limit: each signature reads and writes 768 bytes of bins, of which a scanner has 1.6 MB.
 - We expected the product's spills to go if its helpers loaded their own operands. The code came out the same. Only spelling it out helped.
 - SHA-512 with its state in memory gained nothing at first. With an index the compiler computed each of 28 addresses apart, and stepping a slice removed them. The turn of an addend had the same fault, and took 600 instructions.
 - Spans that shrank only within the last round left the shards 0.3 s of work on their own few cores. They now shrink from a round and two thirds before the end.
@@ -106,5 +124,7 @@ Whether a batch is searched before its sum decides only the order of work: a sum
 
 ## What is left
 
-Under a ruling, `recover` audits before the fence and [reads its sources again](ruling-fork.md) after it. That is one more pass at the disk's speed, and it stays, since an intruder who sees a fence coming can destroy what was read.
+Under a ruling, `recover` audits before the fence and [reads its sources again](ruling-fork.md) after it. That is one more pass at the disk's speed, 2.1 to 2.5 s of the 2.7 s that a ruling adds, and it stays, since an intruder who sees a fence coming can destroy what was read.
 The second replay must also load the state at the ruling's start, so that every machine counts alike.
+
+The shards of records take 5.3 and 5.7 s of processor time for 20 million changes, where those of 0.7.0 took 3.7 and 4.4 in turn. That is 4% of a recovery, and more than the gap to the target. No one function accounts for it.
