@@ -37,6 +37,8 @@ type attempt struct {
 
 	// audited is how many entries an audit of the past saw.
 	audited uint64
+	// kept has the chunks that earlier audits left in the directory's own copy.
+	kept map[uint64]bool
 
 	phases Phases
 	usage  Usage

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -76,8 +79,18 @@ func (r *run) timeAudit(ctx context.Context, a *attempt, more ...string) (*findi
 		return nil, 0, err
 	}
 	seconds := time.Since(start).Seconds()
+	a.kept = keptChunks(a.dir)
 	f, err := findings.Read(a.dir)
 	return f, seconds, err
+}
+
+func keptChunks(dir string) map[uint64]bool {
+	own, kept := owncopy.Open(filepath.Join(dir, workdir.CopyDir)), map[uint64]bool{}
+	for n := range own.Size() / segment.ChunkSize {
+		root, _ := own.Hash(segment.ChunkLevel, n)
+		kept[n] = own.Claims(n, root)
+	}
+	return kept
 }
 
 // inThePast runs the witnesses and mirrors as they were so many changes before the end, until visit returns.
@@ -102,7 +115,7 @@ func (r *run) auditPast(ctx context.Context, a *attempt) error {
 		if err != nil {
 			return err
 		}
-		a.phases.Audit, a.audited = seconds, r.headInThePast(f)
+		a.phases.Audit, a.audited, a.kept = seconds, r.headInThePast(f), then.kept
 		return nil
 	})
 }

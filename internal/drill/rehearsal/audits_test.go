@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/incident/findings"
 )
 
 func TestEarlierAuditsAndDistantMirrorsChangeNoVerdict(t *testing.T) {
@@ -26,4 +28,19 @@ func TestEarlierAuditsAndDistantMirrorsChangeNoVerdict(t *testing.T) {
 	o = plain
 	o.MirrorsOnly, o.Distance, o.RulingReach = true, 20*time.Millisecond, 4
 	expectRight(t, rehearse(t, o))
+}
+
+func TestDamageMayGoUnseenOnlyInAKeptChunkOfAnUncheckedSource(t *testing.T) {
+	for _, c := range []struct {
+		kept             uint64
+		unchecked, right bool
+	}{{0, true, true}, {0, false, false}, {1, true, false}} {
+		r := &run{expected: new(history.Expected)}
+		r.expected.Head.Size = 4 * segment.ChunkSize
+		found := findings.Source{Used: 3 * segment.ChunkSize, Unchecked: c.unchecked}
+		r.checkDamage(history.Source{Altered: []uint64{7}}, found, map[uint64]bool{c.kept: true})
+		if (len(r.wrong) == 0) != c.right {
+			t.Errorf("%+v is judged %q", c, r.wrong)
+		}
+	}
 }

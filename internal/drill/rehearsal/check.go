@@ -50,7 +50,7 @@ func (r *run) checkFindings(ctx context.Context, a *attempt) error {
 	r.result.Quarantined, r.result.Unwitnessed = len(f.Quarantine)+f.Unlisted, len(f.Unwitnessed)
 	r.expect(f.Head == e.Head, "the head has %d entries and root %s, but should have %d and %s", f.Head.Size, f.Head.Root, e.Head.Size, e.Head.Root)
 	r.expect(a.audited == 0 || f.Resumed == a.audited, "the recovery went on from entry %d, and the audit had reached %d", f.Resumed, a.audited)
-	r.checkSources(f)
+	r.checkSources(f, a.kept)
 	r.checkDocuments(f)
 	truth, err := r.Dir.TrueState()
 	if err != nil {
@@ -74,7 +74,7 @@ func (r *run) checkOutcome(a *attempt, f *findings.Findings, planted verdict.Lis
 	r.expect(a.lookup.Holder != nil && a.lookup.Holder.ID == probe.Holder, "the first lookup does not show the victim at %s", probe.Stolen)
 }
 
-func (r *run) checkSources(f *findings.Findings) {
+func (r *run) checkSources(f *findings.Findings, kept map[uint64]bool) {
 	intact := true
 	for _, planted := range r.expected.Sources {
 		i := slices.IndexFunc(f.Sources, func(s findings.Source) bool {
@@ -86,7 +86,7 @@ func (r *run) checkSources(f *findings.Findings) {
 			continue
 		}
 		found := f.Sources[i]
-		r.checkDamage(planted, found)
+		r.checkDamage(planted, found, kept)
 		r.expect(found.Exact && found.Agreed == planted.Agreed,
 			"%s agrees for exactly %d entries, but was found to for %d (exact: %t)", planted.Name, planted.Agreed, found.Agreed, found.Exact)
 		// One search among the witnesses' checkpoints, and one down the tree.
@@ -103,14 +103,14 @@ func (r *run) checkSources(f *findings.Findings) {
 }
 
 // checkDamage checks that altered entries were noticed. A recovery need not read a source
-// that it has no use for, and workers share their reads among the sources. The findings
-// must then say that the source was not read to the end.
-func (r *run) checkDamage(planted history.Source, found findings.Source) {
+// that it has no use for, nor a chunk that its directory had kept, and workers share their reads among
+// the sources. The findings must then say that the source was not read to the end.
+func (r *run) checkDamage(planted history.Source, found findings.Source, kept map[uint64]bool) {
 	mayBeUnread := found.Used < r.expected.Head.Size/2 || r.Workers > 0 || slices.Contains(r.RecoverFlags, "--worker")
 	unread := map[uint64]bool{}
 	for _, index := range planted.Altered {
 		noticed := slices.ContainsFunc(found.Damaged, func(s stitch.Span) bool { return s.First <= index && index < s.End })
-		if !noticed && mayBeUnread {
+		if !noticed && (mayBeUnread || kept[index/segment.ChunkSize]) {
 			r.expect(found.Unchecked, "entry %d is altered in %s, which is reported as read and whole", index, planted.Name)
 			unread[index/segment.ChunkSize] = true
 			continue
