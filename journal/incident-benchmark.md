@@ -52,7 +52,7 @@ There, 117,000 entries behind, it pulled 58 MB for 12 MB of new log.
 
 ## Everybody ready before the fence
 
-These are single runs on the same size, of the new kind, under a load of 50 to 140. The changes landed together, so the table gives each one's step, and none was timed alone. [Figures](../docs/figures.md#the-whole-incident) has the totals.
+These are single runs on the same size, of the new kind, under a load of 50 to 140. The changes landed together, so the table gives each one's step, and none was timed alone. The next section has the totals.
 
 | Step, cold | "Now" above: s; operator's MB | d7d73156 | What changed there |
 |---|---|---|---|
@@ -69,6 +69,25 @@ These are single runs on the same size, of the new kind, under a load of 50 to 1
   Before that, the prepared stop was 9.9 s: the record has a briefing of 4.3 MB, which takes 2.3 s each way at 15 Mbit/s.
 - The opening takes 1.4 s at 80 ms. Its round trips were not traced.
 
+## Release 0.9.0, at a twentieth
+
+```sh
+cadastre-drill generate --dir D --changes 10000000 --records 1000000 --holders 6000 --attack stolen-keys --old-kind
+cadastre-drill bench incident --dir D --watch-limit 1s [--prepared]    # for 0.7.0: --order fence-first --cadastre PATH
+```
+
+This [includes](../docs/drill.md#bench-incident) every download and three trustees' checks. One copy of the log, L, is 1,216 MB, which takes the slowest cold trustee 97 s. The first three rows ran three times in turn, with 0.9.0 at 7ba5cf82, on 32 cores with a load of 25 to 115 from other work. The last is one run of d7d73156.
+
+| | Seconds to the first update | Writes stopped, s | Operator pulled | Each trustee pulled | MB after the fence: operator; trustee |
+|---|---|---|---|---|---|
+| 0.7.0, cold | 557, 546, 552 | 474, 468, 474 | 11.8 to 12.0 L | 2.4 to 2.6 L | 7,900; 3,000 |
+| Cold | 127, 127, 126 | 8.4, 8.0, 7.6 | 1.04 L | 1.015 L | 21; 4.6 |
+| Prepared | 41, 38, 42 | 12.8, 12.6, 12.5 | 56 MB | 23 MB | 21; 4.6 |
+| Prepared, `--order fence-first` | 49 | 32.8 | 56 MB | 23 MB | 21; 23 |
+
+Writes count as stopped from when the fence is sent. A trustee's memory peaked at 2.1 to 2.5 GiB.
+Prepared parties are 100,000 changes behind, or 11 MB. In the manual's order they read those before the fence, and no entry comes later. Under `fence-first` the trustees read them, and replay the ruling, while writes are stopped. The record is 4.3 MB of what a trustee pulls, and the operator gets three back.
+
 ## At full size
 
 The history has 200 million changes, 20 million records and 120,000 holders, and was written by 0.9.0. L is 25,916 MB. [Figures](../docs/figures.md#the-whole-incident) has the commands.
@@ -79,6 +98,12 @@ The disk had 33 GB left, and four parties needed an estimated 180. So states now
 | 1. The first 62 million entries, one audit on 4 cores and 12 GiB | 351 s, and 130 more for a ruling. It peaked at 12.1 GiB, since garbage filled all of `GOMEMLIMIT`. The product now leaves a tenth. Stopped before the fence, when the machine ran out of memory beside the generator. |
 | 2. The same on 8 cores and 16 GiB, with every seal checked | Stopped after 124 s, for the same reason |
 | 3. Prepared, e3b60360 | No wrong verdict, and writes stopped for 8.2 s. **Trustees peaked at 13.9 GiB**, and took 378 s over the ruling. **The operator pulled 299 MB after the fence**, against a target of 271. |
+| 4. Cold, 609692cd with 6229eb7a, e2e60933 and ad149949 | 2,375 s, and every bound on a cold incident held |
+| 5. Prepared, 2836b1e2 | Trustees peaked at 10.4 GiB. The operator's 299 MB stand. |
+
+In the cold run the operator's audit took 443 s and its ruling 82. The slowest trustee had the log after about 2,220 s, and took 140 more to build its states and replay the ruling.
+Its download stood still for about 20 s while the waypoint was built. The two trustees at 100 Mbit/s pulled 1.2 GB more than the one at 300, evenly over the log, which cost them 100 s. The cause was not found.
+A waiting check reads the ruling only once its first replay has ended. Reading it on the way would save up to two minutes more.
 
 **A trustee's memory.** Three things met at the end of the replay under the ruling. Both replays built their states at once. The audit without the ruling was still held, with every node that its tail had opened.
 And S2 made a table for each node's dictionary. All three were mended together, while the shards were made leaner too, so none was measured alone. One trustee from the same waypoint then took 136 s and 10.2 GiB.

@@ -35,6 +35,7 @@ There is no chain: a node needs one extent of the reference, and both parts have
 ## Result
 
 With 20 million records, an audit of the first 62 million entries and then a ruling left 5.3 GB in the reference, and 8.1 GB in all, with 0.9 of the log. The peak was 11.3 GB, while the shards' last base and the reference both existed.
+In the whole incident a trustee ended with 8.9 GB beside its copy of the log, and peaked at 12.1.
 
 S2 was landed first, and its garbage showed only at full size: 30 GB for each state. See [the whole incident](incident-benchmark.md#at-full-size).
 
