@@ -51,6 +51,9 @@ Of a ruling's 4 s, 1.5 are the second reading of the log from one disk. "Before"
 | Frozen | 9.7 | 9.7 |
 | At a tenth of its speed | 14.5 | 11.9 |
 
+With many records (`--changes 15000000 --records 1500000 --holders 9000`) the twelve took 6.1, 6.6 and 5.5 s at f1b45073, in turn with 11.0, 9.0 and 8.4 s for 0.7.0. Two cores took 32.7 s, so that is only 5.4 times.
+The gain on 0.7.0 is [from before](many-records.md): the coordinator builds that state in 0.3 s, and no import passes through it.
+
 ## Seals
 
 Their check still uses no workers. Shards could send their writes, at about 50 bytes a change, but the tree that gives each seal's root takes about 1.5 µs a write, and would stay on the coordinator.
