@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -86,9 +86,10 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 		return func(k *sig.PrivateKey) bool {
 			calls := site.Must(peer.NewClient(k, to))
 			defer calls.Close()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			_, err := calls.Call(ctx, path, nil)
+			s.Check(ctx.Err()) // silence is no refusal
 			return err == nil
 		}
 	}
@@ -119,15 +120,18 @@ func TestOnlyTheRightKeysAreAdmitted(t *testing.T) {
 		return status != 403
 	})
 
-	l := site.Must(net.Listen("tcp", "127.0.0.1:0"))
-	address := l.Addr().String()
-	s.Check(l.Close())
+	address := site.Must(cluster.FreePorts(1))[0]
 	file, key, err := s.NewKey("worker")
 	s.Check(err)
 	worker := s.Command("worker", "--key", file, "--listen", address, "--auditor", who["operator"].Public().String(), "--memory", "64")
 	s.Check(worker.Start())
 	defer func() { _ = worker.Process.Kill(); _ = worker.Wait() }()
-	time.Sleep(500 * time.Millisecond)
-	expect("worker hello", "operator", private(peer.Member{Key: key.Public(), Addr: address}, "/worker/v7/hello"))
+	hello := private(peer.Member{Key: key.Public(), Addr: address}, "/worker/v7/hello")
+	for deadline := time.Now().Add(time.Minute); !hello(who["operator"]); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the worker never greets its auditor")
+		}
+	}
+	expect("worker hello", "operator", hello)
 	t.Log(checks, "checks")
 }
