@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
 )
 
 // balancer is one URL for the servers that choose names.
@@ -90,5 +91,22 @@ func TestAReturningClientSharesAURLAndRefusesAnOlderAnswerFromIt(t *testing.T) {
 	}))
 	if answer, err := c.Find(t.Context(), "holder:ALICE"); err != nil || answer.Holder == nil || !shared.Load() {
 		t.Fatalf("got %+v, %v; it tried the shared URL: %t", answer, err, shared.Load())
+	}
+}
+
+func TestALookupIsAskedAgainIfTheNextServerHasNotHeardOfTheFence(t *testing.T) {
+	r := servertest.New(t)
+	r.Member("ALICE", "10.1.0.0/16")
+	unaware, aware := r.Clone().URL(), r.URL()
+	r.Fence(trusttest.Approve(r.Trust.Current().Fence("theft")))
+	var asked atomic.Bool
+	c := open(t, r.Trust, t.TempDir(), balancer(t, func(request *http.Request) string {
+		if request.URL.Path == api.PathFence && !asked.Swap(true) {
+			return unaware
+		}
+		return aware
+	}))
+	if answer, err := c.Find(t.Context(), "holder:ALICE"); err != nil || answer.Fence == nil {
+		t.Fatalf("got %+v, %v", answer, err)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"meridian.example/cadastre/api"
@@ -53,6 +54,9 @@ func (k *headKeeper) checkFenceClaim(ctx context.Context, e *endpoint, head *Hea
 		k.fence.Store(order)
 		return nil
 	})
+	if hasCode(err, api.CodeNotFound) { // that code would end the call, but the next server behind a load balancer may have the order
+		err = errors.New(err.Error())
+	}
 	if err != nil {
 		e.claims.fenced.Store(0) // until it says so again
 		return fmt.Errorf("it says that epoch %d is fenced, and does not prove it: %w", epoch, err)
