@@ -84,6 +84,7 @@ func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
+	defer server.Close() // ServeTLS returns once its listener is closed, while its connections still answer
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.ServeTLS(coalesce.Listener(l), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("private listener %s: %w", l.Addr(), err)
