@@ -636,6 +636,63 @@ The last runs were of 60d2164a, at a load average of 17 to 135. Nodes were upgra
 
 The checker caught 41 spoiled records, and a planted loss of saved changes.
 
+## The check of release 0.10.0
+
+A model that had not written the code made the outside recorder strict again. A 502 is excused only if every server was down during that call, and a flood has no cap on open requests.
+In *far* runs, witnesses are 140 to 280 ms away and mirrors 80 to 140, so that rounds overlap under default settings. The proxies' timings showed that most did. Two stock witnesses were litewitness.
+
+Runs had 16 witnesses unless stated. Runs 18 to 31 are the whole set, made eight at a time beside other work, at a load average of about 60 to 260 on 32 cores.
+
+| Run | Code | Faults | Operations | Violations |
+|---|---|---|---|---|
+| 1 | f8e7d113 | Far: ten kinds of fault with two rounds open | 312,904 | 226 |
+| 2 | f8e7d113 | Overloads | 368,195 | 0 |
+| 3 | f8e7d113 | Followers' disks | 26,894 | 569 |
+| 4 | f8e7d113 | Far: the upgrade from 0.9.0 | 86,527 | 0 |
+| 5 | 7be2c89b | Far: stock witnesses, lost rounds | 85,347 | 1 |
+| 6 | 7be2c89b | Far: the upgrade from 0.7.0 | 62,496 | 1 |
+| 7 | f8e7d113 | Far: a start that missed two rounds | 29,860 | 3 |
+| 8 | 7be2c89b | Far: that, the standard faults and a robbery, with 40 witnesses | 325,763 | 0 |
+| 9 | 7be2c89b | Far: a flood that was too small to overload | 172,638 | 0 |
+| 10 | 731bb248 | Far: overloads | 622,431 | 0 |
+| 11 | 731bb248 | The standard faults, and followers' | 294,158 | 0 |
+| 12 | 731bb248 | The upgrade from 0.7.0 | 219,014 | 1 |
+| 13 | 731bb248 | Robberies | 46,903 | 0 |
+| 14 | 731bb248 | The upgrade from 0.8.0 | 88,552 | 0 |
+| 15 | db397a1d | Overloads | 495,265 | 0 |
+| 16 | db397a1d | Far: fences, a robbery and leaders' deaths | 110,287 | 0 |
+| 17 | db397a1d | As run 12 | 235,268 | 0 |
+| 18 | f24a1f13 | The standard faults, and each step, with 40 witnesses | 521,342 | 1 |
+| 19 | f24a1f13 | The same across the upgrade from 0.7.0 | 490,208 | 0 |
+| 20 | f24a1f13 | Followers' faults, and lost sites | 102,056 | 0 |
+| 21 | f24a1f13 | The upgrade from 0.8.0, and recoveries | 274,008 | 1 |
+| 22 | f24a1f13 | Overloads | 428,857 | 100,967 |
+| 23 | f24a1f13 | Robberies | 53,342 | 0 |
+| 24 | f24a1f13 | A robbery in the old kind | 42,622 | 0 |
+| 25 | f24a1f13 | Far: faults with two rounds open | 383,270 | 1 |
+| 26 | f24a1f13 | As run 8 | 408,098 | 2 |
+| 27 | f24a1f13 | As run 4 | 108,565 | 0 |
+| 28 | f24a1f13 | As run 6 | 82,900 | 0 |
+| 29 | f24a1f13 | Far: overloads | 199,449 | 31,170 |
+| 30 | f24a1f13 | As run 5 | 74,525 | 0 |
+| 31 | f24a1f13 | Far: a minority restarts at each step | 67,065 | 0 |
+| 32 | db397a1d | Far: the scenes that failed in runs 25 and 26, to find their causes | 30,459 | 3 |
+
+No run lost a saved change, logged a refused one or gave a wrong answer. The checker caught 41 spoiled records and a planted loss. These failed:
+
+| Run | Why |
+|---|---|
+| 1, 3 | [The manual's nginx](bugs/nginx-example-shuns-servers-that-are-back.md) answered 502. Fixed. |
+| 7 | Replicas and a follower that had missed [two overlapping rounds](failover.md) answered no read. It was found by reading, and run 8 has the fix. |
+| 12 | [A lookup failed](bugs/lookup-fails-at-a-fence-behind-a-balancer.md) as a fence fell. Runs 15 to 17 have the fix. |
+| 5 | The recorder let a third round's votes arrive without its entries, which is the known limit on lost rounds. That scene now drops the third round. |
+| 6 | The recorder wanted a write saved within an upgrade of about 0.3 s. That window now lasts at least 2 s. |
+| 22 | Outcomes took over 11 s, counting their wait in the recorder's own queues. Run 15 timed each request where it was made. In both, those queues slowed the flood. |
+| 29 | Outcomes took over 11 s, and 8,065 changes ended as unknown with no fault. The starved proxies held bytes for up to 8 s. Run 10, at a load of 40, had none. |
+| 18, 25, 32 | Nothing was saved while one mirror was down and the recorder's lying one was needed. By reading, that liar refuses the call with which a leader resumes a broken push, so there was no quorum. The scene is unchanged. |
+| 26 | In two windows most edits took over 2 s. Runs 8 and 32, at a load under 75, had no slow window. |
+| 21 | Fifty old changes, sent again just after a recovery, had not all got their receipts within 15 s. The cause was not established. |
+
 ## The drill's faults at release 0.9.0
 
 | Kinds | What happens | Test |
