@@ -1,0 +1,64 @@
+#!/bin/bash
+# Measures what reads cost on a machine of 32 cores, and fails on a wrong answer.
+#
+#   lookups    One replica, with the load on 24 other cores: its microseconds for a lookup at 200,000 a second
+#              on 8 cores, and then the most that it carries on those, and on 2, where it is the limit itself.
+#   followers  Updates' p99 at 2,000 a second, with the cluster on 16 cores and the load on 4 others: with no follower,
+#              with 20 apart (on the 12 cores left, and a RAM disk), and with 20 beside it (on its own cores and disk).
+#
+# Usage: time-reads.sh lookups|followers DIR [FLAGS FOR populate...], with both programs and jq on PATH. DIR must not exist.
+set -euo pipefail
+what=$1 dir=$2
+shift 2
+
+elsewhere=$(mktemp -d /dev/shm/cadastre.XXXXXX)
+trap 'cadastre-drill down --dir "$dir" >/dev/null; rm -r "$elsewhere"' EXIT
+cadastre-drill populate --out "$elsewhere/records" "$@" >/dev/null
+
+# up CORES FLAGS... starts the nodes that are not running.
+up() { taskset -c "$1" cadastre-drill up --dir "$dir" "${@:2}" >/dev/null; }
+
+# load CORES TEXT FLAGS... prints a line, in which jq fills in the result.
+load() { taskset -c "$1" cadastre-drill bench serve --dir "$dir" --json "${@:3}" 2>>"$dir/narration" | jq -r "\"$2\""; }
+
+# stop ROLE returns once those nodes have ended.
+stop() {
+	pids=$(jq -r "[.$1[].pid] | join(\" \")" "$dir/cluster.json")
+	kill $pids
+	while [[ $(ps -o state= -p "$pids") =~ [A-Y] ]]; do sleep 0.05; done
+}
+
+lookups() {
+	text='\(.lookups_per_s | round)/s, \(1e7 * .cores.replica / .lookups_per_s | round / 10) µs, the load \(1e6 * .cores.load / .lookups_per_s | round)'
+	up 0-7 --replicas 1 --import "$elsewhere/records"
+	load 8-31 "paced: $text" --lookups 200000 --duration 4s
+	load 8-31 "8 cores: $text" --lookups 500000 --duration 3s
+	stop replicas
+	up 0-1
+	load 8-31 "2 cores: $text" --lookups 250000 --duration 2s
+}
+
+followers() {
+	text='p50 \(.update_p50_ms | round), p99 \(.update_p99_ms | round), unsaved \(.updates_refused + .updates_unknown), lag p99 \(.follower_lag_p99_ms // 0 | round)'
+	text+=', cores \(.cores | map_values(100 * . | round / 100))'
+	rates=(--updates 2000 --lookups 2000 --duration 33s) # so that each run fills one chunk of the log
+	up 0-15 --import "$elsewhere/records"
+	load 28-31 "none: $text" "${rates[@]}"
+	for i in $(seq 20); do
+		mkdir "$elsewhere/follower-$i"
+		ln -s "$elsewhere/follower-$i" "$dir/data/"
+	done
+	up 16-27 --followers 20
+	load 28-31 "apart: $text" "${rates[@]}"
+	stop followers
+	rm "$dir"/data/follower-*
+	mv "$elsewhere"/follower-* "$dir/data/"
+	sync
+	up 0-15
+	load 28-31 "beside: $text" "${rates[@]}"
+}
+
+case $what in
+lookups | followers) "$what" ;;
+*) echo "time-reads.sh: $what is neither lookups nor followers" >&2 && exit 1 ;;
+esac
