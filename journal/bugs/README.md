@@ -698,3 +698,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit did not see its memory limit |
+| [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |

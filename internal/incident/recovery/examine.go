@@ -31,6 +31,9 @@ func (r *recovery) learn(ctx context.Context) (newest bool) {
 	a := r.auditor(audit.ForRecovery)
 	newest = a.Learn(ctx)
 	r.Chain, r.known.Closed = a.Chain, a.Closed
+	if a.Closed && r.dir.sentFence() == r.Chain.Current().Number { // by a run that saved no answer
+		r.known.FencedHere, r.known.Closed = r.Chain.Current().Number, false
+	}
 	return newest
 }
 

@@ -110,10 +110,16 @@ func parseAnswers(file []byte) ([]trust.Answer, error) {
 
 // FencedEpoch returns the epoch for whose fence an unfinished recovery in dir holds answers, or 0.
 func FencedEpoch(dir string) uint64 {
-	// Run reports damage to either file.
-	order, _ := durable.Load(filepath.Join(dir, FenceFile), trust.ParseFence)
-	held, _ := durable.Load(filepath.Join(dir, answersFile), parseAnswers)
-	if order == nil || len(held) == 0 || exists(dir, CertificateFile) {
+	if held, _ := durable.Load(filepath.Join(dir, answersFile), parseAnswers); len(held) == 0 { // Run reports damage
+		return 0
+	}
+	return directory(dir).sentFence()
+}
+
+// sentFence returns the epoch whose fence an unfinished recovery has begun to send, or 0.
+func (d directory) sentFence() uint64 {
+	order, _ := durable.Load(d.path(FenceFile), trust.ParseFence) // Run reports damage
+	if order == nil || !d.has(answersFile) || d.has(CertificateFile) {
 		return 0
 	}
 	return order.Epoch
@@ -130,6 +136,10 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 	}
 	if len(earlier) == 0 {
 		if err := r.checkFenceCanBeAnswered(ctx); err != nil {
+			return nil, err
+		}
+		// A fence cannot be lifted, so the next run must know of it even if no answer can be saved.
+		if err := r.dir.saveAnswers(nil); err != nil {
 			return nil, err
 		}
 		r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
@@ -149,13 +159,13 @@ func (a *answers) hear(all bool) cosigners.Heard {
 	} else {
 		heard = a.fencing.HearHead()
 	}
-	a.err = errors.Join(a.err, a.save(heard))
+	a.err = errors.Join(a.err, a.r.dir.saveAnswers(heard.Answers))
 	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
 	if rest := heard.Rest; rest != nil {
 		heard.Rest = sync.OnceValue(func() cosigners.Heard {
 			whole := rest()
 			if len(whole.Last) > len(heard.Last) {
-				_ = a.save(whole) // A quorum is saved already, and the next run asks the others again.
+				_ = a.r.dir.saveAnswers(whole.Answers) // A quorum is saved already, and the next run asks the others again.
 				a.r.Log.Printf("%d more have answered", len(whole.Last)-len(heard.Last))
 			}
 			return whole
@@ -173,16 +183,16 @@ func (a *answers) awaitMirrors() bool {
 	return slices.ContainsFunc(a.r.Chain.Current().Config.Mirrors.Members, isSilent) && len(a.hear(true).Last) > len(given)
 }
 
-func (a *answers) save(heard cosigners.Heard) error {
+func (d directory) saveAnswers(given []trust.Answer) error {
 	form := answersForm{Version: 1}
-	for _, answer := range heard.Answers {
+	for _, answer := range given {
 		form.Answers = append(form.Answers, string(answer.Marshal()))
 	}
 	file, err := json.Marshal(form)
 	if err != nil {
 		return err
 	}
-	return a.r.dir.write(answersFile, file)
+	return d.write(answersFile, file)
 }
 
 func (a *answers) list() []trust.Answer { return a.fencing.Answers() }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,6 +85,31 @@ func TestARecoveryThatCannotWriteEachOfItsFilesEndsTheSame(t *testing.T) {
 	}
 	s.options.Log = nil
 	s.recover()
+	s.checkPlanted()
+}
+
+func TestARerunKnowsItsOwnFenceThoughNoAnswerWasSaved(t *testing.T) {
+	s := generateWith(t, history.Options{Changes: history.MinChanges, Attack: history.Standard, Seed: 1, Witnesses: 7}).started()
+	// The disk goes away as the first witness gets the fence.
+	away := filepath.Join(t.TempDir(), "away")
+	failDisk := sync.OnceValue(func() error { return os.Rename(s.options.Dir, away) })
+	for _, n := range s.witnesses {
+		witness := *n.handler.Load()
+		n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/fence") {
+				_ = failDisk()
+			}
+			witness.ServeHTTP(w, r)
+		}))
+	}
+	if _, err := recovery.Run(t.Context(), s.options); err == nil || s.fenced() == 0 {
+		t.Fatalf("want a failure after the fence, got %v with %d fenced", err, s.fenced())
+	}
+	s.check(errors.Join(failDisk(), os.RemoveAll(s.options.Dir), os.Rename(away, s.options.Dir)))
+
+	if s.recover().Findings.Closed {
+		t.Error("the findings take the recovery's own fence for another's")
+	}
 	s.checkPlanted()
 }
 
