@@ -24,7 +24,7 @@ func IndexQuery(chain *trust.Chain, epoch uint64, holder entry.HolderID) verdict
 func (n *Notice) proveComplete(chain *trust.Chain, f *File) (caveat string, err error) {
 	const compare = "Compare it with cadastre watch --from 0."
 	switch {
-	case f.Format != FormatRouted && (f.Format == FormatIndexed) != (f.Index != nil):
+	case !f.isAboutRouting() && (f.Format == FormatIndexed) != (f.Index != nil):
 		return "", fmt.Errorf("%q has an index, and no earlier format has", FormatIndexed)
 	case f.More:
 		return "What else was undone. The writer says that there were too many changes for one notice: read its other parts, or use cadastre history --all.", nil

@@ -39,7 +39,7 @@ type Moved struct {
 
 // addGivenUp goes by every recovery so far, since one may correct the state of an earlier one that gave entries up.
 func (n *Notice) addGivenUp(v *certificate.Verified, f *File) error {
-	if f.Format != FormatGivenUp && (f.Format != FormatIndexed && f.Format != FormatRouted || !f.GivenUp) {
+	if f.Format != FormatGivenUp && (f.Format != FormatIndexed && !f.isAboutRouting() || !f.GivenUp) {
 		if len(f.Moved) > 0 || f.GivenUp {
 			return fmt.Errorf("only %q, or %q with given_up, can list numbers that moved", FormatGivenUp, FormatIndexed)
 		}

@@ -35,6 +35,8 @@ const (
 	FormatIndexed = formatKind + "3"
 	// FormatRouted is FormatIndexed with Routed, and perhaps without an Index.
 	FormatRouted = formatKind + "4"
+	// FormatOverwritten is FormatRouted with Overwrites, and perhaps without Routed.
+	FormatOverwritten = formatKind + "5"
 )
 
 // A File is a notice, unchecked.
@@ -60,6 +62,13 @@ type File struct {
 	GivenUp bool   `json:"given_up,omitempty"`
 	// Routed proves the records of the numbers whose routing those changes had altered.
 	Routed []Lookup `json:"routed,omitempty"`
+	// Overwrites are the holder's changes that cost one of its AS sets an edit or a page.
+	Overwrites []Overwrite `json:"overwrites,omitempty"`
+}
+
+// isAboutRouting reports whether f has one of the formats in which Index and GivenUp are optional.
+func (f *File) isAboutRouting() bool {
+	return f.Format == FormatRouted || f.Format == FormatOverwritten
 }
 
 // Marshal returns the notice's file.
@@ -92,6 +101,8 @@ type Notice struct {
 	Moved   []Moved   `json:"moved,omitempty"`
 	// Routing is what the changes in Undone had done to routes and delegations.
 	Routing []Routing `json:"routing,omitempty"`
+	// Overwritten are the AS sets that the holder must check and sign again.
+	Overwritten []Overwritten `json:"overwritten,omitempty"`
 
 	NotProven []string `json:"not_proven"`
 
@@ -111,7 +122,7 @@ type Undone struct {
 func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
 	var f File
 	format := Format
-	if claimed := codec.FormatOf(b); claimed == FormatGivenUp || claimed == FormatIndexed || claimed == FormatRouted {
+	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten}, claimed) {
 		format = claimed
 	}
 	if err := codec.VersionedJSON(b, format, &f); err != nil {
@@ -162,7 +173,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 			n.Undone = append(n.Undone, Undone{Item: item, Own: own})
 		}
 	}
-	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f)); err != nil {
+	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f)); err != nil {
 		return nil, err
 	}
 	incomplete, err := n.proveComplete(v.Chain, f)
@@ -172,7 +183,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	if incomplete != "" {
 		n.NotProven = slices.Insert(n.NotProven, 0, incomplete)
 	}
-	if len(n.Undone)+len(n.LostKeys)+len(n.GivenUp) == 0 {
+	if len(n.Undone)+len(n.LostKeys)+len(n.GivenUp)+len(n.Overwritten) == 0 {
 		return nil, errors.New("it shows nothing that happened to its holder")
 	}
 	for i := range n.Undone { // links lead only backwards, so every item is there by now

@@ -25,8 +25,8 @@ func (n *Notice) Fallen(yield func(*verdict.Verdict, entry.Op) bool) {
 }
 
 func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
-	if (f.Format == FormatRouted) != (len(f.Routed) > 0) {
-		return fmt.Errorf("%q has routes, and no other format has", FormatRouted)
+	if f.Format != FormatOverwritten && (f.Format == FormatRouted) != (len(f.Routed) > 0) {
+		return fmt.Errorf("%q has routes, and no earlier format has", FormatRouted)
 	}
 	n.epochs = v.Chain.Effects()
 	var answers []*state.Answer

@@ -218,6 +218,40 @@ func TestAHeldBackOrderUndoesNoLaterOneForTheHolderInBetween(t *testing.T) {
 	}
 }
 
+func TestAnOrderIsRefusedIfItMayUndoOneOfAnEarlierVersion(t *testing.T) {
+	const name = "10.0.0/23"
+	actions := []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord}
+	for _, versions := range [][2]uint64{{3, 3}, {3, 5}, {4, 4}, {4, 5}} {
+		for _, first := range actions {
+			for _, second := range actions {
+				l := newLeader(t).under(versions[0])
+				held := l.draft(l.record(first, name, "earlier"), trustee)
+				l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+				later := l.record(second, name, "later")
+				later.Holder = l.b
+				l.want("", l.draft(later, trustee))
+				l.want("", l.draft(&entry.Transfer{From: l.b, To: l.a, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+				l.under(versions[1]).want(rules.RefusedConflict, held)
+				l.want("", l.draft(held.Op, trustee))
+			}
+		}
+	}
+}
+
+func TestOrdersForTwoHoldersOfARecordMayBeDraftedTogether(t *testing.T) {
+	const name = "10.0.0/23"
+	for _, action := range []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord} {
+		l := newLeader(t)
+		forBuyer := l.record(action, name, "second")
+		forBuyer.Holder = l.b
+		first, second := l.draft(l.record(action, name, "first"), trustee), l.draft(forBuyer, trustee)
+		second.Stamp.Seq = first.Stamp.Seq + 1
+		l.want("", first)
+		l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+		l.want("", second)
+	}
+}
+
 func TestAdoptingVersion5NeitherRepeatsAnOrderNorVoidsADraft(t *testing.T) {
 	for _, action := range []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord} {
 		l := newLeader(t).under(4)

@@ -47,6 +47,8 @@ const (
 	BreaksPolicy   Irregularity = 15
 	// FalseClaim does too, and is found after a replay (irregular_facts.go).
 	FalseClaim Irregularity = 16
+	// LateOrder is found after a replay, and is the only kind that an order can be (late_orders.go).
+	LateOrder Irregularity = 17
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -67,12 +69,13 @@ var irregularities = [...]struct{ name, meaning string }{
 	TooFewKeys:      {"too-few-keys", "fewer of the holder's keys signed it than the holder demands"},
 	BreaksPolicy:    {"breaks-policy", "too few of the registrar's keys approved it, or it enrols a holder without the last resort that the registry requires"},
 	FalseClaim:      {"false-claim", "it gives numbers a country, status or date that is not the registry's, and no key of the registrar approved it"},
+	LateOrder:       {"late-order", "it is an order that undoes one which the trustees drafted later"},
 }
 
 // IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.
 // It cannot take those that are found only once the replay is over.
 func (i Irregularity) IsVoidedByStretch() bool {
-	return i != Lapsed && i != SwellsAnswers && i != FalseClaim
+	return i != Lapsed && i != SwellsAnswers && i != FalseClaim && i != LateOrder
 }
 
 func (i Irregularity) String() string {

@@ -110,6 +110,8 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 		return d.holders.Get(entry.Pool) || d.wroteObject(c.Op)
 	case rules.FalseClaim:
 		return true // it is not judged by the state that the leader saw
+	case rules.LateOrder:
+		return true // releases up to 0.10.0 admitted it
 	case rules.Lapsed:
 		return true // an honest round can stall
 	case rules.SwellsAnswers:

@@ -115,7 +115,9 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 	act.Voided = act.Voided || why.Voided
 
 	stated := rules.Stated(p.txn, act)
+	displaced := rules.Displaced(p.txn, act)
 	out := rules.Apply(p.txn, act)
+	why.NoteRecordWrite(act, p.txn.Meta(), displaced, &out)
 	why.NoteStated(stated, &out)
 	if earlier != nil || !out.Clean() {
 		skip := verdict.Skip{Index: index, ID: act.ID, Op: c.Op}

@@ -18,13 +18,16 @@ func (s *script) remarksOf(r *Result) map[string]string {
 	for label, index := range s.labels {
 		labels[index] = label
 	}
-	all := map[string]string{}
+	all, isLateOrder := map[string]string{}, r.LateOrders()
 	isFalseClaim := r.FalseClaims(0)
 	for remark := range r.Remarks(0) {
 		if isFalseClaim(remark) {
 			remark.Irregular = rules.FalseClaim
 		}
-		if remark.Reasons == (Reasons{Stated: remark.Stated}) {
+		if isLateOrder(remark) {
+			remark.Irregular = rules.LateOrder
+		}
+		if remark.Reasons == (Reasons{Stated: remark.Stated, RecordOrder: remark.RecordOrder}) {
 			continue
 		}
 		label, ok := labels[remark.Index]
@@ -196,4 +199,12 @@ func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
 	if got := s.remarksOf(s.run(job)); !maps.Equal(got, want) {
 		t.Errorf("the remarks are %v, not %v", got, want)
 	}
+}
+
+func TestEveryReplayNotesADisplacedPage(t *testing.T) {
+	parseScript(t, swellingHolders+`
+		registrar+a transfer pool alpha 10.1/16
+		a create alpha own:10.1.0.1/32 as-set-page=AS1:AS-OLD
+		over: a edit alpha own:10.1.0.1/32 as-set-page=AS1:AS-NEW
+		a edit alpha own:10.1.0.1/32 descr=x`).checkEveryWay(rules.Ruling{}, map[string]string{"over": "regular"})
 }

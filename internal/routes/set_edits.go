@@ -112,6 +112,15 @@ func (s Set) AllMembers(fieldsAt func(number.Range) map[string]string) ([]string
 	return fold(steps), nil
 }
 
+// AllPages returns the pages of s's own list and of its edits.
+func (s Set) AllPages() []Page {
+	pages := slices.Clone(s.Pages)
+	for _, edit := range s.Edits {
+		pages = append(pages, edit.List.Pages...)
+	}
+	return pages
+}
+
 // A shownSet is what a reader of the AS number's record alone can tell of a set.
 type shownSet struct {
 	Name    string   `json:"name"`

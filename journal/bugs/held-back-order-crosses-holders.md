@@ -7,6 +7,6 @@
 **Cause.** A record's subjects named its holder, so the two orders were no rivals.
 
 **Fix.** From version 5 all holders share the pool's subjects for a record. A check in admission would not have held against a stolen log key. Stamping *adoption* at the upkeep would have voided every order in
-the trustees' hands, so each holder's old subjects remain rivals instead. A later order that was saved under version 4 can therefore still be undone, until the earlier one expires or a recovery ends its context.
+the trustees' hands, so each holder's old subjects remain rivals instead. A later order that was saved under version 4 could therefore [still be undone](held-back-order-undoes-one-of-version-4.md).
 
 **Test.** `TestAHeldBackOrderUndoesNoLaterOneForTheHolderInBetween` and `TestAdoptingVersion5NeitherRepeatsAnOrderNorVoidsADraft`.

@@ -7,7 +7,7 @@
 **Cause.** Slots and addresses are used again, and the forged state called them free.
 
 **Fix.** The command reads the history of the numbers, and takes the place that has been free longest. That costs a history for each edit, and the edit fails while no replica can give one.
-It is no defence against an intruder who uses up all other slots, or who trims the history. Three other ways were not built:
+It is no defence against an intruder who uses up all other slots, or who trims the history, so a recovery now [tells of what is overwritten](set-edit-is-overwritten-in-silence.md). Three other ways were not built:
 
 | Option | Against it |
 |---|---|

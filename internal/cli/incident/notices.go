@@ -36,6 +36,8 @@ type writtenNotice struct {
 	Drafts   []string       `json:"drafts,omitempty"`
 	GivenUp  bool           `json:"given_up,omitempty"`
 	Moved    []number.Range `json:"moved,omitempty"`
+	// Overwritten says that one of the holder's AS sets lacks an edit or a page.
+	Overwritten bool `json:"overwritten,omitempty"`
 }
 
 func noticesCommand() *cobra.Command {
@@ -121,13 +123,14 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 	}
 	base := filepath.Join(dir, name)
 	written := writtenNotice{
-		File:     base + ".notice",
-		Holder:   letter.Holder,
-		Handle:   letter.Handle,
-		Undone:   len(letter.Undone),
-		LostKeys: len(letter.LostKeys),
-		Keyless:  letter.Keyless,
-		GivenUp:  len(letter.GivenUp) > 0,
+		File:        base + ".notice",
+		Holder:      letter.Holder,
+		Handle:      letter.Handle,
+		Undone:      len(letter.Undone),
+		LostKeys:    len(letter.LostKeys),
+		Keyless:     letter.Keyless,
+		GivenUp:     len(letter.GivenUp) > 0,
+		Overwritten: len(letter.Overwritten) > 0,
 	}
 	if letter.Part > 1 {
 		written.File = fmt.Sprintf("%s.%d.notice", base, letter.Part)
@@ -159,6 +162,9 @@ func printWrittenNotices(w io.Writer, epoch uint64, written []writtenNotice) {
 		var notes []string
 		if s.Keyless {
 			notes = append(notes, "has no key to manage it")
+		}
+		if s.Overwritten {
+			notes = append(notes, "must sign an AS set again")
 		}
 		if len(s.Moved) > 0 {
 			notes = append(notes, fmt.Sprintf("entries that were given up moved %d of its ranges, such as %s", len(s.Moved), s.Moved[0]))

@@ -50,6 +50,9 @@ func printNotice(w io.Writer, n *notice.Notice) {
 			fmt.Fprintln(w, "NOT RESTORED:", line)
 		}
 	}
+	for _, o := range n.Overwritten {
+		fmt.Fprintf(w, "NOT RESTORED: part of %s, which entry %d overwrote. Find it with cadastre history %s, and sign the set again.\n", o.Set, o.By, o.Numbers)
+	}
 	printUndone(w, n)
 	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
 	if n.Complete {

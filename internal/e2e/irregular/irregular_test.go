@@ -28,8 +28,10 @@ type scene struct {
 	acmeKey, buyerKey *sig.PrivateKey
 }
 
-func found(t *testing.T) *scene {
-	s := &scene{Site: site.FoundSmall(t)}
+func found(t *testing.T) *scene { return withMembers(site.FoundSmall(t)) }
+
+func withMembers(founded *site.Site) *scene {
+	s := &scene{Site: founded}
 	member := s.Client()
 	s.acme, s.acmeKey = s.Enrol(member, "ACME")
 	s.buyer, s.buyerKey = s.Enrol(member, "BUYER")

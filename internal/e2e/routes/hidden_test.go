@@ -163,15 +163,6 @@ func TestANewEditSparesThoseThatAForgeryHid(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnEditTakesAHiddenSlotOnceNoOtherIsOlder(t *testing.T) {
-	fill, hide, members := fillSlots(1)
-	useAll, freeAll, _ := fillSlots(routes.EditSlots)
-	_, _, useAll.Fields = useAll.Fields.Cut() // all but the hidden slot
-	if got := newScene(t).editAfter([]entry.Op{fill}, hide, useAll, freeAll); !slices.Contains(got, members[0]) {
-		t.Skipf("known issue: the set has lost %s: %v", members[0], got)
-	}
-}
-
 func TestANewPageAmongFewAddressesSparesThoseThatAForgeryHid(t *testing.T) {
 	s := newScene(t)
 	trustees := []string{"--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2]}

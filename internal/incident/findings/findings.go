@@ -57,6 +57,8 @@ type Findings struct {
 	// Routing is what the new verdicts do to routes and delegations. MoreRouting is set if it was cut short.
 	Routing     []inforce.Undone `json:"routing,omitempty"`
 	MoreRouting bool             `json:"more_routing,omitempty"`
+	// Overwritten is what AS sets have lost since holders were last told. MoreRouting covers it too.
+	Overwritten []Overwritten `json:"overwritten,omitempty"`
 	// Held is what each party to a transfer in Quarantine holds at the head, of the numbers that
 	// those transfers name. It is nil in the findings of releases up to 0.5.0.
 	Held map[entry.HolderID][]number.Range `json:"held,omitzero"`

@@ -12,7 +12,8 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// AddRouting lists the routes and delegations that the new verdicts withdraw or restore. certified is the earlier quarantine, or nil.
+// AddRouting lists the routes and delegations that the new verdicts withdraw or restore, and what AS sets have lost.
+// certified is the earlier quarantine, or nil.
 func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs []rules.Epoch) {
 	undoing := inforce.NewUndoing(func(yield func(*verdict.Verdict, entry.Op) bool) {
 		earlier := certified.Finder()
@@ -29,6 +30,7 @@ func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs
 	})
 	f.Routing = undoing.In(r.State)
 	f.MoreRouting = undoing.Partial
+	f.addOverwritten(r, f.firstUntold(epochs))
 }
 
 func (f *Findings) writeRouting(w io.Writer) {
@@ -37,6 +39,9 @@ func (f *Findings) writeRouting(w io.Writer) {
 	for _, u := range f.Routing {
 		withdrawn, restored = append(withdrawn, u.Withdrawn...), append(restored, u.Restored...)
 		lost = append(lost, u.NotRestored()...)
+	}
+	for _, o := range f.Overwritten {
+		lost = append(lost, o.String())
 	}
 	for i, lines := range [][]string{withdrawn, restored, lost} {
 		for _, line := range lines[:min(len(lines), shown)] {

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/routes/inforce"
@@ -38,6 +39,7 @@ type Recovery struct {
 	// forgers are those that the findings list. After a flood, the verdicts show more.
 	forgers       map[sig.PublicKey]bool
 	provesForgery func(index uint64, fault rules.Fault) bool
+	overwritten   []findings.Overwritten
 }
 
 // A Letter is one holder's notice, with the changes that it offers for signing.
@@ -154,6 +156,10 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		}
 	}
 	r.addGivenUp(t)
+	for _, o := range r.overwritten {
+		n := t.of(o.Holder)
+		n.overwritten = append(n.overwritten, o)
+	}
 	return t, r.verdicts.Err()
 }
 
@@ -206,6 +212,9 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 	if err != nil {
 		return nil, err
 	}
+	if err := r.proveOverwrites(ctx, f, p.overwritten); err != nil {
+		return nil, err
+	}
 	if letter.Notice, err = f.Check(r.Verified); err != nil {
 		return nil, err
 	}
@@ -231,9 +240,29 @@ func (r *Recovery) proveRouting(f *notice.File, n *notice.Notice) bool {
 			break
 		}
 		f.Routed = append(f.Routed, lookup)
-		f.Format, f.GivenUp = notice.FormatRouted, f.GivenUp || f.Format == notice.FormatGivenUp
+		raiseFormat(f, notice.FormatRouted)
 	}
 	return len(f.Routed) > 0
+}
+
+// proveOverwrites adds to f the changes that cost its holder's sets an edit or a page.
+func (r *Recovery) proveOverwrites(ctx context.Context, f *notice.File, all []findings.Overwritten) error {
+	all = slices.CompactFunc(all, func(a, b findings.Overwritten) bool { return a.By == b.By && a.Set == b.Set })
+	var indexes []uint64
+	for _, o := range all {
+		indexes = append(indexes, o.By)
+	}
+	proven, err := readEach(ctx, r.tree, indexes, r.prove)
+	for i, o := range all {
+		f.Overwrites = append(f.Overwrites, notice.Overwrite{Set: o.Set, By: proven[i]})
+		raiseFormat(f, notice.FormatOverwritten)
+	}
+	return err
+}
+
+// raiseFormat gives f at least a format. A notice has the lowest that fits, which the most releases read.
+func raiseFormat(f *notice.File, format string) {
+	f.Format, f.GivenUp = max(f.Format, format), f.GivenUp || f.Format == notice.FormatGivenUp
 }
 
 func (r *Recovery) prove(reader *stitch.Reader, index uint64) (history.Logged, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -34,6 +35,8 @@ type news struct {
 	moved []number.Range
 	// givenUp says that it is to be told of entries that were given up.
 	givenUp bool
+	// overwritten all goes in the first part.
+	overwritten []findings.Overwritten
 }
 
 func (n *news) add(k kind, index uint64) {
@@ -49,8 +52,9 @@ func (n *news) add(k kind, index uint64) {
 
 // A part is what one notice tells.
 type part struct {
-	undone []uint64
-	moved  []number.Range
+	undone      []uint64
+	moved       []number.Range
+	overwritten []findings.Overwritten
 }
 
 // parts returns at least one. The kinds take turns, so that a flood does not push a theft out of the first.
@@ -68,6 +72,7 @@ func (n *news) parts() []part {
 		parts[i] = part{undone: page(undone, i), moved: page(n.moved, i)}
 		slices.Sort(parts[i].undone)
 	}
+	parts[0].overwritten = n.overwritten
 	return parts
 }
 

@@ -70,6 +70,11 @@ type view struct {
 // RoutingRows are as many as the page shows.
 func (v view) RoutingRows() []inforce.Undone { return v.Routing[:min(len(v.Routing), maxRows)] }
 
+// OverwrittenRows are as many as the page shows.
+func (v view) OverwrittenRows() []findings.Overwritten {
+	return v.Overwritten[:min(len(v.Overwritten), maxRows)]
+}
+
 type cause struct {
 	Row        row
 	Dependents table

@@ -77,12 +77,14 @@ func (ap *applier) judge(a *rules.Act) (why stage.Reasons, out rules.Outcome) {
 		}
 	}
 	why = examine(ap.plan, ap.state, a)
-	var stated rules.Statement
-	if !ap.plan.IgnoreIrregular {
-		stated = rules.Stated(ap.state, a)
+	if ap.plan.IgnoreIrregular {
+		out = ap.state.Apply(a)
+	} else {
+		stated, displaced := rules.Stated(ap.state, a), rules.Displaced(ap.state, a)
+		out = ap.state.Apply(a)
+		why.NoteStated(stated, &out)
+		why.NoteRecordWrite(a, ap.state.Meta(), displaced, &out)
 	}
-	out = ap.state.Apply(a)
-	why.NoteStated(stated, &out)
 	if ap.plan.Brake.Counts(a.Index) && !ap.plan.OnlyAuthority {
 		ap.plan.Brake.Spend(ap.view.costOf(a, out))
 	}

@@ -13,7 +13,7 @@ const mostQuick = rules.MaxTable
 // all of those and is regular. It reports whether it did. r is the record, or the place for it.
 func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.Fields) bool {
 	e := s.upper.editors.numbered(t.Word)
-	if e == nil || !e.ordinary || t.Age > rules.Window {
+	if e == nil || !e.ordinary || t.Age > rules.Window || rules.MayDisplace(t.Kind, fields) {
 		return false
 	}
 	held := s.upper.titles.At(r.title)

@@ -84,6 +84,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	if out.Effect {
 		if !s.plan.IgnoreIrregular {
 			why.NoteStated(write.Stated(), &s.outcome)
+			why.NoteRecordWrite(a, write.Meta, write.Displaced(), &s.outcome)
 		}
 		if r.tag == 0 {
 			s.claim(r, k, &op.Name)

@@ -17,6 +17,9 @@ const (
 	swellsFlag
 	// statedFlag says that a statement follows the rival. Only version 5 of the rules gives one.
 	statedFlag
+	recordOrderFlag
+	// displacedFlag says that some fields come last.
+	displacedFlag
 )
 
 // Append appends the reasons.
@@ -30,11 +33,20 @@ func (why *Reasons) Append(b []byte) []byte {
 	if why.Swells {
 		flags |= swellsFlag
 	}
-	if why.Stated == (rules.Statement{}) {
-		return append(append(b, flags), why.Rival[:]...)
+	if why.RecordOrder {
+		flags |= recordOrderFlag
 	}
-	b = append(append(b, flags|statedFlag), why.Rival[:]...)
-	return codec.AppendBool(append(b, byte(why.Stated.Changed), byte(why.Stated.Claimed)), why.Stated.Legacy)
+	flagsAt := len(b)
+	b = append(append(b, flags), why.Rival[:]...)
+	if why.Stated != (rules.Statement{}) {
+		b[flagsAt] |= statedFlag
+		b = codec.AppendBool(append(b, byte(why.Stated.Changed), byte(why.Stated.Claimed)), why.Stated.Legacy)
+	}
+	if why.Displaced != "" {
+		b[flagsAt] |= displacedFlag
+		b = codec.AppendBytes(b, []byte(why.Displaced))
+	}
+	return b
 }
 
 // ReadReasons reads what Append appended.
@@ -44,6 +56,10 @@ func ReadReasons(r *codec.Reader) Reasons {
 	why.Expires, why.Swells, why.Rival = flags&expiresFlag != 0, flags&swellsFlag != 0, r.Hash()
 	if flags&statedFlag != 0 {
 		why.Stated = rules.Statement{Changed: fields.Facts(r.Byte()), Claimed: fields.Facts(r.Byte()), Legacy: r.Bool()}
+	}
+	why.RecordOrder = flags&recordOrderFlag != 0
+	if flags&displacedFlag != 0 {
+		why.Displaced = string(r.Bytes())
 	}
 	return why
 }

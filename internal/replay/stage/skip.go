@@ -42,12 +42,23 @@ type Reasons struct {
 	Forged rules.Fault
 	// Stated is for Result.FalseClaims, and no reason for people to look.
 	Stated rules.Statement
+	// RecordOrder is for Result.LateOrders, and no reason either.
+	RecordOrder bool
+	// Displaced is the entry.Fields that rules.Displaced gave, as a string so that Reasons can be compared.
+	Displaced string
 }
 
 // NoteStated keeps as much of a change's statement as its outcome calls for.
 func (why *Reasons) NoteStated(s rules.Statement, out *rules.Outcome) {
 	if out.Effect && (!out.Order || s.Claimed == 0) {
 		why.Stated = s
+	}
+}
+
+// NoteRecordWrite keeps what else an audit needs of a change, if that is to a record and took effect.
+func (why *Reasons) NoteRecordWrite(a *rules.Act, meta *rules.Meta, displaced entry.Fields, out *rules.Outcome) {
+	if _, isRecord := a.Op.(*entry.RecordOp); isRecord && out.Effect {
+		why.RecordOrder, why.Displaced = out.Order && meta.RanksOrders(), string(displaced)
 	}
 }
 

@@ -122,6 +122,8 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 				change.Values[field] = ""
 			}
 		}
+		// Even if the set has no list of its own, its field tells a replay whose edits the change means to end.
+		change.Values[given.Field()] = ""
 	} else if err := checkEditable(was, given.Seen, pages.fieldsAt); err != nil {
 		return nil, cmp.Or(pages.err, err)
 	}
@@ -226,18 +228,10 @@ func (p *pagePlacer) removal(at number.Range) entry.Op {
 	return p.op(entry.CodeEditRecord, at, entry.NewFields(routes.BlankPage()))
 }
 
-func pagesOf(set routes.Set) []routes.Page {
-	pages := slices.Clone(set.Pages)
-	for _, edit := range set.Edits {
-		pages = append(pages, edit.List.Pages...)
-	}
-	return pages
-}
-
 // removals returns the changes that would delete a set's pages.
 func (p *pagePlacer) removals(set routes.Set) (deletions []entry.Op) {
 	taken := map[number.Range]bool{}
-	for _, page := range pagesOf(set) {
+	for _, page := range set.AllPages() {
 		if !taken[page.At] && isOnlyPageOf(p.set, p.fieldsAt(page.At)) && len(spans.Overlapping(p.held, page.At)) > 0 {
 			deletions, taken[page.At] = append(deletions, p.removal(page.At)), true
 		}
@@ -267,7 +261,7 @@ func (p *pagePlacer) arrange(first entry.Fields) (err error) {
 	listed := map[number.Range]bool{}
 	for _, d := range inforce.Among(records, p.holder, func(number.Range) bool { return true }) {
 		for _, set := range d.Sets {
-			for _, page := range pagesOf(set) {
+			for _, page := range set.AllPages() {
 				listed[page.At] = true
 			}
 		}
