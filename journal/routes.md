@@ -71,3 +71,8 @@ The rest are from real processes on loopback: one replica, 7 witnesses and a fol
 | The 10,000 busiest, with 500,000 prefixes. About half is `bgpq4`'s own time. | 0.90 to 1.00 s |
 
 With the first form of the fields and a load of 100, the last row took 1.08 to 1.19 s, which misses the target of 1 s. The follower's memory peaked at 630 MB.
+
+## SLURM against its standard
+
+The output was read against sections 3.1, 3.2 and 3.4.1 of RFC 8416, and meets each requirement. It differs from one recommendation, which is a comment on every assertion.
+That stays, since released programs mark an unsealed file by having comments at all, and a script may go by that.
