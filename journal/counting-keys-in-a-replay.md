@@ -23,7 +23,7 @@ Three checks read more. A second pass, as for swollen answers, lost for all thre
 | An assignment that repeats its holding's facts | A record in another shard | Noted, and compared with the final state. To always ask the registrar would have stopped holders of legacy numbers from describing their parts. |
 
 The final state is not the one that the leader saw, so such a `false-claim` is always doubtful, and no stretch voids it.
-It misses a false assignment whose numbers were honestly sold or restated before any audit or monitor looked. It can list an honest country in one case that we know:
+Until [the facts of its time](false-claims.md) replaced it, it missed a false assignment whose numbers were honestly sold or restated before any audit or monitor looked. It could list an honest country in one case that we know:
 a transfer drafted before the change lands after one drafted since, and the holder then sells the latter's numbers.
 
 ## What we had wrong

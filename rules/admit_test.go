@@ -71,12 +71,7 @@ func (l *leader) draft(op entry.Op, signers ...sig.PublicKey) *rules.Act {
 
 // wouldList reports whether an audit would list a, if it were logged next.
 func (l *leader) wouldList(a *rules.Act) bool {
-	if op, ok := a.Op.(*entry.SetFields); ok && rules.Stated(l.txn, a).Claimed != 0 && rules.IsFalseCountry(a.Index, op, rules.FirstReceived(l.txn, op.Holder)) {
-		return true
-	}
-	op, isRecord := a.Op.(*entry.RecordOp)
-	isFalse := isRecord && !rules.IsOrder(l.txn, a) && rules.IsFalseClaim(l.txn, a.Index, op, rules.Stated(l.txn, a), nil, false)
-	return isFalse || rules.Irregular(l.txn, a) != rules.Regular
+	return rules.IsFalseClaim(l.txn, a) || rules.Irregular(l.txn, a) != rules.Regular
 }
 
 // want requires a refusal with this code that changes nothing or, with no

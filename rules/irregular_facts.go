@@ -1,13 +1,16 @@
 package rules
 
 import (
+	"slices"
+
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 )
 
 // An assignment may repeat its holding's facts without the registrar, but a bulk replay keeps the
-// two records in different shards. So a replay notes each Statement, and IsFalseClaim is asked afterwards.
+// two records in different shards. So a replay notes each Statement, and what becomes of the facts, and compares them afterwards.
 // The same goes for a holder's country, which needs the registrar only once the holder has received numbers.
 
 // A Statement is the facts that a change alters, and those that it claims without the registrar.
@@ -72,50 +75,36 @@ func Stated(r Reader, a *Act) Statement {
 	return Statement{}
 }
 
-// IsFalseClaim makes admission's comparison for the change at index, on a later state. It leaves out what
-// may have been otherwise then: the numbers that have been transferred since, those whose facts
-// have been restated, and the holder's country if it has a newCountry.
-func IsFalseClaim(r Reader, index uint64, op *entry.RecordOp, s Statement, restated []number.Range, newCountry bool) bool {
-	for _, h := range r.Holdings(op.Addresses, nil) {
-		if h.Since.Index > index {
-			restated = append(restated, h.Range)
-		}
+// FactsWritten returns the facts that a record change gave a holding, whether those replace all that it had, and where.
+func FactsWritten(meta *Meta, a *Act, op *entry.RecordOp, out *Outcome) (facts entry.Fields, replaces bool, written []number.Range) {
+	if op.Name.Kind != entry.KindHolding || !out.Effect {
+		return nil, false, nil
 	}
-	// Admission chose the holding's record by the first number.
-	unchanged := op.Addresses.Without(number.Union(restated...))
-	if len(unchanged) == 0 || unchanged[0].First != op.Addresses.First {
-		return false
+	for name, value, rest := op.Fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
+		facts = appendFact(facts, name, value)
 	}
-	name, own := facts{r}.ownRecord(op.Addresses)
-	var parts []fields.Piece
-	for _, numbers := range unchanged {
-		parts = append(parts, fields.Over(numbers, own)...)
+	replaces = op.Replaces() || op.IsMerge() && !meta.since5()
+	if len(facts) == 0 && !replaces {
+		return nil, false, nil
 	}
-	// One edit key can change a holder's country, so that must not excuse a claim against the holding's own.
-	country := facts{r}.Country(op.Holder)
-	if newCountry {
-		country, _ = fieldIn(op.Fields, "country")
+	missed := slices.Clone(a.Barred)
+	for _, m := range out.Misses {
+		missed = append(missed, m.Range)
 	}
-	// The rest of the holding may have been sold since, but its record keeps its name.
-	isPart := own != nil && !op.Name.Range.Contains(name.Range)
-	return s.Unfounded(op, parts, isPart, country) != 0
+	return facts, replaces, op.Addresses.Without(number.Union(missed...))
 }
 
-// FirstReceived returns the earliest of a holder's holdings that it was not imported with, or nil.
-func FirstReceived(r Registry, id entry.HolderID) (first *Holding) {
-	for held := range r.EachHeld(id) {
-		for h := range r.EachHolding(held) {
-			if !h.Imported && (first == nil || h.Since.Index < first.Since.Index) {
-				first = &h
-			}
-		}
+// AppendFacts appends the rows of t that are a holding's facts.
+func (t Table) AppendFacts(facts entry.Fields) entry.Fields {
+	for f := range t.Rows() {
+		facts = appendFact(facts, f.Name, f.Value)
 	}
-	return first
+	return facts
 }
 
-// IsFalseCountry is IsFalseClaim for a holder's country, given its FirstReceived in a later state. Admission refuses
-// the change if those numbers came before it, and their transfer if the registrar signed that without seeing the change.
-func IsFalseCountry(index uint64, op *entry.SetFields, first *Holding) bool {
-	country, _ := fieldIn(op.Fields, "country")
-	return first != nil && (first.Since.Index < index || first.Stamp.Seen <= index && !first.Since.Order && country != "")
+func appendFact(facts entry.Fields, name, value []byte) entry.Fields {
+	if fields.FactNamed(name) == 0 {
+		return facts
+	}
+	return codec.AppendBytes(codec.AppendBytes(facts, name), value)
 }

@@ -64,7 +64,7 @@ func irregularKeys(r Reader, a *Act) Irregularity {
 	keys := keyringOf(r)
 	if op, ok := a.Op.(*entry.SetFields); ok {
 		holder, _ := r.Holder(op.Holder)
-		hasReceived := func() bool { return false } // IsFalseCountry asks that after the replay
+		hasReceived := func() bool { return false } // a replay asks that afterwards, of each claim
 		if fields.HolderApproval(op, holder.Fields.Get, hasReceived) != "" && !isApproved(keys, a) {
 			return UnapprovedFact
 		}

@@ -109,7 +109,7 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	case rules.BreaksPolicy:
 		return d.holders.Get(entry.Pool) || d.wroteObject(c.Op)
 	case rules.FalseClaim:
-		return true // it is not judged by the state that the leader saw
+		return true // an intruder may have shown an honest leader other facts
 	case rules.LateOrder:
 		return true // releases up to 0.10.0 admitted it
 	case rules.Lapsed:

@@ -36,9 +36,7 @@ func RecordApproval(registry Registry, op *entry.RecordOp) string {
 	if s.Claimed == 0 {
 		return ""
 	}
-	own := registry.Own(op.Addresses)
-	isPart := slices.ContainsFunc(own, func(p Piece) bool { return !op.Name.Range.Contains(p.Range) })
-	if unfounded := s.Unfounded(op, Over(op.Addresses, own), isPart, registry.Country(op.Holder)); unfounded != 0 {
+	if unfounded := s.Unfounded(op, registry.Own(op.Addresses), registry.Country(op.Holder)); unfounded != 0 {
 		return "an assignment that gives its " + unfounded.first() + " as the registry's"
 	}
 	return ""
@@ -114,11 +112,13 @@ func MayClaim(family number.Family, written entry.Fields, stored func() []byte) 
 	return given || !known && givenByRegistry(string(status))
 }
 
-// Unfounded returns the claims of op that do not repeat the facts of some parts of its holding. A value that op
-// does not write repeats nothing. isPart says that the holding's record reaches past the assignment.
-func (s Statement) Unfounded(op *entry.RecordOp, parts []Piece, isPart bool, holdersCountry string) (unfounded Facts) {
+// Unfounded returns the claims of op that do not repeat the facts of its holding, whose pieces
+// are as from Registry.Own. A value that op does not write repeats nothing.
+func (s Statement) Unfounded(op *entry.RecordOp, own []Piece, holdersCountry string) (unfounded Facts) {
 	written := op.Fields.Map()
-	for _, holding := range parts {
+	// A holder can add a piece without facts by itself, so that shows nothing.
+	isPart := slices.ContainsFunc(own, func(p Piece) bool { return !op.Name.Range.Contains(p.Range) && p.hasFacts() })
+	for _, holding := range Over(op.Addresses, own) {
 		// The parts of legacy numbers all have that status, and are described by their holder.
 		isLegacy := isPart && s.Legacy && sameWord(holding.Get("status"), "LEGACY")
 		unfounded |= s.Claimed & factsWhere(func(name string) bool {
@@ -168,7 +168,9 @@ func HolderApproval(op *entry.SetFields, stored func(name string) string, hasRec
 
 // HasFactsAtFirst reports whether one of a record's pieces has facts at the first number of r.
 func HasFactsAtFirst(pieces []Piece, r number.Range) bool {
-	return slices.ContainsFunc(spans.Overlapping(pieces, number.Single(r.Family, r.First)), func(p Piece) bool {
-		return factsWhere(func(name string) bool { return p.Get(name) != "" }) != 0
-	})
+	return slices.ContainsFunc(spans.Overlapping(pieces, number.Single(r.Family, r.First)), Piece.hasFacts)
+}
+
+func (p Piece) hasFacts() bool {
+	return slices.ContainsFunc(holdingFacts, func(name string) bool { return p.Get(name) != "" })
 }

@@ -53,7 +53,7 @@ func (r *run) loadTables(base *Result, plan *stage.Plan) *pipeline {
 
 // completeTables is complete, with the state.
 func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, error) {
-	result, err := p.complete(played)
+	result, err := p.complete(ctx, played)
 	if err != nil {
 		return nil, err
 	}

@@ -1,58 +1,60 @@
 package replay
 
 import (
-	"sync"
+	"context"
+	"iter"
+	"slices"
 
-	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spans"
-	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/internal/replay/claims"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/spill"
 )
 
-// restatements has the latest change to the facts of each number, and to the country of each holder.
-type restatements struct {
-	numbers spans.Map[uint64]
-	holders map[entry.HolderID]uint64
-}
-
-func (r *Result) restatements(first uint64) *restatements {
-	latest := &restatements{holders: map[entry.HolderID]uint64{}}
-	for remark := range r.Remarks(first) {
-		if remark.Stated.Changed == 0 {
-			continue
-		}
-		switch op := remark.Action().Change.Op.(type) {
-		case *entry.RecordOp:
-			latest.numbers.Set(op.Addresses, remark.Index)
-		case *entry.SetFields:
-			latest.holders[op.Holder] = remark.Index
-		}
-	}
-	return latest
-}
-
-// FalseClaims returns the test of rules.IsFalseClaim and rules.IsFalseCountry for the remarks from index first on.
-func (r *Result) FalseClaims(first uint64) func(*Remark) bool {
-	latest := sync.OnceValue(func() *restatements { return r.restatements(first) })
-	received := map[entry.HolderID]*rules.Holding{}
-	return func(remark *Remark) bool {
-		if remark.Stated.Claimed == 0 {
-			return false
-		}
-		change := remark.Action().Change
-		if op, ok := change.Op.(*entry.SetFields); ok {
-			if _, known := received[op.Holder]; !known {
-				received[op.Holder] = rules.FirstReceived(r.State, op.Holder)
-			}
-			return rules.IsFalseCountry(remark.Index, op, received[op.Holder])
-		}
-		op := change.Op.(*entry.RecordOp)
-		var restated []number.Range
-		for s := range latest().numbers.Overlapping(op.Addresses) {
-			if s.Value > remark.Index {
-				restated = append(restated, s.Range)
+// claimsFrom yields the claims among the remarks from index first on.
+func (r *Result) claimsFrom(first uint64) iter.Seq[claims.Claim] {
+	return func(yield func(claims.Claim) bool) {
+		for remark := range r.Remarks(first) {
+			if remark.Stated.Claimed != 0 && !yield(claims.Claim{Index: remark.Index, Op: opOf(remark.action), Stated: remark.Stated}) {
+				return
 			}
 		}
-		return rules.IsFalseClaim(r.State, remark.Index, op, remark.Stated, restated, latest().holders[op.Holder] > remark.Index)
 	}
+}
+
+func (r *Result) hasClaims() bool {
+	for range r.claimsFrom(0) {
+		return true
+	}
+	return false
+}
+
+// keepNotes takes those among a chunk's skips.
+func (p *pipeline) keepNotes(lists [][]stage.Skip) {
+	for _, skips := range lists {
+		for i := range skips {
+			if notes := skips[i].Notes; notes != nil {
+				p.history.Add(notes)
+			}
+		}
+	}
+}
+
+// markFalseClaims completes the remarks of a play that has ended. A transfer in it can also show an earlier claim to be false.
+func (p *pipeline) markFalseClaims(ctx context.Context) error {
+	if p.history == nil {
+		return nil
+	}
+	found, err := p.history.False(ctx, p.result.claimsFrom(min(p.start, p.history.FirstUnseen())), p.sequence.Country)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	marked := spill.New(p.Scratch)
+	for remark := range p.result.Remarks(0) {
+		if _, isFalse := slices.BinarySearch(found, remark.Index); isFalse {
+			remark.FalseClaim = true
+		}
+		marked.Add(remark.Index, append(remark.Append(nil), remark.action...))
+	}
+	p.result.remarks = marked
+	return marked.Err()
 }

@@ -122,7 +122,7 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 
 // completeRemotely is completeTables for shards on a fleet. It closes the coordinator.
 func (p *pipeline) completeRemotely(ctx context.Context, played error, final *stage.Final) (*Result, error) {
-	result, err := p.complete(played)
+	result, err := p.complete(ctx, played)
 	brake := p.plan.Brake
 	if result.judgingCost = brake.Spent(); err == nil {
 		err = p.coordinator.Finish(ctx)

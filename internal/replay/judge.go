@@ -60,7 +60,9 @@ func (c *judge) take(lists [][]stage.Skip, brake *stage.Brake) {
 	c.sorted = c.sorted[:0]
 	for _, list := range lists {
 		for i := range list {
-			c.sorted = append(c.sorted, &list[i])
+			if list[i].Notes == nil {
+				c.sorted = append(c.sorted, &list[i])
+			}
 		}
 	}
 	// A change that is partly skipped is judged before it counts as a repair.

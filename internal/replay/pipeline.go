@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/internal/replay/claims"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -17,6 +18,8 @@ type pipeline struct {
 	plan     *stage.Plan
 	sequence *holdings.Sequence
 	judge    *judge
+	// history is nil unless the plan takes notes.
+	history *claims.History
 	// It has either shards of its own, or a coordinator that runs them and the scan.
 	shards      *records.Set
 	coordinator Coordinator
@@ -58,6 +61,9 @@ func (r *run) newPipeline(base *Result, plan *stage.Plan, sequence *holdings.Seq
 	}
 	p.sequence, p.judge = sequence, newJudge(r, p.result)
 	p.sequence.Progress = r.Progress
+	if plan.TakesNotes() {
+		p.history = claims.NewHistory(base.State, base.Size, r.Scratch)
+	}
 	return p
 }
 
@@ -112,6 +118,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		skips := append(c.shardSkips, c.Skips)
 		p.second.weighFallen(skips)
 		p.judge.take(skips, p.plan.Brake)
+		p.keepNotes(skips)
 		p.judge.keepForReview(c.Review)
 		if p.sealCheck != nil {
 			if err := p.checkSealsOf(c); err != nil {
@@ -222,10 +229,13 @@ func (c *pendingChunk) noteSkips(n int, skips []stage.Skip, applied chan<- *pend
 }
 
 // complete returns the result, but for its state, given how the play ended.
-func (p *pipeline) complete(played error) (*Result, error) {
+func (p *pipeline) complete(ctx context.Context, played error) (*Result, error) {
 	p.result.Tally, p.result.Size = p.sequence.Finish(), p.Size
 	p.result.digest, p.result.given = p.digest(len(p.Epochs), p.Size, p.given), p.given
 	err := cmp.Or(played, p.judge.finish(&p.result))
+	if err == nil {
+		err = p.markFalseClaims(ctx)
+	}
 	result := p.result // a pointer into p would keep its tables in memory
 	return &result, err
 }

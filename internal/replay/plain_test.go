@@ -116,9 +116,14 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 
 	stated := rules.Stated(p.txn, act)
 	displaced := rules.Displaced(p.txn, act)
+	unfounded, isFirst := plainFacts{p.txn}.isUnfounded(c.Op), plainFacts{p.txn}.isFirstReceipt(c.Op)
 	out := rules.Apply(p.txn, act)
 	why.NoteRecordWrite(act, p.txn.Meta(), displaced, &out)
 	why.NoteStated(stated, &out)
+	why.FalseClaim = why.Stated.Claimed != 0 && unfounded
+	if isFirst && out.Effect && !out.Order {
+		p.markUnseenCountries(act)
+	}
 	if earlier != nil || !out.Clean() {
 		skip := verdict.Skip{Index: index, ID: act.ID, Op: c.Op}
 		var forged rules.Fault

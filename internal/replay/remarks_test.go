@@ -19,9 +19,8 @@ func (s *script) remarksOf(r *Result) map[string]string {
 		labels[index] = label
 	}
 	all, isLateOrder := map[string]string{}, r.LateOrders()
-	isFalseClaim := r.FalseClaims(0)
 	for remark := range r.Remarks(0) {
-		if isFalseClaim(remark) {
+		if remark.FalseClaim {
 			remark.Irregular = rules.FalseClaim
 		}
 		if isLateOrder(remark) {

@@ -183,6 +183,8 @@ type Result struct {
 	ignoresSwelling bool
 	// skippedPaths says that release 0.6.0 left some swollen paths unexamined, in it or a result that it went on from.
 	skippedPaths bool
+	// unjudgedClaims says that release 0.10.0, which did not mark the false ones, noted claims in it or a result that it went on from.
+	unjudgedClaims bool
 	// review is as in Review.
 	review reviewList
 	// outdated is as in Outdated.

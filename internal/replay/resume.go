@@ -43,6 +43,9 @@ func (r *run) fits(from *Result) bool {
 	if from.skippedPaths && !r.IgnoreExpiries && !r.CheckSeals {
 		return false
 	}
+	if from.unjudgedClaims && !r.IgnoreExpiries {
+		return false
+	}
 	// The new entries may need to know what an overruled recovery quarantined.
 	i := r.overruled()
 	return i < 0 || r.earlier != nil || r.Size == from.Size || r.rebuilt(from.Size) > i

@@ -48,11 +48,7 @@ func (r *Result) save(w io.Writer, header, reference string, writeState func(io.
 	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
-	var skippedPaths uint64
-	if r.skippedPaths {
-		skippedPaths = 1
-	}
-	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, skippedPaths, uint64(r.Opened), uint64(len(r.bad))} {
+	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, r.flags(), uint64(r.Opened), uint64(len(r.bad))} {
 		b = binary.AppendUvarint(b, n)
 	}
 	for _, bad := range r.bad {
@@ -80,6 +76,20 @@ func (r *Result) save(w io.Writer, header, reference string, writeState func(io.
 		return err
 	}
 	return writeState(w)
+}
+
+// judgedClaimsFlag is added to the count of skipped paths in a summary, and no release has counted
+// so many. Releases up to 0.10.0 take it for a count, and so replay the log again.
+const judgedClaimsFlag = 1 << 62
+
+func (r *Result) flags() (flags uint64) {
+	if r.skippedPaths {
+		flags = 1
+	}
+	if !r.unjudgedClaims {
+		flags |= judgedClaimsFlag
+	}
+	return flags
 }
 
 func (b buckets) appendTo(summary []byte) []byte {
@@ -155,7 +165,8 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	root := r.Hash()
 	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
 	result.Reviewable = r.Uint()
-	result.skippedPaths = r.Uint() != 0 // always 0 up to version 4
+	flags := r.Uint() // always 0 up to version 4
+	result.skippedPaths = flags&^judgedClaimsFlag != 0
 	result.Opened = int(r.Uint())
 	for range r.Count(2) {
 		result.bad = append(result.bad, BadSignature{Index: r.Uint(), N: int(r.Byte())})
@@ -192,6 +203,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err
 	}
+	result.unjudgedClaims = flags&judgedClaimsFlag == 0 && result.hasClaims()
 	if !withState {
 		return result, nil
 	}

@@ -28,7 +28,7 @@ func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) 
 	if err != nil {
 		return nil, err
 	}
-	if _, err = p.complete(p.play(ctx)); errors.Is(err, errCostlySeals) || errors.Is(err, ErrTooWide) {
+	if _, err = p.complete(ctx, p.play(ctx)); errors.Is(err, errCostlySeals) || errors.Is(err, ErrTooWide) {
 		err = nil
 	}
 	checked, unchecked := p.sealCheck.finish()

@@ -63,7 +63,7 @@ func (r *run) remarkOnSwelling(ctx context.Context, base, result *Result) error 
 	again.Documents, again.Scanned, again.Progress = nil, nil, nil
 	plan := again.newPlan(0)
 	p := again.newPipeline(base, plan, holdings.NewSequence(plan, f, base.Tally))
-	if _, err := p.complete(p.play(ctx)); err != nil {
+	if _, err := p.complete(ctx, p.play(ctx)); err != nil {
 		return err
 	}
 	result.remarks = withSwelling(result.remarks, f.found, r.Scratch)

@@ -27,7 +27,7 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 	if t.ceiling = r.ceiling; t.ceiling != nil {
 		t.ceiling.Store, t.meter.Store = t, t.ceiling
 	}
-	result, err := p.complete(p.play(ctx))
+	result, err := p.complete(ctx, p.play(ctx))
 	if t.leftAt != 0 && (err == nil || errors.Is(err, errCostlySeals)) {
 		return &Result{Size: t.leftAt, FalseSeals: t.found}, nil
 	}

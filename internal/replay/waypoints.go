@@ -138,6 +138,9 @@ func (p *pipeline) playUpTo(ctx context.Context, size uint64) (*Result, error) {
 	if err := p.judge.finish(&p.result); err != nil {
 		return nil, err
 	}
+	if err := p.markFalseClaims(ctx); err != nil {
+		return nil, err
+	}
 	result := p.result
 	result.Gaps = slices.Clone(result.Gaps)
 	return &result, nil

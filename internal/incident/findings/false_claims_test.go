@@ -39,11 +39,9 @@ func (c *claimant) moveTo(country string) {
 }
 
 func (c *claimant) isListed(t *testing.T) bool {
-	result := c.Replay(t)
-	isFalse := result.FalseClaims(0)
-	for remark := range result.Remarks(0) {
+	for remark := range c.Replay(t).Remarks(0) {
 		if remark.Index == c.claim {
-			return isFalse(remark)
+			return remark.FalseClaim
 		}
 	}
 	t.Fatal("the replay did not note the claim")
@@ -59,13 +57,13 @@ func TestAHoldersNewCountryExcusesOnlyAClaimThatMayHaveRepeatedItsOld(t *testing
 	}
 }
 
-func TestKnownIssueAFalseClaimIsMissedOnceItsHoldingIsRestated(t *testing.T) {
+func TestAFalseClaimStaysListedOnceItsHoldingIsRestated(t *testing.T) {
 	c := newClaimant("KE", entry.Fields{}.With("country", "KE"))
 	if !c.isListed(t) {
 		t.Fatal("the claim is not listed at once")
 	}
 	c.Add(c.write(entry.CodeEditRecord, entry.KindHolding, entry.Fields{}.With("status", "ASSIGNED")), c.key, incidenttest.RegistrarsKey)
 	if !c.isListed(t) {
-		t.Skip("known issue: the false country still stands, and is no longer listed")
+		t.Error("the false country still stands, and is no longer listed")
 	}
 }

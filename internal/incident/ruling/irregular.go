@@ -41,9 +41,9 @@ func findIrregular(r *replay.Result, first, lost uint64, lapsed *spill.Array[boo
 		nextLine, stop := iter.Pull(r.Ledger.Lines(0))
 		defer stop()
 		line, _ := nextLine()
-		isFalseClaim, isLateOrder := r.FalseClaims(first), r.LateOrders()
+		isLateOrder := r.LateOrders()
 		for remark := range r.Remarks(first) {
-			kind := kindOf(remark, lapsed, isFalseClaim, isLateOrder)
+			kind := kindOf(remark, lapsed, isLateOrder)
 			if kind == rules.Regular {
 				continue
 			}
@@ -79,7 +79,7 @@ func findIrregular(r *replay.Result, first, lost uint64, lapsed *spill.Array[boo
 }
 
 // kindOf adds to the kinds that the rules define those that only an audit finds.
-func kindOf(remark *replay.Remark, lapsed *spill.Array[bool], isFalseClaim, isLateOrder func(*replay.Remark) bool) rules.Irregularity {
+func kindOf(remark *replay.Remark, lapsed *spill.Array[bool], isLateOrder func(*replay.Remark) bool) rules.Irregularity {
 	switch {
 	case remark.Irregular != rules.Regular:
 		return remark.Irregular
@@ -87,7 +87,7 @@ func kindOf(remark *replay.Remark, lapsed *spill.Array[bool], isFalseClaim, isLa
 		return rules.Lapsed
 	case remark.Swells:
 		return rules.SwellsAnswers
-	case isFalseClaim(remark):
+	case remark.FalseClaim:
 		return rules.FalseClaim
 	case isLateOrder(remark):
 		return rules.LateOrder

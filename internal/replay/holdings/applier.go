@@ -34,6 +34,7 @@ type result struct {
 	skip    *stage.Skip
 	why     stage.Reasons
 	renamed *renaming
+	notes   stage.Notes
 	// applied and order are as in its outcome.
 	applied, order bool
 }
@@ -45,6 +46,7 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 	}
 	signers := a.Signers
 	held := ap.plan.Settle(a, ap.earlier)
+	country := ap.formerCountry(a)
 	why, out := ap.judge(a)
 	if len(a.Discounted) > 0 {
 		a.Signers = signers
@@ -58,6 +60,7 @@ func (ap *applier) apply(at ref, a *rules.Act) result {
 	}
 	if out.Effect {
 		applied(ap.plan, &r.why, a)
+		r.notes = ap.notesOn(a, &out, country)
 	}
 	if v := ap.view; v != nil {
 		r.renamed, v.renamed = v.renamed, nil

@@ -87,6 +87,7 @@ func (t *Tables) NewSequence(plan *stage.Plan, from Tally) *Sequence {
 	s.running.Go(func() {
 		for w := range s.joining {
 			s.join(w)
+			w.passOnNotes()
 			w.done()
 			<-s.places
 			s.pending.Done()
@@ -103,6 +104,7 @@ func (s *Sequence) Apply(w *Work, done func()) {
 	if w.together {
 		s.Drain()
 		s.applyTogether(w, before)
+		w.passOnNotes()
 		done()
 		return
 	}
@@ -152,6 +154,7 @@ func (s *Sequence) join(w *Work) {
 		at.ends, at.effects = at.ends+1, end
 		if int(at.results) == len(p.results) || p.results[at.results].ref != st.ref {
 			s.tally.addQuick(w, st)
+			s.noteQuick(w, st)
 			continue
 		}
 		r := &p.results[at.results]
@@ -193,6 +196,7 @@ func (s *Sequence) applyTogether(w *Work, before uint64) {
 func (s *Sequence) applyAlone(w *Work, st *step) {
 	if r := w.routine(st.ref); r != nil && s.alone.quickAlone(w.chunk, r) {
 		s.tally.addQuick(w, st)
+		s.noteQuick(w, st)
 	} else if a := w.act(st.ref); a.Op != nil {
 		r := s.alone.apply(st.ref, a)
 		s.tally.add(w, &r)
@@ -204,6 +208,8 @@ func (s *Sequence) applyAlone(w *Work, st *step) {
 func (s *Sequence) applyOther(w *Work, it *item) {
 	if fault := s.alone.state.Other(it.Index, it.raw, it.imported); fault != rules.None {
 		w.Skips = append(w.Skips, stage.Skip{Act: it.Act, Outcome: rules.Outcome{Fault: fault}})
+	} else {
+		s.noteImport(w, it)
 	}
 }
 

@@ -47,6 +47,7 @@ func (t *Tally) add(w *Work, r *result) {
 	if !r.applied {
 		return
 	}
+	w.notes = append(w.notes, r.notes...)
 	if t.Disputes.has(a.Op) {
 		w.Skips = append(w.Skips, stage.Skip{Act: a, Repair: true})
 	}

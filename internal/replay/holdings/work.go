@@ -25,6 +25,7 @@ type Work struct {
 	items []item
 	// steps has one for each entry, in order.
 	steps []step
+	notes stage.Notes
 
 	// together says that the entries must be applied one after another.
 	together bool

@@ -47,7 +47,11 @@ func (s *Shard) addImported() {
 			held = s.upper.covering(&item.Name.Range, held)
 			r.title = idOf(held)
 		}
-		s.store(r, s.editor.Import(item.Imported, was, item.index))
+		is := s.editor.Import(item.Imported, was, item.index)
+		if s.plan.TakesNotes() {
+			s.notes = s.notes.AddImport(item.index, item.Name, is)
+		}
+		s.store(r, is)
 	}
 	clear(s.imported) // nothing may still point into the chunk
 	s.imported = s.imported[:0]

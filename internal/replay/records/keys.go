@@ -44,10 +44,10 @@ func (u *upper) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles)
 // Demand implements rules.Keyring for a holder that exists.
 func (u *upper) Demand(id entry.HolderID) int { return max(1, int(u.keyring.demands[u.numbers[id]])) }
 
-// mayNeedMoreKeys is false only if one editor's signature is enough for a tuple's change to the record was.
+// mayNeedMoreKeys is false only if one editor's signature is enough for a tuple's change to the record was, and it needs no note.
 func (u *upper) mayNeedMoreKeys(t *stage.Tuple, e *editor, fields entry.Fields, was rules.Record) bool {
-	if !u.meta.CountsKeys() {
-		return false
+	if !u.meta.CountsKeys() { // a claim in a later epoch may repeat these facts
+		return t.Kind == entry.KindHolding && u.plan.TakesNotes() && rules.MayStateFacts(t.Kind, t.Shape.Family(), t.Action, fields, was)
 	}
 	return t.Kind == entry.KindHolding && u.keyring.demands[e.holder] > 1 || rules.MayStateFacts(t.Kind, t.Shape.Family(), t.Action, fields, was)
 }

@@ -54,6 +54,7 @@ type Shard struct {
 	effects effectsAhead
 	whole   stage.Entries
 	skips   []stage.Skip
+	notes   stage.Notes
 	// imported are yet to be added, and lastImport is the latest effect of that kind.
 	imported   []imported
 	lastImport stage.Effect
@@ -111,8 +112,8 @@ func (s *Shard) Apply(c *stage.Chunk, batch *stage.Batch, effects stage.Effects)
 	if s.arena.isWasteful() {
 		s.arena.compact(s.table.records)
 	}
-	skips := s.skips
-	s.chunk, s.whole, s.skips = nil, nil, nil
+	skips := stage.AppendNotes(s.skips, c.First, s.notes)
+	s.chunk, s.whole, s.skips, s.notes = nil, nil, nil, nil
 	return skips
 }
 

@@ -86,6 +86,9 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 			why.NoteStated(write.Stated(), &s.outcome)
 			why.NoteRecordWrite(a, write.Meta, write.Displaced(), &s.outcome)
 		}
+		if s.plan.TakesNotes() {
+			s.notes = s.notes.AddWrite(&s.upper.meta, a, op, &s.outcome)
+		}
 		if r.tag == 0 {
 			s.claim(r, k, &op.Name)
 		}

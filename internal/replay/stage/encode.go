@@ -20,6 +20,7 @@ const (
 	recordOrderFlag
 	// displacedFlag says that some fields come last.
 	displacedFlag
+	falseClaimFlag
 )
 
 // Append appends the reasons.
@@ -35,6 +36,9 @@ func (why *Reasons) Append(b []byte) []byte {
 	}
 	if why.RecordOrder {
 		flags |= recordOrderFlag
+	}
+	if why.FalseClaim {
+		flags |= falseClaimFlag
 	}
 	flagsAt := len(b)
 	b = append(append(b, flags), why.Rival[:]...)
@@ -54,6 +58,7 @@ func ReadReasons(r *codec.Reader) Reasons {
 	why := Reasons{Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()), Voided: r.Bool(), Stolen: r.Bool()}
 	flags := r.Byte()
 	why.Expires, why.Swells, why.Rival = flags&expiresFlag != 0, flags&swellsFlag != 0, r.Hash()
+	why.FalseClaim = flags&falseClaimFlag != 0
 	if flags&statedFlag != 0 {
 		why.Stated = rules.Statement{Changed: fields.Facts(r.Byte()), Claimed: fields.Facts(r.Byte()), Legacy: r.Bool()}
 	}

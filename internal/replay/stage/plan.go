@@ -47,9 +47,10 @@ type Plan struct {
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 
-	rulings   *rules.Rulings
-	sealLimit *SealLimit
-	trustees  []sig.PublicKey
+	rulings    *rules.Rulings
+	sealLimit  *SealLimit
+	trustees   []sig.PublicKey
+	takesNotes bool
 }
 
 // Prepare completes a plan whose exported fields are set. It draws a Seed if there is none.
@@ -60,11 +61,15 @@ func (p *Plan) Prepare() *Plan {
 			p.trustees = rules.AddSigner(p.trustees, key)
 		}
 	}
+	p.takesNotes = !p.IgnoreIrregular && slices.ContainsFunc(p.Epochs(), func(e rules.Epoch) bool { return (&rules.Meta{Version: e.Version}).CountsKeys() })
 	if p.Seed == [2]uint64{} {
 		p.Seed = [2]uint64{rand.Uint64(), rand.Uint64() | 1}
 	}
 	return p
 }
+
+// TakesNotes reports whether the stages make Notes. Only some versions of the rules have claims.
+func (p *Plan) TakesNotes() bool { return p.takesNotes }
 
 // SealLimit is shared by the stages on one machine.
 func (p *Plan) SealLimit() *SealLimit { return p.sealLimit }

@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// A Skip is an entry that did not apply cleanly, or else a repair or a remark. Its
+// A Skip is an entry that did not apply cleanly, or else a repair, a remark or some notes. Its
 // Act has no Op if it is not a change, and its Signers include any that a ruling discounts.
 type Skip struct {
 	Act     *rules.Act
@@ -19,6 +19,16 @@ type Skip struct {
 	Repair bool
 	// Remark is set for a change that gets one.
 	Remark *Reasons
+	// Notes, if set, are all of a stage's on one chunk. The skip is then about no entry.
+	Notes Notes
+}
+
+// AppendNotes appends a stage's notes on the chunk that begins at first, if it has any.
+func AppendNotes(skips []Skip, first uint64, notes Notes) []Skip {
+	if len(notes) == 0 {
+		return skips
+	}
+	return append(skips, Skip{Act: &rules.Act{Index: first}, Notes: notes})
 }
 
 // Reasons are why a change gets a remark. The zero value is no reason.
@@ -40,17 +50,18 @@ type Reasons struct {
 	// Forged is set for a voided change that would be unauthorized even if no ruling
 	// touched it. It is the fault that it would then have.
 	Forged rules.Fault
-	// Stated is for Result.FalseClaims, and no reason for people to look.
-	Stated rules.Statement
+	// Stated is set for a change that claims a fact, which is no reason for people to look unless it is a FalseClaim.
+	Stated     rules.Statement
+	FalseClaim bool
 	// RecordOrder is for Result.LateOrders, and no reason either.
 	RecordOrder bool
 	// Displaced is the entry.Fields that rules.Displaced gave, as a string so that Reasons can be compared.
 	Displaced string
 }
 
-// NoteStated keeps as much of a change's statement as its outcome calls for.
+// NoteStated keeps a change's statement, if that is a claim.
 func (why *Reasons) NoteStated(s rules.Statement, out *rules.Outcome) {
-	if out.Effect && (!out.Order || s.Claimed == 0) {
+	if out.Effect && !out.Order && s.Claimed != 0 {
 		why.Stated = s
 	}
 }

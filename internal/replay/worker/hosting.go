@@ -180,6 +180,9 @@ func (h *hostedShard) report(ctx context.Context, skips [][]stage.Skip, done cha
 	var incomplete []*stage.Skip
 	for _, some := range skips {
 		for i := range some {
+			if some[i].Notes != nil { // facts have no placeholders
+				continue
+			}
 			before := len(blanks)
 			blanks = wire.AppendFieldBlanks(blanks, some[i].Act.Op.(*entry.RecordOp).Fields)
 			if len(blanks) > before {

@@ -39,7 +39,7 @@ import (
 
 // The version in the paths covers the formats of entries and of package wire too.
 const (
-	prefix    = "/worker/v7/"
+	prefix    = "/worker/v8/"
 	helloPath = prefix + "hello" // answered with a greeting
 	pingPath  = prefix + "ping"
 	provePath = prefix + "prove" // takes a proofOrder

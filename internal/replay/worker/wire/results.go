@@ -15,6 +15,10 @@ func AppendSkips(b []byte, skips []stage.Skip) []byte {
 	var body []byte
 	for i := range skips {
 		s, a := &skips[i], skips[i].Act
+		if b = codec.AppendBytes(b, s.Notes); s.Notes != nil {
+			b = binary.AppendUvarint(b, a.Index)
+			continue
+		}
 		body = entry.AppendSignatures((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(body[:0]), nil)
 		b = codec.AppendBytes(append(binary.AppendUvarint(b, a.Index), a.ID[:]...), body)
 		b = appendOutcome(stage.AppendKeys(b, a.Signers), &s.Outcome)
@@ -34,6 +38,10 @@ func AppendSkips(b []byte, skips []stage.Skip) []byte {
 func ReadSkips(skips []stage.Skip, b []byte) ([]stage.Skip, error) {
 	r := codec.NewReader(b)
 	for r.Len() > 0 {
+		if notes := r.Bytes(); len(notes) > 0 {
+			skips = stage.AppendNotes(skips, r.Uint(), notes)
+			continue
+		}
 		index, id := r.Uint(), r.Hash()
 		change, err := entry.ParseChange(r.Bytes())
 		if err != nil {

@@ -1,0 +1,100 @@
+// Package claims finds the false ones among a replay's claims, by the facts as they were at each.
+//
+// No stage of a replay has all those facts, and its final state may have lost them to a sale. So the
+// stages' notes are kept. If there are claims, the notes that bear on them are played over the state
+// that the replay began with. See journal/false-claims.md.
+package claims
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+// A Claim is an applied change that states a fact without the registrar.
+type Claim struct {
+	Index uint64
+	// Op writes an assignment, or a holder's country.
+	Op     entry.Op
+	Stated rules.Statement
+}
+
+// A History is a state, and the notes on all entries since.
+type History struct {
+	// base is the state before the entry at index start.
+	base  *state.State
+	start uint64
+	// lists has each stage's notes on each chunk.
+	lists       *spill.List
+	firstUnseen uint64
+}
+
+// NewHistory begins one that overflows into scratch.
+func NewHistory(base *state.State, start uint64, scratch string) *History {
+	return &History{base: base, start: start, lists: spill.New(scratch), firstUnseen: math.MaxUint64}
+}
+
+// Add takes a copy of some notes.
+func (h *History) Add(notes stage.Notes) {
+	h.lists.Add(uint64(h.lists.Len()), notes)
+	for n := range notes.All {
+		if n.Kind == stage.Transferred {
+			h.firstUnseen = min(h.firstUnseen, n.Seen)
+		}
+	}
+}
+
+// FirstUnseen is the first entry that the signers of some transfer had not seen. The notes bear on no claim before both that and them.
+func (h *History) FirstUnseen() uint64 { return h.firstUnseen }
+
+// notes yields them all. Those on one record or holder are in order, and so are the transfers.
+func (h *History) notes(yield func(*stage.Note) bool) {
+	for c := h.lists.At(0); !c.Done(); c.Next() {
+		for n := range stage.Notes(c.Record).All {
+			if !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+// False returns, in order, the indexes of the claims that the history shows to be false.
+// country gives a holder's as it is after all the notes.
+func (h *History) False(ctx context.Context, claims iter.Seq[Claim], country func(entry.HolderID) string) ([]uint64, error) {
+	s := scopeOf(claims, h.start)
+	if len(s.holders) == 0 {
+		return nil, h.lists.Err()
+	}
+	s.widen(h)
+	var notes []stage.Note
+	for n := range h.notes {
+		if s.has(n) {
+			notes = append(notes, *n)
+			notes[len(notes)-1].Text = bytes.Clone(n.Text)
+		}
+	}
+	slices.SortStableFunc(notes, func(a, b stage.Note) int { return cmp.Compare(a.Index, b.Index) })
+
+	p := newPast(h.base, s, notes, country)
+	for c := range claims {
+		if err := context.Cause(ctx); err != nil {
+			return nil, err
+		}
+		if p.advanceTo(c.Index); c.Index >= h.start {
+			p.judge(c)
+		}
+		p.remember(c)
+	}
+	p.advanceTo(math.MaxUint64)
+	slices.Sort(p.falseClaims)
+	return p.falseClaims, h.lists.Err()
+}
