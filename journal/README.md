@@ -116,6 +116,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [An import stops until each loss and each personal field is named](import-consent.md)
 - [The registry's facts](registry-facts.md)
 - [Counting keys in a replay](counting-keys-in-a-replay.md)
+- [Judging a claim by the facts of its time](false-claims.md)
 - [Routes and reverse DNS](routes.md)
 - [Moving in](moving-in.md)
 - [Exports replay the log](export.md)

@@ -690,6 +690,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
 | [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed (open for a replacement) |
 | [unapproved-fact-is-not-listed](unapproved-fact-is-not-listed.md) | A change to the registry's facts without the registrar was in no audit |
+| [false-claim-hidden-by-a-sale](false-claim-hidden-by-a-sale.md) | A sale or a new fact hid a false claim from every later audit |
 | [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
 | [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
