@@ -22,19 +22,18 @@ func (s *sender) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 	if err := s.client.heads.catchUpWithMemory(); err != nil {
 		return err
 	}
-	floor := s.client.Head()
-	request, err := newWriteRequest(floor, open)
+	request, err := newWriteRequest(s.client.Head(), open)
 	if err != nil {
 		return err
 	}
 	request.limit = t.writeLimit(request.body)
-	var replies []api.SubmitReply
+	var replies []writeReply
 	var heard []delivery
-	for d := range s.deliver(ctx, t, e, request) {
+	for r, d := range t.withLateReplies(ctx, request, s.deliver(ctx, t, e, request)) {
 		if d.err == nil {
-			replies = append(replies, d.reply)
+			replies = append(replies, writeReply{r, d})
 			turn, cancel := context.WithTimeout(ctx, request.limit)
-			d.err = s.takeReceipts(turn, d, floor, open)
+			d.err = s.takeReceipts(turn, d, r.floor, r.writes)
 			cancel()
 		} else {
 			noteLoss(d, open)
@@ -49,14 +48,16 @@ func (s *sender) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 			}
 			return d.err
 		}
-		heard = append(heard, d)
+		if r == request {
+			heard = append(heard, d)
+		}
 		if firstOpen(open) == nil { // a receipt stands, whatever the other request does
 			break
 		}
 	}
 	// A refusal speaks for one request, so it counts only once the other has ended too.
-	for _, reply := range replies {
-		s.takeRefusals(ctx, t, reply, open)
+	for _, r := range replies {
+		s.takeRefusals(ctx, t, r.reply, r.request.writes)
 	}
 	if !slices.ContainsFunc(heard, func(d delivery) bool { return d.to == e }) {
 		t.fail(e, errOvertaken)
@@ -179,11 +180,17 @@ func (s *sender) takeRefusals(ctx context.Context, t *failover, reply api.Submit
 }
 
 func reasonOf(r api.Result) error {
-	return errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
+	reason := errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
+	if r.Busy {
+		return busyError{reason}
+	}
+	return reason
 }
 
 // A writeRequest is some writes, ready to be sent to any replica.
 type writeRequest struct {
+	writes       []*write
+	floor        *Head
 	query        string
 	changes      []api.Submission
 	body         []byte
@@ -193,7 +200,7 @@ type writeRequest struct {
 }
 
 func newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) {
-	r = &writeRequest{query: "?" + floor.floor(), changes: make([]api.Submission, len(writes))}
+	r = &writeRequest{writes: slices.Clone(writes), floor: floor, query: "?" + floor.floor(), changes: make([]api.Submission, len(writes))}
 	for i, w := range writes {
 		r.changes[i] = w.wire
 		r.inDoubt = r.inDoubt || w.mayHaveLanded()

@@ -34,6 +34,8 @@ type failover struct {
 	open map[*endpoint]int
 	// timeouts counts a write's requests that ran out of time.
 	timeouts int
+	// lateReplies brings the replies to those, if they come after all.
+	lateReplies chan writeReply
 	// left are those that a short lookup did not wait out. Once it is patient, it leaves no more.
 	left    []*endpoint
 	patient bool

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 // In an overload a replica may take longer than its turn. The next is asked then, but the request stays
 // open: closing it would leave the change in doubt for good, though every replica refuses it.
+// Its reply counts whenever it comes, since the next replica may need just as long.
 
 const (
 	// lateLasts is a little more than a replica takes to call a write unknown.
@@ -58,6 +60,45 @@ func withinTurn(turn time.Duration, e *endpoint, request func(limit time.Duratio
 	return delivery{to: e, err: context.DeadlineExceeded, late: r}
 }
 
+// A writeReply is a reply, and the request that it answers.
+type writeReply struct {
+	request *writeRequest
+	delivery
+}
+
+// withLateReplies yields a request's deliveries, and the replies to earlier requests that come meanwhile.
+func (t *failover) withLateReplies(ctx context.Context, r *writeRequest, deliveries <-chan delivery) iter.Seq2[*writeRequest, delivery] {
+	return func(yield func(*writeRequest, delivery) bool) {
+		for more := true; more; {
+			select {
+			case late := <-t.lateReplies:
+				more = yield(late.request, late.delivery)
+			case d, open := <-deliveries:
+				if d.late != nil {
+					t.expectReply(ctx, r, d.late)
+				}
+				more = open && yield(r, d)
+			}
+		}
+	}
+}
+
+// expectReply passes a late request's reply, if it gets one, to t.lateReplies.
+func (t *failover) expectReply(ctx context.Context, r *writeRequest, late *lateRequest) {
+	if t.lateReplies == nil {
+		t.lateReplies = make(chan writeReply)
+	}
+	go func(replies chan<- writeReply) {
+		if <-late.ended; late.err != nil {
+			return
+		}
+		select {
+		case replies <- writeReply{r, late.delivery}:
+		case <-ctx.Done():
+		}
+	}(t.lateReplies)
+}
+
 // mayLand waits for the request, and reports whether it may have put the change in the log, or may yet.
 func (l lateWrite) mayLand() bool {
 	select {
@@ -69,6 +110,16 @@ func (l lateWrite) mayLand() bool {
 		return !changedNothing(l.err)
 	}
 	return l.reply.Results[l.place].Outcome != api.Refused
+}
+
+// saysSaved reports whether the request has ended with a claim that the change is saved.
+func (l lateWrite) saysSaved() bool {
+	select {
+	case <-l.ended:
+		return l.err == nil && l.reply.Results[l.place].Outcome == api.Saved
+	default:
+		return false
+	}
 }
 
 // awaitLate takes back a refusal, unless the write's late requests are refused too.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
@@ -70,6 +71,56 @@ func TestChangeThatAnEarlierCallSavesGetsItsReceiptAfterABusyRefusal(t *testing.
 	defer earlier.Wait()
 	earlier.Go(func() { _, _ = c.Submit(t.Context(), change) })
 	<-first
+	if _, err := c.Submit(t.Context(), change); err != nil {
+		t.Error(err)
+	}
+}
+
+// After a recovery each replica may need longer than its turn to search the log for a batch.
+func TestReplyCountsThoughTheNextReplicaWasAskedMeanwhile(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	r, change := aliceWrites(t)
+	var requests atomic.Int32
+	again := make(chan struct{})
+	slow := func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path != api.PathSubmit {
+			return forward()
+		}
+		switch requests.Add(1) {
+		case 1:
+			<-again
+			return forward()
+		case 2:
+			time.AfterFunc(time.Second, func() { close(again) })
+		}
+		<-t.Context().Done()
+		return drops(req, forward)
+	}
+	if _, err := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), slow)).Submit(t.Context(), change); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestChangeThatALateRequestSavesGetsItsReceiptAfterARefusal(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	r, change := aliceWrites(t)
+	var requests atomic.Int32
+	refused := make(chan struct{})
+	c := open(t, r.Trust, t.TempDir(), proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+		if req.URL.Path != api.PathSubmit {
+			return forward()
+		}
+		switch requests.Add(1) {
+		case 1:
+			<-refused
+		case 2:
+			time.AfterFunc(200*time.Millisecond, func() { close(refused) })
+			return says(api.Result{Outcome: api.Refused, Reason: "paused"})(req, forward)
+		}
+		return forward()
+	}))
 	if _, err := c.Submit(t.Context(), change); err != nil {
 		t.Error(err)
 	}

@@ -69,8 +69,9 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 	s.pursue(ctx, writes)
 	var again []*write
 	for _, w := range writes {
-		// Even a busy replica gives the receipt for what the earlier call has saved meanwhile.
-		if savedThere := s.awaitEarlier(ctx, w); savedThere && ctx.Err() == nil {
+		// Even a busy replica gives the receipt for what a late request or an earlier call has saved meanwhile.
+		savedLate := w.copy == nil && OutcomeOf(w.result.Err) == api.Unknown && slices.ContainsFunc(w.late, lateWrite.saysSaved)
+		if (s.awaitEarlier(ctx, w) || savedLate) && ctx.Err() == nil {
 			*w.result, again = Result{}, append(again, w)
 		}
 	}

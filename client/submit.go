@@ -108,6 +108,10 @@ const maxNewKeys = 4096
 // request. Each is saved or refused by itself. Those that are saved end the notes
 // in Pending of the changes that they overtake.
 func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
+	return c.submitInBatches(ctx, changes, c.sender.send)
+}
+
+func (c *Client) submitInBatches(ctx context.Context, changes []*Change, send func(context.Context, []*write)) []Result {
 	noted, _ := c.Pending().notes() // as for forgetOvertaken below
 	results := make([]Result, len(changes))
 	var batch []*write
@@ -119,13 +123,13 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 		}
 		newKeys := len(rules.NewKeys(change.Op))
 		if len(batch) == api.MaxBulkChanges || size+change.size() > maxSubmission || keys+newKeys > maxNewKeys {
-			c.sender.send(ctx, batch)
+			send(ctx, batch)
 			batch, size, keys = nil, 0, 0
 		}
 		batch = append(batch, newWrite(change, &results[i]))
 		size, keys = size+change.size(), keys+newKeys
 	}
-	c.sender.send(ctx, batch)
+	send(ctx, batch)
 	_ = c.Pending().forgetOvertaken(noted, changes, results) // the outcomes stand, and Settle reports such a failure
 	return results
 }

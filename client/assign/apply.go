@@ -161,7 +161,7 @@ func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change
 		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes)), nil
 	}
 	defer done()
-	results := c.SubmitMany(ctx, changes)
+	results := c.SubmitPatiently(ctx, changes)
 	if keep != nil {
 		var receipts []*receipt.Receipt
 		for _, r := range results {

@@ -310,6 +310,9 @@ func (m *admitter) admitRun(ctx context.Context, b *pendingBatch, end, limit int
 		if errors.Is(result.refusal, rules.ErrTooWide) {
 			return
 		}
+		if errors.Is(result.refusal, errOverloaded) { // or the next draft would take the rest before this one
+			b.denied = result.refusal
+		}
 	}
 }
 

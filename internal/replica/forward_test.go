@@ -136,6 +136,21 @@ func TestFullRoundRefusesNewChangesAndStillKnowsSavedOnes(t *testing.T) {
 	g.save(0, next)
 }
 
+func TestRestOfARequestDoesNotOvertakeAChangeThatFoundTheRoundFull(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	l, batch := g.at(0).leader.Load(), []server.Submission{g.fresh(), g.fresh()}
+	b := l.newPendingBatch(attempt{}, batch, []logged{l.finder.submitted(batch[0].Change), l.finder.submitted(batch[1].Change)}, []bool{false, false})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, bytes := range []int{maxRoundBytes, 0} {
+		l.next.bytes = bytes
+		if l.admitRun(t.Context(), b, i+1, unlimitedReads); b.admissions[i].refusal == nil {
+			t.Errorf("change %d is admitted", i)
+		}
+	}
+}
+
 // decideAlone puts one batch in a parcel of its own.
 func decideAlone(ctx context.Context, decide func(context.Context, parcel), a attempt, batch []server.Submission) (decisions []decision) {
 	decide(ctx, parcel{a, [][]server.Submission{batch}, func() {}, func(_ int, d []decision) { decisions = d }})

@@ -152,7 +152,7 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, r
 		}
 	}
 	output.SurviveClosedOutput()
-	for n, result := range c.SubmitMany(cmd.Context(), sent) {
+	for n, result := range c.SubmitPatiently(cmd.Context(), sent) {
 		results[places[n]] = result
 	}
 	return reportBundle(cmd, b, results, errors.Join(noteDoubts(b, file, results), saveBundleReceipts(receipts, results)))

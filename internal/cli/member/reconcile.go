@@ -178,7 +178,7 @@ func (r *reconciliation) submit(ctx context.Context, c *client.Client, steps []r
 				return nil, err
 			}
 		}
-		for i, result := range c.SubmitMany(ctx, changes) {
+		for i, result := range c.SubmitPatiently(ctx, changes) {
 			switch {
 			case result.Err == nil:
 				r.Saved++
