@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -19,6 +22,9 @@ type searches struct {
 	// steps has the IDs of the entries that were read lately, by the first index of their step.
 	// The changes of a batch that is sent again lie side by side.
 	steps map[uint64][]entry.ID
+	// prefixes has the sorted first bytes of those IDs, for far more steps. The search for a change that
+	// was never saved passes its whole window, and each such change of a batch would read that again.
+	prefixes map[uint64][]uint32
 }
 
 const (
@@ -26,12 +32,14 @@ const (
 	maxRememberedSteps    = 128
 	// searchStep is short because a change is nearly always just after its stamp.
 	searchStep = 4 * segment.TileSize
+	// maxPrefixedSteps covers two windows, in 32 MiB.
+	maxPrefixedSteps = 2 * rules.Window / searchStep
 )
 
 func newSearches() *searches {
 	return &searches{
 		slots: make(chan struct{}, 2), asideSlot: make(chan struct{}, 1),
-		reached: map[entry.ID]uint64{}, steps: map[uint64][]entry.ID{},
+		reached: map[entry.ID]uint64{}, steps: map[uint64][]entry.ID{}, prefixes: map[uint64][]uint32{},
 	}
 }
 
@@ -43,6 +51,35 @@ func (s *searches) resume(id entry.ID, at uint64) uint64 {
 	}
 	s.reached[id] = max(s.reached[id], at)
 	return s.reached[id]
+}
+
+func prefixOf(id entry.ID) uint32 { return binary.BigEndian.Uint32(id[:]) }
+
+// rulesOut reports whether an earlier read shows that the whole step at start lacks id.
+func (s *searches) rulesOut(start uint64, id entry.ID) bool {
+	s.mu.Lock()
+	prefixes := s.prefixes[start]
+	s.mu.Unlock()
+	_, found := slices.BinarySearch(prefixes, prefixOf(id))
+	return len(prefixes) == searchStep && !found
+}
+
+// remember keeps the IDs that were read from the start of a step.
+func (s *searches) remember(start uint64, ids []entry.ID) {
+	prefixes := make([]uint32, len(ids))
+	for i, id := range ids {
+		prefixes[i] = prefixOf(id)
+	}
+	slices.Sort(prefixes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.steps) >= maxRememberedSteps {
+		clear(s.steps)
+	}
+	if len(s.prefixes) >= maxPrefixedSteps {
+		clear(s.prefixes)
+	}
+	s.steps[start], s.prefixes[start] = ids, prefixes
 }
 
 // searchLog looks for c among the saved entries [first, end) that are not set aside.
@@ -58,6 +95,10 @@ func (f *changeFinder) searchLog(ctx context.Context, c logged, first, end uint6
 			continue
 		}
 		start := at - at%searchStep
+		if f.searches.rulesOut(start, c.id) {
+			at = start + searchStep
+			continue
+		}
 		ids, err := f.readIDs(ctx, start, int(min(end-start, searchStep)))
 		for i, id := range ids {
 			index := start + uint64(i)
@@ -99,14 +140,8 @@ func (f *changeFinder) readIDs(ctx context.Context, start uint64, count int) ([]
 			ids[i] = change.ID()
 		}
 	}
-	if err != nil {
-		return ids, err
+	if err == nil {
+		s.remember(start, ids)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.steps) >= maxRememberedSteps {
-		clear(s.steps)
-	}
-	s.steps[start] = ids
-	return ids, nil
+	return ids, err
 }

@@ -169,3 +169,38 @@ func TestOldStampIsSettledWithoutReadingTheLog(t *testing.T) {
 	check(t, os.WriteFile(list, data, 0o600))
 	finds(first, nil)
 }
+
+func TestChangesThatWereNeverSavedShareOnePassOverTheirWindow(t *testing.T) {
+	deletion := func(n uint64) logged {
+		at := number.Single(number.IPv4, number.From64(n))
+		c := &entry.Change{Op: &entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: entry.Hash{1}, Name: entry.Name{Kind: entry.KindAssignment, Range: at}, Addresses: at}}
+		return logged{Change: c, id: c.ID()}
+	}
+	const size = 2*maxRememberedSteps*searchStep + 10
+	entries := slices.Repeat([][]byte{entry.Seal([32]byte{})}, size)
+	saved := []uint64{0, searchStep - 1, 5 * searchStep, size - 1}
+	for _, index := range saved {
+		entries[index] = deletion(index).Bytes()
+	}
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	check(t, err)
+	defer a.Close()
+	check(t, a.Log.Append(entries))
+	f := &changeFinder{log: a.Log, searches: newSearches()}
+	slots := f.searches.slots
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for n := range uint64(50) {
+		if _, found, err := f.searchLog(ctx, deletion(size+n), 0, size-5, nil); found || err != nil {
+			t.Fatalf("change %d of the batch: found is %v: %v", n, found, err)
+		}
+		f.searches.slots = nil // so that any further read would wait, and fail
+		cancel()
+	}
+	f.searches.slots = slots
+	for _, want := range saved { // the last lies in a step of which only a part was read
+		if index, found, err := f.searchLog(t.Context(), deletion(want), 0, size, verdict.List(nil).Store()); !found || index != want {
+			t.Errorf("the change at %d is found at %d: %v", want, index, err)
+		}
+	}
+}
