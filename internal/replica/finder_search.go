@@ -3,8 +3,10 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -29,12 +31,18 @@ type searches struct {
 
 const (
 	maxRememberedSearches = 4096
-	maxRememberedSteps    = 128
-	// searchStep is short because a change is nearly always just after its stamp.
-	searchStep = 4 * segment.TileSize
+	maxRememberedSteps    = 64
+	// searchStep is the least that a segment decodes, because a change is nearly always just after its stamp.
+	searchStep = segment.BlockSize
 	// maxPrefixedSteps covers two windows, in 32 MiB.
 	maxPrefixedSteps = 2 * rules.Window / searchStep
+	// A search that has read shortSearch steps leaves the last timeForOthers of its request to the changes behind it.
+	shortSearch, timeForOthers = 4, 2 * time.Second
 )
+
+var errLongSearch = errors.New("there is more of the log to read")
+
+var searchBuffers = sync.Pool{New: func() any { return new(segment.Buffer) }}
 
 func newSearches() *searches {
 	return &searches{
@@ -89,7 +97,8 @@ func (f *changeFinder) searchLog(ctx context.Context, c logged, first, end uint6
 	}
 	_, unlisted := c.Op.(*entry.RecordOp)
 	search := c.firstKey() // an order's search passes copies at which any other must stop
-	for at := f.searches.resume(search, first); at < end; {
+	deadline, limited := ctx.Deadline()
+	for at, reads := f.searches.resume(search, first), 0; at < end; {
 		if chunk := at / segment.ChunkSize; !unlisted && chunk < end/segment.ChunkSize && !f.index.MayHold(chunk, c.id) {
 			at = (chunk + 1) * segment.ChunkSize
 			continue
@@ -98,6 +107,9 @@ func (f *changeFinder) searchLog(ctx context.Context, c logged, first, end uint6
 		if f.searches.rulesOut(start, c.id) {
 			at = start + searchStep
 			continue
+		}
+		if reads++; reads > shortSearch && limited && time.Until(deadline) < timeForOthers {
+			return 0, false, errLongSearch
 		}
 		ids, err := f.readIDs(ctx, start, int(min(end-start, searchStep)))
 		for i, id := range ids {
@@ -133,11 +145,14 @@ func (f *changeFinder) readIDs(ctx context.Context, start uint64, count int) ([]
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-	entries, err := f.log.Read(start, count, new(segment.Buffer))
+	buffer := searchBuffers.Get().(*segment.Buffer)
+	defer searchBuffers.Put(buffer)
+	entries, err := f.log.Read(start, count, buffer)
 	ids = make([]entry.ID, count)
+	decoder, change := entry.Decoder{Reuse: true}, entry.Change{}
 	for i, b := range entries {
-		if change, err := entry.ParseChange(b); err == nil {
-			ids[i] = change.ID()
+		if body, err := decoder.Decode(b, &change); err == nil {
+			ids[i] = entry.BodyID(body)
 		}
 	}
 	if err == nil {

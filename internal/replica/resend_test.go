@@ -170,23 +170,47 @@ func TestOldStampIsSettledWithoutReadingTheLog(t *testing.T) {
 	finds(first, nil)
 }
 
-func TestChangesThatWereNeverSavedShareOnePassOverTheirWindow(t *testing.T) {
-	deletion := func(n uint64) logged {
-		at := number.Single(number.IPv4, number.From64(n))
-		c := &entry.Change{Op: &entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: entry.Hash{1}, Name: entry.Name{Kind: entry.KindAssignment, Range: at}, Addresses: at}}
-		return logged{Change: c, id: c.ID()}
-	}
-	const size = 2*maxRememberedSteps*searchStep + 10
+func deletion(n uint64) logged {
+	at := number.Single(number.IPv4, number.From64(n))
+	c := &entry.Change{Op: &entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: entry.Hash{1}, Name: entry.Name{Kind: entry.KindAssignment, Range: at}, Addresses: at}}
+	return logged{Change: c, id: c.ID()}
+}
+
+// finderOf searches a log of seals, which has deletion(n) at each saved index n.
+func finderOf(t *testing.T, size int, saved ...uint64) *changeFinder {
 	entries := slices.Repeat([][]byte{entry.Seal([32]byte{})}, size)
-	saved := []uint64{0, searchStep - 1, 5 * searchStep, size - 1}
 	for _, index := range saved {
 		entries[index] = deletion(index).Bytes()
 	}
 	a, err := archive.Open(t.TempDir(), archive.Options{})
 	check(t, err)
-	defer a.Close()
+	t.Cleanup(func() { _ = a.Close() })
 	check(t, a.Log.Append(entries))
-	f := &changeFinder{log: a.Log, searches: newSearches()}
+	return &changeFinder{log: a.Log, searches: newSearches()}
+}
+
+// nearlyOver has no time to spare, and yet does not end.
+type nearlyOver struct{ context.Context }
+
+func (nearlyOver) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func TestLongSearchLeavesTimeForOthersAndGoesOnAtTheNextTry(t *testing.T) {
+	const size, near = 3 * shortSearch * searchStep, 10 * searchStep
+	f, ctx := finderOf(t, size, near), nearlyOver{t.Context()}
+	for try := range 3 {
+		if _, found, err := f.searchLog(ctx, deletion(size), 0, size, nil); found || (err == nil) != (try == 2) {
+			t.Errorf("try %d at a change that was never saved: found is %v: %v", try, found, err)
+		}
+		if index, _, err := f.searchLog(ctx, deletion(near), near-5, size, verdict.List(nil).Store()); index != near {
+			t.Errorf("try %d at the change behind it: %v", try, err)
+		}
+	}
+}
+
+func TestChangesThatWereNeverSavedShareOnePassOverTheirWindow(t *testing.T) {
+	const size = 2*maxRememberedSteps*searchStep + 10
+	saved := []uint64{0, searchStep - 1, 5 * searchStep, size - 1}
+	f := finderOf(t, size, saved...)
 	slots := f.searches.slots
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
