@@ -94,6 +94,8 @@ type Pusher struct {
 	pending uint64
 	next    uint64
 	aligned bool // next is known, and the entries before it are ours
+	// unvoted is the tree of the last push, if that lacked only the votes.
+	unvoted checkpoint.Tree
 }
 
 // patientClient leaves a reply's time limit to each call. A dial outlives its call, so it has its own.
@@ -156,16 +158,23 @@ func (r Round) likelySize(s *checkpoint.Signed) (size uint64, ok bool) {
 func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p.aligned = false
-	for range maxVoteCalls {
+	resumes := p.aligned && p.unvoted == s.Tree
+	p.aligned, p.unvoted = false, checkpoint.Tree{}
+	for call := range maxVoteCalls {
 		votes := p.sendVotes(ctx, r)
-		if lines, err = p.upload(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
-			break
+		if call > 0 || !resumes {
+			if lines, err = p.upload(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
+				break
+			}
 		}
 		var again bool
 		if lines, again, err = votes.wait(ctx); !again {
 			break
 		}
+	}
+	// Aligning and uploading again would add six round trips to a round that is slow already.
+	if _, waits := errors.AsType[lacksVotes](err); waits {
+		p.aligned, p.unvoted = true, s.Tree
 	}
 	if err == nil || gate.StatusOf(err) == statusNeedsPrevious {
 		p.next, p.aligned = max(p.next, s.Size), true

@@ -21,14 +21,25 @@ const (
 	// voteCallGrace is how long a call stays open once its answer is not needed. Ending it would close a
 	// connection that the next round wants.
 	voteCallGrace = time.Second
+	// votePatience is how long a push stays open for the votes after its upload. It then ends, so
+	// that a mirror which has the entries is not reported as hanging when witnesses are.
+	votePatience = time.Second
 )
 
 // ErrNeedsVotes means that the mirror wants the round's votes, and the Round has none to give. It
 // holds the entries and their documents, unless it would have to replace another round's for them.
 var ErrNeedsVotes = errors.New("the mirror wants a quorum of witnesses' votes for the round")
 
+// A lacksVotes is an error of Round.Votes, which says nothing against the mirror.
+type lacksVotes struct{ error }
+
+func (e lacksVotes) Unwrap() error { return e.error }
+
 // A voteCall waits for a round's votes, and sends them to the mirror.
 type voteCall struct {
+	// giveUp ends the wait for the votes, but no call that has them.
+	giveUp context.CancelFunc
+
 	done  chan struct{}
 	lines []byte
 	err   error
@@ -36,7 +47,8 @@ type voteCall struct {
 
 // sendVotes starts a call, which lasts until ctx ends.
 func (p *Pusher) sendVotes(ctx context.Context, r Round) *voteCall {
-	c := &voteCall{done: make(chan struct{}), err: ErrNeedsVotes}
+	waiting, giveUp := context.WithCancel(ctx)
+	c := &voteCall{giveUp: giveUp, done: make(chan struct{}), err: ErrNeedsVotes}
 	if r.Votes == nil {
 		close(c.done)
 		return c
@@ -44,7 +56,8 @@ func (p *Pusher) sendVotes(ctx context.Context, r Round) *voteCall {
 	go func() {
 		defer close(c.done)
 		var votes []byte
-		if votes, c.err = r.Votes(ctx); c.err != nil {
+		if votes, c.err = r.Votes(waiting); c.err != nil {
+			c.err = lacksVotes{c.err}
 			return
 		}
 		lingering, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -72,6 +85,7 @@ func (p *Pusher) sendEarlier(ctx context.Context, r Round) {
 
 // wait returns the mirror's signature lines. With again, it has not cosigned, but may if all is sent again.
 func (c *voteCall) wait(ctx context.Context) (lines []byte, again bool, err error) {
+	defer time.AfterFunc(votePatience, c.giveUp).Stop()
 	select {
 	case <-c.done:
 		status := gate.StatusOf(c.err)

@@ -145,6 +145,55 @@ func TestTheLaterOfVotesAndEntriesGetsTheCosignatureInOneCall(t *testing.T) {
 	}
 }
 
+func TestLateVotesCostOneCall(t *testing.T) {
+	t.Parallel()
+	late := errors.New("the witnesses are slow")
+	notYet := func(context.Context) ([]byte, error) { return nil, late }
+	for name, meanwhile := range map[string]func(*fixture){
+		"and no more":           nil,
+		"or more after a start": func(f *fixture) { f.restart(func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUpVoting(t)
+			f.save([]byte("first"))
+			if err := f.pushWith(notYet, []byte("second")); !errors.Is(err, late) {
+				t.Fatal(err)
+			}
+			if meanwhile != nil {
+				meanwhile(f)
+			} else {
+				f.watch(func(path string, _ bool) {
+					if path != addVotesPath {
+						t.Errorf("the votes came with a call to %s", path)
+					}
+				})
+			}
+			must(t, f.pushWith(given(trusttest.Vote(f.signed(), f.voters()...))))
+			if f.last() != f.signed().Tree {
+				t.Error("the mirror has not cosigned")
+			}
+		})
+	}
+}
+
+func TestRivalWithLateVotesReplacesALostRound(t *testing.T) {
+	t.Parallel()
+	f := setUpVoting(t)
+	f.save(logtest.Tiny(0, 0, 10)...)
+	lost := f.lose(logtest.Tiny(9, 10, 50)...)
+	f.forgetPending()
+	never := func(ctx context.Context) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if err := f.pushWith(never, logtest.Tiny(0, 10, 30)...); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	if f.save(); f.serves(lost) {
+		t.Error("the mirror still serves the lost round")
+	}
+}
+
 func TestMirrorThatVotesNeverWantsThePreviousRound(t *testing.T) {
 	t.Parallel()
 	f := setUpVoting(t)

@@ -704,3 +704,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
 | [sync-stops-in-an-overload](sync-stops-in-an-overload.md) | A large sync ended with status 2 in an overload |
+| [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |

@@ -82,6 +82,8 @@ func (w *escrowWorld) push(ctx context.Context, m trust.Cosigner, _ gate.Term, r
 }
 
 func (w *escrowWorld) checkVotes(ctx context.Context, r *cosign.Round) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // as a pusher does
+	defer cancel()
 	body, err := r.Votes(ctx)
 	if err != nil {
 		return err

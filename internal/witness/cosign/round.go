@@ -82,20 +82,14 @@ func (r *Round) await(ctx context.Context, m tally.Milestone) bool {
 	return r.has(m)
 }
 
-// votePatience is how long a push stays open for the votes. After that it ends, so
-// that a mirror which has the entries is not reported as hanging when witnesses are.
-const votePatience = time.Second
-
 var errAwaitsVotes = errors.New("too few witnesses have voted yet")
 
 // Escrows reports whether a mirror needs [Round.Votes] before it cosigns.
 func (r *Round) Escrows() bool { return r.plan.Escrows }
 
-// Votes waits a while for a quorum of votes, and returns a note that shows it.
+// Votes waits for a quorum of votes until ctx ends, and returns a note that shows it.
 // If Push fails with its error, Push is called again once the votes are in.
 func (r *Round) Votes(ctx context.Context) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, votePatience)
-	defer cancel()
 	if !r.awaitVotes(ctx) {
 		return nil, errAwaitsVotes
 	}
