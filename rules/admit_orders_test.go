@@ -199,18 +199,24 @@ func TestARecordThatSalesHaveCutCanStillBeCorrectedAndSlowsNobody(t *testing.T) 
 	}
 }
 
-func TestAHeldBackOrderUndoesNoLaterOneForTheHolderInBetween(t *testing.T) {
+// holdBackAcrossASale returns a first order on a record that has since been sold, written by a second, and bought back.
+func (l *leader) holdBackAcrossASale(first, second entry.Code) *rules.Act {
 	const name = "10.0.0/23"
+	held := l.draft(l.record(first, name, "earlier"), trustee)
+	l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+	later := l.record(second, name, "later")
+	later.Holder = l.b
+	l.want("", l.draft(later, trustee))
+	l.want("", l.draft(&entry.Transfer{From: l.b, To: l.a, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+	return held
+}
+
+func TestAHeldBackOrderUndoesNoLaterOneForTheHolderInBetween(t *testing.T) {
 	actions := []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord}
 	for _, first := range actions {
 		for _, second := range actions {
 			l := newLeader(t)
-			held := l.draft(l.record(first, name, "earlier"), trustee)
-			l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
-			later := l.record(second, name, "later")
-			later.Holder = l.b
-			l.want("", l.draft(later, trustee))
-			l.want("", l.draft(&entry.Transfer{From: l.b, To: l.a, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+			held := l.holdBackAcrossASale(first, second)
 			if l.want("superseded", held); rules.Apply(l.txn, held).Effect {
 				t.Errorf("a %v that skips admission undoes a later %v", first, second)
 			}
@@ -219,18 +225,12 @@ func TestAHeldBackOrderUndoesNoLaterOneForTheHolderInBetween(t *testing.T) {
 }
 
 func TestAnOrderIsRefusedIfItMayUndoOneOfAnEarlierVersion(t *testing.T) {
-	const name = "10.0.0/23"
 	actions := []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord}
 	for _, versions := range [][2]uint64{{3, 3}, {3, 5}, {4, 4}, {4, 5}} {
 		for _, first := range actions {
 			for _, second := range actions {
 				l := newLeader(t).under(versions[0])
-				held := l.draft(l.record(first, name, "earlier"), trustee)
-				l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
-				later := l.record(second, name, "later")
-				later.Holder = l.b
-				l.want("", l.draft(later, trustee))
-				l.want("", l.draft(&entry.Transfer{From: l.b, To: l.a, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+				held := l.holdBackAcrossASale(first, second)
 				l.under(versions[1]).want(rules.RefusedConflict, held)
 				l.want("", l.draft(held.Op, trustee))
 			}

@@ -21,13 +21,6 @@ func (r *Result) claimsFrom(first uint64) iter.Seq[claims.Claim] {
 	}
 }
 
-func (r *Result) hasClaims() bool {
-	for range r.claimsFrom(0) {
-		return true
-	}
-	return false
-}
-
 // keepNotes takes those among a chunk's skips.
 func (p *pipeline) keepNotes(lists [][]stage.Skip) {
 	for _, skips := range lists {

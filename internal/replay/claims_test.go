@@ -64,7 +64,7 @@ func TestProgressWithUnjudgedClaimsHidesNoFalseOne(t *testing.T) {
 		remark.FalseClaim = false
 		unmarked.Add(remark.Index, append(remark.Append(nil), remark.action...))
 	}
-	old.remarks, old.unjudgedClaims = unmarked, true
+	old.remarks, old.lacksRemarks = unmarked, true
 	job := s.job(s.size())
 	job.From = must(Load(bytes.NewReader(s.saved(old))))
 	resumed := s.run(job)

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"testing"
 
 	"meridian.example/cadastre/rules"
@@ -20,6 +21,15 @@ func TestEveryReplayFindsALateOrder(t *testing.T) {
 				t1+t2 create alpha 10.1/24 descr=afresh`)
 			s.epochs[0].Version = version
 			s.checkEveryWay(rules.Ruling{VoidIrregular: &rules.Stretch{End: s.size()}}, map[string]string{"late": "late-order"})
+
+			// Releases up to 0.10.0 saved no remark on the later order.
+			old := s.run(s.job(s.labels["late"]))
+			old.remarks, old.lacksRemarks = nil, true
+			job := s.job(s.size())
+			job.From = must(Load(bytes.NewReader(s.saved(old))))
+			if got := s.remarksOf(s.run(job)); got["late"] != "late-order" {
+				t.Errorf("after an earlier release's progress, the remarks are %v", got)
+			}
 		}
 	}
 }

@@ -183,8 +183,9 @@ type Result struct {
 	ignoresSwelling bool
 	// skippedPaths says that release 0.6.0 left some swollen paths unexamined, in it or a result that it went on from.
 	skippedPaths bool
-	// unjudgedClaims says that release 0.10.0, which did not mark the false ones, noted claims in it or a result that it went on from.
-	unjudgedClaims bool
+	// lacksRemarks says that a release up to 0.10.0 saved it, or a result that it went on from.
+	// Those noted no false claims, orders on records, or displaced edits of AS sets.
+	lacksRemarks bool
 	// review is as in Review.
 	review reviewList
 	// outdated is as in Outdated.

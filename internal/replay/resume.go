@@ -43,7 +43,7 @@ func (r *run) fits(from *Result) bool {
 	if from.skippedPaths && !r.IgnoreExpiries && !r.CheckSeals {
 		return false
 	}
-	if from.unjudgedClaims && !r.IgnoreExpiries {
+	if from.lacksRemarks && !r.IgnoreExpiries {
 		return false
 	}
 	// The new entries may need to know what an overruled recovery quarantined.

@@ -78,16 +78,16 @@ func (r *Result) save(w io.Writer, header, reference string, writeState func(io.
 	return writeState(w)
 }
 
-// judgedClaimsFlag is added to the count of skipped paths in a summary, and no release has counted
+// allRemarksFlag is added to the count of skipped paths in a summary, and no release has counted
 // so many. Releases up to 0.10.0 take it for a count, and so replay the log again.
-const judgedClaimsFlag = 1 << 62
+const allRemarksFlag = 1 << 62
 
 func (r *Result) flags() (flags uint64) {
 	if r.skippedPaths {
 		flags = 1
 	}
-	if !r.unjudgedClaims {
-		flags |= judgedClaimsFlag
+	if !r.lacksRemarks {
+		flags |= allRemarksFlag
 	}
 	return flags
 }
@@ -166,7 +166,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
 	result.Reviewable = r.Uint()
 	flags := r.Uint() // always 0 up to version 4
-	result.skippedPaths = flags&^judgedClaimsFlag != 0
+	result.skippedPaths = flags&^allRemarksFlag != 0
 	result.Opened = int(r.Uint())
 	for range r.Count(2) {
 		result.bad = append(result.bad, BadSignature{Index: r.Uint(), N: int(r.Byte())})
@@ -203,7 +203,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err
 	}
-	result.unjudgedClaims = flags&judgedClaimsFlag == 0 && result.hasClaims()
+	result.lacksRemarks = flags&allRemarksFlag == 0
 	if !withState {
 		return result, nil
 	}

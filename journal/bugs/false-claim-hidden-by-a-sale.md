@@ -6,6 +6,6 @@
 
 **Cause.** The claim was compared with the state that the replay ended with, which no longer had the facts of its time.
 
-**Fix.** A replay [notes what becomes of the facts](../false-claims.md), and judges each claim by those of its time. Progress that 0.10.0 saved is replayed again if it has any claim.
+**Fix.** A replay [notes what becomes of the facts](../false-claims.md), and judges each claim by those of its time. Progress that an earlier release saved is replayed again.
 
 **Test.** `TestAFalseClaimIsListedWhateverFollowsAndWhereverAReplayPauses`, `TestEveryReplayJudgesAClaimByTheFactsOfItsTime` and `TestProgressWithUnjudgedClaimsHidesNoFalseOne` in `internal/replay`.
