@@ -71,6 +71,16 @@ func demandOn(k Keyring, op entry.Op, was Record) demand {
 	return demand{}
 }
 
+// IsUnderDemand reports whether op needs the keys that a holder demands, whatever the state is.
+func IsUnderDemand(op entry.Op, holder entry.HolderID) bool {
+	d := demandOn(everyoneDemands{}, op, nil)
+	return d.need > 1 && d.holder == holder
+}
+
+type everyoneDemands struct{ Keyring }
+
+func (everyoneDemands) Demand(entry.HolderID) int { return 2 }
+
 func (d demand) isUnmet(k Keyring, a *Act) bool {
 	return d.need > 1 && countSigners(k, a, d.holder, entry.AllRoles) < d.need
 }

@@ -28,14 +28,15 @@ type Event struct {
 	// Foreign means that the change is not shown to be the holder's own, and Reason says why:
 	//
 	//	unknown-key     no key that counts signed it
-	//	too-few-keys    too few did, of those with the role that it needs
+	//	too-few-keys    too few did, of those with the role that it needs, or for the holder's routing-threshold
 	//	stale-change    it was signed before a recovery, or is dated ahead of the log
 	//	another-holder  it is another holder's change to the watched numbers
 	//	sold-numbers    the same, at numbers that the holder's keys or the trustees signed away
 	Foreign bool   `json:"foreign,omitempty"`
 	Reason  string `json:"reason,omitempty"`
-	// Confirm is set on every sale, change of contacts and order, whoever signed it. Only the holder
+	// Confirm is set on every sale, order, and change of contacts or of the registry's facts, whoever signed it. Only the holder
 	// can tell one that it meant from one by a stolen key, or from an old one that is logged again.
+	// It is also set on a change that may end routes, and has fewer keys than the holder's routing-threshold.
 	Confirm bool `json:"confirm,omitempty"`
 	// Order means that a quorum of the trustees signed it, as the holder's last resort.
 	Order bool `json:"order,omitempty"`
@@ -93,7 +94,7 @@ func (e Event) String() string {
 	case doubt == filter.UnknownKey:
 		line("NOT signed by any contact that the holder or the trustees had added")
 	case doubt == filter.TooFewKeys:
-		line("NOT signed by enough of the holder's contacts with the role that it needs")
+		line("NOT signed by enough of the holder's contacts with the role that it needs, or by as many as the holder demands")
 	case doubt == filter.StaleChange:
 		line("NOT a change that the holder could still make: it was signed before a recovery, or is dated ahead of the log")
 	case doubt == filter.AnotherHolder:

@@ -19,14 +19,16 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// A position's Keys has one of three forms:
+// A position's Keys has one of four forms:
 //
 //   - keysForm, and then a filter's contacts in base64;
+//   - from 0.8.0 to 0.10.0, the same after undemandingForm, without the demand at the end;
 //   - from 0.7.0, fingerprints with commas between, and then rosterForm and a roster;
 //   - from 0.6.0, the fingerprints alone.
 const (
-	keysForm   = "v2."
-	rosterForm = "k"
+	keysForm        = "v3."
+	undemandingForm = "v2."
+	rosterForm      = "k"
 )
 
 var errBadKeys = errors.New("the position's keys cannot be read, so give it as the last watch printed it")
@@ -39,28 +41,36 @@ func formatKeys(c *filter.Contacts) string {
 		return 0
 	}
 	b := c.Floor.Append(binary.AppendUvarint([]byte{flag(c.LastResort), flag(c.Enrolled)}, c.Since))
-	for _, t := range []filter.Threshold{c.Transfer, c.Manage} {
-		b = t.Floor.Append(binary.AppendUvarint(append(b, byte(t.Need)), t.Lowered))
-	}
+	b = appendThreshold(appendThreshold(b, c.Transfer), c.Manage)
 	b = binary.AppendUvarint(b, uint64(len(c.Keys)))
 	for _, key := range slices.SortedFunc(maps.Keys(c.Keys), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
 		contact := c.Keys[key]
 		b = append(append(b, key[:]...), flag(contact.Counts), byte(contact.Roles))
 		b = contact.Floor.Append(binary.AppendUvarint(binary.AppendUvarint(b, contact.Added), contact.Dropped))
 	}
-	return keysForm + base64.RawURLEncoding.EncodeToString(b)
+	return keysForm + base64.RawURLEncoding.EncodeToString(appendThreshold(b, c.Demand))
+}
+
+func appendThreshold(b []byte, t filter.Threshold) []byte {
+	return t.Floor.Append(binary.AppendUvarint(append(b, byte(t.Need)), t.Lowered))
+}
+
+// hasContacts reports whether p's Keys are of release 0.8.0 or later.
+func (p Position) hasContacts() bool {
+	return strings.HasPrefix(p.Keys, keysForm) || strings.HasPrefix(p.Keys, undemandingForm)
 }
 
 // contacts returns the list that p has, or nil if it has only fingerprints, or its file is gone.
 func (p Position) contacts(o overflow) (*filter.Contacts, error) {
-	if !strings.HasPrefix(p.Keys, keysForm) {
+	if !p.hasContacts() {
 		return p.roster(o), nil
 	}
 	whole, missing := o.restore(p.Keys)
 	if missing != "" {
 		return nil, nil
 	}
-	b, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(whole, keysForm))
+	encoded, hasDemand := strings.CutPrefix(whole, keysForm)
+	b, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(encoded, undemandingForm))
 	if err != nil {
 		return nil, errBadKeys
 	}
@@ -76,6 +86,9 @@ func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 	for range r.Count(len(sig.PublicKey{})) {
 		key := sig.PublicKey(r.Hash())
 		c.Keys[key] = filter.Contact{Counts: r.Byte() == 1, Roles: entry.Roles(r.Byte()), Added: r.Uint(), Dropped: r.Uint(), Floor: stamp()}
+	}
+	if hasDemand {
+		c.Demand = filter.Threshold{Need: int(r.Byte()), Lowered: r.Uint(), Floor: stamp()}
 	}
 	if r.Finish() != nil {
 		return nil, errBadKeys
@@ -124,4 +137,4 @@ func (p Position) vouchedRoles(contact state.Contact, holder *state.Holder) (ent
 }
 
 // hasFingerprints reports whether p's Keys are of a release up to 0.7.0, and name any key.
-func (p Position) hasFingerprints() bool { return p.Keys != "" && !strings.HasPrefix(p.Keys, keysForm) }
+func (p Position) hasFingerprints() bool { return p.Keys != "" && !p.hasContacts() }

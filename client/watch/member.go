@@ -10,7 +10,6 @@ import (
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -141,7 +140,7 @@ func (r recovery) events(ctx context.Context, revisions *feed.Revisions, f *filt
 	for _, item := range own {
 		f.Undo(item.Change, item.Verdict)
 		// The filter takes back what a change added, but does not know the roles or threshold that it replaced.
-		event.Relist = event.Relist || keyring.BearsOn(item.Change.Op)
+		event.Relist = event.Relist || filter.BearsOnContacts(item.Change.Op)
 	}
 	event.LostKeys = f.Open(r.epochs)
 	others, more, err := revisions.Touching(ctx, f.Holder, f.Watched(), own)

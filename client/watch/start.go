@@ -58,7 +58,9 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 		}
 	}
 	if contacts != nil && !s.options.Relist {
-		m.filter.Contacts = *contacts
+		if m.filter.Contacts = *contacts; contacts.Demand.Need == 0 {
+			s.listDemand(ctx, m)
+		}
 		return m, nil
 	}
 	return m, s.listContacts(ctx, m, p, contacts)
@@ -153,6 +155,21 @@ func (s *starter) listNumbers(ctx context.Context, m *member, unlisted bool, mis
 	return nil
 }
 
+// listDemand completes the contacts of an earlier release's position. If no replica answers, the next run tries again.
+func (s *starter) listDemand(ctx context.Context, m *member) {
+	var answer *client.Answer
+	if !s.unanswered {
+		var err error
+		answer, err = s.client.LookupAll(ctx, state.Query{Kind: state.QueryHolder, Holder: m.filter.Holder})
+		s.unanswered = err != nil
+	}
+	if s.unanswered {
+		s.options.Trouble(errors.New("the position is an earlier release's, and lacks the holder's routing-threshold: until the watch is restarted while a replica answers, it flags no route for want of a second key"))
+	} else if answer.Holder != nil {
+		m.filter.Contacts.BelieveDemand(answer.Holder.Fields, m.next)
+	}
+}
+
 // listContacts believes the registry's present list, less what has been written since the
 // member's place. The filter follows that for itself, so a key that an intruder added there does not count.
 func (s *starter) listContacts(ctx context.Context, m *member, p Position, known *filter.Contacts) error {
@@ -165,6 +182,7 @@ func (s *starter) listContacts(ctx context.Context, m *member, p Position, known
 		holder = *answer.Holder
 	}
 	contacts, listed := filter.Listed(m.next, holder.TransferThreshold, holder.ManageThreshold, holder.LastResort), holder.Contacts
+	contacts.BelieveDemand(holder.Fields, m.next)
 	holder.Contacts = nil
 	for _, contact := range listed {
 		believed := contact.Index < m.next || p.Next == 0 || known != nil && known.Keys[contact.Key].Counts

@@ -52,6 +52,16 @@ func NamesAFact(written entry.Fields) bool {
 	return false
 }
 
+// NamesAHoldersFact reports whether any of the fields is one of a holder's facts.
+func NamesAHoldersFact(written entry.Fields) bool {
+	for name := range written.All() {
+		if slices.Contains(holderFacts, name) {
+			return true
+		}
+	}
+	return false
+}
+
 func factsWhere(holds func(name string) bool) (facts Facts) {
 	for i, name := range holdingFacts {
 		if holds(name) {

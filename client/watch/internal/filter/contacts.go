@@ -19,7 +19,9 @@ import (
 type Contacts struct {
 	Keys             map[sig.PublicKey]Contact
 	Transfer, Manage Threshold
-	LastResort       bool
+	// Demand is the holder's routing threshold. Its Need is 0 in a list from a release up to 0.10.0.
+	Demand     Threshold
+	LastResort bool
 	// Since is the first entry that the list has followed, or 0 if it has followed the whole log.
 	Since uint64
 	// Enrolled is set once the holder's enrolment has been followed, so that a copy of it does nothing.
@@ -47,6 +49,15 @@ type Threshold struct {
 	Floor   entry.Stamp
 }
 
+// set follows a change to the threshold, and reports whether that now counts.
+func (t *Threshold) set(need int, s *step) bool {
+	if need < t.Need && s.applies(t.Floor) {
+		t.Need, t.Lowered = need, s.index
+	}
+	t.Need, t.Floor = max(t.Need, need), t.Floor.Max(s.leaves)
+	return t.Need == need
+}
+
 // unknown is a threshold that no signers meet.
 const unknown = math.MaxUint8
 
@@ -61,7 +72,7 @@ func Listed(since uint64, transfer, manage int, lastResort bool) Contacts {
 
 // Unborn returns the list before the log's first entry. It is an imported holder's, until an enrolment replaces it.
 func Unborn() Contacts {
-	return Contacts{Keys: map[sig.PublicKey]Contact{}, LastResort: true, Transfer: Threshold{Need: 1}, Manage: Threshold{Need: 1}}
+	return Contacts{Keys: map[sig.PublicKey]Contact{}, LastResort: true, Transfer: Threshold{Need: 1}, Manage: Threshold{Need: 1}, Demand: Threshold{Need: 1}}
 }
 
 func (c *Contacts) clone() Contacts {
@@ -134,6 +145,7 @@ func (c *Contacts) enrol(op *entry.Enrol, signers []sig.PublicKey, s *step) {
 		}
 	}
 	enrolled := Contacts{Since: c.Since, Enrolled: true, LastResort: op.LastResort}
+	enrolled.Demand.Need, _ = demandSetBy(op)
 	if enrolled.setUp(&op.Setup, s.index, s.stamp, s.stolen); enrolled.authorize(op, signers) {
 		*c = enrolled
 	}
@@ -153,12 +165,10 @@ func (c *Contacts) take(holder entry.HolderID, op entry.Op, s *step) (counted bo
 			c.edit(op.Key, s, func(*Contact) {})
 		}
 	case *entry.SetThreshold:
-		t, need := c.threshold(op.Role), max(int(op.Need), 1)
-		if need < t.Need && s.applies(t.Floor) {
-			t.Need, t.Lowered = need, s.index
-		}
-		t.Need, t.Floor = max(t.Need, need), t.Floor.Max(s.leaves)
-		return t.Need == need
+		return c.threshold(op.Role).set(max(int(op.Need), 1), s)
+	case *entry.SetFields:
+		need, named := demandSetBy(op)
+		return !named || c.Demand.set(need, s)
 	case *entry.BindKeys:
 		return c.bind(holder, op.Bindings, s)
 	}
@@ -278,6 +288,10 @@ func (c *Contacts) undo(holder entry.HolderID, op entry.Op, index uint64) {
 		if t := c.threshold(op.Role); believed && t.Lowered == 0 {
 			t.Need = unknown
 		}
+	case *entry.SetFields:
+		if believed && c.Demand.Lowered == 0 {
+			c.Demand.Need = unknown
+		}
 	}
 	if !believed {
 		c.forget(func(at uint64) bool { return at == index })
@@ -294,7 +308,7 @@ func (c *Contacts) forget(gone func(index uint64) bool) {
 		}
 		c.Keys[key] = contact
 	}
-	for _, t := range []*Threshold{&c.Transfer, &c.Manage} {
+	for _, t := range []*Threshold{&c.Transfer, &c.Manage, &c.Demand} {
 		if t.Lowered != 0 && gone(t.Lowered) {
 			t.Need = unknown
 		}
@@ -312,6 +326,7 @@ func (c *Contacts) rewind(head uint64) {
 	lower(&c.Floor)
 	lower(&c.Transfer.Floor)
 	lower(&c.Manage.Floor)
+	lower(&c.Demand.Floor)
 	for key, contact := range c.Keys {
 		lower(&contact.Floor)
 		c.Keys[key] = contact

@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -55,7 +54,7 @@ type Mark struct {
 	Doubt   Doubt
 	// Order says that a quorum of the trustees signed it, and that they are the holder's last resort.
 	Order bool
-	// Confirm is set on every sale, change of contacts and order, whoever signed it.
+	// Confirm is set on every sale, order, and change of contacts or facts, whoever signed it, and on what may end routes with too few keys.
 	Confirm bool
 	// Uncounted says that it may have added a key or a power that the filter does not count.
 	Uncounted bool
@@ -157,7 +156,7 @@ func (f *Filter) touched(change *entry.Change) Doubt {
 
 func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	change := e.change
-	m := &Mark{Change: change, Signers: e.signers(), Confirm: keyring.BearsOn(change.Op)}
+	m := &Mark{Change: change, Signers: e.signers(), Confirm: BearsOnContacts(change.Op)}
 	s, c := newStep(epochs, e.Index, change, m.Signers), &f.Contacts
 	enrolment, isEnrolment := change.Op.(*entry.Enrol)
 	if m.Confirm || change.Op.Code() == entry.CodeSetDetails {
@@ -167,10 +166,11 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	if isEnrolment {
 		c.enrol(enrolment, m.Signers, s)
 	}
+	tooFew := !c.meetDemand(m.Signers)
 	switch signed := c.authorize(change.Op, m.Signers); {
 	case !signed && c.signing(m.Signers, 0) == 0:
 		m.Doubt = UnknownKey
-	case !signed:
+	case !signed, tooFew && isUnderDemand(f.Holder, change.Op, s):
 		m.Doubt = TooFewKeys
 	case !s.current:
 		m.Doubt = StaleChange
@@ -178,7 +178,7 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	m.Order = s.current && s.trustees && c.LastResort && !isEnrolment
 	s.authorized = m.Order || m.Doubt == ""
 	m.Uncounted = !c.take(f.Holder, change.Op, s) && s.authorized
-	m.Confirm = m.move(f.Holder, s) || m.Confirm || m.Order
+	m.Confirm = m.move(f.Holder, s) || m.Confirm || m.Order || namesAFact(change.Op) || tooFew && mayEndRoutes(change.Op)
 	return m
 }
 
@@ -217,7 +217,7 @@ func imported(logged []byte, wanted func(entry.HolderID) bool) (ranges []number.
 
 // Undo takes back a change that names the holder, and that a recovery has newly set aside. Give it those in order of index.
 func (f *Filter) Undo(change *entry.Change, v *verdict.Verdict) {
-	if keyring.BearsOn(change.Op) {
+	if BearsOnContacts(change.Op) {
 		f.Contacts.undo(f.Holder, change.Op, v.Index)
 	}
 	r, moves := moved(change.Op)

@@ -20,7 +20,9 @@ type step struct {
 	// ranked says that orders have their rank in its epoch, and adopted is the stamp that one must then exceed.
 	ranked  bool
 	adopted entry.Stamp
-	stolen  func(sig.PublicKey) bool
+	// countsKeys says that every leader of its epoch holds a sale to its seller's demand.
+	countsKeys bool
+	stolen     func(sig.PublicKey) bool
 	// authorized is set once the contacts have shown that only a floor could keep it from applying.
 	authorized bool
 }
@@ -29,7 +31,8 @@ func newStep(epochs []rules.Epoch, index uint64, change *entry.Change, signers [
 	epoch := &epochs[len(epochs)-1]
 	s := &step{
 		index: index, stamp: change.Stamp, leaves: change.Stamp, stolen: ruledStolen(epochs), ranked: epoch.IsRanked(),
-		current: change.Context == epoch.Context && change.Stamp.Seen <= index,
+		countsKeys: (&rules.Meta{Version: epoch.Version}).CountsKeys(),
+		current:    change.Context == epoch.Context && change.Stamp.Seen <= index,
 	}
 	trustees := 0
 	for _, key := range signers {

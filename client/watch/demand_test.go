@@ -1,0 +1,89 @@
+package watch
+
+import (
+	"encoding/base64"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/number"
+)
+
+func (s *scene) demand(keys string) entry.Op {
+	return &entry.SetFields{Holder: s.alice, Fields: entry.Fields{}.With("routing-threshold", keys)}
+}
+
+func (s *scene) writeOwn(action entry.Code, fields entry.Fields) entry.Op {
+	numbers, err := number.Parse("10.1.5.0/24")
+	logtest.Must(s.t, err)
+	return &entry.RecordOp{Action: action, Holder: s.alice, Name: entry.Name{Kind: entry.KindHolding, Range: numbers}, Addresses: numbers, Fields: fields}
+}
+
+func (s *scene) routeBy(signers ...string) entry.ID {
+	return s.log(s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("route-as64500", "24")), signers...))
+}
+
+func demandTwoKeys(s *scene) {
+	s.Do(s.add("second", entry.RoleTransfer), "ALICE")
+	s.Do(s.demand("2"), "ALICE", "second")
+}
+
+func TestOneKeyDoesNotGetRoundADemandForTwoUnflagged(t *testing.T) {
+	inEveryForm(t, demandTwoKeys, func(s *scene) {
+		s.routeBy("ALICE", "second")
+		s.editBy("ALICE")
+		s.want("flagged", Event.Flagged, nil)
+		s.wantForeign(s.routeBy("ALICE"), s.log(s.Change(s.demand(""), "ALICE")), s.log(s.Change(s.add("twin", entry.AllRoles), "ALICE")))
+		s.wantForeign(s.routeBy("ALICE"), s.routeBy("ALICE", "twin"))
+		s.want("flagged", Event.Flagged, []entry.ID{s.log(s.Change(s.writeOwn(entry.CodeDeleteRecord, nil), "ALICE"))})
+	})
+}
+
+func TestAWatchFollowsADemandAsItComesAndGoes(t *testing.T) {
+	s := newScene(t)
+	s.routeBy("ALICE")
+	s.log(s.Change(s.writeOwn(entry.CodeDeleteRecord, nil), "ALICE"))
+	s.want("flagged", Event.Flagged, nil)
+	demandTwoKeys(s)
+	s.wantForeign(s.routeBy("ALICE"))
+	lowering := s.Change(s.demand(""), "ALICE", "second")
+	s.log(lowering)
+	s.routeBy("ALICE")
+	s.want("flagged", Event.Flagged, []entry.ID{lowering.ID()})
+	s.log(s.Change(s.demand("2"), "ALICE", "second"))
+	s.log(lowering)
+	s.wantForeign(s.routeBy("ALICE"))
+}
+
+func TestALoweringThatARecoveryVoidedExcusesNoRoute(t *testing.T) {
+	s := newScene(t)
+	demandTwoKeys(s)
+	s.void(s.log(s.Change(s.demand(""), "ALICE", "second")))
+	s.recover()
+	if events := s.wantForeign(s.routeBy("ALICE")); !slices.ContainsFunc(events, func(e Event) bool { return e.Recovery && e.Relist }) {
+		t.Errorf("it does not ask for the lists again: %v", events)
+	}
+}
+
+func TestAPositionOfAnEarlierReleaseLearnsTheDemand(t *testing.T) {
+	s := newScene(t)
+	demandTwoKeys(s)
+	s.startAfresh()
+	contacts, err := s.position.contacts(overflow{})
+	logtest.Must(t, err)
+	b, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(s.position.Keys, keysForm))
+	logtest.Must(t, err)
+	s.position.Keys = "v2." + base64.RawURLEncoding.EncodeToString(b[:len(b)-len(appendThreshold(nil, contacts.Demand))])
+	s.routeBy("ALICE", "second")
+	s.wantForeign(s.routeBy("ALICE"))
+}
+
+func TestAChangeToAFactIsToConfirm(t *testing.T) {
+	s := newScene(t)
+	s.want("flagged", Event.Flagged, []entry.ID{
+		s.log(s.Change(&entry.SetFields{Holder: s.alice, Fields: entry.Fields{}.With("name", "Another Ltd")}, "ALICE")),
+		s.log(s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("country", "US")), "ALICE")),
+	})
+}
