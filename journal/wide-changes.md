@@ -43,6 +43,26 @@ That is a reduction to an open problem, and not a proof of a lower bound. It doe
 This is the other side of the same allowance: whatever is not tried must be listed. With any finite allowance, an intruder who logs enough sales back and forth passes it, so the only cure is an exact method within the allowance, which would find triangles as quickly.
 A list from marks on what fell, with no second replay, was worked out on paper. It misses five kinds of forgery, which are now `TestEveryKindOfRevivalIsListedFromWhereTheRulingBegins`.
 
+**Can a revived change be left off that list?** We went through all that a change's outcome reads: holdings, cells, stamps, the subjects of orders, marks and imports. [Two kinds could be](bugs/untried-list-misses-an-order.md), both through an order's rank, and are fixed.
+150 random histories, with four rulings each, showed no other. Nor had they shown those two, so that is weak evidence.
+What remains is announced. The list stops at 262,144 and then says "or more", and a recovery is refused until each change is decided, or each trustee gives `--revive-untried`.
+
+## Seals
+
+This is the least allowance of bytes for a chunk, to within a tenth, with which all its seals are checked.
+
+| n | Records in one bucket, each sealed | Sales under one record, each sealed | The same, with one seal at the end | Pieces that a plain replay reads for those sales | The same, with an edit of that record before each |
+|---|---|---|---|---|---|
+| 250 | 1.0 MB | 4.3 MB | 4.3 MB | 500 | 125,222 |
+| 500 | 4.3 MB | 16 MB | 16 MB | 1,000 | 500,472 |
+| 1,000 | 18 MB | 68 MB | 68 MB | 2,000 | 2,036,082 |
+
+**With a seal after each, no bound exists while roots stay as they are.** A bucket is one value under SHA-256, and a change at its start leaves no block to reuse. So n seals are n hashes of n items, and to pass over any may pass over the one false seal.
+A tree inside each bucket would change every root and proof. [An earlier bound](bugs/honest-sales-hide-a-false-seal.md) hid a false seal, so a plain audit stops and exits 6, and a scan goes on while the seals are true.
+
+**With no seal between them, the cuts could be put off** until the next one, as the shards of a plain replay do. That was not built. The last column shows why: the same keys can edit the record between the sales, and then every replay takes n × n.
+An honest leader seals each batch and keeps a record's parts within 128 KiB, so it would gain nothing. `TestKnownIssueTrueSealsOverOneBucketCostAsTheSquare` counts the bytes.
+
 ## A trustee who needs `--revive-untried` where the recovery did not
 
 With every entry at hand this cannot happen, since all machines count alike. After a loss it can: only progress from before the loss shows what the lost entries kept out.

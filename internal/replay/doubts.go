@@ -29,6 +29,8 @@ type Doubts struct {
 	records map[entry.Name]bool
 	// room is how many more ranges and records are kept. After that a holder is in doubt everywhere.
 	room int
+	// recordOrders says that an order on a record that is not kept is in doubt. It competes with every holder's on that record.
+	recordOrders bool
 	// begun says that some change has fared otherwise, and all that an import has been applied since.
 	begun, all bool
 }
@@ -102,20 +104,23 @@ func (d *Doubts) edit(index uint64, c *entry.Change, id entry.HolderID, fell *ve
 	if slices.ContainsFunc(c.Signatures, d.isTrustees) { // an order ranks otherwise
 		lowest, highest = entry.Stamp{}, entry.Stamp{Seen: index, Seq: math.MaxUint64}
 	}
-	if fell == nil {
-		h := d.holders[id]
-		return h != nil && h.edited != entry.Stamp{} && !h.edited.Less(lowest)
+	h := d.holders[id]
+	doubted := fell == nil && h != nil && h.edited != entry.Stamp{} && !h.edited.Less(lowest)
+	// One that a stolen trustee signed may stand on a contact's key, and be an order only without the ruling.
+	if fell != nil || slices.ContainsFunc(c.Signatures, d.isStolenTrustees) {
+		if h := d.holder(id); h != nil {
+			h.edited = h.edited.Max(highest)
+		}
 	}
-	if h := d.holder(id); h != nil {
-		h.edited = h.edited.Max(highest)
-	}
-	return false
+	return doubted
 }
 
 func (d *Doubts) isTrustees(s entry.Signature) bool {
 	_, ok := d.trustees[s.Key]
 	return ok
 }
+
+func (d *Doubts) isStolenTrustees(s entry.Signature) bool { return d.trustees[s.Key] }
 
 // holder is nil for one that never exists. It has no change that stands, and a flood can name any number of those.
 func (d *Doubts) holder(id entry.HolderID) *doubtedHolder {
@@ -134,15 +139,11 @@ func isByNumber(fault rules.Fault) bool {
 // concerns reports whether c reads anything that is in doubt.
 func (d *Doubts) concerns(c *entry.Change) bool {
 	// An order competes with its parties' other orders, at any number. Whether it is one depends on who signed.
-	mayBeOrder := false
-	for i := range c.Signatures {
-		stolen, isTrustee := d.trustees[c.Signatures[i].Key]
-		if stolen {
-			return true
-		}
-		mayBeOrder = mayBeOrder || isTrustee
+	if slices.ContainsFunc(c.Signatures, d.isStolenTrustees) {
+		return true
 	}
-	if op, ok := c.Op.(*entry.RecordOp); ok && d.records[op.Name] {
+	mayBeOrder := slices.ContainsFunc(c.Signatures, d.isTrustees)
+	if op, ok := c.Op.(*entry.RecordOp); ok && (d.records[op.Name] || mayBeOrder && d.recordOrders) {
 		return true
 	}
 	numbers, _ := entry.Addresses(c.Op)
@@ -155,13 +156,15 @@ func (d *Doubts) concerns(c *entry.Change) bool {
 // spread puts in doubt all that c may write.
 func (d *Doubts) spread(c *entry.Change) {
 	d.begun = true
-	if op, ok := c.Op.(*entry.RecordOp); ok && d.room > 0 {
+	op, isRecord := c.Op.(*entry.RecordOp)
+	if isRecord && d.room > 0 {
 		if !d.records[op.Name] {
 			d.records[op.Name] = true
 			d.room--
 		}
 		return
 	}
+	d.recordOrders = d.recordOrders || isRecord && slices.ContainsFunc(c.Signatures, d.isTrustees)
 	for _, id := range c.Parties() {
 		h := d.holder(id)
 		if h == nil {

@@ -66,3 +66,42 @@ func TestCostlySealsAreCheckedOnlyWhileNoneIsFalse(t *testing.T) {
 		}
 	}
 }
+
+// sealWork is, to within a tenth, the least that a chunk may be allowed for all of a script's seals to be checked.
+func (s *script) sealWork() int64 {
+	for work := int64(1 << 12); ; work += work / 10 {
+		job := WithChunkWork(s.job(s.size()), work)
+		job.LeavesCostlySeals = true
+		if must(CheckSeals(s.t.Context(), job, 0, nil)).End == s.size() {
+			return work
+		}
+	}
+}
+
+// This test is expected to fail, and is skipped when it does. See journal/wide-changes.md.
+func TestKnownIssueTrueSealsOverOneBucketCostAsTheSquare(t *testing.T) {
+	shapes := map[string]func(n int) string{
+		"records in one bucket": func(n int) (lines string) {
+			for i := range n {
+				lines += fmt.Sprintf("a create alpha 10.0.%d.%d-10.0.200.0 descr=x\n", i/256, i%256)
+			}
+			return lines
+		},
+		"sales under one record": func(n int) string {
+			return "a create alpha 10.0.0.0/16 descr=x\n" + eachAddress("a+b transfer alpha beta", n-1, 2)
+		},
+	}
+	var found []string
+	for shape, lines := range shapes {
+		work := func(n int) int64 {
+			s, _ := sealEach(t, twoHolders+wholeBlock, lines(n))
+			return s.sealWork()
+		}
+		if small, large := work(40), work(160); large > 8*small {
+			found = append(found, fmt.Sprintf("four times the %s take %d bytes, and not four times %d", shape, large, small))
+		}
+	}
+	if len(found) > 0 {
+		t.Skipf("known issue: %s", strings.Join(found, "; "))
+	}
+}

@@ -630,6 +630,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
 | [unsaved-deleted-before-documents](unsaved-deleted-before-documents.md) | A recovery deleted its copy of the head's end while it still read it |
 | [untried-list-misses-a-revived-change](untried-list-misses-a-revived-change.md) | Agreeing to a listed sale certified a forgery that was in no list |
+| [untried-list-misses-an-order](untried-list-misses-an-order.md) | Two kinds of revived change were missing from the list of untried ones |
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |
 | [upgrade-rolled-back-replica-seals-false-states](upgrade-rolled-back-replica-seals-false-states.md) | A replica that went back to 0.4.0 sealed false states under version 4 |
 | [upkeep-draft-of-040-is-refused](upkeep-draft-of-040-is-refused.md) | An upkeep that release 0.4.0 drafted with few mirrors could not be finished |
