@@ -43,8 +43,11 @@ func TestAnOrderThatAnotherHoldersOrderKeptOutIsInDoubt(t *testing.T) {
 }
 
 func TestAnEditThatAStolenTrusteesRankKeptOutIsInDoubt(t *testing.T) {
-	large := strings.Repeat("x", 7900)
-	s := parseScript(t, twoHolders+"a set alpha a="+large+" b="+large+" c="+large+"\na set alpha d="+large+" e="+large+`
+	var large string
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		large += "a set alpha " + name + "=" + strings.Repeat("x", 7900) + "\n"
+	}
+	s := parseScript(t, twoHolders+large+`
 		draft order t1+t2+a set alpha descr=ordered
 		pass 1
 		draft own a set alpha descr=own
