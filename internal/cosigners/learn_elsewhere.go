@@ -4,7 +4,8 @@ import (
 	"context"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/trust"
 )
 
@@ -16,29 +17,13 @@ const elsewhereWait = 10 * time.Second
 func learnElsewhere(ctx context.Context, chain *trust.Chain, urls []string) *trust.Chain {
 	ctx, cancel := context.WithTimeout(ctx, elsewhereWait)
 	defer cancel()
-	replies := make(chan *trust.Chain, len(urls))
-	for _, url := range urls {
-		go func() { replies <- learnFrom(ctx, chain, url) }()
+	follow := func(ctx context.Context, url string) (*trust.Chain, error) {
+		return certificates.Follow(ctx, chain, url), nil
 	}
-	for range urls {
-		if longer := <-replies; longer != chain {
-			return longer
+	for answer := range fetch.AtOnce(ctx, urls, follow) {
+		if answer.Value != chain {
+			return answer.Value
 		}
 	}
 	return chain
-}
-
-func learnFrom(ctx context.Context, chain *trust.Chain, url string) *trust.Chain {
-	c, err := archive.OpenCopy(ctx, url, nil)
-	if err != nil {
-		return chain
-	}
-	var records []*trust.Record
-	for _, file := range c.Records() {
-		if record, err := trust.ParseRecord(file); err == nil {
-			records = append(records, record)
-		}
-	}
-	longer, _ := chain.Salvage(records...) // a record that does not follow is only that node's claim
-	return longer
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
@@ -13,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/trust"
@@ -86,32 +86,30 @@ type roundAt struct {
 
 // askAll returns the first round that any place gives before ctx ends, or else how many places were late.
 // Their calls stay open for the next try, since a large round can take longer than a leader may wait.
-func (l *lostRounds) askAll(ctx context.Context, saved uint64, tree checkpoint.Tree, asks []askForRound) (_ *lostRound, late int) {
+func (l *lostRounds) askAll(ctx context.Context, saved uint64, tree checkpoint.Tree, asks []askForRound) (found *lostRound, late int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var wg sync.WaitGroup
-	rounds := make(chan *lostRound, len(asks))
-	for _, ask := range asks {
-		wg.Go(func() {
-			found, _ := l.late.Ask(ctx, roundAt{ask.place, saved, tree}, func(ctx context.Context) (*lostRound, bool) {
-				found := ask.call(ctx)
-				return found, found != nil
-			})
-			rounds <- found
+	askOne := func(ctx context.Context, ask askForRound) (*lostRound, error) {
+		given, _ := l.late.Ask(ctx, roundAt{ask.place, saved, tree}, func(ctx context.Context) (*lostRound, bool) {
+			given := ask.call(ctx)
+			return given, given != nil
 		})
+		return given, ctx.Err()
 	}
-	for range asks {
-		if found := <-rounds; found != nil {
+	for answer := range fetch.AtOnce(ctx, asks, askOne) {
+		switch {
+		case found != nil: // The loop goes on, so that each late call is kept before they are dropped.
+		case answer.Value != nil:
+			found = answer.Value
 			cancel()
-			wg.Wait() // so that each late call is kept by now, and is dropped
-			l.late.Drop(func(at roundAt) bool { return at.tree == tree })
-			return found, late
-		}
-		if ctx.Err() != nil {
+		case answer.Err != nil:
 			late++
 		}
 	}
-	return nil, late
+	if found != nil {
+		l.late.Drop(func(at roundAt) bool { return at.tree == tree })
+	}
+	return found, late
 }
 
 // findDropped returns the entries that take the log from a saved size to tree,

@@ -7,6 +7,7 @@ import (
 	"net/http/pprof"
 
 	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
@@ -61,25 +62,16 @@ func writeJSON(w http.ResponseWriter, v any) {
 
 // askOthers returns the first replica whose answer to a call suits, or 0.
 func askOthers[T any](ctx context.Context, group *peer.Group, path string, suits func(T) bool) uint64 {
-	type reply struct {
-		id     uint64 // 0 if there was no answer
-		answer T
+	ask := func(_ context.Context, id uint64) (answer T, err error) {
+		body, err := group.Client(id).Call(ctx, path, nil) // a later one may finish, which keeps its connection
+		if err == nil {
+			err = bounded.JSON(body, &answer, nil)
+		}
+		return answer, err
 	}
-	others := group.Others()
-	replies := make(chan reply, len(others))
-	for _, id := range others {
-		go func() {
-			var got reply
-			body, err := group.Client(id).Call(ctx, path, nil)
-			if err == nil && bounded.JSON(body, &got.answer, nil) == nil {
-				got.id = id
-			}
-			replies <- got
-		}()
-	}
-	for range others {
-		if got := <-replies; got.id != 0 && suits(got.answer) {
-			return got.id
+	for answer := range fetch.AtOnce(ctx, group.Others(), ask) {
+		if answer.Err == nil && suits(answer.Value) {
+			return answer.From
 		}
 	}
 	return 0

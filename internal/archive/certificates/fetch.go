@@ -152,10 +152,6 @@ func Follow(ctx context.Context, chain *trust.Chain, node string) *trust.Chain {
 	if err != nil {
 		return chain
 	}
-	for _, file := range held.Records() {
-		if record, err := trust.ParseRecord(file); err == nil {
-			chain, _ = chain.Salvage(record) // a bad record adds nothing
-		}
-	}
+	chain, _ = chain.SalvageFiles(held.Records()) // a bad record adds nothing
 	return chain
 }

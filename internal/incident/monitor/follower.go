@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog"
@@ -222,40 +223,34 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 // The source that worked last gets a short start, so the others are seldom asked.
 func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [][]byte, sizes map[string]uint64, slow int) {
 	type fetched struct {
-		location string
 		entries  [][]byte
 		size     uint64
-		slow     bool
 		tooLarge bool
 	}
 	locations := f.monitor.followed()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+f.wait.extra+time.Duration(target.Size-f.edge.Size())*50*time.Microsecond)
 	defer cancel()
-	results := make(chan fetched, len(locations))
-	edge := f.edge
-	best := f.best
-	for _, location := range locations {
-		go func() {
-			if best != "" && location != best {
-				sleep.For(ctx, followEvery/2)
-			}
-			buf := &segment.Buffer{Limit: segment.MaxHeld}
-			entries, size := provenlog.Extension(ctx, location, edge, target, buf)
-			results <- fetched{location, entries, size, ctx.Err() != nil, buf.Full()}
-		}()
+	edge, best := f.edge, f.best // calls may outlast this method
+	ask := func(ctx context.Context, location string) (fetched, error) {
+		if best != "" && location != best {
+			sleep.For(ctx, followEvery/2)
+		}
+		buf := &segment.Buffer{Limit: segment.MaxHeld}
+		entries, size := provenlog.Extension(ctx, location, edge, target, buf)
+		return fetched{entries, size, buf.Full()}, ctx.Err()
 	}
 	sizes = map[string]uint64{}
-	for range locations {
-		switch r := <-results; {
+	for answer := range fetch.AtOnce(ctx, locations, ask) {
+		switch r := answer.Value; {
 		case r.entries != nil:
-			f.best, f.tooLarge = r.location, false
+			f.best, f.tooLarge = answer.From, false
 			return r.entries, nil, 0
 		case r.tooLarge:
 			f.tooLarge = true
-		case r.slow:
+		case answer.Err != nil:
 			slow++
 		case r.size > 0:
-			sizes[r.location] = r.size
+			sizes[answer.From] = r.size
 		}
 	}
 	return nil, sizes, slow

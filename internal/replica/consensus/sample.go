@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"meridian.example/cadastre/internal/fetch"
 )
 
 // A follower whose leader is slow to send an entry samples its links to the other followers.
@@ -30,14 +32,12 @@ func (s *session) othersOutrun(ctx context.Context, leader uint64, rate float64)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Group.Patience(silence))
 	defer cancel()
-	others := s.Group.Others()
-	results := make(chan bool, len(others))
-	for _, id := range others {
-		go func() { results <- id != leader && s.sample(ctx, id, size) == nil }()
+	isQuick := func(ctx context.Context, id uint64) (bool, error) {
+		return id != leader && s.sample(ctx, id, size) == nil, nil
 	}
 	quick := 1
-	for range others {
-		if <-results {
+	for answer := range fetch.AtOnce(ctx, s.Group.Others(), isQuick) {
+		if answer.Value {
 			quick++
 		}
 		if quick >= majority(s.Group.Size()) {

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/setaside"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 	"meridian.example/cadastre/verdict/verdictindex"
@@ -183,20 +184,17 @@ func checkItems(chain *trust.Chain, indexes []uint64, shown []history.Logged) (i
 func get(ctx context.Context, client *http.Client, url string, limit int64) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
+	body, err := fetch.Open(ctx, client, url)
+	if err == nil {
+		defer body.Close()
+		return io.ReadAll(io.LimitReader(body, limit)) // one that is cut short proves nothing
 	}
-	reply, err := client.Do(request)
-	if err != nil {
+	status := fetch.StatusOf(err)
+	switch status {
+	case 0:
 		return nil, err
-	}
-	defer reply.Body.Close()
-	switch reply.StatusCode {
-	case http.StatusOK:
-		return io.ReadAll(io.LimitReader(reply.Body, limit)) // one that is cut short proves nothing
 	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		return nil, errBusy
 	}
-	return nil, fmt.Errorf("it answered with status %d", reply.StatusCode)
+	return nil, fmt.Errorf("it answered with status %d", status)
 }
