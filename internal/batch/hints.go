@@ -7,13 +7,9 @@ import (
 	"meridian.example/cadastre/internal/batch/curve"
 )
 
-const (
-	// MostHinted is how many of a chunk's signatures its hints cover at most. A
-	// larger batch would be hardly quicker, so it is also a good place to end one.
-	MostHinted = 1 << 17
-	// MostHintBytes bounds the hints of one chunk.
-	MostHintBytes = MostHinted / curve.PerHint * curve.HintSize
-)
+// MostHinted is how many of a chunk's signatures its hints cover at most. A
+// larger batch would be hardly quicker, so it is also a good place to end one.
+const MostHinted = 1 << 17
 
 // A Hinter makes hints, which save a Verifier a square root for each signature.
 // docs/signatures.md gives their format. The zero value is ready to use, by one goroutine.

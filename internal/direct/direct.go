@@ -31,8 +31,6 @@ type Options struct {
 	Connect, Reply time.Duration
 	// IdlePerHost is how many unused connections to one host stay open. The default is 2.
 	IdlePerHost int
-	// WriteBuffer is the size of each connection's buffer. The default is 4 KiB.
-	WriteBuffer int
 	// TLS configures https connections, unless DialTLS makes them.
 	TLS           *tls.Config
 	Dial, DialTLS DialFunc
@@ -60,8 +58,8 @@ func NewTransport(o Options) *Transport {
 			DialContext: dial, DialTLSContext: o.DialTLS, TLSClientConfig: o.TLS,
 			TLSHandshakeTimeout: o.Connect, ResponseHeaderTimeout: o.Reply,
 			IdleConnTimeout: 30 * time.Second, MaxIdleConnsPerHost: o.IdlePerHost,
-			WriteBufferSize: o.WriteBuffer, MaxResponseHeaderBytes: 16 << 10,
-			DisableCompression: true, // a caller that wants it asks, and bounds what it inflates
+			MaxResponseHeaderBytes: 16 << 10,
+			DisableCompression:     true, // a caller that wants it asks, and bounds what it inflates
 		}
 	}
 	anywhere := build(dial)

@@ -37,11 +37,11 @@ func BenchmarkFiles(b *testing.B) {
 	var imported *importer.Result
 	b.Run("Import", func(b *testing.B) {
 		for b.Loop() {
-			imported = must(importer.Load(files...))
+			imported = must(importer.Options{}.Load(files...))
 		}
 	})
 	if imported == nil {
-		imported = must(importer.Load(files...))
+		imported = must(importer.Options{}.Load(files...))
 	}
 	txn := state.Empty().Begin()
 	rules.OpenEpoch(txn, rules.Epoch{Import: imported.First, Pool: new(entry.Setup)})

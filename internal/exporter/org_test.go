@@ -97,7 +97,7 @@ func TestADelegationThatTheRowOverruledIsNotExportedAsAnothers(t *testing.T) {
 	r := newRegistry(t, saved(t, withRow(twoASNumbers), objects)...)
 	rows, dump := r.export("delegated", everything), r.export("rpsl", everything)
 	wantOrgs(t, dump, map[string]string{"AS64501": "310248", "10.0.0.0 - 10.0.0.127": "", "10.0.0.128 - 10.0.0.255": "F36B9F4B"})
-	if _, err := importer.Load(saved(t, rows, dump)...); err != nil {
+	if _, err := (importer.Options{}).Load(saved(t, rows, dump)...); err != nil {
 		t.Error(err)
 	}
 }

@@ -35,7 +35,7 @@ func (r *registry) plan(texts ...string) *reconcile.Plan {
 	s := r.txn.Commit()
 	r.txn = s.Begin()
 	founded := View{founding: must(r.open().readFounding())}.ImportedRows()
-	return must(reconcile.Make(s, r.tree.Size, founded, must(importer.Load(saved(r.t, texts...)...)).Chunks, must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
+	return must(reconcile.Make(s, r.tree.Size, founded, must(importer.Options{}.Load(saved(r.t, texts...)...)).Chunks, must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
 }
 
 func (r *registry) take(steps []reconcile.Step) {

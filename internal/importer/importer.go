@@ -67,9 +67,6 @@ func (o Options) Load(paths ...string) (*Result, error) {
 	return l.finish()
 }
 
-// Load is [Options.Load] for an operator who has accepted nothing.
-func Load(paths ...string) (*Result, error) { return Options{}.Load(paths...) }
-
 // A loader gathers what the files say.
 type loader struct {
 	report  *Report

@@ -263,7 +263,7 @@ func TestSavedManifestIsTheSameImportOrIsRefused(t *testing.T) {
 		t.Error("the manifest replaced its own source")
 	}
 	saved, _ := os.ReadFile("m")
-	if again, err := Load("m"); err != nil || !reflect.DeepEqual(slices.Collect(again.Chunks), slices.Collect(result.Chunks)) || again.Report.Holdings != 8 {
+	if again, err := (Options{}).Load("m"); err != nil || !reflect.DeepEqual(slices.Collect(again.Chunks), slices.Collect(result.Chunks)) || again.Report.Holdings != 8 {
 		t.Fatalf("got %v", err)
 	}
 	good := string(saved)

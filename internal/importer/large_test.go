@@ -31,14 +31,14 @@ func largeDump(t *testing.T) string {
 
 func TestAnImportThatOverflowsMemoryIsWholeOrRefused(t *testing.T) {
 	dump, manifest := largeDump(t), filepath.Join(t.TempDir(), "manifest")
-	result, err := Load(dump)
+	result, err := Options{}.Load(dump)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if err := result.Save(manifest); err != nil {
 		t.Fatal(err)
 	}
-	if result, err = Load(manifest); err != nil {
+	if result, err = (Options{}).Load(manifest); err != nil {
 		t.Fatal(err)
 	}
 	var inMemory entry.Manifest
@@ -59,7 +59,7 @@ func TestAnImportThatOverflowsMemoryIsWholeOrRefused(t *testing.T) {
 
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	for _, path := range []string{dump, manifest} {
-		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), "set TMPDIR") {
+		if _, err := (Options{}).Load(path); err == nil || !strings.Contains(err.Error(), "set TMPDIR") {
 			t.Errorf("with no temporary file, %s gives: %v", filepath.Base(path), err)
 		}
 	}

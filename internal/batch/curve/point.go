@@ -32,9 +32,6 @@ func (p *Point) onCurve() bool {
 // Add adds q to p.
 func (p *Point) Add(q *Point) { p.add(q, false) }
 
-// Subtract subtracts q from p.
-func (p *Point) Subtract(q *Point) { p.add(q, true) }
-
 // An addend is Y+X, Y-X and 2dT, the form in which a point is cheapest to add.
 type addend[V any] struct{ sum, difference, product V }
 

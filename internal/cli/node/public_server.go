@@ -59,10 +59,10 @@ func (f *publicFlags) config() (cfg server.Config, err error) {
 func (f *publicFlags) open(ports *listeners, log *slog.Logger) (api net.Listener, frontends []server.Frontend) {
 	api = ports.listen("listen", f.listen)
 	if ln := ports.listen("rdap", f.rdap); ln != nil {
-		frontends = append(frontends, rdap.FrontendUnder(ln, f.rdapPath))
+		frontends = append(frontends, rdap.Frontend(ln, f.rdapPath))
 	}
 	if ln := ports.listen("whois", f.whois); ln != nil {
-		frontends = append(frontends, whois.FrontendWith(ln, log, f.irr))
+		frontends = append(frontends, whois.Frontend(ln, log, f.irr))
 	}
 	return api, frontends
 }

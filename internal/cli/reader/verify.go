@@ -166,5 +166,5 @@ func (f *verifyFlags) recompute(cmd *cobra.Command, v *certificate.Verified) (ui
 		return 0, err
 	}
 	sources.Attached = pool.Attached(f.logs)
-	return recheck.RecomputeFrom(cmd.Context(), f.dir, pool, v, sources, log)
+	return recheck.Recompute(cmd.Context(), f.dir, pool, v, sources, log)
 }

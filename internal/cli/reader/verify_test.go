@@ -74,7 +74,7 @@ func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
 		Action: entry.CodeEditRecord, Holder: r.View().State.HoldersByHandle("BETA")[0], Name: name,
 		Addresses: servertest.Range("10.2.1.16/28"), Fields: entry.Fields{}.With("netname", "FORGED"),
 	}, "BETA")
-	conn, err := net.Dial("tcp", servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return whois.Frontend(ln, slog.Default()) }))
+	conn, err := net.Dial("tcp", servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return whois.Frontend(ln, slog.Default(), nil) }))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -186,7 +186,7 @@ func openProgress(t *testing.T, chain *trust.Chain) {
 	}
 	log := must(exporter.Open(t.Context(), chain, []string{"replica"}, progress.New(t.Output())))
 	check(t, log.Resume("export"))
-	if manifest := must(importer.Load("manifest")); manifest.First != chain.Epoch(1).Record.Import {
+	if manifest := must(importer.Options{}.Load("manifest")); manifest.First != chain.Epoch(1).Record.Import {
 		t.Error("the manifest is not the one that was imported")
 	}
 }

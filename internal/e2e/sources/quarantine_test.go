@@ -50,10 +50,10 @@ func TestAThirdRecoveryDoesNotReleaseAQuarantinedTheft(t *testing.T) {
 	wantVictim(t, holder)
 
 	verified := must(third.Verify(r.chain))
-	if _, err := recheck.Recompute(t.Context(), nil, verified, from(doctored), nil); err == nil || !strings.Contains(err.Error(), "NOT PROVEN") {
+	if _, err := recheck.Recompute(t.Context(), "", nil, verified, from(doctored), nil); err == nil || !strings.Contains(err.Error(), "NOT PROVEN") {
 		t.Errorf("recomputing it without the earlier verdicts: %v", err)
 	}
-	must(recheck.Recompute(t.Context(), nil, verified, sources, nil))
+	must(recheck.Recompute(t.Context(), "", nil, verified, sources, nil))
 }
 
 func TestAnOlderListIsEnoughToWorkOutTheLatest(t *testing.T) {
@@ -111,7 +111,7 @@ func TestTrusteesAdoptARecomputedListOnlyInPublic(t *testing.T) {
 	}
 	// The record stands for one state, whichever lists turn up later.
 	for _, found := range [][]*certificate.Certificate{nil, {first}, {first, second}} {
-		must(recheck.Recompute(t.Context(), nil, verified, provenlog.Sources{Locations: []string{dir}, Certificates: found}, nil))
+		must(recheck.Recompute(t.Context(), "", nil, verified, provenlog.Sources{Locations: []string{dir}, Certificates: found}, nil))
 	}
 }
 
@@ -145,7 +145,7 @@ func TestACertificateThatSilentlyReleasedATheftFailsWithTheReason(t *testing.T) 
 	silent.Record, silent.Chain = &record, must(before.Extend(trusttest.Approve(&record)))
 
 	for reason, given := range map[string][]*certificate.Certificate{"NOT PROVEN": nil, "WRONG: it releases": {second}} {
-		_, err := recheck.Recompute(t.Context(), nil, &silent, provenlog.Sources{Locations: []string{dir}, Certificates: given}, nil)
+		_, err := recheck.Recompute(t.Context(), "", nil, &silent, provenlog.Sources{Locations: []string{dir}, Certificates: given}, nil)
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("want %q, got: %v", reason, err)
 		}

@@ -19,34 +19,9 @@ import (
 	"meridian.example/cadastre/internal/replay/worker"
 )
 
-// Recompute replays copies of the log and checks that both roots in a verified
-// certificate follow from it. It returns the number of changes replayed.
-// pool may be nil.
-func Recompute(ctx context.Context, pool *worker.Pool, v *certificate.Verified, sources provenlog.Sources, log *progress.Log) (uint64, error) {
-	return RecomputeFrom(ctx, "", pool, v, sources, log)
-}
-
-// goOnFrom lets a job start from the progress or a waypoint in an audit's directory. A certificate
-// gives up just its own holes, so progress that went without any other entries is of no use.
-func goOnFrom(job *replay.Job, kept *saved.Waypoints, lost merkle.Holes) {
-	earlier, err := saved.Read(kept.Dir, workdir.ProgressFile)
-	if err != nil || earlier.Fits(kept.Registry, kept.Tree) != nil {
-		earlier = kept.Latest()
-	}
-	var gaps replay.Gaps
-	for _, span := range provenlog.SpansOf(lost) {
-		gaps = append(gaps, replay.Gap(span))
-	}
-	if earlier == nil || !slices.Equal(earlier.Replay.Gaps, gaps.Within(0, earlier.Tree.Size)) {
-		kept.Log.Printf("reading the whole log, since %s has no progress that leads to this certificate", kept.Dir)
-		return
-	}
-	kept.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
-	job.From, job.Waypoints = earlier.Replay, kept
-}
-
-// RecomputeFrom is Recompute for one who has audited in dir, unless that is "". It saves no progress there.
-func RecomputeFrom(ctx context.Context, dir string, pool *worker.Pool, v *certificate.Verified, sources provenlog.Sources, log *progress.Log) (uint64, error) {
+// Recompute replays copies of the log and checks that both roots in a verified certificate follow from it. It returns
+// the number of changes replayed. It goes on from an audit in dir, unless that is "", and saves nothing there. pool may be nil.
+func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificate.Verified, sources provenlog.Sources, log *progress.Log) (uint64, error) {
 	if err := sources.Check(); err != nil {
 		return 0, err
 	}
@@ -115,4 +90,23 @@ func RecomputeFrom(ctx context.Context, dir string, pool *worker.Pool, v *certif
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives state root %x, and it has %s", root, record.StateRoot)
 	}
 	return result.Changes, nil
+}
+
+// goOnFrom lets a job start from the progress or a waypoint in an audit's directory. A certificate
+// gives up just its own holes, so progress that went without any other entries is of no use.
+func goOnFrom(job *replay.Job, kept *saved.Waypoints, lost merkle.Holes) {
+	earlier, err := saved.Read(kept.Dir, workdir.ProgressFile)
+	if err != nil || earlier.Fits(kept.Registry, kept.Tree) != nil {
+		earlier = kept.Latest()
+	}
+	var gaps replay.Gaps
+	for _, span := range provenlog.SpansOf(lost) {
+		gaps = append(gaps, replay.Gap(span))
+	}
+	if earlier == nil || !slices.Equal(earlier.Replay.Gaps, gaps.Within(0, earlier.Tree.Size)) {
+		kept.Log.Printf("reading the whole log, since %s has no progress that leads to this certificate", kept.Dir)
+		return
+	}
+	kept.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
+	job.From, job.Waypoints = earlier.Replay, kept
 }

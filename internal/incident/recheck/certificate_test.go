@@ -54,7 +54,7 @@ func TestRecomputingCatchesRootsThatTrusteesSignedInError(t *testing.T) {
 		}
 		chain, err := founded.Extend(record)
 		check(err)
-		_, err = recheck.Recompute(t.Context(), nil, &certificate.Verified{Chain: chain, Record: record}, provenlog.Sources{Locations: []string{dir.Copy("replica0")}}, nil)
+		_, err = recheck.Recompute(t.Context(), "", nil, &certificate.Verified{Chain: chain, Record: record}, provenlog.Sources{Locations: []string{dir.Copy("replica0")}}, nil)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("with the wrong %q: %v", want, err)
 		}

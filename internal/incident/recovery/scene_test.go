@@ -244,7 +244,7 @@ func (s *scene) certified() (*certificate.Certificate, *certificate.Verified) {
 	v, err := c.Verify(s.chain)
 	s.check(err)
 	sources := provenlog.Sources{Locations: append([]string{s.seed()}, s.options.Sources.Locations...)}
-	_, err = recheck.Recompute(s.Context(), nil, v, sources, nil)
+	_, err = recheck.Recompute(s.Context(), "", nil, v, sources, nil)
 	s.check(err)
 	return c, v
 }

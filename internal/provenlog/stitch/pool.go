@@ -93,9 +93,6 @@ func (p *Pool) over(sources ...Source) *Pool {
 	return other
 }
 
-// Sources returns the pool's sources. Methods name one by its position here.
-func (p *Pool) Sources() []Source { return p.sources }
-
 func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 	if p.parent != nil {
 		return p.parent.copyOf(p.members[source], chunk)

@@ -63,9 +63,6 @@ func Of(tree *stitch.Tree, first uint64) (*Tail, error) {
 	return t, nil
 }
 
-// End is the index after the last entry.
-func (t *Tail) End() uint64 { return t.First + uint64(len(t.Entries)) }
-
 // Write saves t in a directory.
 func (t *Tail) Write(dir string) error {
 	data, err := json.Marshal(t)

@@ -21,7 +21,7 @@ func TestLinksAreHTTPSBehindAProxyThatEndsTLS(t *testing.T) {
 	}
 	s := server.New(servertest.Sample(t), server.Config{Logger: slog.New(slog.DiscardHandler), Proxies: proxies})
 	done := make(chan error)
-	go func() { done <- Frontend(ln)(t.Context(), s) }()
+	go func() { done <- Frontend(ln, "")(t.Context(), s) }()
 	t.Cleanup(func() {
 		if err := <-done; err != nil {
 			t.Error(err)

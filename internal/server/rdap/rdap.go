@@ -23,11 +23,8 @@ import (
 
 const methods = "GET, HEAD, OPTIONS"
 
-// Frontend serves RDAP on ln.
-func Frontend(ln net.Listener) server.Frontend { return FrontendUnder(ln, "") }
-
-// FrontendUnder serves RDAP on ln, under a path that is empty or has passed [CheckRoot].
-func FrontendUnder(ln net.Listener, root string) server.Frontend {
+// Frontend serves RDAP on ln, under a path that is empty or has passed [CheckRoot].
+func Frontend(ln net.Listener, root string) server.Frontend {
 	return func(ctx context.Context, s *server.Server) error {
 		f := &frontend{server: s, root: root}
 		f.head.Store(new(reading.Head))

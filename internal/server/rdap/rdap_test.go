@@ -111,7 +111,7 @@ func TestEveryResponseIsRightAndProven(t *testing.T) {
 
 func TestLinksKeepThePathThatRDAPIsPublishedUnder(t *testing.T) {
 	r := servertest.Sample(t)
-	s := service{r, t, "http://" + servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return FrontendUnder(ln, "/our/rdap") })}
+	s := service{r, t, "http://" + servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return Frontend(ln, "/our/rdap") })}
 	for _, c := range responses {
 		body := s.get("/our/rdap"+c.path, c.status)
 		if all, kept := bytes.Count(body, []byte(s.base)), bytes.Count(body, []byte(s.base+"/our/rdap/")); all == 0 || kept != all {

@@ -24,14 +24,11 @@ import (
 // maxLine is the longest query, with its line end.
 const maxLine = 1024
 
-// Frontend serves WHOIS on ln.
-func Frontend(ln net.Listener, log *slog.Logger) server.Frontend { return FrontendWith(ln, log, nil) }
-
 // A Dialect takes over a conversation that begins with "!", as those with a routing registry do.
 type Dialect func(c net.Conn, in *bufio.Reader, limits server.Limits)
 
-// FrontendWith is Frontend with a dialect, which may be nil.
-func FrontendWith(ln net.Listener, log *slog.Logger, irr Dialect) server.Frontend {
+// Frontend serves WHOIS on ln. The dialect may be nil.
+func Frontend(ln net.Listener, log *slog.Logger, irr Dialect) server.Frontend {
 	return func(ctx context.Context, s *server.Server) error {
 		ln := s.Limit(ln)
 		defer context.AfterFunc(ctx, func() { _ = ln.Close() })()

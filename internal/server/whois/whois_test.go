@@ -27,7 +27,7 @@ type service struct {
 
 func serve(t testing.TB, limits server.Limits) service {
 	r := servertest.Sample(t)
-	return service{r, t, servertest.Front(t, r, limits, func(ln net.Listener) server.Frontend { return Frontend(ln, slog.Default()) })}
+	return service{r, t, servertest.Front(t, r, limits, func(ln net.Listener) server.Frontend { return Frontend(ln, slog.Default(), nil) })}
 }
 
 func (s service) dial() net.Conn {
