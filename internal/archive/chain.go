@@ -171,3 +171,13 @@ func (a *Archive) followRecords() error {
 	}
 	return nil
 }
+
+// ParseRecords returns the records among some files, and passes over those that are damaged. It verifies none.
+func ParseRecords(files [][]byte) (records []*trust.Record) {
+	for _, file := range files {
+		if r, err := trust.ParseRecord(file); err == nil {
+			records = append(records, r)
+		}
+	}
+	return records
+}

@@ -135,12 +135,7 @@ func (l *Log) survey(ctx context.Context, locations []string, patient bool) (sil
 		if errors.Is(errs[i], context.DeadlineExceeded) {
 			silent++
 		}
-		var records []*trust.Record
-		for _, file := range files[i] {
-			if r, err := trust.ParseRecord(file); err == nil {
-				records = append(records, r)
-			}
-		}
+		records := archive.ParseRecords(files[i])
 		for _, note := range notes[i] {
 			signed, err := checkpoint.Parse(note)
 			if err != nil {

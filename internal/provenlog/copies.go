@@ -216,13 +216,8 @@ func (s Sources) Extend(chain *trust.Chain) *trust.Chain {
 		records = append(records, r.Records...)
 	}
 	for _, location := range s.Locations {
-		if archive.IsURL(location) {
-			continue
-		}
-		for _, b := range archive.ReadRecords(location) {
-			if r, err := trust.ParseRecord(b); err == nil {
-				records = append(records, r)
-			}
+		if !archive.IsURL(location) {
+			records = append(records, archive.ParseRecords(archive.ReadRecords(location))...)
 		}
 	}
 	chain, _ = chain.Salvage(records...) // a record that does not follow is only a suspect's claim
