@@ -23,10 +23,5 @@ func (m *Mirror) serveAddCertificate(_ http.ResponseWriter, r *http.Request) ([]
 }
 
 func (m *Mirror) keepCertificates(ctx context.Context) {
-	peers := func() []string {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		return m.peers()
-	}
-	certificates.Keep(ctx, m.config.Dir, m.store.Chain, peers, m.config.Logger)
+	certificates.Keep(ctx, m.config.Dir, m.store.Chain, m.currentPeers, m.config.Logger)
 }

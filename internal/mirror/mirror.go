@@ -74,14 +74,11 @@ type Mirror struct {
 	fetching  atomic.Bool
 	complain  rate.Sometimes
 	unstored  shortfall
-	origins   sync.Map // see tiled
+	verdicts  *verdictKeeper
+	erasures  *erasureKeeper
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.
 	saved atomic.Uint64
-	// arriving is held while a list of verdicts is stored or checked.
-	arriving sync.Mutex
-	// listing is full while the erasures that wait are listed.
-	listing chan struct{}
 
 	mu         sync.Mutex
 	epoch      *trust.Epoch // that the fields below are for
@@ -99,7 +96,6 @@ type Mirror struct {
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}, unnamed: unnamed{room: unnamedRoom}}
-	m.listing = make(chan struct{}, 1)
 	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && archive.IsNew(config.Dir) {
@@ -117,13 +113,18 @@ func Open(config Config) (*Mirror, error) {
 		return nil, errors.Join(err, m.archive.Close())
 	}
 	m.index = logindex.New(config.Dir, m.archive.Log.Local())
+	m.verdicts = &verdictKeeper{dir: config.Dir, chain: m.store.Chain, peers: m.currentPeers, log: config.Logger}
+	m.erasures = &erasureKeeper{
+		dir: filepath.Join(config.Dir, erasuresDir), archive: m.archive, chain: m.store.Chain,
+		saved: m.saved.Load, log: config.Logger, listing: make(chan struct{}, 1),
+	}
 	m.learnRecords()
 	// A mirror outlives recoveries, and so do its flags. With no memory of a key, it takes it for the founding's.
 	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), 1, config.Logger)
 	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
-	m.loadErasures()
+	m.erasures.load()
 	return m, nil
 }
 
@@ -166,7 +167,13 @@ func (m *Mirror) followEpoch() error {
 	return nil
 }
 
-// peers returns the URLs of the other mirrors and the replicas.
+func (m *Mirror) currentPeers() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.peers()
+}
+
+// peers returns the URLs of the other mirrors and the replicas. It needs m.mu.
 func (m *Mirror) peers() (urls []string) {
 	for _, other := range m.epoch.Config.Mirrors.Members {
 		if other.Key != m.config.Key.Public() {
@@ -200,7 +207,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		m.archive.Maintain(ctx)
 	})
 	wg.Go(func() { m.keepIndex(ctx) })
-	wg.Go(func() { m.keepVerdicts(ctx) })
+	wg.Go(func() { m.verdicts.run(ctx) })
 	wg.Go(func() { m.keepCertificates(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()

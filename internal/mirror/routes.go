@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness"
@@ -44,10 +43,11 @@ func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
 	inflating := make(chan struct{}, maxInflating)
 	addEntries := func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) }
-	addDocuments, addVerdicts := m.loggingFaults(m.serveAddDocuments).ServeHTTP, m.loggingFaults(m.serveAddVerdicts).ServeHTTP
+	addDocuments, addVerdicts := m.loggingFaults(m.serveAddDocuments).ServeHTTP, m.loggingFaults(m.verdicts.serveAdd).ServeHTTP
 	shared := http.NewServeMux()
 	witness.Routes(shared, m.store)
 	held := m.archive.Handler(m.mayRead)
+	tiled := &tiledLogs{store: m.store, log: m.archive.Log}
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
@@ -55,8 +55,8 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("POST "+addVotesPath, m.loggingFaults(m.serveAddVotes))
 	mux.HandleFunc("POST "+addEntriesPath, addEntries)
 	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
-	mux.Handle("GET "+erasuresPath, witness.Handler(m.serveErasures))
-	mux.Handle("POST "+erasuresPath, witness.Handler(m.serveAddErasures))
+	mux.Handle("GET "+erasuresPath, witness.Handler(m.erasures.serveWaiting))
+	mux.Handle("POST "+erasuresPath, witness.Handler(m.erasures.serveAdd))
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
 	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)
@@ -65,7 +65,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("/log/", held)
 	mux.Handle("/archive/", held)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if prefix, log := m.monitored(r.URL.Path); log != nil {
+		if prefix, log := tiled.find(r.URL.Path); log != nil {
 			http.StripPrefix(prefix, log).ServeHTTP(w, r)
 			return
 		}
@@ -88,31 +88,6 @@ func (m *Mirror) Handler() http.Handler {
 	signed.Handle("POST "+partsPrefix+addVerdictsPath, logKey.Require(parts.before(addVerdicts)))
 	signed.Handle("/", witness.NewUploads(uploadRoom).Charge(boundBundles(mux)))
 	return signed
-}
-
-// monitored returns the tiled log under /ORIGIN-HASH/, if path lies there.
-func (m *Mirror) monitored(path string) (prefix string, log http.Handler) {
-	for _, e := range m.store.Chain().Epochs() {
-		prefix = "/" + witness.OriginHash(e.Origin)
-		if strings.HasPrefix(path, prefix+"/") {
-			return prefix, m.tiled(e.Origin)
-		}
-	}
-	return "", nil
-}
-
-// tiled returns an origin's handler, which is kept since it remembers blocks between their tiles.
-func (m *Mirror) tiled(origin string) http.Handler {
-	log, ok := m.origins.Load(origin)
-	if !ok {
-		log, _ = m.origins.LoadOrStore(origin, tiles.Handler(m.archive.Log.Local(), func() []byte {
-			if s := m.store.Latest(); s != nil && s.Origin == origin {
-				return s.Bytes()
-			}
-			return nil
-		}))
-	}
-	return log.(http.Handler)
 }
 
 // mayRead reports whether a key may read documents.

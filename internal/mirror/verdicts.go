@@ -1,21 +1,24 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -33,23 +36,13 @@ const (
 	arrivingFile = "verdicts.partial"
 )
 
-// hasVerdicts reports whether the mirror keeps a recovery's verdicts. It goes by the
-// file's name: keepVerdicts reads them, and removes a damaged one.
-func (m *Mirror) hasVerdicts(r *trust.Record) bool {
-	if r.Kind != trust.Recovery || r.QuarantineRoot.IsZero() || r.QuarantineRoot == (verdict.List{}).Root() {
-		return true
-	}
-	_, err := os.Stat(archive.KeptQuarantinePath(m.config.Dir, r.QuarantineRoot))
-	return err == nil
-}
-
 // checkVerdicts refuses a recovery's opening checkpoint until its verdicts are here.
 // Later ones are not held up, since a quorum of mirrors has the list by then. Nor is
 // that one, once it is cosigned here or saved: an idle leader asks for it again, and
 // has no verdicts to send.
 func (m *Mirror) checkVerdicts(t checkpoint.Tree) error {
 	r := m.epoch.Record
-	if m.hasVerdicts(r) || t.Size != r.Head.Size+uint64(len(certificate.Entries(r))) {
+	if m.verdicts.has(r) || t.Size != r.Head.Size+uint64(len(certificate.Entries(r))) {
 		return nil
 	}
 	if t == m.store.State().Last || t == m.notes.Full {
@@ -58,21 +51,41 @@ func (m *Mirror) checkVerdicts(t checkpoint.Tree) error {
 	return gate.Refuse(statusNeedsVerdicts, "send the recovery's verdicts to %s first", addVerdictsPath)
 }
 
-// serveAddVerdicts takes the next part of the epoch's list, and answers how many
+// A verdictKeeper has the lists of verdicts in a mirror's directory.
+type verdictKeeper struct {
+	dir   string
+	chain func() *trust.Chain
+	peers func() []string
+	log   *slog.Logger
+	// arriving is held while a list is stored or checked.
+	arriving sync.Mutex
+}
+
+// has reports whether the mirror keeps a recovery's verdicts. It goes by the
+// file's name: run reads them, and removes a damaged one.
+func (k *verdictKeeper) has(r *trust.Record) bool {
+	if r.Kind != trust.Recovery || r.QuarantineRoot.IsZero() || r.QuarantineRoot == (verdict.List{}).Root() {
+		return true
+	}
+	_, err := os.Stat(archive.KeptQuarantinePath(k.dir, r.QuarantineRoot))
+	return err == nil
+}
+
+// serveAdd takes the next part of the epoch's list, and answers how many
 // bytes of it are here. A part that does not start there is ignored.
-func (m *Mirror) serveAddVerdicts(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (k *verdictKeeper) serveAdd(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
 	at, badAt := checkpoint.ParseSize(r.URL.Query().Get("at"))
 	size, badSize := checkpoint.ParseSize(r.URL.Query().Get("size"))
 	if errors.Join(badAt, badSize) != nil {
 		return nil, gate.Refuse(http.StatusBadRequest, "give the part's offset as at, and the whole list's length as size")
 	}
-	m.arriving.Lock()
-	defer m.arriving.Unlock()
-	record := m.store.Chain().Current().Record
-	if m.hasVerdicts(record) {
+	k.arriving.Lock()
+	defer k.arriving.Unlock()
+	record := k.chain().Current().Record
+	if k.has(record) {
 		return fmt.Appendf(nil, "%d\n", size), nil
 	}
-	f, err := os.OpenFile(filepath.Join(m.config.Dir, arrivingFile), os.O_RDWR|os.O_CREATE, 0o644)
+	f, err := os.OpenFile(filepath.Join(k.dir, arrivingFile), os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -84,45 +97,40 @@ func (m *Mirror) serveAddVerdicts(_ http.ResponseWriter, r *http.Request) ([]byt
 		held += added
 	}
 	if err == nil && uint64(held) >= size {
-		err = errors.Join(m.acceptVerdicts(f, record), durable.Remove(f.Name()))
+		err = errors.Join(k.accept(f, record), durable.Remove(f.Name()))
 	}
 	return fmt.Appendf(nil, "%d\n", held), err
 }
 
-func (m *Mirror) acceptVerdicts(f *os.File, record *trust.Record) error {
+func (k *verdictKeeper) accept(f *os.File, record *trust.Record) error {
 	// Hashing comes first, since one false verdict can take gigabytes to hold.
 	root, _, err := verdict.ReadRoot(io.NewSectionReader(f, 0, math.MaxInt64))
 	if err != nil || root != record.QuarantineRoot {
 		return errors.Join(gate.Refuse(http.StatusBadRequest, "those are not the verdicts that the record of epoch %d names; send them again", record.Epoch), err)
 	}
-	list, err := verdict.ReadStore(io.NewSectionReader(f, 0, math.MaxInt64), m.config.Dir)
+	list, err := verdict.ReadStore(io.NewSectionReader(f, 0, math.MaxInt64), k.dir)
 	if err != nil {
 		return err
 	}
-	return archive.KeepQuarantine(m.config.Dir, list)
+	return archive.KeepQuarantine(k.dir, list)
 }
 
-// keepVerdicts checks the lists that are here, and fetches the others, until ctx ends.
-func (m *Mirror) keepVerdicts(ctx context.Context) {
-	const lookEvery, longestPause = time.Second, time.Minute
-	type attempt struct {
-		next  time.Time
-		pause time.Duration
-	}
-	attempts := map[uint64]attempt{}
+// run checks the lists that are here, and fetches the others, until ctx ends.
+func (k *verdictKeeper) run(ctx context.Context) {
+	const lookEvery, longestPause, recheckEvery = time.Second, time.Minute, 24 * time.Hour
+	due, pauses := map[uint64]time.Time{}, map[uint64]*retry.Pauses{} // by epoch
 	for {
-		for _, r := range m.store.Chain().Records(0) {
-			last := attempts[r.Epoch]
-			if r.Kind != trust.Recovery || time.Now().Before(last.next) {
+		for _, r := range k.chain().Records(0) {
+			if r.Kind != trust.Recovery || time.Now().Before(due[r.Epoch]) {
 				continue
 			}
-			pause := 24 * time.Hour
-			if err := m.fetchVerdicts(ctx, r); err != nil && ctx.Err() == nil {
-				last.pause = min(max(2*last.pause, lookEvery), longestPause)
-				pause = last.pause
-				m.config.Logger.Warn("a recovery's verdicts are missing; fetching will be retried", "epoch", r.Epoch, "error", err)
+			pause := recheckEvery
+			if err := k.fetch(ctx, r); err != nil && ctx.Err() == nil {
+				pauses[r.Epoch] = cmp.Or(pauses[r.Epoch], retry.Doubling(lookEvery, longestPause))
+				pause = pauses[r.Epoch].Next()
+				k.log.Warn("a recovery's verdicts are missing; fetching will be retried", "epoch", r.Epoch, "error", err)
 			}
-			attempts[r.Epoch] = attempt{time.Now().Add(pause), last.pause}
+			due[r.Epoch] = time.Now().Add(pause)
 		}
 		if !sleep.For(ctx, lookEvery) {
 			return
@@ -130,57 +138,23 @@ func (m *Mirror) keepVerdicts(ctx context.Context) {
 	}
 }
 
-func (m *Mirror) fetchVerdicts(ctx context.Context, r *trust.Record) error {
-	dir := m.config.Dir
-	if err := m.dropDamagedVerdicts(r); err != nil || m.hasVerdicts(r) {
+func (k *verdictKeeper) fetch(ctx context.Context, r *trust.Record) error {
+	if err := k.dropDamaged(r); err != nil || k.has(r) {
 		return err
 	}
-	m.mu.Lock()
-	locations := append([]string{dir}, m.peers()...) // a seed leaves its list in dir
-	m.mu.Unlock()
-	list, _ := archive.FindQuarantine(ctx, locations, r.QuarantineRoot, r.Head.Size, dir)
+	locations := append([]string{k.dir}, k.peers()...) // a seed leaves its list in the directory
+	list, _ := archive.FindQuarantine(ctx, locations, r.QuarantineRoot, r.Head.Size, k.dir)
 	if list == nil {
 		return errors.New("no mirror or replica that answers has them")
 	}
-	return archive.KeepQuarantine(dir, list)
+	return archive.KeepQuarantine(k.dir, list)
 }
 
-func (m *Mirror) dropDamagedVerdicts(r *trust.Record) error {
-	m.arriving.Lock()
-	defer m.arriving.Unlock()
-	if archive.KeepsQuarantine(m.config.Dir, r.QuarantineRoot) {
+func (k *verdictKeeper) dropDamaged(r *trust.Record) error {
+	k.arriving.Lock()
+	defer k.arriving.Unlock()
+	if archive.KeepsQuarantine(k.dir, r.QuarantineRoot) {
 		return nil
 	}
-	return durable.Remove(archive.KeptQuarantinePath(m.config.Dir, r.QuarantineRoot))
-}
-
-// addVerdicts uploads the round's list, from wherever the mirror has got to.
-func (p *Pusher) addVerdicts(ctx context.Context, r Round) error {
-	f, err := archive.OpenQuarantine(r.Verdicts)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	start, badStart := f.Seek(0, io.SeekCurrent)
-	end, badEnd := f.Seek(0, io.SeekEnd)
-	if err := errors.Join(badStart, badEnd); err != nil {
-		return err
-	}
-	for at, size := uint64(0), uint64(end-start); at < size; {
-		part := make([]byte, min(size-at, maxBody))
-		if _, err := f.ReadAt(part, start+int64(at)); err != nil {
-			return err
-		}
-		reply, err := p.post(ctx, fmt.Sprintf("%s?at=%d&size=%d", addVerdictsPath, at, size), part)
-		if err != nil {
-			return err
-		}
-		held, err := checkpoint.ParseSize(strings.TrimSpace(string(reply)))
-		if err != nil || held <= at {
-			return errors.Join(fmt.Errorf("%s did not take the verdicts from byte %d on", p.remote.URL, at), err)
-		}
-		p.reached(&p.mostVerdicts, min(held, at+uint64(len(part))))
-		at = held
-	}
-	return nil
+	return durable.Remove(archive.KeptQuarantinePath(k.dir, r.QuarantineRoot))
 }

@@ -71,7 +71,7 @@ func TestAMirrorFetchesTheVerdictsOfARecoveryThatItMissed(t *testing.T) {
 	list := f.quarantine(func(r *trust.Record) { r.Config.Replicas = []string{replica.URL} })
 	f.save(logtest.Tiny(1, 0, 1)...) // a later checkpoint is not held up
 	must(t, archive.PutQuarantine(f.leader.Dir, list))
-	must(t, f.mirror.fetchVerdicts(t.Context(), f.chain.Current().Record))
+	must(t, f.mirror.verdicts.fetch(t.Context(), f.chain.Current().Record))
 	if !archive.KeepsQuarantine(f.config.Dir, list.Root()) {
 		t.Error("it does not keep them")
 	}
@@ -110,7 +110,7 @@ func TestVerdictsAreFetchedSoonAfterALongOutage(t *testing.T) {
 		var wg sync.WaitGroup
 		defer wg.Wait()
 		defer cancel()
-		wg.Go(func() { m.keepVerdicts(ctx) })
+		wg.Go(func() { m.verdicts.run(ctx) })
 		time.Sleep(3 * time.Hour)
 		must(t, archive.PutQuarantine(source, list))
 		time.Sleep(2 * time.Minute)
@@ -156,7 +156,7 @@ func TestAFalseVerdictThatIsUploadedIsNeverHeld(t *testing.T) {
 	defer file.Close()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err = (&Mirror{config: Config{Dir: t.TempDir()}}).acceptVerdicts(file, f.chain.Current().Record)
+	err = (&verdictKeeper{dir: t.TempDir()}).accept(file, f.chain.Current().Record)
 	runtime.ReadMemStats(&after)
 	if taken := after.TotalAlloc - before.TotalAlloc; gate.StatusOf(err) != http.StatusBadRequest || taken > uint64(len(b)/2) {
 		t.Errorf("a false list of %d bytes took %d of memory: %v", len(b), taken, err)
