@@ -20,7 +20,7 @@ var layers = []struct{ name, packages string }{
 	{"parts", "internal client/watch"},
 	{"audit", "internal/incident/audit internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/provenlog"},
 	{"jobs", "internal/exporter internal/follower internal/incident/recovery internal/incident/upkeep internal/replica"},
-	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/command"},
+	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/command internal/precheck"},
 	{"commands", "internal/cli cmd/cadastre"},
 	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/fetch/fetchtest internal/replay/worker/workertest internal/statetest internal/testenv internal/trusttest internal/server/servertest internal/witness/witnesstest"},
 }

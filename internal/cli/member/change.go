@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -210,7 +210,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			}
 			change := d.Bundle[0]
 			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
-			return s.run(checkStillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, drop))
+			return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, drop))
 		},
 	}
 	flags.Add(cmd)
@@ -219,25 +219,6 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 	// --replace is off because the signers may not have seen what exists. Turn it on for a draft that was made with it and lacks the note.
 	cmd.Flags().BoolVar(&replace, "replace", false, "let a new record or contact take fields, roles or details from one that exists")
 	return cmd
-}
-
-// checkStillWanted repeats the drafter's checks, since a draft can travel for days.
-func checkStillWanted(ctx context.Context, notes io.Writer, c *client.Client, change *client.Change, drop bool) error {
-	switch op := change.Op.(type) {
-	case *entry.Transfer:
-		return checkDropped(ctx, notes, c, change, op, drop)
-	case *entry.BindKeys:
-		return checkFirstKeys(ctx, c, op)
-	case *entry.RecordOp:
-		if op.Action == entry.CodeCreateRecord && !change.MayReplace() {
-			return checkFieldsKept(ctx, c, op)
-		}
-	case *entry.AddContact:
-		if !change.MayReplace() {
-			return checkContactKept(ctx, c, op.Holder, op.Contact)
-		}
-	}
-	return nil
 }
 
 func changeWithdrawCommand() *cobra.Command {
@@ -269,7 +250,9 @@ Whichever reaches the log first wins, so look the numbers up afterwards.`,
 			d.fail(fmt.Errorf("only a transfer can be withdrawn, and %s is of kind %s", d.args[0], change.Op.Code()))
 			return nil
 		}
-		d.checkNotSaved(change, transfer)
+		if d.ready() {
+			d.fail(precheck.NotSaved(d.ctx, d.client, change, transfer))
+		}
 		if d.err != nil {
 			return nil
 		}

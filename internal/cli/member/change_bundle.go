@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/receipt"
 )
 
@@ -119,8 +120,8 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, r
 	sentBefore := slices.ContainsFunc(b, func(change *client.Change) bool { return change.InDoubt })
 	results := make([]client.Result, len(b))
 	err := eachAtOnce(cmd, b, func(i int, change *client.Change) error {
-		s := sending{cmd: cmd, client: c, change: change}
-		objection := s.unlessDecided(checkStillWanted(cmd.Context(), io.Discard, c, change, drop))
+		objection := precheck.StillWanted(cmd.Context(), io.Discard, c, change, drop)
+		objection = precheck.UnlessDecided(cmd.Context(), c, change, objection)
 		_, offline := errors.AsType[*client.UnavailableError](objection)
 		switch {
 		case objection == nil:

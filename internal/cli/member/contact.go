@@ -1,17 +1,15 @@
 package member
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/sig"
-	"meridian.example/cadastre/state"
 )
 
 func contactGroup() *cobra.Command {
@@ -35,25 +33,10 @@ func contactAddCommand() *cobra.Command {
 		d.replaces = replace
 		if d.err == nil && !replace {
 			d.keeps = true
-			d.fail(checkContactKept(d.ctx, d.client, holder, contact))
+			d.fail(precheck.ContactKept(d.ctx, d.client, holder, contact))
 		}
 		return &entry.AddContact{Holder: holder, Contact: contact}
 	})
-}
-
-// checkContactKept fails if adding next would take something from a present contact.
-func checkContactKept(ctx context.Context, c *client.Client, id entry.HolderID, next entry.Contact) error {
-	holder, err := c.Holder(ctx, id.String())
-	if err != nil {
-		return err
-	}
-	for _, was := range holder.Contacts {
-		losesDetails := !was.Details.Hash.IsZero() && next.Details.IsZero()
-		if was.Key == next.Key && (was.Roles&^next.Roles != 0 || losesDetails) {
-			return fmt.Errorf("%s is a contact already (%s), and would lose roles or details: use \"contact grant\" or \"contact details\", or add --replace", was.Key, was.Roles)
-		}
-	}
-	return nil
 }
 
 func contactRemoveCommand() *cobra.Command {
@@ -139,26 +122,7 @@ func (d *drafting) checkManagersLeft(id entry.HolderID, leaving sig.PublicKey) {
 	}
 	holder, err := d.client.Holder(d.ctx, id.String())
 	if err == nil {
-		err = checkUsableManagers(holder, leaving)
+		err = precheck.UsableManagers(holder, leaving)
 	}
 	d.fail(err)
-}
-
-func checkUsableManagers(holder *state.Holder, leaving sig.PublicKey) error {
-	var unusable error
-	able := 0
-	for _, contact := range holder.Contacts {
-		if contact.Key == leaving || contact.Roles&entry.RoleManage == 0 {
-			continue
-		}
-		if err := contact.Key.CheckUsable(); err != nil {
-			unusable = err
-		} else {
-			able++
-		}
-	}
-	if unusable != nil && able < holder.ManageThreshold {
-		return fmt.Errorf("too few contacts could manage the holder afterwards, so add one first: %w", unusable)
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
@@ -38,7 +39,7 @@ func TestBindingAKeyAgainUndoesNothing(t *testing.T) {
 			r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", name)}, "trustee-0", "trustee-1", "trustee-2", "trustee-3")
 		}
 		op := &entry.BindKeys{Bindings: []entry.Binding{{Holder: alice, Key: trusttest.Key(c.binds).Public()}}}
-		err := checkFirstKeys(t.Context(), clientOf(t, r, servertest.Serve(t, r, server.Config{Index: r.Index()})), op)
+		err := precheck.FirstKeys(t.Context(), clientOf(t, r, servertest.Serve(t, r, server.Config{Index: r.Index()})), op)
 		if (err == nil) != (c.stop == "") || err != nil && !strings.Contains(err.Error(), c.stop) {
 			t.Errorf("%s: %v", name, err)
 		}

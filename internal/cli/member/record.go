@@ -1,17 +1,12 @@
 package member
 
 import (
-	"context"
-	"fmt"
-	"maps"
-	"slices"
-
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/precheck"
 )
 
 func recordGroup() *cobra.Command {
@@ -54,29 +49,10 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		d.replaces = replace
 		if d.err == nil && action == entry.CodeCreateRecord && !replace {
 			d.keeps = true
-			if d.fail(checkFieldsKept(d.ctx, d.client, op)); d.err == nil {
+			if d.fail(precheck.FieldsKept(d.ctx, d.client, op)); d.err == nil {
 				op.Fields = d.client.Head().Keeping(op.Fields.Map())
 			}
 		}
 		return op
 	})
-}
-
-// checkFieldsKept fails if creating a record would wipe fields of one that exists.
-func checkFieldsKept(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
-	given := op.Fields.Map()
-	records, err := c.Records(ctx, op.Addresses)
-	if err != nil {
-		return err
-	}
-	for _, record := range records {
-		if record.Name != op.Name {
-			continue
-		}
-		lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
-		if len(lost) > 0 {
-			return fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost)
-		}
-	}
-	return nil
 }

@@ -2,21 +2,18 @@ package member
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
@@ -39,7 +36,7 @@ func (s *sending) run(objection error) error {
 	if err := checkReceipt(s.receipt); err != nil {
 		return err
 	}
-	if objection = s.unlessDecided(objection); objection != nil {
+	if objection = precheck.UnlessDecided(s.cmd.Context(), s.client, s.change, objection); objection != nil {
 		if !s.change.InDoubt {
 			return objection
 		}
@@ -57,70 +54,6 @@ func (s *sending) run(objection error) error {
 		}
 	}
 	return s.report(r, err)
-}
-
-// unlessDecided returns the objection, or nil if sending the change can only tell its
-// outcome: it is in the log already, or a recovery has voided it.
-func (s *sending) unlessDecided(objection error) error {
-	if objection == nil {
-		return nil
-	}
-	item, failed := findLogged(s.cmd.Context(), s.client, s.change)
-	chain := s.client.Chain()
-	ended := func(e *trust.Epoch) bool {
-		return e.Context == s.change.Context && e.Context != chain.Current().Context
-	}
-	if item != nil || slices.ContainsFunc(chain.Epochs(), ended) {
-		return nil
-	}
-	_, offline := errors.AsType[*client.UnavailableError](objection)
-	if failed == nil || offline || s.client.Head() == nil {
-		return objection
-	}
-	logged, err := s.isInLog()
-	switch {
-	case err != nil: // the objection's advice would be wrong for a change that is saved
-		return fmt.Errorf("the change is not sent, since it no longer fits the registry. It may be saved already, but the log could not be searched, so try again: %w", err)
-	case logged:
-		return nil
-	}
-	return objection
-}
-
-// isInLog reads the log itself, for when no replica gives a history.
-func (s *sending) isInLog() (bool, error) {
-	ctx, head := s.cmd.Context(), s.client.Head()
-	indexes, err := s.client.SearchLog(ctx, head, s.change.Change, head.Tree.Size)
-	if err != nil {
-		return false, err
-	}
-	for _, index := range indexes {
-		logged, err := s.client.Entry(ctx, index)
-		if err != nil {
-			return false, err
-		}
-		// An order can still be logged after a copy that the trustees did not sign.
-		earlier, err := entry.ParseChange(logged.Entry)
-		if err == nil && !signers.AddsOrder(s.client.Chain(), s.change.Context, signers.Of(s.change.Change), signers.Of(earlier)) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// findLogged looks for a change in the history of its numbers or its holder. Nil proves nothing.
-func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*history.Item, error) {
-	var subject history.Subject
-	if numbers, ok := entry.Addresses(change.Op); ok {
-		subject.Range = numbers
-	} else if parties := change.Parties(); len(parties) > 0 {
-		subject.Holder = parties[0]
-	}
-	items, err := c.FindLogged(ctx, subject, change.Change)
-	if err != nil || len(items) == 0 {
-		return nil, err
-	}
-	return &items[0], nil
 }
 
 // report tells the outcome. The note of a saved change goes only once its receipt and

@@ -21,6 +21,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
@@ -103,7 +104,7 @@ func submitDraft(t *testing.T, c *client.Client, change *client.Change) error {
 	cmd.SetContext(t.Context())
 	cmd.SetOut(io.Discard)
 	s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: filepath.Join(t.TempDir(), "draft")}
-	return s.run(checkStillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, false))
+	return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, false))
 }
 
 func TestASavedDraftIsNotCalledAWipeWhenHistoriesFail(t *testing.T) {

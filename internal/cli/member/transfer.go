@@ -2,15 +2,12 @@ package member
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/number"
@@ -97,20 +94,4 @@ func (t *transferFlags) countAssignments(d *drafting, numbers number.Range) (*in
 		err = fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", numbers, count)
 	}
 	return &count, err
-}
-
-// checkDropped stops a transfer that would drop more assignments than its drafter
-// chose to, since its signers saw that count. Accepted lifts the limit. It does not
-// ask who holds the numbers, since the seller may get them before the transfer arrives.
-func checkDropped(ctx context.Context, notes io.Writer, c *client.Client, change *client.Change, op *entry.Transfer, accepted bool) error {
-	count, err := c.CountAssignments(ctx, op.Range)
-	if err != nil || count == 0 {
-		return err
-	}
-	chosen := *cmp.Or(change.Assignments, new(0))
-	if !op.KeepAssignments && !accepted && count > chosen {
-		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: add --drop-assignments, or withdraw it and draft it again", count, chosen)
-	}
-	fmt.Fprintln(notes, &client.Assignments{Count: &count, Kept: op.KeepAssignments, Proven: true})
-	return nil
 }
