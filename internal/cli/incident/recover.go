@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/keyfile"
@@ -104,7 +105,7 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	}
 	o = recovery.Options{Setup: auditor.Setup, Ruling: ruling, Reason: f.reason, FenceAnyway: f.fenceAnyway, Replicas: f.replicas, Patience: f.timeout}
 	o.CutAt = f.cutAt
-	if f.members, err = input.Each(f.memberKeys, parseMemberKey); err != nil {
+	if f.members, err = input.Each(f.memberKeys, memberkeys.Parse); err != nil {
 		return o, err
 	}
 	if f.keyDir != "" {

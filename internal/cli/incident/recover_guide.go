@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -159,7 +160,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 		g.add("Operations", fmt.Sprintf("The replica at %s did not take the seed. Unless it has one, run this again, or copy the seed to it.", address))
 	}
 	if order != nil {
-		path := filepath.Join(f.dir, orderFile)
+		path := filepath.Join(f.dir, memberkeys.File)
 		if lacks := record.Config.TrusteeQuorum - ceremony.OrderSigners(record, order); lacks > 0 {
 			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", output.CommandLine("change", "sign", path, "--key", "mine.key"))
 		}

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/sleep"
@@ -129,7 +130,7 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 	var order *client.Change
 	var err error
 	if record != nil {
-		order, err = f.gatherOrder(record, outcome.Recovered, signatures, awaiting)
+		order, err = memberkeys.Gather(f.dir, f.members, record, outcome.Recovered, signatures, awaiting)
 	}
 	switch {
 	case err != nil && waits:

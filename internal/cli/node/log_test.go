@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/logqueue"
 )
 
 // A hungFile takes no write until it is thawed.
@@ -39,7 +40,7 @@ func TestALogOnAHungDiskDoesNotStopItsNode(t *testing.T) {
 		for i := range lines {
 			log.Warn(strings.Repeat("x", 1000), "number", i)
 		}
-		if took := time.Since(began); took > linePatience { // the clock is simulated
+		if took := time.Since(began); took > logqueue.LinePatience { // the clock is simulated
 			t.Errorf("logging took %v", took)
 		}
 		flush() // a node can stop too

@@ -1,4 +1,5 @@
-package incident
+// Package memberkeys keeps the order by which a recovery gives members new keys. Trustees sign it with the record.
+package memberkeys
 
 import (
 	"errors"
@@ -18,10 +19,11 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// orderFile, in a recovery's directory, is the order that gives members new keys.
-const orderFile = "member-keys.change"
+// File, in a recovery's directory, is the order that gives members new keys.
+const File = "member-keys.change"
 
-func parseMemberKey(pair string) (ceremony.MemberKey, error) {
+// Parse reads HOLDER=KEY.
+func Parse(pair string) (ceremony.MemberKey, error) {
 	holder, text, ok := strings.Cut(pair, "=")
 	if !ok {
 		return ceremony.MemberKey{}, fmt.Errorf("--member-key: %.100q is not HOLDER=KEY", pair)
@@ -36,11 +38,11 @@ func parseMemberKey(pair string) (ceremony.MemberKey, error) {
 	return ceremony.MemberKey{Holder: holder, Key: key}, nil
 }
 
-// gatherOrder drafts the order on members' keys, adds the signatures that have come
+// Gather drafts the order on members' keys, adds the signatures that have come
 // with the record's, and saves it. If the record is in a file awaiting signatures, the order
 // goes in that file too. The result is nil if there is no order. recovered, the record's state, may be nil.
-func (f *recoverFlags) gatherOrder(record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
-	path := filepath.Join(f.dir, orderFile)
+func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
+	path := filepath.Join(dir, File)
 	order, err := durable.Load(path, client.ParseChange)
 	if err != nil {
 		return nil, err
@@ -48,17 +50,17 @@ func (f *recoverFlags) gatherOrder(record *trust.Record, recovered *state.State,
 	if order != nil && order.Context != record.Context() {
 		order = nil // it is of another recovery, or of a draft with another log key
 	}
-	if order == nil && len(f.members) == 0 {
+	if order == nil && len(members) == 0 {
 		return nil, nil
 	}
 	// The order that travels with the record has its proofs, and needs no state.
-	if enclosed := ceremony.Enclosed(record); recovered == nil && (order == nil || enclosed == nil || enclosed.ID() != order.ID() || !givesKeys(order, f.members)) {
-		if recovered, err = recoveredState(f.dir, record); err != nil {
+	if enclosed := ceremony.Enclosed(record); recovered == nil && (order == nil || enclosed == nil || enclosed.ID() != order.ID() || !givesKeys(order, members)) {
+		if recovered, err = recoveredState(dir, record); err != nil {
 			return nil, err
 		}
 	}
-	if len(f.members) > 0 && recovered != nil {
-		drafted, err := ceremony.DraftOrder(record, recovered, f.members)
+	if len(members) > 0 && recovered != nil {
+		drafted, err := ceremony.DraftOrder(record, recovered, members)
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +68,7 @@ func (f *recoverFlags) gatherOrder(record *trust.Record, recovered *state.State,
 			order = drafted
 		}
 	}
-	if len(f.members) > 0 {
+	if len(members) > 0 {
 		for _, trustee := range from.AtHand {
 			if err := trustee.Key.Use(order.Sign); err != nil {
 				return nil, err
