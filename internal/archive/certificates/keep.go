@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -109,14 +110,17 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 	var tried time.Time
 	var pause time.Duration
 	var newest uint64
+	pauses := retry.Doubling(lookEvery/2, longestPause)
 	for again := true; again; again = sleep.For(ctx, lookEvery) {
 		known := chain()
 		if known.Current().Number != newest {
 			newest, pause = known.Current().Number, 0
+			pauses.Reset()
 		}
 		if time.Since(tried) < pause {
 			continue
 		}
+		next := pauses.Next()
 		for _, record := range known.Records(1) {
 			if record.Kind != trust.Recovery {
 				continue
@@ -126,12 +130,11 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 			}
 			err := keepers[record.Epoch].complete(ctx, known, peers())
 			// It warns once, after about a minute: a recovery publishes only when it has ended.
-			if err != nil && pause < longestPause && 2*pause >= longestPause {
+			if err != nil && pause < longestPause && next == longestPause {
 				log.Warn("a recovery's certificate is not served: run cadastre certificate publish", "epoch", record.Epoch, "cause", err)
 			}
 		}
-		tried = time.Now()
-		pause = min(max(2*pause, lookEvery/2), longestPause)
+		tried, pause = time.Now(), next
 	}
 }
 
