@@ -54,7 +54,7 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 		asked = locations()
 		var silent int
 		silent, unread, failures = l.survey(ctx, asked, patient)
-		// Haste is for a few silent nodes among many that answer. Here it may be this machine's link that is slow.
+		// The short limit is for a few silent nodes among many that answer. Here it may be this machine's link that is slow.
 		if !patient && silent > 0 && (l.head == nil || 2*silent >= len(asked)) {
 			patient = true
 			_, unread, failures = l.survey(ctx, asked, patient)
@@ -93,7 +93,7 @@ func (l *Log) prove(ctx context.Context, sources provenlog.Sources) error {
 	return errors.Join(ctx.Err(), l.copies.OrUnread(fmt.Errorf("no copy holds the log of checkpoint %s; add another with --source", l.head.Number)))
 }
 
-// morePatient returns the sources to open again, if haste may have left one out.
+// morePatient returns the sources to open again, if the short limit may have left one out.
 func (l *Log) morePatient() (provenlog.Sources, bool) {
 	again := l.copies.Given
 	again.Patient = true

@@ -93,7 +93,7 @@ func (l *Log) keptIn(n uint64) (held [segment.Chunks]bool, ok bool) {
 	if err != nil {
 		return held, false
 	}
-	buf := &segment.Buffer{Limit: hastyBytes}
+	buf := &segment.Buffer{Limit: cappedBytes}
 	for i, root := range roots {
 		if !held[i] {
 			continue

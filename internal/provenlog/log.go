@@ -97,7 +97,7 @@ func (l *Log) chunk(reader *stitch.Reader, n uint64) stitch.Chunk {
 	if len(c.Holes) == 0 {
 		return c
 	}
-	if kept := l.kept(n, &segment.Buffer{Limit: hastyBytes}); kept != nil {
+	if kept := l.kept(n, &segment.Buffer{Limit: cappedBytes}); kept != nil {
 		c.Entries, c.Unheld, c.Holes = kept, nil, nil
 	}
 	return c

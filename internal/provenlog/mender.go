@@ -41,7 +41,7 @@ func newMenders(ctx context.Context, pool []stitch.Source) func(*stitch.Tree) st
 		})
 	})
 	return func(tree *stitch.Tree) stitch.MendFunc {
-		buf := &segment.Buffer{Limit: hastyBytes}
+		buf := &segment.Buffer{Limit: cappedBytes}
 		return func(s stitch.Span, want stitch.Hash) (stitch.Chunk, bool) {
 			c := stitch.Chunk{Span: s}
 			n := s.First / stitch.ChunkSize

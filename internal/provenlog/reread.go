@@ -112,7 +112,7 @@ func (l *Log) prove(ctx context.Context, chunks []uint64) error {
 	meter := l.meter(ctx, "hashing", progress.Work{End: uint64(len(chunks)) * stitch.ChunkSize}, chunks)
 	defer meter.Stop()
 	group, ctx := errgroup.WithContext(ctx)
-	cores := max(1, min(runtime.GOMAXPROCS(0), int(min(memory.Allowed(), 1<<40)/4/hastyBytes)))
+	cores := max(1, min(runtime.GOMAXPROCS(0), int(min(memory.Allowed(), 1<<40)/4/cappedBytes)))
 	stored, waiting := l.Stored(), make(chan uint64, expectedAhead)
 	group.Go(func() error {
 		defer close(waiting)

@@ -18,18 +18,18 @@ import (
 )
 
 const (
-	// stallTime is how long a node gets for one hasty read.
+	// stallTime is how long a node gets for one capped read.
 	stallTime = 10 * time.Second
 	// narrowFactor times as long is allowed while the read fills the link. That lets an ordinary chunk
 	// cross 3 Mbit/s. It is small, since a liar that is asked alone can pass for such a link.
 	narrowFactor = 3
 	// longestTile is the last of the doubling limits on one patient request.
 	longestTile = 16 * tiles.RequestTimeout
-	// hastyBytes is how much of a chunk a hasty read takes.
-	hastyBytes = segment.MaxHeld
+	// cappedBytes is how much of a chunk a capped read takes.
+	cappedBytes = segment.MaxHeld
 )
 
-// A Source presents an archive to package stitch, as a stitch.Hasty.
+// A Source presents an archive to package stitch, as a stitch.Capped.
 type Source struct {
 	*archive.Copy
 	sourceView
@@ -38,7 +38,7 @@ type Source struct {
 	Remote bool
 	// mostBytes is about how much of a chunk one read may hold.
 	mostBytes int
-	// stalled is set once a node has hung, and slow once it has overrun a hasty
+	// stalled is set once a node has hung, and slow once it has overrun a capped
 	// read, so that each costs one timeout and not many.
 	stalled, slow, cut atomic.Bool
 	reads              reads
@@ -46,10 +46,10 @@ type Source struct {
 	tailDamage         func() []logstore.Range
 }
 
-// A sourceView reads a source's log, with or without haste.
+// A sourceView reads a source's log, with or without caps on time and memory.
 type sourceView struct {
-	of    *Source
-	hasty bool
+	of     *Source
+	capped bool
 	// tileTime is the limit on one request, and unfinished is set once a reply has overrun it.
 	tileTime   time.Duration
 	unfinished *atomic.Bool
@@ -58,14 +58,14 @@ type sourceView struct {
 
 // NewSource returns a source that works until ctx ends.
 func NewSource(ctx context.Context, c *archive.Copy) *Source {
-	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: hastyBytes, tailDamage: sync.OnceValue(c.TailDamage)}
+	s := &Source{Copy: c, ctx: ctx, Remote: archive.IsURL(c.Name), mostBytes: cappedBytes, tailDamage: sync.OnceValue(c.TailDamage)}
 	s.sourceView = s.view(true, tiles.RequestTimeout)
 	s.reads.note(request{what: "tail"}, false, c.UnreadTail)
 	return s
 }
 
-func (s *Source) view(hasty bool, tileTime time.Duration) sourceView {
-	v := sourceView{of: s, hasty: hasty, tileTime: tileTime, unfinished: new(atomic.Bool)}
+func (s *Source) view(capped bool, tileTime time.Duration) sourceView {
+	v := sourceView{of: s, capped: capped, tileTime: tileTime, unfinished: new(atomic.Bool)}
 	v.chunks = sync.OnceValue(func() (hashes []merkle.Hash) {
 		v.read(request{"chunk hashes", stitch.Span{End: v.Size()}}, func(log logstore.Source) (err error) {
 			hashes, err = log.Hashes(segment.ChunkLevel, 0, int(log.Size()/segment.ChunkSize))
@@ -85,10 +85,10 @@ func (s *Source) MayBeLonger() bool {
 // Name is the directory or URL.
 func (s *Source) Name() string { return s.Copy.Name }
 
-// GaveUp implements stitch.Hasty.
+// GaveUp implements stitch.Capped.
 func (s *Source) GaveUp() bool { return s.cut.Load() }
 
-// Patient implements stitch.Hasty.
+// Patient implements stitch.Capped.
 func (s *Source) Patient() stitch.Source { return patientView{s.view(false, tiles.RequestTimeout)} }
 
 // KnowsDamaged reports whether the copy's own checksums show an entry to be damaged or lost.
@@ -117,7 +117,7 @@ func (v sourceView) read(req request, read func(logstore.Source) error) (unread 
 	} else {
 		err = nil
 	}
-	s.reads.note(req, v.hasty, err)
+	s.reads.note(req, v.capped, err)
 	return err != nil
 }
 
@@ -128,7 +128,7 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 		return read(s.Log)
 	}
 	overran, why := &s.stalled, "it stopped answering"
-	if v.hasty {
+	if v.capped {
 		overran, why = &s.slow, "it was too slow"
 	}
 	if overran.Load() {
@@ -144,14 +144,14 @@ func (v sourceView) attempt(req request, read func(logstore.Source) error) error
 	if allowed != nil {
 		limit = time.Duration(allowed.left.Load())
 	}
-	if v.hasty {
+	if v.capped {
 		limit = min(limit, stallTime)
 	}
 	var took time.Duration
 	err := unlessFrozen(func() error {
 		start, ctx := time.Now(), s.ctx
 		defer func() { took = time.Since(start) }()
-		if v.hasty || allowed != nil {
+		if v.capped || allowed != nil {
 			var cancel context.CancelFunc
 			ctx, cancel = node.Route().Within(ctx, fetch.Limit{Usual: limit, Alone: narrowFactor * limit})
 			defer cancel()
@@ -198,7 +198,7 @@ func (v sourceView) Hash(level int, n uint64) (h stitch.Hash, ok bool) {
 
 func (v sourceView) NewReader() stitch.ReadFunc {
 	buf := new(segment.Buffer)
-	if v.hasty {
+	if v.capped {
 		buf.Limit = v.of.mostBytes
 	}
 	return func(first uint64, n int) (entries [][]byte, unread bool) {
@@ -216,15 +216,15 @@ func (v sourceView) NewReader() stitch.ReadFunc {
 	}
 }
 
-// A patientView reads a source without haste. It is a stitch.Hasty in its turn, so every source is asked
+// A patientView reads a source patiently. It is a stitch.Capped in its turn, so every source is asked
 // within one limit before any gets twice as long. A liar that trickles then costs a few times what
 // the quickest true copy needs, and no more.
 type patientView struct{ sourceView }
 
-// GaveUp implements stitch.Hasty.
+// GaveUp implements stitch.Capped.
 func (v patientView) GaveUp() bool { return v.unfinished.Load() && v.tileTime < longestTile }
 
-// Patient implements stitch.Hasty.
+// Patient implements stitch.Capped.
 func (v patientView) Patient() stitch.Source { return patientView{v.of.view(false, 2*v.tileTime)} }
 
 // KnowsDamaged is as for the source itself.

@@ -100,7 +100,7 @@ func (s *storedLog) Offer(ctx context.Context, n uint64, prove func(*segment.Pac
 			return true
 		}
 		if own != nil && l.isDistant(n) {
-			entries, err := p.Decode(&segment.Buffer{Limit: hastyBytes})
+			entries, err := p.Decode(&segment.Buffer{Limit: cappedBytes})
 			declined = err == nil && merkle.RootOf(entries, 0, nil) == merkle.Hash(want)
 		}
 		return declined

@@ -16,9 +16,9 @@ import (
 // A range of a source is true, different or unread. What is unread may be all that
 // is wanted, so it is never called absent, rewritten or true.
 //
-// Nothing is called missing until it has been asked for without haste (package stitch).
+// Nothing is called missing until it has been asked for patiently (package stitch).
 // So if such a read fails, a hole may rest on it, and the source stays unread for the
-// rest of the run. A hasty read that fails is made good by the same one succeeding.
+// rest of the run. A capped read that fails is made good by the same one succeeding.
 
 // A Failure is why a source could not be read, or not all of it.
 type Failure struct{ Name, Reason string }
@@ -81,28 +81,28 @@ type reads struct {
 }
 
 // A failure is madeGood once the same request has succeeded. It is final once that was
-// tried without haste, and no hasty try changes it then.
+// tried patiently, and no capped try changes it then.
 type failure struct {
 	err             error
 	madeGood, final bool
 }
 
 // note records how a request ended.
-func (r *reads) note(req request, hasty bool, err error) {
+func (r *reads) note(req request, capped bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f, failedBefore := r.failed[req]
-	if err == nil && !failedBefore || f.final && (hasty || !f.madeGood) {
+	if err == nil && !failedBefore || f.final && (capped || !f.madeGood) {
 		return
 	}
 	if r.failed == nil {
 		r.failed = map[request]failure{}
 	}
-	r.failed[req] = failure{err: cmp.Or(err, f.err), madeGood: err == nil, final: !hasty}
+	r.failed[req] = failure{err: cmp.Or(err, f.err), madeGood: err == nil, final: !capped}
 }
 
 // excuseLimits notes that the nth chunk was had elsewhere. A source that claims that
-// very chunk, and was only too large to read in haste, then hides nothing there.
+// very chunk, and was only too large to read under the caps, then hides nothing there.
 func (l *Log) excuseLimits(n uint64) {
 	req := request{"entries", l.Tree.ChunkSpan(n)}
 	for i, src := range l.Tree.Sources() {

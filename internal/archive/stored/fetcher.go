@@ -25,11 +25,11 @@ type Fetcher struct {
 	chunks, hints buffers
 	// mostAhead is how many chunks are read ahead while they are distant, which is
 	// while the last came from a node. Disks get half as many at most.
-	mostAhead int
-	distant   atomic.Bool
-	wary      atomic.Int32
-	helpers   atomic.Pointer[[]int]
-	choosing  sync.Mutex
+	mostAhead  int
+	distant    atomic.Bool
+	checksLeft atomic.Int32
+	helpers    atomic.Pointer[[]int]
+	choosing   sync.Mutex
 
 	mu       sync.Mutex
 	recent   []*openSegment // the most recently used last

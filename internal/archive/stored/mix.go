@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// waryFor is how many chunks are checked before they are proven, after one that was
+	// checksAfterDamage is how many chunks are checked before they are proven, after one that was
 	// damaged. A check costs far less than a proof that fails.
-	waryFor = 8
+	checksAfterDamage = 8
 	// Once a chunk was whole in no source, the next are mended from as few as will do.
 	// One in surveyEvery is still asked of all, in case some source is whole again.
 	surveyEvery = 64
@@ -40,7 +40,7 @@ func (s *search) prove(accepts func(*segment.Packed) bool) (Found, bool) {
 		if c == nil {
 			break
 		}
-		trusting := c.joint != nil || base == nil && s.f.wary.Load() <= 0
+		trusting := c.joint != nil || base == nil && s.f.checksLeft.Load() <= 0
 		whole := trusting && accepts(&c.Packed)
 		if !whole && c.joint != nil {
 			if trusting = false; !s.ascribe(c) {
@@ -114,7 +114,7 @@ func (s *search) mend(mender *segment.Mender, base *copyOf) *segment.Packed {
 // learnFromMixture has the next chunks asked of the sources that helped. A search that
 // hurried with earlier helpers knows no better than one that has since replaced them.
 func (s *search) learnFromMixture(earlier *[]int, helpers []int) {
-	s.f.wary.Store(waryFor)
+	s.f.checksLeft.Store(checksAfterDamage)
 	if earlier == nil {
 		s.f.helpers.Store(&helpers)
 	} else {
@@ -126,9 +126,9 @@ func (s *search) learnFromMixture(earlier *[]int, helpers []int) {
 func (s *search) learnFromWhole(found Found) {
 	f := s.f
 	if len(found.Damaged) > 0 {
-		f.wary.Store(waryFor)
-	} else if f.wary.Load() > 0 {
-		f.wary.Add(-1)
+		f.checksLeft.Store(checksAfterDamage)
+	} else if f.checksLeft.Load() > 0 {
+		f.checksLeft.Add(-1)
 	}
 	f.helpers.Store(nil)
 	f.distant.Store(f.sources[found.Source].remote)

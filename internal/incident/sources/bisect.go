@@ -21,7 +21,7 @@ import (
 
 // Bisect finds the entry at which each source parts from the true tree, which
 // may be nil. It asks nobody: the tree's hashes are already proven.
-// For a scan it reads without haste where it must, since the scan goes only as far as a source agrees.
+// For a scan it reads patiently where it must, since the scan goes only as far as a source agrees.
 func Bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source {
 	found := make([]findings.Source, len(c.Opened))
 	var wg sync.WaitGroup
@@ -33,7 +33,7 @@ func Bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source
 		}
 		wg.Go(func() {
 			departure, unread := tree.Departure, src.EverUnread
-			if scan { // which has itself made again each read that failed in haste
+			if scan { // which has itself made again each read that failed under the caps
 				departure, unread = tree.PatientDeparture, src.Unread
 			}
 			d := departure(i)

@@ -54,7 +54,7 @@ func (t *Tree) Departure(source int) Departure {
 	return b.Departure
 }
 
-// PatientDeparture is Departure, but bisects again without haste if that may have cut it short. It does so
+// PatientDeparture is Departure, but bisects again patiently if that may have cut it short. It does so
 // only once: the tree is already proven, so nothing is worth the ever longer waits that a trickling copy would get.
 func (t *Tree) PatientDeparture(source int) Departure {
 	d := t.Departure(source)

@@ -5,11 +5,11 @@ import (
 	"sync"
 )
 
-// A Hasty source gives up on a read that takes far more time or memory than a
+// A Capped source gives up on a read that takes far more time or memory than a
 // chunk should, so that a hostile copy costs little while another will do. True
 // entries can be huge too, and an honest link slow. So before a Pool calls
-// anything missing, it asks again without haste.
-type Hasty interface {
+// anything missing, it asks again patiently.
+type Capped interface {
 	Source
 	// GaveUp reports whether any read has been cut short.
 	GaveUp() bool
@@ -17,7 +17,7 @@ type Hasty interface {
 	Patient() Source
 }
 
-// patientReads bounds the chunks being read without haste.
+// patientReads bounds the chunks being read patiently.
 const patientReads = 4
 
 // patience is a Pool's second try.
@@ -28,11 +28,11 @@ type patience struct {
 }
 
 func gaveUp(src Source) bool {
-	hasty, ok := src.(Hasty)
-	return ok && hasty.GaveUp()
+	capped, ok := src.(Capped)
+	return ok && capped.GaveUp()
 }
 
-// patient returns the pool of the same sources without haste, or nil if haste
+// patient returns a pool that reads the same sources patiently, or nil if capping
 // has cost nothing. It shares no cache with p, which remembers cut reads.
 func (p *Pool) patient() *Pool {
 	if !slices.ContainsFunc(p.sources, gaveUp) {
@@ -41,8 +41,8 @@ func (p *Pool) patient() *Pool {
 	p.patience.once.Do(func() {
 		sources := slices.Clone(p.sources)
 		for i, src := range sources {
-			if hasty, ok := src.(Hasty); ok {
-				sources[i] = hasty.Patient()
+			if capped, ok := src.(Capped); ok {
+				sources[i] = capped.Patient()
 			}
 		}
 		p.patience.pool = p.over(sources...)
@@ -52,8 +52,8 @@ func (p *Pool) patient() *Pool {
 	return p.patience.pool
 }
 
-// patiently calls read with a reader that has no haste, and reports whether it did: it does
-// not if haste has cost nothing. The reader is a new one, so that its large buffers are not kept.
+// patiently calls read with a patient reader, and reports whether it did: it does
+// not if the caps have cost nothing. The reader is a new one, so that its large buffers are not kept.
 func (r *Reader) patiently(read func(*Reader)) bool {
 	t := r.tree
 	pool := t.pool.patient()

@@ -33,7 +33,7 @@ const mendAfter = 2
 
 // A Reader reads proven chunks. Each goroutine needs its own.
 type Reader struct {
-	// BeforePatience, if set, is called before a chunk is read without haste.
+	// BeforePatience, if set, is called before a chunk is read patiently.
 	BeforePatience func()
 
 	tree *Tree
@@ -293,7 +293,7 @@ func (c *Chunk) addHole(s Span, h Hash) {
 	c.Holes = append(c.Holes, merkle.Subtree{Level: level, N: n, Hash: h})
 }
 
-// Check reads the nth chunk of one source, in haste. It ends the life of the entries
+// Check reads the nth chunk of one source, under the caps. It ends the life of the entries
 // that the reader returned before.
 func (r *Reader) Check(source int, n uint64) Outcome {
 	r.near = Span{}
@@ -309,7 +309,7 @@ func (r *Reader) Check(source int, n uint64) Outcome {
 	return outcome
 }
 
-// Scan is Check, but reads again without haste if that is cut short.
+// Scan is Check, but reads again patiently if that is cut short.
 func (r *Reader) Scan(source int, n uint64) Outcome {
 	outcome := r.Check(source, n)
 	s := r.tree.ChunkSpan(n)
@@ -319,7 +319,7 @@ func (r *Reader) Scan(source int, n uint64) Outcome {
 	return outcome
 }
 
-// scanPatiently reads with ever less haste, for as long as it is haste that cuts the source short.
+// scanPatiently reads with ever higher caps, for as long as it is a cap that cuts the source short.
 func (r *Reader) scanPatiently(source int, s Span, want Hash) Outcome {
 	outcome := Unread
 	r.patiently(func(patient *Reader) {
