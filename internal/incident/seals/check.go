@@ -63,17 +63,10 @@ type savedSeals struct {
 }
 
 // sealsVersion is absent from the files of releases up to 0.4.0, whose check could apply forgeries.
-const sealsVersion = 2
+// Version 2 has the same form, and lists no stretches that were passed over.
+const sealsVersion = 3
 
-// versionOf is one higher if stretches were passed over, since 0.6.0 would take them for checked.
-func versionOf(s findings.Seals) int {
-	if len(s.Left)+len(s.TooCostly) > 0 {
-		return sealsVersion + 1
-	}
-	return sealsVersion
-}
-
-func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion || s.Version == sealsVersion+1 }
+func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion || s.Version == 2 }
 
 // Unchecked returns the stretches whose seals the audit's own replay can check: those that no earlier
 // run did, and in which it has the states that the replicas had. It does not need Replay.
@@ -162,7 +155,7 @@ func (c *Check) Run(ctx context.Context) error {
 	return workdir.UpdateJSON(c.Dir, workdir.SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
 		if !saved.isTrusted() || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !c.Overdue {
-			*saved = savedSeals{versionOf(f.Seals), f.Seals}
+			*saved = savedSeals{sealsVersion, f.Seals}
 		}
 	})
 }
