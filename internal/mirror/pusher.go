@@ -248,48 +248,6 @@ func (p *Pusher) fed() {
 	}
 }
 
-// pack returns one add-entries body, where its entries end, and the documents
-// that they name.
-func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, keys []document.Key, err error) {
-	return p.packUntil(log, u, u.end)
-}
-
-// packUntil is pack, but starts no package at or after until.
-func (p *Pusher) packUntil(log logstore.Source, u upload, until uint64) (body []byte, end uint64, keys []document.Key, err error) {
-	body, holes := u.append(nil, p.draftForm), log.Holes()
-	var ahead [][]byte // the entries from at on
-	for count, at := 0, u.start; ; count++ {
-		if at >= until || count >= maxPackages || len(body) > maxBody {
-			return body, at, keys, nil
-		}
-		next := u.next(at, holes)
-		at = next.end
-		if next.lost {
-			ahead = nil
-			continue
-		}
-		if len(ahead) == 0 {
-			// A segment decodes whole blocks, so take all of one if the entries are small.
-			stop := next.end
-			if count > 0 && len(body)/count < maxBody/maxPackages {
-				stop = min(u.end, next.start-next.start%segment.BlockSize+segment.BlockSize)
-			}
-			if ahead, err = log.Read(next.start, int(stop-next.start), &p.buf); err != nil {
-				return nil, 0, nil, err
-			}
-		}
-		next.entries = ahead[:next.end-next.start]
-		ahead = ahead[next.end-next.start:]
-		if next.proof, err = merkle.ProveSubtree(log, next.tileStart(), next.end, u.end); err != nil {
-			return nil, 0, nil, err
-		}
-		body = next.append(body, holes)
-		for i, e := range next.entries {
-			keys = document.Needed(keys, next.start+uint64(i), e)
-		}
-	}
-}
-
 func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signed) error {
 	opened := false
 	for range maxCalls {
@@ -344,30 +302,4 @@ func (p *Pusher) align(ctx context.Context, log logstore.Source, s *checkpoint.S
 	}
 	p.next, err = checkpoint.ParseSize(strings.TrimSpace(string(reply)))
 	return err
-}
-
-func (p *Pusher) post(ctx context.Context, path string, body []byte) ([]byte, error) {
-	reply, err := p.send(ctx, path, body)
-	return reply, refusal(err)
-}
-
-// sendWhole makes one call of the present round.
-func (p *Pusher) sendWhole(ctx context.Context, path string, body []byte) ([]byte, error) {
-	return p.call(ctx, path, body, p.slack)
-}
-
-// call makes one call. It is safe beside a later push.
-func (p *Pusher) call(ctx context.Context, path string, body []byte, slack time.Duration) ([]byte, error) {
-	usual := callTimeout + slack + time.Duration(len(body)/slowestLink)*time.Second
-	return retry.Beside(ctx, usual, func(ctx context.Context) ([]byte, error) { return p.remote.PostUnlimited(ctx, path, body) })
-}
-
-// refusal gives a reply other than 200 the form of a witness's.
-func refusal(err error) error {
-	reply, ok := errors.AsType[*fetch.StatusError](err)
-	if !ok {
-		return err
-	}
-	at, _ := checkpoint.ParseSize(string(bytes.TrimSpace(reply.Body)))
-	return &gate.Refusal{Status: reply.Code, Reason: reply.Error(), At: at}
 }
