@@ -87,6 +87,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 ## Replication and serving
 
 - [Every timeout, and what it does to a node that is always slower](timeouts.md)
+- [Which ways of asking copies are one, and what an audit for dead code found](asking-copies.md)
 - [The write path](write-path.md)
 - [The leader's side of the round, and its pace](round.md)
 - [The margin when a leader freezes](failover.md)
