@@ -59,10 +59,6 @@ func (f *Client) Open(cmd *cobra.Command) (*client.Client, error) {
 	return client.New(chain, f.Options)
 }
 
-func AddKey(cmd *cobra.Command, keyFiles *[]string) {
-	cmd.Flags().StringArrayVar(keyFiles, "key", nil, "sign with this key `file` (repeatable)")
-}
-
 // AddTrust adds --trust to a command that is not a node's or a trustee's. Those
 // must name the file, since a stray variable should not decide what they sign.
 func AddTrust(cmd *cobra.Command, path *string) {

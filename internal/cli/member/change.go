@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -95,9 +94,8 @@ func (d draftFile) signWith(keyFiles []string) error {
 }
 
 func changeSignCommand() *cobra.Command {
-	var flags flagset.Client
-	var keyFiles []string
-	var yes bool
+	var flags flagset.Signer
+	var yes flagset.Yes
 	cmd := &cobra.Command{
 		Use:   "sign FILE [COPY]... --key FILE",
 		Short: "Add a signature to a change, offline",
@@ -119,31 +117,27 @@ func changeSignCommand() *cobra.Command {
 				}
 			}
 			d.print(cmd.ErrOrStderr(), d.Reviews(chain))
-			if err := checkOrderStamp(cmd, &flags, d.Newest(), keyFiles); err != nil {
+			if err := checkOrderStamp(cmd, &flags, d.Newest()); err != nil {
 				return err
 			}
-			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
-				if err := input.AskToSign(cmd, "yes"); err != nil {
-					return err
-				}
+			if err := yes.Confirm(cmd); err != nil {
+				return err
 			}
-			if err := d.signWith(keyFiles); err != nil {
+			if err := d.signWith(flags.KeyFiles); err != nil {
 				return err
 			}
 			return d.save(cmd, args[0])
 		},
 	}
 	flags.Add(cmd)
-	flagset.AddKey(cmd, &keyFiles)
-	// --yes is off so that a person at a terminal reads what is signed.
-	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
+	yes.Add(cmd)
 	command.Require(cmd, "key")
 	return cmd
 }
 
 // checkOrderStamp keeps a trustee from signing a post-dated order, which no later order
 // could outrank. Only the trust file tells who is a trustee, and which checkpoints are true.
-func checkOrderStamp(cmd *cobra.Command, flags *flagset.Client, change *client.Change, keyFiles []string) error {
+func checkOrderStamp(cmd *cobra.Command, flags *flagset.Signer, change *client.Change) error {
 	if flags.Trust == "" {
 		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked without --trust. A trustee must not sign one that the log has yet to reach.")
 		return nil
@@ -152,7 +146,7 @@ func checkOrderStamp(cmd *cobra.Command, flags *flagset.Client, change *client.C
 	if err != nil {
 		return err
 	}
-	keys, err := input.ReadSigningKeys(keyFiles)
+	keys, err := flags.ReadKeys()
 	isTrustee := func(key *sig.PrivateKey) bool { return signers.Trustees(&chain.Current().Config, key.Public()) > 0 }
 	if err != nil || !slices.ContainsFunc(keys, isTrustee) {
 		return err
@@ -188,7 +182,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err != nil {
 				return err
 			}
-			if err := d.signWith(flags.keyFiles); err != nil {
+			if err := d.signWith(flags.KeyFiles); err != nil {
 				return err
 			}
 			c, err := flags.Open(cmd)

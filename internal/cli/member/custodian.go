@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
@@ -74,7 +72,7 @@ Without KEY it is the present custodian, or the one that the import named. Runni
 			if err != nil {
 				return err
 			}
-			return passOnCustody(cmd, &flags.Client, file, flags.keyFiles, out)
+			return passOnCustody(cmd, &flags.Client, file, flags.KeyFiles, out)
 		},
 	}
 	flags.Add(cmd)
@@ -118,8 +116,7 @@ If the key is the holder's already, leave out --out: it finishes the claim alone
 			return passOnCustody(cmd, &flags.Client, file, nil, flags.out)
 		},
 	}
-	flags.Client.Add(cmd)
-	flagset.AddKey(cmd, &flags.keyFiles)
+	flags.Signer.Add(cmd)
 	cmd.Flags().StringVar(&flags.out, "out", "", "write the claim to this `file` for the registry to approve")
 	command.Require(cmd, "key")
 	return cmd
@@ -161,12 +158,10 @@ func custodianSubmitCommand() *cobra.Command {
 
 // custodyFileCommand makes cmd say what a file does, and pass it on to wherever out says.
 func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
-	var flags flagset.Client
-	var keyFiles []string
+	var flags flagset.Signer
 	flags.Add(cmd)
-	flagset.AddKey(cmd, &keyFiles)
-	// --yes is off so that a person at a terminal reads what is signed.
-	yes := cmd.Flags().Bool("yes", false, "sign without asking")
+	var yes flagset.Yes
+	yes.Add(cmd)
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := input.ReadText(args[0], maxDraftFile, custody.ParseFile)
@@ -174,18 +169,18 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 			return err
 		}
 		if file.IsClaim {
-			err = describeClaim(cmd, &flags, file)
+			err = describeClaim(cmd, &flags.Client, file)
 		} else {
 			fmt.Fprintf(cmd.ErrOrStderr(), "%d order(s) make key %s the custodian, with every role for %d holder(s).\n", len(file.Changes), file.Key, len(file.Holders))
-			err = checkOrderStamp(cmd, &flags, file.Changes[0], keyFiles)
+			err = checkOrderStamp(cmd, &flags, file.Changes[0])
 		}
-		if err == nil && len(keyFiles) > 0 && !*yes && term.IsTerminal(int(os.Stdin.Fd())) {
-			err = input.AskToSign(cmd, "yes")
+		if err == nil && len(flags.KeyFiles) > 0 {
+			err = yes.Confirm(cmd)
 		}
 		if err != nil {
 			return err
 		}
-		return passOnCustody(cmd, &flags, file, keyFiles, out(args[0]))
+		return passOnCustody(cmd, &flags.Client, file, flags.KeyFiles, out(args[0]))
 	}
 }
 

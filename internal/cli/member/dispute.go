@@ -24,10 +24,10 @@ import (
 )
 
 type disputeFlags struct {
-	flagset.Client
-	keys, notMine, mine, stolen []string
-	note, out                   string
-	offline                     bool
+	flagset.Signer
+	notMine, mine, stolen []string
+	note, out             string
+	offline               bool
 }
 
 func disputeCommand() *cobra.Command {
@@ -47,7 +47,6 @@ operator, and the trustees decide.
 		RunE: f.run,
 	}
 	f.Add(cmd)
-	flagset.AddKey(cmd, &f.keys)
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.notMine, "not-mine", nil, "you did not make the change at this `index`, or not freely")
 	flags.StringArrayVar(&f.stolen, "stolen", nil, "`KEY@INDEX`: all that this key signed from that entry on is not yours, but for --mine")
@@ -60,7 +59,7 @@ operator, and the trustees decide.
 }
 
 func (f *disputeFlags) run(cmd *cobra.Command, args []string) error {
-	keys, badKey := input.ReadSigningKeys(f.keys)
+	keys, badKey := f.ReadKeys()
 	chain, badTrust := input.ReadTrust(f.Trust)
 	if err := errors.Join(badKey, badTrust, outfile.Check(f.out)); err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/rules"
@@ -106,13 +105,13 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 }
 
 func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error) {
-	if len(f.keyFiles) == 0 && f.out == "" {
+	if len(f.KeyFiles) == 0 && f.out == "" {
 		return nil, errors.New("sign with --key FILE, or save a draft with --out FILE")
 	}
 	if err := checkNoDraft(f.out); err != nil {
 		return nil, err
 	}
-	keys, err := input.ReadSigningKeys(f.keyFiles)
+	keys, err := f.ReadKeys()
 	if err != nil {
 		return nil, err
 	}
@@ -172,13 +171,11 @@ func saveDraft(cmd *cobra.Command, change *client.Change, path string) error {
 
 // signerFlags are those of every command that signs or submits a change.
 type signerFlags struct {
-	flagset.Client
-	keyFiles []string
-	receipt  string
+	flagset.Signer
+	receipt string
 }
 
 func (f *signerFlags) Add(cmd *cobra.Command) {
-	f.Client.Add(cmd)
-	flagset.AddKey(cmd, &f.keyFiles)
+	f.Signer.Add(cmd)
 	cmd.Flags().StringVar(&f.receipt, "receipt", "", "save the receipt in this `file`")
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/flagset"
@@ -173,7 +172,7 @@ func readErasures(chain *trust.Chain, paths []string) (*trust.Erasures, *trust.E
 func erasuresSignCommand() *cobra.Command {
 	var trustFile string
 	var keyFiles []string
-	var yes bool
+	var yes flagset.Yes
 	cmd := &cobra.Command{
 		Use: "sign FILE [COPY]... --key FILE", Short: "Sign all the erasures in a draft at once, as a trustee, offline", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -195,10 +194,8 @@ func erasuresSignCommand() *cobra.Command {
 				}
 			}
 			fmt.Fprint(cmd.ErrOrStderr(), s.Describe())
-			if !yes && term.IsTerminal(int(os.Stdin.Fd())) {
-				if err := input.AskToSign(cmd, "yes"); err != nil {
-					return err
-				}
+			if err := yes.Confirm(cmd); err != nil {
+				return err
 			}
 			if err := sig.UseEach(keys, s.Sign); err != nil {
 				return err
@@ -214,8 +211,7 @@ func erasuresSignCommand() *cobra.Command {
 	}
 	flagset.AddTrust(cmd, &trustFile)
 	flagset.AddKey(cmd, &keyFiles)
-	// --yes is off so that a person at a terminal reads what is signed.
-	cmd.Flags().BoolVar(&yes, "yes", false, "sign without asking")
+	yes.Add(cmd)
 	command.Require(cmd, "key")
 	return cmd
 }

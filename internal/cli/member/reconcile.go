@@ -17,7 +17,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/exporter"
@@ -28,14 +27,12 @@ import (
 
 // stateFlags are those of a command that drafts changes on the whole state.
 type stateFlags struct {
-	flagset.Client
-	keyFiles []string
-	dir      string
+	flagset.Signer
+	dir string
 }
 
 func (f *stateFlags) Add(cmd *cobra.Command) {
-	f.Client.Add(cmd)
-	flagset.AddKey(cmd, &f.keyFiles)
+	f.Signer.Add(cmd)
 	cmd.Flags().StringVar(&f.dir, "dir", "", "a `directory` for progress, as an export has, so that the next run replays only what is new")
 }
 
@@ -89,7 +86,7 @@ type reconciliation struct {
 }
 
 func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
-	keys, err := input.ReadSigningKeys(f.keyFiles)
+	keys, err := f.ReadKeys()
 	if err != nil {
 		return err
 	}

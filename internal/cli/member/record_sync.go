@@ -16,7 +16,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
@@ -24,8 +23,7 @@ import (
 )
 
 type recordSync struct {
-	flagset.Client
-	keyFiles []string
+	flagset.Signer
 	receipts string
 	dryRun   bool
 	allowed  assign.Options
@@ -61,7 +59,6 @@ Running it again is safe: only what still differs is sent.`,
 		RunE: s.run,
 	}
 	s.Add(cmd)
-	flagset.AddKey(cmd, &s.keyFiles)
 	cmd.Flags().StringVar(&s.receipts, "receipts", "", "save the receipts in this `directory`")
 	cmd.Flags().BoolVar(&s.dryRun, "dry-run", false, "list the changes, and make none")
 	// --prune is off because a partial file would delete the rest. Turn it on if the file lists them all.
@@ -73,7 +70,7 @@ Running it again is safe: only what still differs is sent.`,
 }
 
 func (s *recordSync) run(cmd *cobra.Command, args []string) error {
-	if len(s.keyFiles) == 0 && !s.dryRun {
+	if len(s.KeyFiles) == 0 && !s.dryRun {
 		return errors.New("sign with --key FILE, or see the changes with --dry-run")
 	}
 	file, err := bounded.ReadFile(args[1], assign.MaxFileBytes)
@@ -84,7 +81,7 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[1], err)
 	}
-	keys, err := input.ReadSigningKeys(s.keyFiles)
+	keys, err := s.ReadKeys()
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,44 @@
+package flagset
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/sig"
+)
+
+// Signer holds the flags of a command that talks to a registry, and signs.
+type Signer struct {
+	Client
+	KeyFiles []string
+}
+
+func (f *Signer) Add(cmd *cobra.Command) {
+	f.Client.Add(cmd)
+	AddKey(cmd, &f.KeyFiles)
+}
+
+func (f *Signer) ReadKeys() ([]*sig.PrivateKey, error) { return input.ReadSigningKeys(f.KeyFiles) }
+
+func AddKey(cmd *cobra.Command, keyFiles *[]string) {
+	cmd.Flags().StringArrayVar(keyFiles, "key", nil, "sign with this key `file` (repeatable)")
+}
+
+// Yes is the flag that spares a signer the question.
+type Yes struct{ given bool }
+
+func (f *Yes) Add(cmd *cobra.Command) {
+	// --yes is off so that a person at a terminal reads what is signed.
+	cmd.Flags().BoolVar(&f.given, "yes", false, "sign without asking")
+}
+
+// Confirm asks a person at a terminal whether to sign.
+func (f *Yes) Confirm(cmd *cobra.Command) error {
+	if f.given || !term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil
+	}
+	return input.AskToSign(cmd, "yes")
+}
