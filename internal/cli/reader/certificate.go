@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
@@ -139,7 +140,7 @@ itself. Use this if no mirror took it then, or for a recovery made by release 0.
 			if err != nil {
 				return err
 			}
-			v, err := readCertified(chain, args[0], c)
+			v, err := certified.Verify(chain, args[0], c)
 			if err != nil {
 				return err
 			}

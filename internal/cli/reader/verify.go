@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
@@ -77,39 +78,39 @@ func (f *verifyFlags) verify(cmd *cobra.Command, chain *trust.Chain, path string
 	return check(cmd, known, file)
 }
 
-func verifyReceipt(cmd *cobra.Command, known knownHistory, file []byte) error {
+func verifyReceipt(cmd *cobra.Command, known certified.History, file []byte) error {
 	r, err := receipt.Parse(file)
 	if err != nil {
 		return err
 	}
-	proven, err := r.Verify(known.chain)
+	proven, err := r.Verify(known.Chain)
 	if err != nil {
 		return err
 	}
-	f := known.fateOf(proven)
+	f := known.FateOf(proven)
 	err = output.Print(cmd, struct {
 		Valid bool `json:"valid"`
 		*receipt.Proven
-		fate
+		certified.Fate
 	}{true, proven, f}, func(w io.Writer) {
 		told := *proven
-		if f.undone() || f.Standing == history.Kept && told.LaterRecovery == known.recovery.Epoch {
+		if f.Undone() || f.Standing == history.Kept && told.LaterRecovery == known.Recovery.Epoch {
 			told.LaterRecovery = 0 // the line above has the certificate's word
 		}
-		fmt.Fprint(w, known.describe(f, proven.Answer != nil), told.Describe())
+		fmt.Fprint(w, describeFate(known, f, proven.Answer != nil), told.Describe())
 	})
 	if err != nil {
 		return err
 	}
-	return known.outcome(f)
+	return errorOfFates(known, f)
 }
 
-func verifyFork(cmd *cobra.Command, known knownHistory, file []byte) error {
+func verifyFork(cmd *cobra.Command, known certified.History, file []byte) error {
 	f, err := receipt.ParseFork(file)
 	if err != nil {
 		return err
 	}
-	proven, err := f.Verify(known.chain)
+	proven, err := f.Verify(known.Chain)
 	if err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (f *verifyFlags) verifyCertificate(cmd *cobra.Command, chain *trust.Chain, 
 	if err != nil {
 		return fmt.Errorf("not a receipt, an answer with a proof, or a certificate that this release reads: %w", err)
 	}
-	v, err := readCertified(chain, path, c)
+	v, err := certified.Verify(chain, path, c)
 	if err != nil {
 		return err
 	}

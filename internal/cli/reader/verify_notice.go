@@ -6,14 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/verdict"
 )
 
-func verifyNotice(cmd *cobra.Command, known knownHistory, file []byte) error {
-	n, err := notice.Verify(known.chain, file)
+func verifyNotice(cmd *cobra.Command, known certified.History, file []byte) error {
+	n, err := notice.Verify(known.Chain, file)
 	if err != nil {
 		return err
 	}

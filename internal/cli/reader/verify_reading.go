@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/server/rdap"
 	"meridian.example/cadastre/internal/server/reading"
@@ -18,7 +19,7 @@ import (
 )
 
 // verifierOf returns what checks file, or nil if it can only be a certificate.
-func verifierOf(file []byte) func(*cobra.Command, knownHistory, []byte) error {
+func verifierOf(file []byte) func(*cobra.Command, certified.History, []byte) error {
 	switch {
 	case receipt.Is(file):
 		return verifyReceipt
@@ -36,27 +37,27 @@ func verifierOf(file []byte) func(*cobra.Command, knownHistory, []byte) error {
 	return nil
 }
 
-func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, knownHistory, []byte) error {
-	return func(cmd *cobra.Command, known knownHistory, file []byte) error {
-		answers, err := verify(known.chain, file)
+func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Proven, error)) func(*cobra.Command, certified.History, []byte) error {
+	return func(cmd *cobra.Command, known certified.History, file []byte) error {
+		answers, err := verify(known.Chain, file)
 		if err != nil {
 			return err
 		}
 		type judged struct {
 			reading.Proven
-			fate
+			certified.Fate
 		}
 		var all []judged
-		var fates []fate
+		var fates []certified.Fate
 		isPartial := slices.ContainsFunc(answers, func(a reading.Proven) bool { return a.Unproven != "" })
 		for _, a := range answers {
-			f := known.fateOfAnswers(a.Epoch, false, a.Answers...)
+			f := known.FateOfAnswers(a.Epoch, false, a.Answers...)
 			all, fates = append(all, judged{a, f}), append(fates, f)
 		}
 		result := map[string]any{"valid": !isPartial, "kind": kind, "answers": all}
 		err = output.Print(cmd, result, func(w io.Writer) {
 			for _, a := range all {
-				fmt.Fprint(w, known.describe(a.fate, true))
+				fmt.Fprint(w, describeFate(known, a.Fate, true))
 				at := fmt.Sprintf("checkpoint %s of %s, cosigned as of %s", a.Checkpoint, a.Registry, a.Cosigned)
 				if a.Unproven == "" {
 					fmt.Fprintf(w, "Proven: this was the whole answer to %q at %s.\n", a.Request, at)
@@ -69,7 +70,7 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 				if a.Warning != "" {
 					fmt.Fprintln(w, "WARNING:", a.Warning)
 				}
-				if a.LaterRecovery != 0 && (a.Standing == "" || a.LaterRecovery != known.recovery.Epoch) {
+				if a.LaterRecovery != 0 && (a.Standing == "" || a.LaterRecovery != known.Recovery.Epoch) {
 					fmt.Fprintf(w, "The recovery that opened epoch %d came later. Its certificate says what it set aside.\n", a.LaterRecovery)
 				}
 			}
@@ -78,7 +79,7 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 		if err != nil {
 			return err
 		}
-		if err := known.outcome(fates...); err != nil || !isPartial {
+		if err := errorOfFates(known, fates...); err != nil || !isPartial {
 			return err
 		}
 		return oldWordingError{}
@@ -93,24 +94,16 @@ func (oldWordingError) Error() string {
 
 func (oldWordingError) ExitCode() int { return statusUndecided }
 
-// hasLaterWord reports whether the certificate knows more of an item than its history, of an epoch, proves.
-func (h knownHistory) hasLaterWord(epoch uint64, item *history.Item) bool {
-	if h.recovery == nil || history.RecoveredBetween(h.chain, h.recovery.Epoch, epoch) {
-		return false
-	}
-	return h.recovery.Epoch > epoch || item.Standing == history.Unknown
-}
-
-func verifyHistory(cmd *cobra.Command, known knownHistory, file []byte) error {
-	h, err := history.Verify(known.chain, file)
+func verifyHistory(cmd *cobra.Command, known certified.History, file []byte) error {
+	h, err := history.Verify(known.Chain, file)
 	if err != nil {
 		return err
 	}
-	known.chain = h.Chain()
+	known.Chain = h.Chain()
 	for i := range h.Items {
 		item := &h.Items[i]
-		if known.hasLaterWord(h.Checkpoint.Epoch, item) {
-			item.Standing, item.Verdict = known.standing(h.Checkpoint.Epoch, item.Index, item.ID)
+		if known.HasLaterWord(h.Checkpoint.Epoch, item) {
+			item.Standing, item.Verdict = known.Standing(h.Checkpoint.Epoch, item.Index, item.ID)
 		}
 	}
 	return output.Print(cmd, struct {

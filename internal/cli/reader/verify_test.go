@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
@@ -39,10 +40,10 @@ func TestAFencesReasonDoesNotMakeACertificatePassForAnotherFile(t *testing.T) {
 
 func TestAnAnswerIsUndoneWithADocumentThatItShows(t *testing.T) {
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
-	known := knownHistory{
-		chain:    chain,
-		recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: 10}},
-		verdicts: verdict.List{{Index: 5, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
+	known := certified.History{
+		Chain:    chain,
+		Recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: 10}},
+		Verdicts: verdict.List{{Index: 5, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
 	}
 	document := rules.DocumentRef{Index: 5, Hash: entry.Hash{1}}
 	holding := state.Holding{Evidence: []rules.DocumentRef{document}}
@@ -51,7 +52,7 @@ func TestAnAnswerIsUndoneWithADocumentThatItShows(t *testing.T) {
 		"evidence in a list": {Holdings: []state.Holding{holding}},
 		"a contact's":        {Holder: &state.Holder{Contacts: []state.Contact{{Details: document}}}},
 	} {
-		if f := known.fateOf(&receipt.Proven{Checkpoint: checkpoint.Number{Epoch: 1}, Answer: answer}); !f.undone() {
+		if f := known.FateOf(&receipt.Proven{Checkpoint: checkpoint.Number{Epoch: 1}, Answer: answer}); !f.Undone() {
 			t.Errorf("%s: the answer is %q", name, f.Standing)
 		}
 		text := func(*trust.Chain, []byte) ([]reading.Proven, error) {
@@ -84,10 +85,10 @@ func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	known := knownHistory{
-		chain:    r.Trust,
-		recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: uint64(r.View().Tree.N)}},
-		verdicts: verdict.List{{Index: forged, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
+	known := certified.History{
+		Chain:    r.Trust,
+		Recovery: &trust.Record{Epoch: 2, Head: checkpoint.Tree{Size: uint64(r.View().Tree.N)}},
+		Verdicts: verdict.List{{Index: forged, Class: verdict.Voided, Fault: rules.Voided}}.Store(),
 	}
 	cmd := new(cobra.Command)
 	cmd.SetOut(io.Discard)
@@ -112,7 +113,7 @@ func TestAListInAnOldWordingIsNotCalledComplete(t *testing.T) {
 	var out strings.Builder
 	cmd := new(cobra.Command)
 	cmd.SetOut(&out)
-	err = verifierOf(answer)(cmd, knownHistory{chain: chain}, answer)
+	err = verifierOf(answer)(cmd, certified.History{Chain: chain}, answer)
 	if old, ok := errors.AsType[oldWordingError](err); !ok || old.ExitCode() != 3 || strings.Contains(out.String(), "whole answer") {
 		t.Errorf("it ends with %v, after:\n%s", err, &out)
 	}
