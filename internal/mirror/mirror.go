@@ -76,6 +76,7 @@ type Mirror struct {
 	unstored  shortfall
 	verdicts  *verdictKeeper
 	erasures  *erasureKeeper
+	tiled     *tiledLogs
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.
 	saved atomic.Uint64
@@ -118,6 +119,7 @@ func Open(config Config) (*Mirror, error) {
 		dir: filepath.Join(config.Dir, erasuresDir), archive: m.archive, chain: m.store.Chain,
 		saved: m.saved.Load, log: config.Logger, listing: make(chan struct{}, 1),
 	}
+	m.tiled = &tiledLogs{store: m.store, log: m.archive.Log}
 	m.learnRecords()
 	// A mirror outlives recoveries, and so do its flags. With no memory of a key, it takes it for the founding's.
 	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), 1, config.Logger)

@@ -88,8 +88,8 @@ func TestMonitorsShareOneCacheOfBlocks(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
 	path := "/" + witness.OriginHash(f.chain.Current().Origin) + "/tile/entries/00"
-	_, first := (&tiledLogs{store: f.mirror.store, log: f.mirror.archive.Log}).find(path + "0")
-	if _, second := (&tiledLogs{store: f.mirror.store, log: f.mirror.archive.Log}).find(path + "1"); first == nil || first != second {
+	_, first := f.mirror.tiled.find(path + "0")
+	if _, second := f.mirror.tiled.find(path + "1"); first == nil || first != second {
 		t.Errorf("two tiles of a block go to the handlers %p and %p", first, second)
 	}
 }

@@ -47,7 +47,6 @@ func (m *Mirror) Handler() http.Handler {
 	shared := http.NewServeMux()
 	witness.Routes(shared, m.store)
 	held := m.archive.Handler(m.mayRead)
-	tiled := &tiledLogs{store: m.store, log: m.archive.Log}
 
 	mux := http.NewServeMux()
 	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
@@ -65,7 +64,7 @@ func (m *Mirror) Handler() http.Handler {
 	mux.Handle("/log/", held)
 	mux.Handle("/archive/", held)
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if prefix, log := tiled.find(r.URL.Path); log != nil {
+		if prefix, log := m.tiled.find(r.URL.Path); log != nil {
 			http.StripPrefix(prefix, log).ServeHTTP(w, r)
 			return
 		}
