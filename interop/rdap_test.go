@@ -15,7 +15,7 @@ import (
 
 func TestOpenRDAPReadsOurAnswers(t *testing.T) {
 	registry := servertest.Sample(t)
-	base := &url.URL{Scheme: "http", Host: servertest.Front(t, registry, server.Limits{}, rdap.Frontend)}
+	base := &url.URL{Scheme: "http", Host: servertest.Front(t, registry, server.Limits{}, func(ln net.Listener) server.Frontend { return rdap.Frontend(ln, "") })}
 	// Naming the server keeps the client from looking for one.
 	ask := func(request *openrdap.Request) (openrdap.RDAPObject, error) {
 		response, err := new(openrdap.Client).Do(request.WithServer(base).WithContext(t.Context()))

@@ -26,7 +26,7 @@ type service struct {
 
 func serve(t testing.TB, limits server.Limits) service {
 	r := servertest.Sample(t)
-	return service{r, t, "http://" + servertest.Front(t, r, limits, Frontend)}
+	return service{r, t, "http://" + servertest.Front(t, r, limits, atRoot)}
 }
 
 func (s service) do(method, path string) (*http.Response, []byte) {
@@ -333,3 +333,5 @@ func FuzzVerifyAcceptsNoOtherHolder(f *testing.F) {
 		}
 	})
 }
+
+func atRoot(ln net.Listener) server.Frontend { return Frontend(ln, "") }

@@ -40,7 +40,7 @@ func protocols(t *testing.T, r *servertest.Registry) (rdapClient, whoisClient pr
 		reply, _ := io.ReadAll(c)
 		return string(reply)
 	}
-	web := servertest.Front(t, r, server.Limits{}, rdap.Frontend)
+	web := servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return rdap.Frontend(ln, "") })
 	text := servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend { return whois.Frontend(ln, slog.Default(), nil) })
 	get := func(path string) string {
 		_, body, _ := strings.Cut(send(web, "GET "+path+" HTTP/1.1\r\nHost: rdap.example\r\nConnection: close\r\n\r\n"), "\r\n\r\n")
