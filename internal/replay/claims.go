@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -21,6 +22,11 @@ func (r *Result) claimsFrom(first uint64) iter.Seq[claims.Claim] {
 	}
 }
 
+// ExposedClaim returns the index of a claim, which may be earlier, that a transfer from index first on has shown to be false.
+func (r *Result) ExposedClaim(first uint64) (index uint64, found bool) {
+	return r.exposed.Claim, r.exposed.Transfer >= max(first, 1)
+}
+
 // keepNotes takes those among a chunk's skips.
 func (p *pipeline) keepNotes(lists [][]stage.Skip) {
 	for _, skips := range lists {
@@ -37,17 +43,17 @@ func (p *pipeline) markFalseClaims(ctx context.Context) error {
 	if p.history == nil {
 		return nil
 	}
-	found, err := p.history.False(ctx, p.result.claimsFrom(min(p.start, p.history.FirstUnseen())), p.sequence.Country)
-	if err != nil || len(found) == 0 {
+	found, err := p.history.Judge(ctx, p.result.claimsFrom(min(p.start, p.history.FirstUnseen())), p.sequence.Country)
+	if err != nil || len(found.False) == 0 {
 		return err
 	}
 	marked := spill.New(p.Scratch)
 	for remark := range p.result.Remarks(0) {
-		if _, isFalse := slices.BinarySearch(found, remark.Index); isFalse {
+		if _, isFalse := slices.BinarySearch(found.False, remark.Index); isFalse {
 			remark.FalseClaim = true
 		}
 		marked.Add(remark.Index, append(remark.Append(nil), remark.action...))
 	}
-	p.result.remarks = marked
+	p.result.remarks, p.result.exposed = marked, cmp.Or(found.Exposed, p.result.exposed)
 	return marked.Err()
 }

@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/claims"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spill"
@@ -186,6 +187,8 @@ type Result struct {
 	// lacksRemarks says that a release up to 0.10.0 saved it, or a result that it went on from.
 	// Those noted no false claims, orders on records, or displaced edits of AS sets.
 	lacksRemarks bool
+	// exposed is for ExposedClaim. It is not saved, since the audit that saves a result lists all its false claims.
+	exposed claims.Exposure
 	// review is as in Review.
 	review reviewList
 	// outdated is as in Outdated.

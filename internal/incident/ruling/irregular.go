@@ -150,16 +150,24 @@ func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decis
 	}
 }
 
-// FirstIrregular returns the first irregular change of a replay from index first on, or nil. It also
-// counts the transfers there that may have lapsed, and that too few witnesses date.
+// FirstIrregular returns the first irregular change of a replay from index first on, or an earlier one that only those entries show, or nil.
+// It also counts the transfers there that may have lapsed, and that too few witnesses date.
 func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (_ *findings.Change, undated int) {
 	lapsed, left := findLapsed(ctx, witnesses, r, first, scratch)
 	for found := range findIrregular(r, first, findings.FirstNewGap(r.Gaps, nil), lapsed, scratch) {
-		for remark := range r.Remarks(found.index) {
-			c := findings.DescribeRemark(remark)
-			c.Irregular, c.Doubtful = found.kind, found.doubtful
-			return &c, left.all
-		}
+		return describeIrregular(r, found), left.all
+	}
+	if claim, found := r.ExposedClaim(first); found {
+		return describeIrregular(r, irregular{index: claim, kind: rules.FalseClaim, doubtful: true}), left.all
 	}
 	return nil, left.all
+}
+
+func describeIrregular(r *replay.Result, found irregular) *findings.Change {
+	for remark := range r.Remarks(found.index) {
+		c := findings.DescribeRemark(remark)
+		c.Irregular, c.Doubtful = found.kind, found.doubtful
+		return &c
+	}
+	return nil
 }

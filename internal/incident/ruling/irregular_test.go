@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -41,4 +42,23 @@ func TestMoreIrregularChangesTakeNoMoreMemoryToGoThrough(t *testing.T) {
 		t.Errorf("%d of %d changes are irregular", seen, changes)
 	}
 	runtime.KeepAlive(result)
+}
+
+func TestAMonitorHearsOfAClaimThatALaterRoundShowsToBeFalse(t *testing.T) {
+	key, block := sig.KeyFromSeed([32]byte{2}), number.Single(number.ASN, number.From64(64500))
+	var l incidenttest.Log
+	holder := l.Enrol("NEWCOMER", key)
+	l.Add(&entry.AddNumbers{Range: block}, incidenttest.RegistrarsKey)
+	claim, _ := l.Add(&entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("country", "US")}, key)
+	draftedBefore := &entry.Change{Stamp: entry.Stamp{Seen: claim}, Op: &entry.Transfer{From: entry.Pool, To: holder, Range: block}}
+	draftedBefore.Sign(incidenttest.RegistrarsKey)
+	draftedBefore.Sign(key)
+	l.Entries = append(l.Entries, draftedBefore.Bytes())
+	result := l.Replay(t)
+	if c, _ := FirstIrregular(t.Context(), nil, result, claim+1, t.TempDir()); c == nil || c.Index != claim || c.Irregular != rules.FalseClaim {
+		t.Errorf("in the transfer's round it finds %+v", c)
+	}
+	if c, _ := FirstIrregular(t.Context(), nil, result, claim+2, t.TempDir()); c != nil {
+		t.Errorf("in the next round it finds %+v", c)
+	}
 }

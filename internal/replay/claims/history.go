@@ -28,6 +28,17 @@ type Claim struct {
 	Stated rules.Statement
 }
 
+// Findings are what a History shows of some claims.
+type Findings struct {
+	// False has the indexes of the false ones, in order.
+	False []uint64
+	// Exposed is the last time that a transfer showed an earlier claim to be false, or zero.
+	Exposed Exposure
+}
+
+// An Exposure is the indexes of such a claim and its transfer.
+type Exposure struct{ Claim, Transfer uint64 }
+
 // A History is a state, and the notes on all entries since.
 type History struct {
 	// base is the state before the entry at index start.
@@ -67,12 +78,11 @@ func (h *History) notes(yield func(*stage.Note) bool) {
 	}
 }
 
-// False returns, in order, the indexes of the claims that the history shows to be false.
-// country gives a holder's as it is after all the notes.
-func (h *History) False(ctx context.Context, claims iter.Seq[Claim], country func(entry.HolderID) string) ([]uint64, error) {
+// Judge is given claims in order. country gives a holder's as it is after all the notes.
+func (h *History) Judge(ctx context.Context, claims iter.Seq[Claim], country func(entry.HolderID) string) (Findings, error) {
 	s := scopeOf(claims, h.start)
 	if len(s.holders) == 0 {
-		return nil, h.lists.Err()
+		return Findings{}, h.lists.Err()
 	}
 	s.widen(h)
 	var notes []stage.Note
@@ -87,7 +97,7 @@ func (h *History) False(ctx context.Context, claims iter.Seq[Claim], country fun
 	p := newPast(h.base, s, notes, country)
 	for c := range claims {
 		if err := context.Cause(ctx); err != nil {
-			return nil, err
+			return Findings{}, err
 		}
 		if p.advanceTo(c.Index); c.Index >= h.start {
 			p.judge(c)
@@ -95,6 +105,6 @@ func (h *History) False(ctx context.Context, claims iter.Seq[Claim], country fun
 		p.remember(c)
 	}
 	p.advanceTo(math.MaxUint64)
-	slices.Sort(p.falseClaims)
-	return p.falseClaims, h.lists.Err()
+	slices.Sort(p.found.False)
+	return p.found, h.lists.Err()
 }

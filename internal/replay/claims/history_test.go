@@ -30,8 +30,8 @@ func BenchmarkFiftyThousandClaimsAmongAMillionTransfers(b *testing.B) {
 		all = append(all, Claim{index, op, rules.Statement{Claimed: fields.CountryFact}})
 	}
 	for b.Loop() {
-		if found, err := h.False(b.Context(), slices.Values(all), func(entry.HolderID) string { return "KE" }); len(found) > 0 || err != nil {
-			b.Fatalf("%d honest claims are called false: %v", len(found), err)
+		if found, err := h.Judge(b.Context(), slices.Values(all), func(entry.HolderID) string { return "KE" }); len(found.False) > 0 || err != nil {
+			b.Fatalf("%d honest claims are called false: %v", len(found.False), err)
 		}
 	}
 }

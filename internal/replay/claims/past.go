@@ -10,10 +10,10 @@ import (
 // A past is a scope of the registry as it was at one entry after another.
 type past struct {
 	// ahead are the notes that it has yet to follow.
-	ahead       []stage.Note
-	facts       facts
-	holders     map[entry.HolderID]*holder
-	falseClaims []uint64
+	ahead   []stage.Note
+	facts   facts
+	holders map[entry.HolderID]*holder
+	found   Findings
 }
 
 // A holder is one that made a claim.
@@ -84,7 +84,8 @@ func (p *past) advanceTo(index uint64) {
 func (p *past) receive(h *holder, transfer *stage.Note) {
 	if !p.hasReceived(h) {
 		for last := len(h.choices) - 1; last >= 0 && h.choices[last] >= transfer.Seen; last-- {
-			p.falseClaims, h.choices = append(p.falseClaims, h.choices[last]), h.choices[:last]
+			p.found.Exposed = Exposure{h.choices[last], transfer.Index}
+			p.found.False, h.choices = append(p.found.False, h.choices[last]), h.choices[:last]
 		}
 	}
 	h.received = append(h.received, receipt{transfer.Numbers, transfer.Index})
@@ -112,7 +113,7 @@ func (p *past) judge(c Claim) {
 		isFalse = c.Stated.Unfounded(op, p.facts.own(op), p.holders[op.Holder].countries[0]) != 0
 	}
 	if isFalse {
-		p.falseClaims = append(p.falseClaims, c.Index)
+		p.found.False = append(p.found.False, c.Index)
 	}
 }
 
