@@ -29,6 +29,8 @@ const (
 	standInWait = time.Second
 	// usualLag is how long a sound replica may take to get a checkpoint that another has.
 	usualLag = 150 * time.Millisecond
+	// mostStandIns is how many replicas may fail together. One that was cut off with the first still looks well for a moment.
+	mostStandIns = 2
 )
 
 // A comparison is the stand-in that was found for a replica at some time, or nil.
@@ -45,27 +47,35 @@ type delivery struct {
 	late  *lateRequest // if err only says that its turn is over
 }
 
-// deliver sends the writes to e, and also to a stand-in if e ails. The channel
-// yields each request's delivery, and is closed after the last. The request to e
-// is never given up for the stand-in's, since that would leave the writes in doubt.
+// deliver sends the writes to e, and also to a stand-in if e ails, and so on if that ails too. The channel
+// yields each request's delivery, and is closed after the last. No request
+// is given up for its stand-in's, since that would leave the writes in doubt.
 func (s *sender) deliver(ctx context.Context, t *failover, e *endpoint, r *writeRequest) <-chan delivery {
 	tried := &failover{failed: slices.Clone(t.failed)} // the caller may go on with t
-	deliveries := make(chan delivery, 2)
-	answered, stop := context.WithCancel(ctx)
-	watched := make(chan struct{})
-	watch := time.AfterFunc(lateAfter+uploadTime(r.body), func() {
-		defer close(watched)
-		if standIn := s.awaitStandIn(answered, tried, e); standIn != nil {
-			deliveries <- r.post(ctx, standIn)
-		}
-	})
-	go func() {
-		defer close(deliveries)
+	deliveries := make(chan delivery, 1+mostStandIns)
+	var offer func(e *endpoint, standIns int)
+	offer = func(e *endpoint, standIns int) {
+		answered, stop := context.WithCancel(ctx)
+		watched := make(chan struct{})
+		watch := time.AfterFunc(lateAfter+uploadTime(r.body), func() {
+			defer close(watched)
+			if standIns == mostStandIns {
+				return
+			}
+			tried.failed = append(tried.failed, failure{replica: e})
+			if standIn := s.awaitStandIn(answered, tried, e); standIn != nil {
+				offer(standIn, standIns+1)
+			}
+		})
 		deliveries <- r.post(ctx, e)
 		stop()
 		if !watch.Stop() {
 			<-watched
 		}
+	}
+	go func() {
+		defer close(deliveries)
+		offer(e, 0)
 	}()
 	return deliveries
 }

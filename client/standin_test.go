@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/sleep"
 )
 
 var well = api.Status{Leader: "replica-1", Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 9}}
@@ -112,6 +113,33 @@ func TestUpdateAtAFrozenLeaderAwaitsTheElectionAtAnotherReplica(t *testing.T) {
 	defer close(p.release)
 	if must(c.Submit(t.Context(), change)); p.heldOut.Load() {
 		t.Error("the client waited for the frozen replica")
+	}
+}
+
+func TestUpdateDoesNotWaitOutAStandInThatIsCutOffToo(t *testing.T) {
+	r, change := aliceWrites(t)
+	var requests, heldOut atomic.Int32
+	var urls []string
+	for range 3 {
+		var cutOff atomic.Bool
+		urls = append(urls, proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+			switch {
+			case req.URL.Path == api.PathStatus && cutOff.Load():
+				return http.StatusOK, must(json.Marshal(api.Status{Serving: true, Checkpoint: well.Checkpoint}))
+			case req.URL.Path == api.PathStatus:
+				return http.StatusOK, must(json.Marshal(well))
+			case req.URL.Path == api.PathSubmit && requests.Add(1) <= 2:
+				cutOff.Store(true)
+				if sleep.For(t.Context(), 2900*time.Millisecond) {
+					heldOut.Add(1)
+				}
+				return drops(req, forward)
+			}
+			return forward()
+		}))
+	}
+	if must(open(t, r.Trust, t.TempDir(), urls...).Submit(t.Context(), change)); heldOut.Load() == 2 {
+		t.Error("the client waited, though the third replica was well")
 	}
 }
 

@@ -40,6 +40,8 @@ type Client struct {
 	starved        atomic.Bool
 	// roundTrip is in nanoseconds, or 0 while it does not answer. See [Group.Measure].
 	roundTrip atomic.Int64
+	// answerDue is when it counts as out of reach, unless it answers another ping. It is nil before the first.
+	answerDue atomic.Pointer[time.Time]
 }
 
 // NewClient returns a client that calls to as the holder of key.

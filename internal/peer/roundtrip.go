@@ -15,7 +15,11 @@ import (
 // PingPath is a call that does nothing. Any reply will do, even that there is no such call.
 const PingPath = "/ping"
 
-const pingEvery = 250 * time.Millisecond
+const (
+	pingEvery = 250 * time.Millisecond
+	// lostAfter is the silence, beyond four round trips, that puts a replica out of reach.
+	lostAfter = 3 * pingEvery
+)
 
 // Measure keeps RoundTrip current until ctx ends.
 func (g *Group) Measure(ctx context.Context) {
@@ -35,6 +39,7 @@ func (g *Group) Measure(ctx context.Context) {
 				// The median of three overlooks one pause, at either end.
 				recent = append(recent[max(0, len(recent)-2):], took)
 				c.roundTrip.Store(int64(slices.Sorted(slices.Values(recent))[(len(recent)-1)/2]))
+				c.answerDue.Store(new(time.Now().Add(lostAfter + 4*slices.Max(recent))))
 				if len(recent) == 3 && slices.Max(recent) < briskSilence/4 {
 					c.starved.Store(false)
 				}
@@ -78,6 +83,19 @@ func (g *Group) RoundTrip() time.Duration {
 	}
 	slices.Sort(times)
 	return times[min(len(g.clients)/2, len(times)-1)]
+}
+
+// IsCutOff reports whether so many replicas have stopped answering this one that the rest are no majority.
+func (g *Group) IsCutOff() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	inReach, now := len(g.clients), time.Now()
+	for _, c := range g.clients {
+		if due := c.answerDue.Load(); due != nil && now.After(*due) {
+			inReach--
+		}
+	}
+	return inReach <= len(g.clients)/2
 }
 
 // Patience stretches a time limit that suits near replicas by enough round trips to connect and call.

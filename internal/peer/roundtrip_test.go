@@ -63,13 +63,8 @@ func (l *starvedListener) Accept() (net.Conn, error) {
 	return inner, nil
 }
 
-func TestRoundTripIsMeasuredThoughItOutlastsAConnectionsUsualSilence(t *testing.T) {
-	testenv.Slow(t)
-	plain, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	l := &starvedListener{Listener: plain}
+// measuring returns a group of two that pings the other member at l, until the context ends.
+func measuring(t *testing.T, l net.Listener) (_ context.Context, _ *peer.Group, stopOther func()) {
 	own, other := sig.KeyFromSeed([32]byte{1}), sig.KeyFromSeed([32]byte{2})
 	group, err := peer.NewGroup(own, []peer.Member{{Key: own.Public()}, {Key: other.Public(), Addr: l.Addr().String()}}, nil)
 	if err != nil {
@@ -77,12 +72,24 @@ func TestRoundTripIsMeasuredThoughItOutlastsAConnectionsUsualSilence(t *testing.
 	}
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer stop()
+	t.Cleanup(wg.Wait)
+	t.Cleanup(stop)
+	serving, stopOther := context.WithCancel(ctx)
 	wg.Go(func() {
-		_ = peer.Serve(ctx, l, other, func(sig.PublicKey) bool { return true }, http.NotFoundHandler(), slog.New(slog.DiscardHandler))
+		_ = peer.Serve(serving, l, other, func(sig.PublicKey) bool { return true }, http.NotFoundHandler(), slog.New(slog.DiscardHandler))
 	})
 	wg.Go(func() { group.Measure(ctx) })
+	return ctx, group, stopOther
+}
+
+func TestRoundTripIsMeasuredThoughItOutlastsAConnectionsUsualSilence(t *testing.T) {
+	testenv.Slow(t)
+	plain, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &starvedListener{Listener: plain}
+	ctx, group, _ := measuring(t, l)
 	await := func(least, most time.Duration) {
 		t.Helper()
 		for took := group.RoundTrip(); took < least || took > most; took = group.RoundTrip() {
@@ -96,4 +103,23 @@ func TestRoundTripIsMeasuredThoughItOutlastsAConnectionsUsualSilence(t *testing.
 	await(3*time.Second, time.Minute)
 	l.starved.Store(false)
 	await(1, time.Second)
+}
+
+func TestReplicaIsCutOffOnceNoMajorityAnswers(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, group, stopOther := measuring(t, l)
+	await := func(cutOff bool) {
+		t.Helper()
+		for group.IsCutOff() != cutOff || !cutOff && group.RoundTrip() == 0 {
+			if !sleep.For(ctx, 10*time.Millisecond) {
+				t.Fatalf("cut off is never %v", cutOff)
+			}
+		}
+	}
+	await(false)
+	stopOther()
+	await(true)
 }

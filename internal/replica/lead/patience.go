@@ -21,10 +21,14 @@ type Search struct {
 	Quiet time.Duration
 	// RoundTrip is the time to a majority of the replicas and back.
 	RoundTrip time.Duration
+	// Rounds are how long the last two took.
+	Rounds RoundTimes
 	// Starting means that there is a leader, and it awaits its first quorum.
 	Starting bool
 	// Stopped means that since the last checkpoint a leader has said that it refuses all changes.
 	Stopped bool
+	// CutOff means that this replica knows no leader, and that no majority answers it.
+	CutOff bool
 }
 
 // Left returns how much longer the search may go on before the change is refused.
@@ -33,12 +37,20 @@ type Search struct {
 // short leaderships cannot put a refusal off.
 func (s Search) Left() time.Duration {
 	call, least := callTrips*s.RoundTrip, outagePatience
-	if !s.Stopped { // rounds may only be slow, so the leader must get the time to answer
+	switch usual := min(s.Rounds[0], s.Rounds[1]); {
+	case s.Stopped: // however late the last checkpoint came here
+		return least - s.Waited
+	case usual > 0 && usual < outageAfter/2: // such rounds do not explain an outage, so no time is spent on connecting
+		least = max(least, call/2)
+	default: // rounds may only be slow, so the leader must get the time to answer
 		least = max(least, call)
 	}
 	left := max(outageAfter-s.Quiet, least-s.Waited)
 	if s.Starting {
 		return left
+	}
+	if s.CutOff { // it will not hear of the election, and its client waits for it before taking another's refusal
+		return min(left, outagePatience+call-s.Waited)
 	}
 	return min(left, electionPatience+call-s.Waited)
 }

@@ -52,8 +52,8 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 		return scenario.Those(map[string]bool{"seal": s.watch.SealsAhead(a.Time("at"))})
 	case "search":
 		search := lead.Search{
-			Waited: a.Time("waited"), Quiet: a.Time("quiet"), RoundTrip: a.Time("trip"),
-			Starting: a.Has("starting"), Stopped: a.Has("stopped"),
+			Waited: a.Time("waited"), Quiet: a.Time("quiet"), RoundTrip: a.Time("trip"), Rounds: lead.RoundTimes{a.Time("round"), a.Time("round")},
+			Starting: a.Has("starting"), Stopped: a.Has("stopped"), CutOff: a.Has("cut-off"),
 		}
 		return search.Left().String()
 	case "disk":
