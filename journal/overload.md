@@ -55,7 +55,28 @@ Those floods are mostly plain HTTP, which no client holds back, and the one core
 | 18,000 | 8,200, 9,800, 10,800; 3,387, 6,919, 0 | 16,300, 14,900, 16,000 |
 | 36,000 | 5,600, 5,900, 7,600; 105,000 to 126,000 | 15,600, 14,100, 16,100 |
 
+## A quota for each round
+
+The queues fill only if admission is the slowest step. Among far cosigners the outside recorder's flood passed with the slowest change at 5.5 s of its 8, and a starved machine took the rest.
+Its scene for this moves every cosigner to 1 s away, two seconds into a flood on one-core replicas. That left 6,200 changes unknown, and 14,417 with only a longer wait for [late votes](bugs/late-votes-stop-writes.md).
+
+Three limits ran in a model with no overlap (`quota_test.go`). Each cell is changes saved a second, and the longest wait in seconds.
+
+| Limit | Near: 50 ms and 25 µs a change | Far: 700 ms and 25 µs | Starved: 700 ms and 700 µs | Slow: 3 s and 100 µs |
+|---|---|---|---|---|
+| On all unsaved changes: 2 s at the pace of admission | 37,200; 3.1 | 11,500; 2.0 | 1,030; **9.5** | 610; 6.4 |
+| On all unsaved changes: 3 s at the last round's pace | 38,300; 3.0 | **5,800**; 1.8 | 960; 4.3 | 610; 6.4 |
+| **On each round: 1.5 s at the last round's pace** | 36,100; 1.1 | 15,200; 2.4 | 920; 4.3 | 580; 6.4 |
+
+A limit on the sum makes rounds large and tiny by turns, since room comes free just as the next is sealed. By the pace of admission, the tiny round's speed is then credited to the full draft behind it.
+With the quota, the scene left none unknown, and its slowest change took 6.8 s.
+
+A request that has waited 2 s in a queue is refused, but for the last 256. The first try refused all that had waited 1 s. On starved replicas that saved 73 a second, where 930 had been saved,
+most likely because a parcel took longer than that, so each found the whole queue too old.
+
 ## What is left
+
+A sealed change cannot be refused. So it still ends as unknown if two rounds together take over about 7 s, however light the load.
 
 Nothing slows the leader for a follower that lags. With five replicas on 4 cores of a machine at a load average of 50, a follower's receipts took 2.5 s on average, and 128 of 80,000 updates ran out of time in one run.
 

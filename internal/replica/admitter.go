@@ -42,6 +42,7 @@ type admitter struct {
 	txn     *state.Txn   // the state after sealed and next
 	next    *draft       // admitted, not sealed
 	last    *draft       // sealed, and perhaps not yet on the line
+	quota   lead.Quota
 	run     *run
 	problem error // why changes are refused, if they are
 }
@@ -79,6 +80,25 @@ func (m *admitter) awaken() {
 	select {
 	case m.wake <- struct{}{}:
 	default:
+	}
+}
+
+// awaitRoom holds a parcel back while the draft has its quota, and returns errOverloaded if that lasts.
+// The queue at the parcel's replica stands meanwhile, and refuses those who send the most.
+func (m *admitter) awaitRoom() error {
+	for began := time.Now(); ; {
+		m.mu.Lock()
+		d, full, patience := m.next, len(m.next.entries) >= m.quota.Changes(), m.quota.Patience()
+		m.mu.Unlock()
+		if !full {
+			return nil
+		}
+		select {
+		case <-d.done:
+			d.done.pass()
+		case <-time.After(patience - time.Since(began)):
+			return errOverloaded
+		}
 	}
 }
 

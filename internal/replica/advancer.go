@@ -45,8 +45,7 @@ type advancer struct {
 	// proposed is the sealed state that this replica last proposed, so that it need not compute it twice.
 	proposed atomic.Pointer[sealedState]
 	// awaited is the saved size that a catch-up has set out for, and not yet reached.
-	awaited    atomic.Pointer[awaited]
-	roundTimes atomic.Pointer[lead.RoundTimes]
+	awaited atomic.Pointer[awaited]
 
 	// mu is held through each append and each change of the line.
 	mu sync.Mutex

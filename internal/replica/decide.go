@@ -106,7 +106,8 @@ func (m *admitter) decideParcel(ctx context.Context, p parcel) {
 	for _, s := range slices.Concat(p.batches...) {
 		changes = append(changes, m.finder.submitted(s.Change))
 	}
-	if why := m.closedTo(changes); why != nil { // before the signatures, or refusing would cost as much as saving
+	denied := m.awaitRoom()
+	if why := m.closedTo(changes, denied); why != nil { // before the signatures, or refusing would cost as much as saving
 		p.admitted()
 		var refusing sync.WaitGroup
 		for i, batch := range p.batches {
@@ -119,7 +120,7 @@ func (m *admitter) decideParcel(ctx context.Context, p parcel) {
 	batches := make([]*pendingBatch, len(p.batches))
 	for i, batch := range p.batches {
 		batches[i] = m.newPendingBatch(p.attempt, batch, changes[:len(batch)], bad[:len(batch)])
-		batches[i].number = i
+		batches[i].number, batches[i].denied = i, denied
 		changes, bad = changes[len(batch):], bad[len(batch):]
 	}
 	m.admitPlain(ctx, batches)

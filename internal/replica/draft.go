@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
@@ -79,11 +81,11 @@ func (m *admitter) closed() error {
 	return nil
 }
 
-// closedTo returns why admit would turn every one of the changes away unseen, or nil.
-func (m *admitter) closedTo(changes []logged) error {
+// closedTo returns why admit would turn every one of the changes away unseen, or nil. Denied is as in a pendingBatch.
+func (m *admitter) closedTo(changes []logged, denied error) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	why := m.closed()
+	why := cmp.Or(m.closed(), denied)
 	if why == nil || slices.ContainsFunc(changes, func(c logged) bool { _, placed := m.placeOf(c); return placed }) {
 		return nil
 	}
@@ -166,6 +168,7 @@ func (m *admitter) seal() (*draft, *sealedState, error) {
 	}
 	m.sealed = &sealedState{chain: from.chain, tree: rd.to, state: m.txn.Commit(), round: rd, changes: d.changes}
 	m.last, m.next = d, newDraft()
+	m.quota.Sealed(len(d.entries), rd.to.Size, time.Now())
 	return d, m.sealed, nil
 }
 
@@ -202,6 +205,7 @@ func (m *admitter) accept(saved *sealedState) {
 	}
 	m.problem = nil
 	m.proven.Store(true)
+	m.quota.Saved(saved.size(), time.Now())
 	m.run.reach(saved.size())
 }
 
@@ -210,6 +214,7 @@ func (m *admitter) accept(saved *sealedState) {
 func (m *admitter) noteEarlier(saved uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.quota.Saved(saved, time.Now())
 	if !m.proven.Load() {
 		saved = 0
 	}

@@ -99,7 +99,7 @@ func TestChangesThatWaitedForANewLeaderShareItsFirstRound(t *testing.T) {
 	for i := range batch {
 		wg.Go(func() { decisions[i] = decideAlone(t.Context(), l.decideParcel, attempt{}, batch[i:i+1])[0] })
 	}
-	g.eventually("all are waiting", func() bool { return l.held.Load() == changes || l.closedTo(nil) != nil })
+	g.eventually("all are waiting", func() bool { return l.held.Load() == changes || l.closedTo(nil, nil) != nil })
 	release()
 	wg.Wait()
 	var indexes []uint64

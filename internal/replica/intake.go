@@ -28,7 +28,7 @@ func (in *intake) refusalOfAll() *decision {
 	if l == nil {
 		return new(undone(errNotLeading))
 	}
-	if why := l.closedTo(nil); why != nil {
+	if why := l.closedTo(nil, nil); why != nil {
 		return new(undone(why))
 	}
 	// It could not seal a change yet. One that stays with its sender meanwhile can

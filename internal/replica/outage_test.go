@@ -31,7 +31,7 @@ func TestLeaderElectedInAnOutageIsGivenNoChange(t *testing.T) {
 	leader, follower := g.at(g.leading()), g.at(3-first-g.leading())
 	l := leader.leader.Load()
 	leader.backdate(time.Minute)
-	if leader.askIfClosed(t.Context(), leader.raftStatus(), submitTimeout) == nil && l.closedTo(nil) == nil {
+	if leader.askIfClosed(t.Context(), leader.raftStatus(), submitTimeout) == nil && l.closedTo(nil, nil) == nil {
 		t.Error("a leader with no quorum takes its own replica's changes")
 	}
 	follower.backdate(time.Minute)
@@ -66,7 +66,7 @@ func TestLeaderThatHangsInAnOutageDoesNotHoldARefusalUp(t *testing.T) {
 	change := g.fresh()
 	g.silence("w1", "w2")
 	follower, l := g.at(g.follower()), g.at(g.leading()).leader.Load()
-	g.eventually("the outage shows", func() bool { return l.closedTo(nil) != nil && follower.quiet() > quietAfter })
+	g.eventually("the outage shows", func() bool { return l.closedTo(nil, nil) != nil && follower.quiet() > quietAfter })
 	follower.backdate(time.Minute)
 	told := follower.Submit(t.Context(), []server.Submission{change})[0]
 	l.mu.Lock() // The follower's question waits here.

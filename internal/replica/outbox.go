@@ -21,6 +21,8 @@ const (
 	parcelChanges, parcelBytes = 256, 256 << 10
 	// One parcel at a time awaits admission, and one more for each parcelSpacing of the way to the leader and back.
 	parcelSpacing, mostParcels = 50 * time.Millisecond, 4
+	// queuePatience is how long a request may wait to leave in an overload. Later, it would have too little time for its outcome.
+	queuePatience = 2 * time.Second
 )
 
 var errBacklog = errors.New("changes are coming faster than the registry can save them: send this one again in a moment")
@@ -45,13 +47,14 @@ type outbox struct {
 type request struct {
 	to      consensus.Status
 	batch   []server.Submission
-	wire    []byte          // the batch, encoded
+	wire    []byte // the batch, encoded
+	queued  time.Time
 	taken   atomic.Bool     // into a parcel, or back by its caller
 	decided chan []decision // has room for the one answer
 }
 
 func newRequest(to consensus.Status, batch []server.Submission) *request {
-	return &request{to: to, batch: batch, wire: appendBatch(nil, batch), decided: make(chan []decision, 1)}
+	return &request{to: to, batch: batch, wire: appendBatch(nil, batch), queued: time.Now(), decided: make(chan []decision, 1)}
 }
 
 func (q *request) answerAll(d decision) { q.decided <- slices.Repeat([]decision{d}, len(q.batch)) }
@@ -74,7 +77,7 @@ func (o *outbox) isOverloaded() bool {
 	return last != nil && time.Since(*last) < 3*time.Second
 }
 
-// send puts a batch to a leader, and waits for its decisions.
+// send puts a batch to a leader, and waits for its decisions. There are none if the batch waited too long to leave.
 func (o *outbox) send(ctx context.Context, to consensus.Status, batch []server.Submission) []decision {
 	q := newRequest(to, batch)
 	o.update(func() { o.queue.Push(batch[0].From, q, len(batch), time.Now()) })
@@ -114,7 +117,7 @@ func (o *outbox) update(change func()) {
 
 // pack takes requests for one leader out of the queue. The caller holds o.mu.
 func (o *outbox) pack() (parcel []*request) {
-	changes, bytes, now := 0, 0, time.Now()
+	changes, bytes, now, patience := 0, 0, time.Now(), queuePatience+o.roundTrip()
 	fits := func(q *request) bool {
 		return parcel == nil || q.to.Reign == parcel[0].to.Reign && changes+len(q.batch) <= parcelChanges && bytes+len(q.wire) <= parcelBytes
 	}
@@ -126,6 +129,9 @@ func (o *outbox) pack() (parcel []*request) {
 		case !q.taken.CompareAndSwap(false, true):
 		case q.to.Reign.Err() != nil:
 			q.answerAll(undone(errNotLeading))
+		case now.Sub(q.queued) > patience && o.queue.IsLong(): // the last still leave, or a slow leader would get nothing
+			o.refusedAt.Store(&now)
+			q.decided <- nil
 		default:
 			parcel, changes, bytes = append(parcel, q), changes+len(q.batch), bytes+len(q.wire)
 		}

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestRequestsShareAParcelWhileTheLeaderIsBusyAndLeaveALeaderThatHangs(t *testing.T) {
@@ -148,6 +149,53 @@ func TestOverloadOutlastsItsLastRefusal(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyOneParcelLeavesOfABurstThatWaitedTooLong(t *testing.T) {
+	for count, want := range map[int]int{1: 1, 3 * parcelChanges: parcelChanges} {
+		synctest.Test(t, func(t *testing.T) {
+			left := 0
+			o := &outbox{unadmitted: 1, roundTrip: func() time.Duration { return 0 }, deliver: func(parcel []*request, _ func()) {
+				for _, q := range parcel {
+					left++
+					q.answerAll(decision{Outcome: api.Saved})
+				}
+			}}
+			var wg sync.WaitGroup
+			for range count {
+				wg.Go(func() {
+					o.send(t.Context(), consensus.Status{Reign: t.Context()}, []server.Submission{{Change: &entry.Change{Op: &entry.Withdraw{}}}})
+				})
+			}
+			time.Sleep(2 * queuePatience)
+			o.update(func() { o.unadmitted-- })
+			if wg.Wait(); left != want {
+				t.Errorf("%d of %d requests left", left, count)
+			}
+		})
+	}
+}
+
+func TestLeaderAdmitsNoMoreThanItsQuotaBehindARoundThatStalls(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved, late := g.save(0, g.fresh()), g.fresh()
+	g.hold(saved)
+	l := g.at(0).leader.Load()
+	m := newAdmitter(t.Context(), g.at(0).Replica, l.raft, l.senders) // nobody seals its draft
+	m.clocks.Store(l.clocks.Load())
+	m.next.entries = make([][]byte, m.quota.Changes())
+	ctx, cancel := context.WithTimeout(t.Context(), submitTimeout)
+	defer cancel()
+	for _, batch := range [][]server.Submission{{late}, {late, saved.Submission}} {
+		got := decideAlone(ctx, m.decideParcel, attempt{}, batch)
+		if got[0].Outcome != api.Refused || !got[0].Busy || len(m.next.changes) > 0 {
+			t.Fatalf("the new change: %+v", got[0])
+		}
+		if len(got) > 1 && got[1].Outcome != api.Saved {
+			t.Errorf("the saved change: %+v", got[1])
+		}
+	}
 }
 
 func FuzzReadAnswers(f *testing.F) {

@@ -20,7 +20,8 @@ type progress struct {
 	view      atomic.Pointer[server.View]
 	published atomic.Pointer[publication]
 	// savedIn is the openedIn of the newest round that was saved here.
-	savedIn atomic.Pointer[lead.Moment]
+	savedIn    atomic.Pointer[lead.Moment]
+	roundTimes atomic.Pointer[lead.RoundTimes]
 }
 
 // A cosigned is a fully cosigned checkpoint and the chain that ends with its epoch.
@@ -35,6 +36,13 @@ type publication struct {
 	next relay // starts at the next
 	// stopped is a leader's refusal of all changes, if one has been heard since.
 	stopped atomic.Pointer[decision]
+}
+
+// noteRefusalOfAll keeps a leader's answer, if that says that writes have stopped.
+func (p *publication) noteRefusalOfAll(refusal *decision) {
+	if refusal != nil && !refusal.Again && !refusal.Busy {
+		p.stopped.Store(refusal)
+	}
 }
 
 func (p *progress) knownChain() *trust.Chain { return p.known.Load().chain }

@@ -189,6 +189,7 @@ func openReplica(cfg Config) (*Replica, error) {
 	r.operators.progress = &r.progress
 	r.savedIn.Store(&lead.Moment{})
 	r.published.Store(&publication{next: newRelay()})
+	r.roundTimes.Store(&lead.RoundTimes{})
 	if err := r.openArchive(); err != nil {
 		return r, err
 	}
@@ -256,7 +257,6 @@ func (r *Replica) assemble() {
 		dropped: r.dropped, fence: r.fence, persister: r.persister, recent: r.recent, holdsCopy: &r.holdsCopy, archiveDisk: &r.archiveDisk,
 		applying: func() lead.Moment { return r.momentOf(r.raftStatus().AppliedTerm) }, metrics: r.metrics, log: r.log,
 	}
-	r.advancer.roundTimes.Store(&lead.RoundTimes{})
 	r.starter = &starter{
 		progress: progress, cfg: &r.cfg, archive: r.archive, group: group, copies: r.copies, surveyor: r.surveyor,
 		advancer: r.advancer, transfer: r.transfer, snapshots: r.snapshots, log: r.log,
@@ -280,7 +280,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log,
 		Overloaded: r.outbox.isOverloaded,
-		Pressed:    func() bool { return r.advancer.roundTimes.Load().Pressed() },
+		Pressed:    func() bool { return r.roundTimes.Load().Pressed() },
 	})
 	node.Mount(private)
 	r.node.Store(node)

@@ -225,8 +225,8 @@ func (u *submitter) patience(began time.Time, starting bool) time.Duration {
 		return 0
 	}
 	search := lead.Search{
-		Waited: time.Since(began), Quiet: u.quiet(), RoundTrip: u.group.RoundTrip(),
-		Starting: starting, Stopped: u.published.Load().stopped.Load() != nil,
+		Waited: time.Since(began), Quiet: u.quiet(), RoundTrip: u.group.RoundTrip(), Rounds: *u.roundTimes.Load(),
+		Starting: starting, Stopped: u.published.Load().stopped.Load() != nil, CutOff: u.raftStatus().Leader == 0 && u.group.IsCutOff(),
 	}
 	return search.Left()
 }
@@ -236,7 +236,14 @@ func (u *submitter) ask(ctx context.Context, status consensus.Status, batch []se
 	if refusal := u.askIfClosed(ctx, status, patience); refusal != nil {
 		return u.finder.refuseAll(ctx, batch, *refusal)
 	}
-	return u.outbox.send(ctx, status, batch)
+	for {
+		if decisions := u.outbox.send(ctx, status, batch); decisions != nil {
+			return decisions
+		}
+		if !slices.ContainsFunc(batch, u.finder.isOpen) { // as on arrival
+			return u.finder.refuseAll(ctx, batch, undone(errBacklog))
+		}
+	}
 }
 
 // askIfClosed returns the leader's refusal of all changes, or nil. In an outage
@@ -251,6 +258,7 @@ func (u *submitter) askIfClosed(ctx context.Context, status consensus.Status, pa
 		if refusal = u.intake.refusalOfAll(); refusal != nil && refusal.Starting {
 			return refusal
 		}
+		last.noteRefusalOfAll(refusal)
 		return nil // no request can be lost on the way, so each change gets its own answer
 	}
 	// All who wait share one call. One each would keep a busy leader from ending the outage.
@@ -265,14 +273,13 @@ func (u *submitter) askIfClosed(ctx context.Context, status consensus.Status, pa
 }
 
 func (u *submitter) callClosed(status consensus.Status, last *publication) (refusal *decision) {
-	ctx, cancel := context.WithTimeout(status.Reign, u.patience(time.Now(), true))
+	// It may outlast those who asked, since its answer shortens the wait of the next.
+	ctx, cancel := context.WithTimeout(status.Reign, max(u.patience(time.Now(), true), u.group.Patience(0)))
 	defer cancel()
 	reply, err := u.group.Client(status.Leader).Call(ctx, closedPath, nil)
 	if err != nil || bounded.JSON(reply, &refusal, nil) != nil {
 		return new(undone(errNotLeading))
 	}
-	if refusal != nil && !refusal.Again && !refusal.Busy {
-		last.stopped.Store(refusal)
-	}
+	last.noteRefusalOfAll(refusal)
 	return refusal
 }

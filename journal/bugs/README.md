@@ -707,3 +707,6 @@ An entry is named after the script that first showed its bug. The README lists t
 | [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
 | [sync-stops-in-an-overload](sync-stops-in-an-overload.md) | A large sync ended with status 2 in an overload |
 | [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
+| [slow-rounds-leave-changes-unknown](slow-rounds-leave-changes-unknown.md) | In an overload with slow rounds, thousands of changes ended as unknown |
+| [cut-off-replica-holds-an-update](cut-off-replica-holds-an-update.md) | Updates took over 2 s at a site that was cut off from all but its clients |
+| [starved-replica-refuses-late](starved-replica-refuses-late.md) | In an outage, a starved replica took over 2 s to refuse |

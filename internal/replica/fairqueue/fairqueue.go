@@ -50,7 +50,7 @@ type request[T any] struct {
 
 // Refuses reports whether to turn a new request of a client away.
 func (q *Queue[T]) Refuses(client netip.Prefix, now time.Time) bool {
-	if q.changes < leastBacklog {
+	if !q.IsLong() {
 		return false
 	}
 	l := q.lanes[client]
@@ -100,6 +100,9 @@ func (q *Queue[T]) Push(client netip.Prefix, value T, changes int, now time.Time
 
 // IsEmpty reports whether no request is waiting.
 func (q *Queue[T]) IsEmpty() bool { return q.changes == 0 }
+
+// IsLong reports whether enough changes wait for some to be refused.
+func (q *Queue[T]) IsLong() bool { return q.changes >= leastBacklog }
 
 // PopIf removes the request whose turn it is, if there is one and it suits.
 func (q *Queue[T]) PopIf(suits func(T) bool, now time.Time) (value T, ok bool) {
