@@ -41,8 +41,9 @@ type fingerprint [4]byte
 // fingerprint gives a value the one that it would have as a leaf.
 func (p piece) fingerprint() fingerprint {
 	sum := p.n.hash
-	if p.topOnly && p.n.child != [2]*node{} {
-		sum = hashNode(p.n.key(), p.n.valueHash(), nil, nil)
+	if p.topOnly && !p.n.isLeaf() {
+		valueHash := p.n.valueHash()
+		sum = hashNode(p.n.key(), valueHash[:], nil, nil)
 	}
 	return fingerprint(sum[:])
 }
@@ -69,7 +70,7 @@ func (t Tree) Answer(request []byte) ([]byte, error) {
 			a.known[fingerprint(prints)] = i
 		}
 		alone := depth == 1 && len(a.reply) == 0 && len(next) == 0
-		if n := t.Under(q.key).root; n != nil && (alone || len(n.open().data) <= usualReply) {
+		if n := t.Under(q.key).root; n != nil && (alone || len(n.open().data()) <= usualReply) {
 			a.answer(n, depth)
 		}
 		a.reply, rest = append(a.reply, tagEnd), next
@@ -101,12 +102,12 @@ func (a *answerer) open(n *node, depth int) {
 	if n = n.open(); n.flags&valued != 0 && !a.refer(piece{n, true}) {
 		a.reply = n.appendPair(append(a.reply, tagValue))
 	}
-	for _, c := range n.child {
+	for _, c := range n.children() {
 		if c == nil || a.refer(piece{n: c}) {
 			continue
 		}
 		// A leaf that differs would otherwise take a question of its own.
-		if (!a.aboveLight || !c.light()) && (depth > 1 || c.open().child == [2]*node{}) && len(c.open().data) <= largeValue {
+		if (!a.aboveLight || !c.light()) && (depth > 1 || c.open().isLeaf()) && len(c.open().data()) <= largeValue {
 			a.open(c, depth-1)
 		} else {
 			a.reply = append(appendPairHead(append(a.reply, tagStub), c.key(), len(c.hash)), c.hash[:]...)

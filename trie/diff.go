@@ -18,7 +18,7 @@ func diff(a, b *node, visit func(Key)) {
 	top.Bits = common(top, cmp.Or(b, a).key(), 0)
 	was, wasBelow := a.at(top.Bits)
 	is, isBelow := b.at(top.Bits)
-	if (was == nil) != (is == nil) || was != nil && !bytes.Equal(was.valueHash(), is.valueHash()) {
+	if (was == nil) != (is == nil) || was != nil && !bytes.Equal(was.value(), is.value()) {
 		visit(cmp.Or(was, is).key())
 	}
 	diff(wasBelow[0], isBelow[0], visit)
@@ -35,12 +35,12 @@ func (n *node) at(bits int) (withValue *node, sides [2]*node) {
 		if n = n.open(); n.flags&valued != 0 {
 			withValue = n
 		}
-		sides = n.child
+		sides = n.children()
 	}
 	return withValue, sides
 }
 
-// Weight returns the bytes that t's nodes and values take when all are in memory.
+// Weight returns the bytes that t's nodes and values take in memory, at most.
 // It visits about one node for each 16 KiB of them, and only estimates a stored subtree.
 func (t Tree) Weight() int64 {
 	n := t.root
@@ -53,7 +53,7 @@ func (t Tree) Weight() int64 {
 	if n.flags&stored != 0 {
 		return 2 * int64(n.asStored().size)
 	}
-	return int64(nodeSize+len(n.data)) + Tree{n.child[0]}.Weight() + Tree{n.child[1]}.Weight()
+	return int64(nodeSize+len(n.data())) + Tree{n.child(0)}.Weight() + Tree{n.child(1)}.Weight()
 }
 
 // light reports whether n's subtree is small enough for its weight to be exact.

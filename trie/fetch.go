@@ -121,7 +121,7 @@ func (n *node) settled() *node {
 		return n
 	}
 	n.flags &^= hashed
-	n.child = [2]*node{n.child[0].settled(), n.child[1].settled()}
+	n.asLoose().below = [2]*node{n.child(0).settled(), n.child(1).settled()}
 	return n.collapsed()
 }
 
@@ -187,7 +187,7 @@ func (n *node) appendPieces(pieces []piece, depth int) []piece {
 	if n = n.open(); n.flags&valued != 0 {
 		pieces = append(pieces, piece{n, true})
 	}
-	return n.child[1].appendPieces(n.child[0].appendPieces(pieces, depth-1), depth-1)
+	return n.child(1).appendPieces(n.child(0).appendPieces(pieces, depth-1), depth-1)
 }
 
 // appendWants replaces each stub in the proven answer n with what had holds there, and appends those that differ.
@@ -195,18 +195,19 @@ func (n *node) appendWants(wants []want, had Tree) []want {
 	if n.flags&shared != 0 {
 		return wants
 	}
-	for side, c := range n.child {
+	below := &n.asLoose().below
+	for side, c := range below {
 		switch {
 		case c == nil:
-		case c.flags&(shared|valued) != 0 || c.child[0] != nil:
+		case c.flags&(shared|valued) != 0 || c.child(0) != nil:
 			wants = c.appendWants(wants, had)
 		default:
 			// Of a stub's key, its parent's hash proves only this much.
 			prefix := Key{c.key().Bytes, int(n.bits) + 1}
 			prefix.Bytes = prefix.appendTo(nil)
 			old := had.Under(prefix)
-			if n.child[side] = old.root; old.Root() != c.hash {
-				wants = append(wants, want{&n.child[side], prefix, c.hash})
+			if below[side] = old.root; old.Root() != c.hash {
+				wants = append(wants, want{&below[side], prefix, c.hash})
 			}
 		}
 	}
@@ -241,12 +242,12 @@ func (r *answerReader) read(b []byte, had []piece) (top *node, rest []byte, err 
 		ok, closes := true, tag == tagStub
 		if tag >= tagKnown {
 			own := had[tag-tagKnown]
-			if n, closes = own.n, !own.topOnly; own.topOnly && n.child != [2]*node{} {
+			if n, closes = own.n, !own.topOnly; own.topOnly && !n.isLeaf() {
 				n = n.top()
 			}
 			p.key = n.key()
 		} else if p, b, ok = cutPair(b); ok && tag == tagStub {
-			n, ok = newFork(p.key), len(p.value) == len(Hash{})
+			n, ok = &newFork(p.key).node, len(p.value) == len(Hash{})
 			n.flags = hashed
 			copy(n.hash[:], p.value)
 		}
@@ -265,7 +266,9 @@ func (r *answerReader) read(b []byte, had []piece) (top *node, rest []byte, err 
 
 // top returns a writable copy of n without its children.
 func (n *node) top() *node {
-	return &node{bits: n.bits, flags: n.flags & (valued | borrowed), short: n.short, data: n.data}
+	c := n.loosened()
+	c.below = [2]*node{}
+	return &c.node
 }
 
 func (r *answerReader) mayFollow(k Key, closed bool) bool {
@@ -291,7 +294,7 @@ func (r *answerReader) assemble(onlyValues bool) (top *node, _ error) {
 		top = join(top, n)
 	}
 	if top != nil && top.flags&hashed == 0 {
-		top.rehash()
+		top.asLoose().rehash()
 	}
 	return top, nil
 }

@@ -140,7 +140,7 @@ func TestAHintWithTheFingerprintOfATrueValueCostsOnlyTime(t *testing.T) {
 	for i := 0; ; i++ {
 		value := fmt.Sprint(i)
 		leaf := newLeaf(key("0"), [][]byte{[]byte(value)})
-		leaf.rehash()
+		leaf.asLoose().rehash()
 		twin, ok := seen[fingerprint(leaf.hash[:])]
 		if seen[fingerprint(leaf.hash[:])] = value; !ok {
 			continue

@@ -78,15 +78,15 @@ func (x *indexer) add(n *node) (err error) {
 		return x.addStored(n, form)
 	}
 	var m message
-	n.writeMessage(&m)
+	n.asLoose().writeMessage(&m)
 	x.index[form] = m[0]
 	if n.flags&valued != 0 {
 		x.index = codec.AppendBytes(x.index, n.value())
 	}
-	if err := x.add(n.child[0]); err != nil {
+	if err := x.add(n.child(0)); err != nil {
 		return err
 	}
-	return x.add(n.child[1])
+	return x.add(n.child(1))
 }
 
 func (x *indexer) addStored(n *node, form int) error {
@@ -241,14 +241,14 @@ func (x *indexReader) node(least uint64) *node {
 	if form&1 != 0 {
 		n.setValue(k, [][]byte{x.Bytes()})
 	}
-	for side := range n.child {
+	for side := range n.below {
 		if form&(2<<side) != 0 {
-			n.child[side] = x.node(bits + 1)
+			n.below[side] = x.node(bits + 1)
 		}
 	}
 	n.hash, n.weight = hash, math.MaxUint16
 	n.flags |= hashed | shared
-	return n
+	return &n.node
 }
 
 // Check reads every stored node, on all cores, and returns the error with which reading one would panic.
@@ -273,5 +273,5 @@ func appendStored(list []*storedNode, n *node) []*storedNode {
 	case n.flags&stored != 0:
 		return append(list, n.asStored())
 	}
-	return appendStored(appendStored(list, n.child[0]), n.child[1])
+	return appendStored(appendStored(list, n.child(0)), n.child(1))
 }

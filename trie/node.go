@@ -31,7 +31,7 @@ import (
 // A Hash is a node's SHA-256 hash.
 type Hash = [sha256.Size]byte
 
-// inlineKey is the room for a key that brings a node to 80 bytes. Most nodes
+// inlineKey is the room for a key that brings a loose node to 80 bytes. Most nodes
 // are forks with short keys, which then need no second allocation.
 const inlineKey = 11
 
@@ -47,31 +47,67 @@ const (
 	stored         // the start of a storedNode
 )
 
+// A node is the start of a packedNode if it is inner or packTop, and else of a looseNode.
 type node struct {
-	child [2]*node
-	bits  uint16
-	// weight is the size in bytes of n and all below it, up to a limit. It is
+	bits uint16
+	// weight is the size in bytes of n and all below it as loose nodes, up to a limit. It is
 	// current when hash is.
 	weight uint16
 	flags  uint8
 	short  [inlineKey]byte
 	hash   Hash
-	// data is the key if it is too long for short, then the value's hash and
-	// the value. Keeping that hash means that a large value is not hashed again
-	// whenever something below it changes.
-	data string
 }
 
-func newFork(k Key) *node {
-	n := new(node)
-	n.data = freeze(n.setKey(k, nil))
+// A looseNode lies outside any pack, and is the only kind that can be written.
+type looseNode struct {
+	node
+	below [2]*node
+	// bytes is the key if it is too long for short, then the value's hash and
+	// the value. Keeping that hash means that a large value is not hashed again
+	// whenever something below it changes.
+	bytes string
+}
+
+func (n *node) asLoose() *looseNode { return (*looseNode)(unsafe.Pointer(n)) }
+
+func (n *node) child(side int) *node {
+	if n.flags&(inner|packTop) != 0 {
+		return n.asPacked().below(side)
+	}
+	return n.asLoose().below[side]
+}
+
+func (n *node) children() [2]*node { return [2]*node{n.child(0), n.child(1)} }
+func (n *node) isLeaf() bool       { return n.children() == [2]*node{} }
+
+// data is as looseNode.bytes, but without the value's hash if n isBare.
+func (n *node) data() string {
+	if n.flags&(inner|packTop) != 0 {
+		return n.asPacked().bytes()
+	}
+	return n.asLoose().bytes
+}
+
+// loosened returns a writable copy of n, which is not hashed.
+func (n *node) loosened() *looseNode {
+	c := &looseNode{*n, n.children(), n.data()}
+	c.flags &= valued | borrowed
+	if n.isBare() {
+		c.setValue(n.key(), [][]byte{n.value()})
+	}
+	return c
+}
+
+func newFork(k Key) *looseNode {
+	n := new(looseNode)
+	n.bytes = freeze(n.setKey(k, nil))
 	return n
 }
 
 func newLeaf(k Key, parts [][]byte) *node {
-	n := new(node)
+	n := new(looseNode)
 	n.setValue(k, parts)
-	return n
+	return &n.node
 }
 
 func checkLength(k Key) {
@@ -91,7 +127,7 @@ func (n *node) setKey(k Key, data []byte) []byte {
 	return data
 }
 
-func (n *node) setValue(k Key, parts [][]byte) {
+func (n *looseNode) setValue(k Key, parts [][]byte) {
 	size := spill(k.Bits) + sha256.Size
 	for _, p := range parts {
 		size += len(p)
@@ -103,7 +139,7 @@ func (n *node) setValue(k Key, parts [][]byte) {
 	}
 	sum := sha256.Sum256(data[start:])
 	copy(data[start-sha256.Size:], sum[:])
-	n.data = freeze(data)
+	n.bytes = freeze(data)
 	n.flags |= valued
 }
 
@@ -116,22 +152,42 @@ func spill(bits int) int {
 }
 
 func (n *node) key() Key {
-	bits := int(n.bits)
-	if bits > 8*inlineKey {
-		return Key{view(n.data[:byteLen(bits)]), bits}
+	start := n.short[:]
+	if n.bits > 8*inlineKey {
+		start = view(n.data())
 	}
-	return Key{n.short[:byteLen(bits)], bits}
+	return Key{start[:byteLen(int(n.bits))], int(n.bits)}
 }
 
-func (n *node) valueHash() []byte { return view(n.data[spill(int(n.bits)):][:sha256.Size]) }
-func (n *node) value() []byte     { return view(n.data[spill(int(n.bits))+sha256.Size:]) }
+func (n *node) value() []byte {
+	start := spill(int(n.bits))
+	if !n.isBare() {
+		start += sha256.Size
+	}
+	return view(n.data()[start:])
+}
+
+func (n *node) valueHash() Hash {
+	if n.isBare() {
+		return sha256.Sum256(n.value())
+	}
+	return Hash(view(n.data()[spill(int(n.bits)):]))
+}
+
+// valueHashIfAny is valueHash without a copy, or nil if n has no value.
+func (n *looseNode) valueHashIfAny() []byte {
+	if n.flags&valued == 0 {
+		return nil
+	}
+	return view(n.bytes[spill(int(n.bits)):][:sha256.Size])
+}
 
 // warm reads the hashes of n's children, so that the processor fetches both while
 // a walk goes on, and not one by one as they are needed. The caller stores the
 // result only so that the reads are not optimized away.
 func (n *node) warm() (b byte) {
-	for _, c := range n.child {
-		if c != nil {
+	for side := range 2 {
+		if c := n.child(side); c != nil {
 			b ^= c.flags ^ c.hash[len(c.hash)-1]
 		}
 	}
@@ -172,12 +228,8 @@ func hashNode(k Key, valueHash, child0, child1 []byte) Hash {
 }
 
 // writeMessage is message.write for a node whose children are hashed.
-func (n *node) writeMessage(m *message) int {
-	var valueHash []byte
-	if n.flags&valued != 0 {
-		valueHash = n.valueHash()
-	}
-	return m.write(n.key(), valueHash, n.child[0].hashIfAny(), n.child[1].hashIfAny())
+func (n *looseNode) writeMessage(m *message) int {
+	return m.write(n.key(), n.valueHashIfAny(), n.below[0].hashIfAny(), n.below[1].hashIfAny())
 }
 
 func (n *node) hashIfAny() []byte {
@@ -187,17 +239,17 @@ func (n *node) hashIfAny() []byte {
 	return n.hash[:]
 }
 
-func (n *node) setHash(sum Hash) {
+func (n *looseNode) setHash(sum Hash) {
 	n.hash = sum
 	n.weigh()
 	n.flags |= hashed
 }
 
 // rehash brings the hashes of n and everything below it up to date.
-func (n *node) rehash() {
-	for _, c := range n.child {
+func (n *looseNode) rehash() {
+	for _, c := range n.below {
 		if c != nil && c.flags&hashed == 0 {
-			c.rehash()
+			c.asLoose().rehash()
 		}
 	}
 	var m message

@@ -1,6 +1,7 @@
 package trie
 
 import (
+	"crypto/sha256"
 	"math"
 	"strings"
 	"unsafe"
@@ -11,20 +12,52 @@ import (
 // thus ends in one stretch of memory, and the collector, which would otherwise
 // trace three objects for each key, sees one for every few dozen.
 //
-// The collector takes a pack for plain bytes. That is sound because every
-// pointer in a pack leads into the same pack, which any pointer to any part of
-// it keeps alive. So nothing may be written to a pack once it is made, and
-// nothing is: its nodes are shared.
+// A pack has offsets in place of pointers, and any pointer to any part of it keeps
+// all of it alive. Nothing is written to a pack once it is made: its nodes are shared.
 
 // maxPack is the most bytes in a pack. Changing a key copies its pack.
 const maxPack = 16 << 10
 
-const nodeSize = int(unsafe.Sizeof(node{}))
+const nodeSize = int(unsafe.Sizeof(looseNode{}))
+
+// A packedNode counts its offsets from itself. A pack has under 256 nodes, since each weighs nodeSize.
+type packedNode struct {
+	node
+	// steps is how many nodes further on each child is, or 0 for none.
+	steps            [2]uint8
+	dataAt, dataSize uint16
+}
+
+const packedSize = int(unsafe.Sizeof(packedNode{}))
+
+// A packed leaf whose key and value take at most bareSize bytes is bare: it lacks its value's
+// hash. Few proofs need that, and it is quickly made again.
+const bareSize = 1 << 10
+
+func (n *node) isBare() bool {
+	return n.flags&(inner|packTop) != 0 && n.asPacked().steps == [2]uint8{} && n.asPacked().dataSize <= bareSize
+}
+
+func (n *node) asPacked() *packedNode { return (*packedNode)(unsafe.Pointer(n)) }
+
+func (n *packedNode) below(side int) *node {
+	if n.steps[side] == 0 {
+		return nil
+	}
+	return (*node)(unsafe.Add(unsafe.Pointer(n), int(n.steps[side])*packedSize))
+}
+
+func (n *packedNode) bytes() string {
+	if n.dataSize == 0 { // dataAt may be the end of the pack, where no pointer may lead
+		return ""
+	}
+	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(n), n.dataAt)), n.dataSize)
+}
 
 // weigh sets n's weight from its children's.
-func (n *node) weigh() {
-	weight := nodeSize + len(n.data)
-	for _, c := range n.child {
+func (n *looseNode) weigh() {
+	weight := nodeSize + len(n.bytes)
+	for _, c := range n.below {
 		if c != nil {
 			weight += int(c.weight)
 		}
@@ -54,67 +87,89 @@ func shareHeavy(slot **node, small []**node) []**node {
 	case n.weight <= maxPack:
 		return append(small, slot)
 	default:
+		heavy := n.asLoose()
 		if n.flags&borrowed != 0 {
-			n.data = strings.Clone(n.data)
+			heavy.bytes = strings.Clone(heavy.bytes)
 		}
 		n.flags = n.flags&^borrowed | shared
-		return shareHeavy(&n.child[1], shareHeavy(&n.child[0], small))
+		return shareHeavy(&heavy.below[1], shareHeavy(&heavy.below[0], small))
 	}
 	return small
 }
 
 // pack returns a copy of the subtree at n.
 func pack(n *node) *node {
-	count := n.count()
-	words := make([]uint64, (int(n.weight)+7)/8) // words, for their alignment
-	start := unsafe.Pointer(unsafe.SliceData(words))
-	p := packer{
-		nodes: unsafe.Slice((*node)(start), count),
-		data:  unsafe.Slice((*byte)(start), n.weight)[count*nodeSize:],
-	}
-	top := p.copy(n)
+	count, dataSize := n.measure()
+	all := make([]byte, count*packedSize+dataSize)
+	p := packer{nodes: unsafe.Slice((*packedNode)(unsafe.Pointer(&all[0])), count), all: all, end: count * packedSize}
+	p.copy(n)
+	top := &p.nodes[0].node
 	top.flags = top.flags&^inner | packTop
 	return top
 }
 
-// warmPack is warm for the pack that starts at n, if one does. It reads the
-// first third, where most of the nodes are.
+// warmPack is warm for the nodes of the pack that starts at n, if one does.
 func (n *node) warmPack() (b byte) {
 	if n.flags&packTop != 0 {
 		const cacheLine = 64
-		start := unsafe.Slice((*byte)(unsafe.Pointer(n)), n.weight/3)
-		for i := cacheLine; i < len(start); i += cacheLine {
-			b ^= start[i]
+		nodes := unsafe.Slice((*byte)(unsafe.Pointer(n)), n.asPacked().dataAt)
+		for i := cacheLine; i < len(nodes); i += cacheLine {
+			b ^= nodes[i]
 		}
 	}
 	return b
 }
 
-func (n *node) count() int {
-	if n == nil {
-		return 0
-	}
-	return 1 + n.child[0].count() + n.child[1].count()
-}
-
-// A packer holds the unused parts of a pack.
-type packer struct {
-	nodes []node
-	data  []byte
-}
-
-func (p *packer) copy(n *node) *node {
-	c := &p.nodes[0]
-	p.nodes = p.nodes[1:]
-	c.bits, c.weight, c.flags, c.short, c.hash = n.bits, n.weight, n.flags&^packTop|shared|inner|borrowed, n.short, n.hash
-	if size := len(n.data); size > 0 {
-		copy(p.data, n.data)
-		c.data, p.data = freeze(p.data[:size]), p.data[size:]
-	}
-	for i, child := range n.child {
-		if child != nil {
-			c.child[i] = p.copy(child)
+// measure returns how many nodes a pack of n has, and how many bytes of data.
+func (n *node) measure() (count, dataSize int) {
+	first, second := n.dataToPack()
+	count, dataSize = 1, len(first)+len(second)
+	for side := range 2 {
+		if c := n.child(side); c != nil {
+			nodes, size := c.measure()
+			count, dataSize = count+nodes, dataSize+size
 		}
 	}
-	return c
+	return count, dataSize
+}
+
+// dataToPack returns what a pack keeps of n's data, in two parts.
+func (n *node) dataToPack() (first, second string) {
+	if n.flags&(inner|packTop) != 0 {
+		return n.asPacked().bytes(), ""
+	}
+	loose := n.asLoose()
+	if loose.below != [2]*node{} || len(loose.bytes) > bareSize+sha256.Size {
+		return loose.bytes, ""
+	}
+	key := spill(int(n.bits))
+	return loose.bytes[:key], loose.bytes[key+sha256.Size:]
+}
+
+// A packer fills a pack, of which nodes is the start. So many nodes are in use, and the data up to end.
+type packer struct {
+	nodes     []packedNode
+	all       []byte
+	used, end int
+}
+
+func (p *packer) copy(n *node) {
+	at, start := p.used, p.end
+	first, second := n.dataToPack()
+	if first != "" {
+		p.end += copy(p.all[p.end:], first)
+	}
+	if second != "" {
+		p.end += copy(p.all[p.end:], second)
+	}
+	p.used++
+	c := &p.nodes[at]
+	c.node, c.dataAt, c.dataSize = *n, uint16(start-at*packedSize), uint16(p.end-start)
+	c.flags = n.flags&^packTop | shared | inner | borrowed
+	for side := range 2 {
+		if child := n.child(side); child != nil {
+			c.steps[side] = uint8(p.used - at)
+			p.copy(child)
+		}
+	}
 }

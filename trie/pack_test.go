@@ -19,7 +19,7 @@ func packs(n *node) []*node {
 	if n.flags&borrowed != 0 {
 		return []*node{n}
 	}
-	return append(packs(n.child[0]), packs(n.child[1])...)
+	return append(packs(n.child(0)), packs(n.child(1))...)
 }
 
 // A pack that was freed too soon would change values, and one that lingered
@@ -57,6 +57,28 @@ func TestPacksLiveExactlyAsLongAsTheyAreUsed(t *testing.T) {
 		}
 		if !maps.Equal(contents(tree), m) {
 			t.Fatalf("round %d: the values changed", round)
+		}
+	}
+}
+
+// A small leaf is packed without its value's hash, which a proof needs once it hides that value.
+func TestALeafOfAnySizeKeepsItsValueAndHashInAPack(t *testing.T) {
+	for _, name := range []string{"00", strings.Repeat("0", 8*inlineKey+1)} {
+		for size := range bareSize + 2*len(Hash{}) {
+			m := model{name: strings.Repeat("v", size), "1": ""}
+			tree := m.build(t)
+			var r Reader
+			r.Trace(tree)
+			r.Subtree(key(name))
+			if err := new(Reader).Open(tree.Root(), r.AppendProof(nil)); err != nil || !maps.Equal(contents(tree), m) {
+				t.Fatalf("a value of %d bytes has changed, or its hash has: %v", size, err)
+			}
+			x := tree.Begin()
+			x.Put(key(name + "1"))
+			m[name+"1"] = ""
+			if tree = x.Commit(); tree.Root() != m.build(t).Root() || !maps.Equal(contents(tree), m) {
+				t.Fatalf("a value of %d bytes has changed with a key below it", size)
+			}
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (p *Preview) Tree() Tree {
 func (t Tree) Under(prefix Key) Tree {
 	n := t.root
 	for n != nil && int(n.bits) < prefix.Bits {
-		n = n.open().child[prefix.bit(int(n.bits))]
+		n = n.open().child(prefix.bit(int(n.bits)))
 	}
 	if n == nil || !n.key().HasPrefix(prefix) {
 		return Tree{}

@@ -45,17 +45,18 @@ func (r *Reader) appendNode(dst []byte, at int32, known int) []byte {
 	}
 	if v.value {
 		form |= inFull
-		dst = binary.AppendUvarint(dst, uint64(len(n.value())))
-		dst = append(dst, n.value()...)
+		value := n.value()
+		dst = append(binary.AppendUvarint(dst, uint64(len(value))), value...)
 	} else if n.flags&valued != 0 {
 		form |= asHash
-		dst = append(dst, n.valueHash()...)
+		sum := n.valueHash()
+		dst = append(dst, sum[:]...)
 	}
-	for i, c := range n.child {
+	for i := range v.child {
 		if v.child[i] != 0 {
 			form |= inFull << (2 + 2*i)
 			dst = r.appendNode(dst, v.child[i], int(n.bits)+1)
-		} else if c != nil {
+		} else if c := n.child(i); c != nil {
 			form |= asHash << (2 + 2*i)
 			dst = append(dst, c.hash[:]...)
 		}

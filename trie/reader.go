@@ -48,7 +48,7 @@ func (n Node) Key() Key { return n.n.key() }
 
 // Child returns the top node of the keys that go on from n's key with bit.
 func (r *Reader) Child(n Node, bit int) Node {
-	c := n.n.child[bit].open()
+	c := n.n.child(bit).open()
 	if c == nil || !r.tracing {
 		return Node{n: c}
 	}

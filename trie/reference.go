@@ -36,9 +36,9 @@ func (r Reference) near(k Key) *extent {
 	n := r.Guide.root
 	for n != nil && n.flags&stored == 0 {
 		if int(n.bits) < k.Bits {
-			n = n.child[k.bit(int(n.bits))]
+			n = n.child(k.bit(int(n.bits)))
 		} else {
-			n = n.child[0]
+			n = n.child(0)
 		}
 	}
 	if n == nil {

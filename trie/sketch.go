@@ -30,12 +30,12 @@ type sketch struct {
 	// storage, if its user sets it, takes the place of packs.
 	storage Storage
 
-	nodes []node
+	nodes []looseNode
 	data  []byte
 	// spine is the path from the root to the last key.
 	spine []branch
 	// byHeight lists the nodes that have left the spine. Leaves have height 0.
-	byHeight [][]*node
+	byHeight [][]*looseNode
 
 	hasher   *multihash.Hasher
 	messages []byte
@@ -47,7 +47,7 @@ type sketch struct {
 
 // A branch is a node on the spine, and its height so far.
 type branch struct {
-	*node
+	*looseNode
 	height int
 }
 
@@ -72,7 +72,7 @@ func (s *sketch) finish() (run, error) {
 	if err := s.link(); err != nil {
 		return run{}, err
 	}
-	r := run{root: s.spine[0].node, first: s.pairs[0].key, last: s.pairs[len(s.pairs)-1].key}
+	r := run{root: &s.spine[0].node, first: s.pairs[0].key, last: s.pairs[len(s.pairs)-1].key}
 	r.first.Bytes, r.last.Bytes = slices.Clone(r.first.Bytes), slices.Clone(r.last.Bytes)
 	s.leave(-1)
 	s.hashValues()
@@ -119,7 +119,7 @@ func (s *sketch) add(p pair) {
 		earlier := s.leave(c)
 		if len(s.spine) == 0 || int(s.spine[len(s.spine)-1].bits) < c {
 			fork := s.extend(Key{p.key.Bytes, c}, earlier.height+1)
-			fork.child[0] = earlier.node
+			fork.below[0] = &earlier.node
 		}
 	}
 	start := len(s.data)
@@ -127,19 +127,19 @@ func (s *sketch) add(p pair) {
 	valueStart := len(s.data) + sha256.Size
 	s.data = append(s.data[:valueStart], p.value...)
 	s.extents = append(s.extents, multihash.Extent{Start: uint32(valueStart), End: uint32(len(s.data))})
-	leaf.data = freeze(s.data[start:])
+	leaf.bytes = freeze(s.data[start:])
 	leaf.flags = valued
 }
 
 // extend hangs a new node from the end of the spine.
-func (s *sketch) extend(k Key, height int) *node {
-	s.nodes = append(s.nodes, node{})
+func (s *sketch) extend(k Key, height int) *looseNode {
+	s.nodes = append(s.nodes, looseNode{})
 	n, start := &s.nodes[len(s.nodes)-1], len(s.data)
 	s.data = n.setKey(k, s.data)
-	n.data = freeze(s.data[start:])
+	n.bytes = freeze(s.data[start:])
 	if len(s.spine) > 0 {
 		parent := s.spine[len(s.spine)-1]
-		parent.child[k.bit(int(parent.bits))] = n
+		parent.below[k.bit(int(parent.bits))] = &n.node
 	}
 	s.spine = append(s.spine, branch{n, height})
 	return n
@@ -156,7 +156,7 @@ func (s *sketch) leave(bits int) (left branch) {
 		for len(s.byHeight) <= left.height {
 			s.byHeight = append(s.byHeight, nil)
 		}
-		s.byHeight[left.height] = append(s.byHeight[left.height], left.node)
+		s.byHeight[left.height] = append(s.byHeight[left.height], left.looseNode)
 	}
 	return left
 }
@@ -176,7 +176,7 @@ func (s *sketch) hashValues() {
 }
 
 // hashNodes hashes nodes whose children are hashed.
-func (s *sketch) hashNodes(nodes []*node) {
+func (s *sketch) hashNodes(nodes []*looseNode) {
 	s.messages = slices.Grow(s.messages[:0], len(nodes)*maxMessage+2*multihash.Margin)
 	s.extents = s.extents[:0]
 	end := multihash.Margin
@@ -195,11 +195,11 @@ func copyUnpacked(slot **node) {
 	if *slot == nil || (*slot).weight <= maxPack {
 		return
 	}
-	n := **slot
+	n := *(*slot).asLoose()
 	n.flags |= borrowed
-	*slot = &n
-	copyUnpacked(&n.child[0])
-	copyUnpacked(&n.child[1])
+	*slot = &n.node
+	copyUnpacked(&n.below[0])
+	copyUnpacked(&n.below[1])
 }
 
 // joinRuns returns the tree of runs that are in key order.

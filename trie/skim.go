@@ -35,7 +35,7 @@ func (s *Skimmer) read(n *node) (_ []byte, err error) {
 func (s *Skimmer) Get(k Key) ([]byte, error) {
 	n := s.root
 	for n != nil && n.flags&stored == 0 && int(n.bits) < k.Bits {
-		n = n.child[k.bit(int(n.bits))]
+		n = n.child(k.bit(int(n.bits)))
 	}
 	if n == nil || n.flags&(stored|valued) == 0 || !k.HasPrefix(n.key()) {
 		return nil, nil
@@ -54,7 +54,7 @@ func (s *Skimmer) Get(k Key) ([]byte, error) {
 
 // Path visits the pairs whose keys are prefixes of k, k included, shortest first.
 func (s *Skimmer) Path(k Key, visit func(Key, []byte)) error {
-	for n := s.root; n != nil && k.HasPrefix(n.key()); n = n.child[k.bit(int(n.bits))] {
+	for n := s.root; n != nil && k.HasPrefix(n.key()); n = n.child(k.bit(int(n.bits))) {
 		if n.flags&stored != 0 {
 			return s.eachStored(n, k.HasPrefix, visit)
 		}
@@ -93,10 +93,10 @@ func (s *Skimmer) each(n *node, in Interval, visit func(Key, []byte)) error {
 	if n.flags&valued != 0 && in.contains(n.key()) {
 		visit(n.key(), n.value())
 	}
-	if err := s.each(n.child[0], in, visit); err != nil {
+	if err := s.each(n.child(0), in, visit); err != nil {
 		return err
 	}
-	return s.each(n.child[1], in, visit)
+	return s.each(n.child(1), in, visit)
 }
 
 func (in Interval) contains(k Key) bool {
@@ -137,7 +137,7 @@ func (t Tree) Sample(every int) (keys []Key) {
 func (p piece) size() int {
 	switch {
 	case p.topOnly:
-		return len(p.n.data)
+		return len(p.n.data())
 	case p.n.flags&stored != 0:
 		return int(p.n.asStored().size)
 	}

@@ -100,10 +100,10 @@ func cut(parts iter.Seq[Tree], block func([]piece)) {
 			add(piece{n: n}, int(n.weight))
 		default:
 			if n.flags&valued != 0 {
-				add(piece{n, true}, nodeSize+len(n.data))
+				add(piece{n, true}, nodeSize+len(n.data()))
 			}
-			walk(n.child[0])
-			walk(n.child[1])
+			walk(n.child(0))
+			walk(n.child(1))
 		}
 	}
 	for t := range parts {
@@ -141,12 +141,12 @@ func encode(pieces []piece) block {
 }
 
 func (n *node) appendSubtree(b []byte) []byte {
-	for ; n != nil; n = n.child[1] {
+	for ; n != nil; n = n.child(1) {
 		if n.flags&valued != 0 {
 			b = n.appendPair(b)
 		}
-		if n.child[0] != nil {
-			b = n.child[0].appendSubtree(b)
+		if n.child(0) != nil {
+			b = n.child(0).appendSubtree(b)
 		}
 	}
 	return b

@@ -13,9 +13,9 @@ const spotHashSize = 4
 func (t Tree) Spots(count int) (spots []byte) {
 	for _, k := range t.Sample(int(t.Weight()) / (runWeight / blockSize) / count) {
 		n := t.Under(k).root
-		for n.child != [2]*node{} {
+		for !n.isLeaf() {
 			side := rand.IntN(2)
-			n = cmp.Or(n.child[side], n.child[1-side]).open()
+			n = cmp.Or(n.child(side), n.child(1-side)).open()
 		}
 		spots = append(appendPairHead(spots, n.key(), spotHashSize), n.hash[:spotHashSize]...)
 	}

@@ -49,7 +49,7 @@ func MustHaveRead(err error) {
 // A storedNode is what a node with the flag stored is the start of. Its weight is the
 // highest, so that no pack takes it in.
 type storedNode struct {
-	node
+	looseNode
 	place
 	// opened is its pack, until the collector finds that unused.
 	opened atomic.Pointer[weak.Pointer[node]]
@@ -82,7 +82,7 @@ func extentOf(b []byte, storage io.ReaderAt, offset int64) extent {
 
 func newStored(k Key, hash Hash, p place) *storedNode {
 	s := &storedNode{place: p}
-	s.data = freeze(s.setKey(k, nil))
+	s.bytes = freeze(s.setKey(k, nil))
 	s.hash, s.weight, s.flags = hash, math.MaxUint16, stored|hashed|shared
 	return s
 }
@@ -155,7 +155,8 @@ func lightSubtrees(slots []**node, slot **node) []**node {
 		if n.weight < math.MaxUint16 { // one that has it may be shared already
 			n.weight = math.MaxUint16
 		}
-		return lightSubtrees(lightSubtrees(slots, &n.child[0]), &n.child[1])
+		below := &n.asLoose().below
+		return lightSubtrees(lightSubtrees(slots, &below[0]), &below[1])
 	}
 }
 
@@ -206,14 +207,14 @@ func copyAbovePacks(n *node) (_ *node, hasPack bool) {
 	if n == nil || n.weight <= maxPack {
 		return n, n != nil
 	}
-	low, packBelow := copyAbovePacks(n.child[0])
-	high, packAbove := copyAbovePacks(n.child[1])
+	low, packBelow := copyAbovePacks(n.child(0))
+	high, packAbove := copyAbovePacks(n.child(1))
 	if !packBelow && !packAbove {
 		return n, false
 	}
-	c := *n
-	c.child = [2]*node{low, high}
-	return &c, true
+	c := *n.asLoose()
+	c.below = [2]*node{low, high}
+	return &c.node, true
 }
 
 // Moved returns t with the bytes that it has in one Storage copied to another. It needs
@@ -235,9 +236,9 @@ func (m *mover) move(n *node) *node {
 		return n
 	}
 	if n.flags&stored == 0 {
-		c := *n
-		c.child = [2]*node{m.move(n.child[0]), m.move(n.child[1])}
-		return &c
+		c := *n.asLoose()
+		c.below = [2]*node{m.move(n.child(0)), m.move(n.child(1))}
+		return &c.node
 	}
 	p := n.asStored().place
 	if p.kept.storage != m.from {

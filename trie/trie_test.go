@@ -205,8 +205,8 @@ func TestMisshapenTrieIsRejectedUnderItsOwnRoot(t *testing.T) {
 	leaf := func(k string) *node { return newLeaf(key(k), nil) }
 	fork := func(k string, a, b *node) *node {
 		n := newFork(key(k))
-		n.child = [2]*node{a, b}
-		return n
+		n.below = [2]*node{a, b}
+		return &n.node
 	}
 	for name, root := range map[string]*node{
 		"fork with one child":  fork("0", leaf("00"), nil),
@@ -215,7 +215,7 @@ func TestMisshapenTrieIsRejectedUnderItsOwnRoot(t *testing.T) {
 		"child outside parent": fork("000000000", leaf("10000000001"), leaf("0000000001")),
 		"child above parent":   fork("000", leaf("0"), leaf("0001")),
 	} {
-		root.rehash()
+		root.asLoose().rehash()
 		var r Reader
 		r.Trace(Tree{root})
 		r.Scan(Key{}, Key{}, func(Key, []byte) bool { return true })

@@ -36,15 +36,14 @@ type Txn struct {
 func (x *Txn) Reader() Reader { return Reader{root: x.root} }
 
 // own makes the node in *slot writable and marks its hash as stale.
-func own(slot **node) *node {
+func own(slot **node) *looseNode {
 	n := (*slot).open()
 	if n.flags&shared != 0 {
-		c := *n
-		n = &c
+		n = &n.loosened().node
 		*slot = n
 	}
-	n.flags &^= shared | hashed | inner | packTop
-	return n
+	n.flags &^= hashed
+	return n.asLoose()
 }
 
 // Put sets k's value to a copy of the parts, joined. A value may be empty.
@@ -52,22 +51,24 @@ func (x *Txn) Put(k Key, parts ...[]byte) {
 	x.writes++
 	slot, known := &x.root, 0
 	for *slot != nil {
-		n := *slot
-		if bits := int(n.bits); bits > known {
-			if c := common(k, n.key(), known); c < bits {
+		if n := *slot; int(n.bits) > known {
+			if c := common(k, n.key(), known); c < int(n.bits) {
 				// k ends on, or leaves, the edge that leads to n.
 				fork := newFork(Key{k.Bytes, c})
-				fork.child[n.key().bit(c)] = n
-				*slot = fork
+				fork.below[n.key().bit(c)] = n
+				*slot = &fork.node
 			}
 		}
-		n = own(slot)
+		if int((*slot).bits) == k.Bits && (*slot).isBare() {
+			break // nothing of it stays, so its value need not be hashed
+		}
+		n := own(slot)
 		x.warmth ^= n.warm()
 		if int(n.bits) == k.Bits {
 			n.setValue(k, parts)
 			return
 		}
-		slot, known = &n.child[k.bit(int(n.bits))], int(n.bits)+1
+		slot, known = &n.below[k.bit(int(n.bits))], int(n.bits)+1
 	}
 	*slot = newLeaf(k, parts)
 }
@@ -86,19 +87,19 @@ func remove(slot **node, k Key) {
 	n := own(slot)
 	if int(n.bits) == k.Bits {
 		n.flags &^= valued
-		n.data = string(view(n.data[:spill(k.Bits)])) // a copy, to let go of the value
+		n.bytes = string(view(n.bytes[:spill(k.Bits)])) // a copy, to let go of the value
 	} else {
-		remove(&n.child[k.bit(int(n.bits))], k)
+		remove(&n.below[k.bit(int(n.bits))], k)
 	}
 	*slot = n.collapsed()
 }
 
 // collapsed returns n, or what takes its place if it has neither a value nor two children.
 func (n *node) collapsed() *node {
-	if n.flags&valued != 0 || n.child[0] != nil && n.child[1] != nil {
+	if n.flags&valued != 0 || n.child(0) != nil && n.child(1) != nil {
 		return n
 	}
-	return cmp.Or(n.child[0], n.child[1])
+	return cmp.Or(n.child(0), n.child(1))
 }
 
 // parallelWrites is the batch size from which hashing on several cores repays
@@ -117,9 +118,9 @@ func (x *Txn) Root() Hash {
 	if x.root != nil && x.root.flags&hashed == 0 {
 		if x.writes >= parallelWrites {
 			tops := staleSubtrees(x.root, x.writes/8)
-			parallelOn(coresFor(x.writes), len(tops), func(i int) { tops[i].rehash() })
+			parallelOn(coresFor(x.writes), len(tops), func(i int) { tops[i].asLoose().rehash() })
 		}
-		x.root.rehash()
+		x.root.asLoose().rehash()
 	}
 	x.writes = 0
 	return Tree{x.root}.Root()
@@ -129,7 +130,7 @@ func (x *Txn) Root() Hash {
 func staleSubtrees(root *node, want int) []*node {
 	queue := []*node{root}
 	for len(queue) > 0 && len(queue) < min(want, 4096) {
-		for _, c := range queue[0].child {
+		for _, c := range queue[0].children() {
 			if c != nil && c.flags&hashed == 0 {
 				queue = append(queue, c)
 			}
@@ -155,7 +156,7 @@ func join(a, b *node) *node {
 	// below returns what n puts under the two's common prefix, on each side.
 	below := func(n *node) (sides [2]*node) {
 		if int(n.bits) == c {
-			return n.open().child
+			return n.open().children()
 		}
 		sides[n.key().bit(c)] = n
 		return sides
@@ -163,9 +164,9 @@ func join(a, b *node) *node {
 	left, right := below(a), below(b)
 	top := a // b's keys come later, so only a can have a value at that prefix
 	if int(a.bits) != c {
-		top = newFork(Key{a.key().Bytes, c})
+		top = &newFork(Key{a.key().Bytes, c}).node
 	}
-	own(&top).child = [2]*node{join(left[0], right[0]), join(left[1], right[1])}
+	own(&top).below = [2]*node{join(left[0], right[0]), join(left[1], right[1])}
 	return top
 }
 

@@ -15,7 +15,7 @@ const MaxProofNodes = 1 << 19
 var ErrProof = errors.New("invalid proof")
 
 // pruned stands for a child that a proof gives only by its hash.
-var pruned = new(node)
+var pruned = &new(looseNode).node
 
 // Open checks that proof is a canonical trie, pruned, whose hash is root, and
 // points r at it. Trust nothing read from it until Finish succeeds. Open reuses
@@ -77,7 +77,7 @@ type parser struct {
 
 // An arena is the memory from which a proof's nodes and their data are cut.
 type arena struct {
-	block []node
+	block []looseNode
 	data  []byte
 }
 
@@ -142,25 +142,21 @@ func (p *parser) node(known int) *node {
 		case bits == MaxKeyBits:
 			p.fail("a key is too long")
 		case f == asHash:
-			n.child[i], sums[i] = pruned, p.take(sha256.Size)
+			n.below[i], sums[i] = pruned, p.take(sha256.Size)
 		default:
 			mask := byte(0x80) >> (bits & 7)
 			p.path[bits>>3] = p.path[bits>>3]&^mask | mask*byte(i)
-			n.child[i] = p.node(bits + 1)
+			n.below[i] = p.node(bits + 1)
 			if p.fault == "" {
-				sums[i] = n.child[i].hash[:]
+				sums[i] = n.below[i].hash[:]
 			}
 		}
 	}
 	if p.fault != "" {
 		return nil
 	}
-	var valueHash []byte
-	if valueForm != absent {
-		valueHash = n.valueHash()
-	}
-	n.hash = hashNode(n.key(), valueHash, sums[0], sums[1])
-	return n
+	n.hash = hashNode(n.key(), n.valueHashIfAny(), sums[0], sums[1])
+	return &n.node
 }
 
 // edge reads the rest of a key into p.path and returns the key's length.
@@ -181,11 +177,11 @@ func (p *parser) edge(known int) int {
 }
 
 // keep makes a node with key k, and reads its value.
-func (p *parser) keep(k Key, valueForm byte) *node {
+func (p *parser) keep(k Key, valueForm byte) *looseNode {
 	if len(p.block) == cap(p.block) {
-		p.block = make([]node, 0, 2*cap(p.block)+64)
+		p.block = make([]looseNode, 0, 2*cap(p.block)+64)
 	}
-	p.block = append(p.block, node{})
+	p.block = append(p.block, looseNode{})
 	n := &p.block[len(p.block)-1]
 
 	var value, sum []byte
@@ -203,6 +199,6 @@ func (p *parser) keep(k Key, valueForm byte) *node {
 	}
 	start := len(p.data)
 	p.data = append(append(n.setKey(k, p.data), sum...), value...)
-	n.data = freeze(p.data[start:])
+	n.bytes = freeze(p.data[start:])
 	return n
 }
