@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/trie"
 )
 
-// Weight returns the bytes that the state takes when all of it is in memory.
+// Weight returns the bytes that the state takes in memory, at most.
 func (s *State) Weight() int64 { return s.tree.Weight() }
 
 // Spots is [trie.Tree.Spots].
@@ -60,6 +60,15 @@ type Fetcher struct{ trie trie.Fetcher }
 
 // NewFetcher returns one that starts from s, which may be [Empty].
 func NewFetcher(s *State) *Fetcher { return &Fetcher{trie.Fetcher{Tree: s.tree}} }
+
+// OnArrival sets [trie.Fetcher.Arrived].
+func (f *Fetcher) OnArrival(arrived func(*State)) {
+	f.trie.Arrived = func(t trie.Tree) {
+		if s, err := adopt(t); err == nil { // Fetch reports the error
+			arrived(s)
+		}
+	}
+}
 
 // Fetch returns the state with this root. Each ask must reach its [State.Answer]. After a failure
 // the next call goes on from what arrived, be it for a later root or from another source.

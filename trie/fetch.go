@@ -26,6 +26,10 @@ type Fetcher struct {
 	// Tree is what it has so far. A fetch that fails leaves here all that it got, for the next
 	// one to go on from, be that to another root or from another source.
 	Tree Tree
+	// Arrived, if set, gets the wanted tree while that still shares the packs of the one before. A caller
+	// that lets go of the one before in this call never has both in memory. It must not read the
+	// wanted tree from the end of this call until Fetch has returned.
+	Arrived func(Tree)
 }
 
 // requestsAtOnce keeps a link of 1 Gbit/s and 80 ms nearly full.
@@ -86,6 +90,9 @@ func (f *Fetcher) Fetch(ctx context.Context, root Hash, ask Ask) (err error) {
 		}
 	}
 	x.root = x.root.settled()
+	if f.Arrived != nil && x.Root() == root {
+		f.Arrived(Tree{x.root})
+	}
 	if f.Tree = x.Commit(); f.Tree.Root() == root {
 		return nil
 	}

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"weak"
 
 	"meridian.example/cadastre/internal/packing"
 )
@@ -33,7 +35,7 @@ func (m *meter) ask(source Tree) Ask {
 
 func mustFetch(t testing.TB, from, to Tree) (Tree, *meter) {
 	t.Helper()
-	f, m := Fetcher{from}, new(meter)
+	f, m := Fetcher{Tree: from}, new(meter)
 	if err := f.Fetch(t.Context(), to.Root(), m.ask(to)); err != nil {
 		t.Fatal(err)
 	}
@@ -163,7 +165,7 @@ func FuzzFalseReplies(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, which uint8, at uint16, cut uint8, put []byte) {
 		var asked atomic.Int64
-		fetcher := Fetcher{from}
+		fetcher := Fetcher{Tree: from}
 		err := fetcher.Fetch(t.Context(), source.Root(), func(_ context.Context, request []byte, _ int) ([]byte, error) {
 			reply, err := source.Answer(request)
 			if asked.Add(1)-1 != int64(which) {
@@ -207,4 +209,24 @@ func FuzzAnswer(f *testing.F) {
 			t.Fatal(err, long)
 		}
 	})
+}
+
+func TestATreeArrivesBeforeItsPacksAreCopied(t *testing.T) {
+	const count = 2000
+	from := withRecords(Tree{}, count, 1, func(i int) int { return i })
+	to := withRecords(from, count/20, 2, func(i int) int { return 20 * i })
+	old, differing := weak.Make(packs(from.root)[0]), 0
+	f := Fetcher{Tree: from, Arrived: func(arrived Tree) {
+		Diff(from, arrived, func(Key) { differing++ })
+		from = arrived
+		if runtime.GC(); old.Value() == nil {
+			t.Error("the first pack has been copied already")
+		}
+	}}
+	if err := f.Fetch(t.Context(), to.Root(), new(meter).ask(to)); err != nil || differing != count/20 {
+		t.Fatalf("%d keys differed on arrival (%v)", differing, err)
+	}
+	if runtime.GC(); old.Value() != nil || !maps.Equal(contents(from), contents(to)) {
+		t.Error("the tree that arrived keeps an old pack, or is wrong")
+	}
 }

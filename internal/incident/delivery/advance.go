@@ -233,7 +233,13 @@ func (r *Receiver) advance(ctx context.Context, root entry.Hash, query url.Value
 		return errTooDifferent
 	}
 	began := time.Now()
-	reached, err := state.NewFetcher(held).Fetch(ctx, root, ask)
+	fetcher := state.NewFetcher(held)
+	// Scattered changes touch most packs, so the held state must not stay beside its copy.
+	fetcher.OnArrival(func(s *state.State) {
+		a.file.Note(s)
+		a.end(s, nil)
+	})
+	reached, err := fetcher.Fetch(ctx, root, ask)
 	if err != nil {
 		return err
 	}
