@@ -47,3 +47,7 @@ They now wait for that check, and a generated history comes with the index. A mi
 ## What is left
 
 With fewer than two mirrors in reach, a new replica answers as 0.9.0 did. So does a follower, which has no key with which to ask.
+Only one that began with `--start-from`, on a log of over a million entries, serves before it has the log.
+
+Release 0.10.0 dropped the expected-failure test, whose scene has no mirror and still fails. It is back. With no copy in reach, only an index in the seed could pass it, which lost above.
+Both nodes refuse the whole request, and never end a history early: `TestAHistoryIsRefusedWhereNobodyCanSearchAllOfTheLog`. The refusal used to blame an erasure first, and now names its cause.

@@ -23,6 +23,8 @@ const questionsPerAddress = logindex.MostQuestions / 4
 // verdictBytesPerLookup is how many bytes of verdicts' lists in a reply count as one lookup.
 const verdictBytesPerLookup = 256
 
+var errUnsearched = failure(api.CodeNotFound, "this server cannot search all of its log yet, since it is still fetching or mending that; ask another, or try later")
+
 func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	q, err := historyRequest(ctx)
 	if err != nil {
@@ -66,6 +68,9 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	}
 	if err = first(); errors.Is(err, ErrNotHeld) {
 		err = second()
+	}
+	if errors.Is(err, ErrNotHeld) {
+		return errUnsearched
 	}
 	if err != nil {
 		return err
