@@ -49,6 +49,11 @@ func (h *Head) context() entry.Hash { return h.chain.Epoch(h.Number.Epoch).Conte
 // and keep the others, whether or not the record seems to exist.
 func (h *Head) Merges() bool { return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.MergeVersion }
 
+// MovesAside reports whether the rules at h keep an AS set's edit or page when a change takes its place.
+func (h *Head) MovesAside() bool {
+	return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.MoveAsideVersion
+}
+
 // Keeping returns the fields of a creation that writes values, of which an empty one removes a field. If h
 // [Head.Merges], the creation keeps the other fields of a record that a recovery brings back.
 func (h *Head) Keeping(values map[string]string) entry.Fields {

@@ -49,10 +49,11 @@ func (c *Client) RoutingHarms(ctx context.Context, op entry.Op) ([]string, error
 		if write, ok := op.(*entry.RecordOp); ok && write.Name != record.Name {
 			continue
 		}
-		set, _, notPage := routes.ParseSetName(record.Fields[routes.FieldPageOf])
-		harm := fmt.Sprintf("it takes a page of members from the set %s, which then ends until it is signed again", set)
-		if notPage == nil && numbers.Contains(record.Name.Range) && !slices.Contains(harms, harm) {
-			harms = append(harms, harm)
+		for _, set := range routes.PagedSets(record.Fields) {
+			harm := fmt.Sprintf("it takes a page of members from the set %s, which then ends until it is signed again", set)
+			if numbers.Contains(record.Name.Range) && !slices.Contains(harms, harm) {
+				harms = append(harms, harm)
+			}
 		}
 	}
 	return harms, nil

@@ -117,7 +117,7 @@ func (e *Editor) WriteWhole(old Record, action entry.Code, kind entry.Kind, fiel
 	}
 	e.meta = meta
 	e.beginWhole()
-	if action == entry.CodeEditRecord && !MayEmpty(kind, fields) && e.editQuickly(was, fields, stamp, w) {
+	if action == entry.CodeEditRecord && !MayEmpty(kind, fields) && !MayDisplace(kind, fields) && e.editQuickly(was, fields, stamp, w) {
 		return e.endWhole(), true
 	}
 	cell, fresh := e.written(action, kind, fields, stamp, w, was)
@@ -146,6 +146,9 @@ func (e *Editor) endWhole() Record {
 // written is the cell that a change makes of old, or nil if it edits what is not
 // there. fresh is false if its stamp is too low.
 func (e *Editor) written(action entry.Code, kind entry.Kind, fields entry.Fields, stamp entry.Stamp, w Write, old Cell) (cell Cell, fresh bool) {
+	if MayDisplace(kind, fields) && old.Live() && e.meta.movesAside() {
+		old = movedAside(old, fields, action == entry.CodeCreateRecord) // a change that replaces the cell drops the copies too
+	}
 	switch {
 	case action == entry.CodeEditRecord && kind == entry.KindHolding && e.meta.since5():
 		return e.editedHolding(old, fields, stamp, w)

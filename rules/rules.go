@@ -23,17 +23,20 @@ import (
 )
 
 // Version is the newest version of the rules. Version 2 changed only how a skipped
-// change is explained. Versions 3 to 5 changed validity, which therefore follows
+// change is explained. Versions 3 to 6 changed validity, which therefore follows
 // the version in the state's Meta.
-const Version = 5
+const Version = 6
 
 // Outdated says what a registry risks by staying on a version of the rules, or returns "" for the newest.
 func Outdated(version uint64) string {
 	if version >= Version {
 		return ""
 	}
-	return fmt.Sprintf("version %d, under which a recovery can lose fields that a forgery hid, and no audit lists a fact that lacks "+
-		"the registrar's key or a route that lacks a second key; adopt version %d with `cadastre operator upkeep --newest-rules`", version, Version)
+	risk := "members of an AS set that a forgery hid"
+	if version < MergeVersion {
+		risk = "fields that a forgery hid, and no audit lists a fact that lacks the registrar's key or a route that lacks a second key"
+	}
+	return fmt.Sprintf("version %d, under which a recovery can lose %s; adopt version %d with `cadastre operator upkeep --newest-rules`", version, risk, Version)
 }
 
 func (m *Meta) since4() bool { return m.Version >= 4 }

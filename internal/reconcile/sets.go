@@ -33,13 +33,13 @@ func (w *recordWriter) fit(owner number.Range, wanted, stored map[string]string)
 	}
 	wanted[routes.FieldAliases] = stored[routes.FieldAliases]
 	for _, set := range routingOf(owner, wanted).Sets {
-		if w.canHave(set.Pages) {
+		if w.canHave(set) {
 			continue
 		}
 		wanted[set.Field()] = stored[set.Field()]
 		// Its pages may only have moved, because another set grew.
 		old, _ := routingOf(owner, stored).Set(set.Name)
-		if !slices.EqualFunc(old.Pages, set.Pages, func(was, is routes.Page) bool { return was.Hash == is.Hash && w.hasPage(was) }) {
+		if !slices.EqualFunc(old.Pages, set.Pages, func(was, is routes.Page) bool { return was.Hash == is.Hash && w.hasPage(set.Name, was) }) {
 			w.refuse("the members of %s, since they need pages at addresses that its holder does not have: make the set smaller", set.Name)
 		}
 	}
@@ -55,14 +55,14 @@ func routingOf(numbers number.Range, fields map[string]string) routes.Data {
 }
 
 // canHave reports whether each page is there already, or at an address where the custodian can write it.
-func (w *recordWriter) canHave(pages []routes.Page) bool {
-	return !slices.ContainsFunc(pages, func(p routes.Page) bool {
-		return !w.hasPage(p) && (w.isDisputed(p.At) || len(w.heldIn(p.At)) == 0)
+func (w *recordWriter) canHave(set routes.Set) bool {
+	return !slices.ContainsFunc(set.Pages, func(p routes.Page) bool {
+		return !w.hasPage(set.Name, p) && (w.isDisputed(p.At) || len(w.heldIn(p.At)) == 0)
 	})
 }
 
-func (w *recordWriter) hasPage(p routes.Page) bool {
+func (w *recordWriter) hasPage(set string, p routes.Page) bool {
 	cell, _ := w.wholeRecord(entry.Name{Kind: entry.KindHolding, Range: p.At})
-	_, err := p.Members(cell.Fields.Map())
+	_, err := p.Members(set, cell.Fields.Map())
 	return err == nil
 }

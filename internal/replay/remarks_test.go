@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -206,4 +207,19 @@ func TestEveryReplayNotesADisplacedPage(t *testing.T) {
 		a create alpha own:10.1.0.1/32 as-set-page=AS1:AS-OLD
 		over: a edit alpha own:10.1.0.1/32 as-set-page=AS1:AS-NEW
 		a edit alpha own:10.1.0.1/32 descr=x`).checkEveryWay(rules.Ruling{}, map[string]string{"over": "regular"})
+}
+
+func TestEveryReplayMovesAnEditAside(t *testing.T) {
+	s := parseScript(t, swellingHolders+`
+		registrar+a transfer pool alpha 10.1/16
+		a create alpha own:10.1.0.1/32 as-set-edit-00=first
+		a edit alpha own:10.1.0.1/32 as-set-edit-00=second
+		a edit alpha own:10.1.0.1/32 as-set-edit-00=third`)
+	s.checkEveryWay(rules.Ruling{}, map[string]string{})
+	record := s.run(s.job(s.size())).State.Record(entry.Name{Kind: entry.KindHolding, Range: must(number.Parse("10.1.0.1"))})
+	for _, value := range []string{"first", "second", "third"} {
+		if !bytes.Contains(record, []byte(value)) {
+			t.Errorf("the record lacks the %s edit: %q", value, record)
+		}
+	}
 }

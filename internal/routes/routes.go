@@ -104,17 +104,17 @@ func (d *Data) Read(name, value string) (err error) {
 		d.NameServers, err = parseDelegation(d.Numbers, value, parseHost)
 	case name == FieldDS:
 		d.DS, err = parseSigners(d.Numbers, value)
+	case isEditField(name) || isEditAside(name, value):
+		var edit Edit
+		if edit, err = parseEdit(d.Numbers, name, value); err == nil {
+			d.openSet(edit.List.Name).addEdit(edit)
+		}
 	case isSetField(name):
 		var set Set
 		if set, err = parseSet(d.Numbers, name, value); err == nil {
 			known := d.openSet(set.Name)
 			set.Edits = known.Edits
 			*known = set
-		}
-	case isEditField(name):
-		var edit Edit
-		if edit, err = parseEdit(d.Numbers, name, value); err == nil {
-			d.openSet(edit.List.Name).addEdit(edit)
 		}
 	case name == FieldPageOf:
 		_, _, err = ParseSetName(value)
@@ -165,6 +165,9 @@ func Check(record entry.Name, name, value string) error {
 	}
 	if record.Kind != entry.KindHolding {
 		return fmt.Errorf("%s means nothing on an assignment; see \"cadastre route --help\"", name)
+	}
+	if isEditAside(name, value) {
+		return fmt.Errorf("%s: an edit belongs in a field such as %s", name, slotFields[0])
 	}
 	if err := (&Data{Numbers: record.Range}).Read(name, value); err != nil {
 		return fmt.Errorf("%s: %w", name, err)

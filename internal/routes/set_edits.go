@@ -26,6 +26,10 @@ type Edit struct {
 	Removes bool
 	// List has the set's name, and only those members.
 	List Set
+	// aside is its field if the rules moved it, and found no free slot.
+	aside string
+	// spelling is the set's name as the stored value has it.
+	spelling string
 }
 
 func isEditField(name string) bool {
@@ -34,7 +38,28 @@ func isEditField(name string) bool {
 }
 
 // Field is the name of e's field.
-func (e Edit) Field() string { return fmt.Sprintf("%s%02x", editFieldPrefix, e.Slot) }
+func (e Edit) Field() string { return cmp.Or(e.aside, slotFields[e.Slot]) }
+
+var slotFields = func() (fields [EditSlots]string) {
+	for slot := range fields {
+		fields[slot] = fmt.Sprintf("%s%02x", editFieldPrefix, slot)
+	}
+	return fields
+}()
+
+// isEditAside reports whether a field has an edit that the rules moved there.
+func isEditAside(field, value string) bool {
+	return (strings.HasPrefix(value, addsTo) || strings.HasPrefix(value, removesFrom)) && field == hashedField(value)
+}
+
+// spelledName is the first line of an edit's value, less its verb.
+func spelledName(value string) string {
+	line, _, _ := strings.Cut(value, "\n")
+	if name, adds := strings.CutPrefix(line, addsTo); adds {
+		return name
+	}
+	return strings.TrimPrefix(line, removesFrom)
+}
 
 // Value is that field's value.
 func (e Edit) Value() string {
@@ -47,7 +72,11 @@ func (e Edit) Value() string {
 const addsTo, removesFrom = "add to ", "remove from "
 
 func parseEdit(numbers number.Range, field, value string) (e Edit, err error) {
-	_, _ = fmt.Sscanf(field, editFieldPrefix+"%x", &e.Slot) // isEditField has checked it
+	if e.spelling = spelledName(value); isEditField(field) {
+		_, _ = fmt.Sscanf(field, editFieldPrefix+"%x", &e.Slot) // it has two hex digits
+	} else {
+		e.aside = field
+	}
 	list, adds := strings.CutPrefix(value, addsTo)
 	if !adds {
 		if list, e.Removes = strings.CutPrefix(value, removesFrom); !e.Removes {
@@ -102,7 +131,7 @@ func (s Set) AllMembers(fieldsAt func(number.Range) map[string]string) ([]string
 		list := &steps[i].List
 		list.Members = slices.Clip(list.Members)
 		for _, p := range list.Pages {
-			members, err := p.Members(fieldsAt(p.At))
+			members, err := p.Members(s.Name, fieldsAt(p.At))
 			if err != nil {
 				return nil, fmt.Errorf("%s must be signed again: %w", s.Name, err)
 			}
@@ -160,6 +189,16 @@ func (s Set) Fields() map[string]string {
 	}
 	for _, e := range s.Edits {
 		fields[e.Field()] = e.Value()
+	}
+	return fields
+}
+
+// Ending returns the empty fields that end s. Even if s has no list of its own, that field is among
+// them, in each spelling of the name: it tells the rules whose edits are not to be moved aside.
+func (s Set) Ending() map[string]string {
+	fields := map[string]string{s.Field(): ""}
+	for _, e := range s.Edits {
+		fields[e.Field()], fields[hashedField(e.spelling)] = "", ""
 	}
 	return fields
 }

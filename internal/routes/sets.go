@@ -116,7 +116,9 @@ func ParseSetName(text string) (name string, owner ASN, err error) {
 func ShortName(name string) string { return name[max(0, strings.Index(name, "AS-")):] }
 
 // Field is the name of s's field. A set's own name can be too long for one.
-func (s Set) Field() string { return setFieldPrefix + hashOf(s.Name)[:setFieldDigits] }
+func (s Set) Field() string { return hashedField(s.Name) }
+
+func hashedField(text string) string { return setFieldPrefix + hashOf(text)[:setFieldDigits] }
 
 // Value is that field's value.
 func (s Set) Value() string {
@@ -179,9 +181,16 @@ func pageText(fields map[string]string) string {
 	return fields[pageFields[0]] + "\n" + fields[pageFields[1]] + "\n" + fields[pageFields[2]]
 }
 
-// Members returns the members in the fields of p's record, if it is still that page.
-func (p Page) Members(fields map[string]string) ([]string, error) {
+// Members returns the members in the fields of p's record, if they still have that page of a set.
+func (p Page) Members(set string, fields map[string]string) ([]string, error) {
 	text := pageText(fields)
+	if hashOf(text) != p.Hash {
+		moved := map[string]string{}
+		for field, aside := range p.FieldsAside(set) {
+			moved[field] = fields[aside]
+		}
+		text = pageText(moved)
+	}
 	if hashOf(text) != p.Hash {
 		return nil, fmt.Errorf("its page at %s was changed or transferred", p.At)
 	}

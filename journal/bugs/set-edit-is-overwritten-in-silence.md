@@ -7,7 +7,8 @@ A second way turned up during the fix: a forgery moved a slot to another set, an
 
 **Cause.** Both earlier fixes tried to pick a free place from what the replicas show, which the intruder chooses. Only a replay knows what a place held.
 
-**Fix.** A replay notes what each change displaces from a slot or a page, unless the change replaces that very set. If the recovered set misses it, the audit lists it, and the holder gets a notice.
+**Fix.** Version 6 of the rules [moves the older value aside](../moving-aside.md), so nothing is lost. The rest of this page is the first fix, which remains for entries under earlier rules.
+A replay notes what each change displaces from a slot or a page, unless the change replaces that very set. If the recovered set misses it, the audit lists it, and the holder gets a notice.
 That takes no new rules, and covers changes by older programs. The holder must still sign the set again: the recovery does not put the edit back.
 The notice names the set and no member, since a list that it cannot prove would let anyone ask a holder to sign a stranger's members. The search for the place that has been free longest stays, as it makes the case rare.
 

@@ -127,7 +127,7 @@ func newWorld(o Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.OldKind = o.OldKind || o.Rules != 0 && o.Rules < rules.Version
+	o.OldKind = o.OldKind || o.Rules != 0 && o.Rules < rules.MergeVersion
 	if o.OldKind && attack.needsEscrow {
 		return nil, fmt.Errorf("the %s attack stops at a step that the old kind of epoch lacks: leave out --old-kind and --rules", o.Attack)
 	}

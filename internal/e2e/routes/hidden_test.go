@@ -156,7 +156,7 @@ func TestANewEditSparesThoseThatAForgeryHid(t *testing.T) {
 		"sold":    {sale(victim, other, "AS64496"), sale(other, victim, "AS64496")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got := newScene(t).editAfter([]entry.Op{useAll, freeAll, fill}, forged...); !slices.Equal(got, slices.Concat(members, []string{"AS9999"})) {
+			if got := newSceneUnder(t, 5).editAfter([]entry.Op{useAll, freeAll, fill}, forged...); !slices.Equal(got, slices.Concat(members, []string{"AS9999"})) {
 				t.Errorf("of %d members, the set has %d: %v", len(members)+1, len(got), got)
 			}
 		})
@@ -164,7 +164,7 @@ func TestANewEditSparesThoseThatAForgeryHid(t *testing.T) {
 }
 
 func TestANewPageAmongFewAddressesSparesThoseThatAForgeryHid(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 5)
 	trustees := []string{"--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2]}
 	s.run("transfer 10.1.0.2-10.1.255.255 2001:db8::/32 --from VICTIM --to pool --out return.bundle", trustees...)
 	s.run("change submit return.bundle")

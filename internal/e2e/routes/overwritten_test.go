@@ -31,7 +31,7 @@ func TestAHolderIsToldOfAnEditThatALaterOneOverwrote(t *testing.T) {
 	fill, hide, members := fillSlots(1)
 	useAll, freeAll, _ := fillSlots(routes.EditSlots)
 	_, _, useAll.Fields = useAll.Fields.Cut() // all but the hidden slot
-	s := newScene(t)
+	s := newSceneUnder(t, 5)
 	if got := s.editAfter([]entry.Op{fill}, hide, useAll, freeAll); !slices.Equal(got, []string{"AS9999"}) {
 		t.Fatalf("the new edit was to take the hidden slot, and the set has %v", got)
 	}
@@ -42,7 +42,7 @@ func TestAHolderIsToldOfAnEditThatALaterOneOverwrote(t *testing.T) {
 }
 
 func TestAHolderIsToldOfAnEditThatAnotherSetsReplacementEmptied(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 5)
 	s.logAsVictim(inFirstSlot("AS64496:AS-TRUE", "AS1"))
 	s.forge(inFirstSlot("AS64496:AS-FORGED", "AS2"))
 	s.run("route as-set replace --key victim.key AS64496:AS-FORGED none")
@@ -55,7 +55,7 @@ func TestAHolderIsToldOfAnEditThatAnotherSetsReplacementEmptied(t *testing.T) {
 
 // A false seal can hide a page with no forged change.
 func TestAHolderIsToldOfAnOverwrittenPageThoughNoChangeFalls(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 5)
 	s.run("route as-set replace --key victim.key AS64496:AS-PAGED", manyMembers(100_000)...)
 	page := hiding(entry.KindHolding, s.firstPage("AS64496:AS-PAGED"), routes.FieldPageOf)
 	page.Fields = entry.Fields{}.With(routes.FieldPageOf, "AS64496:AS-NEW").With("as-set-page-1", "AS1")
@@ -79,7 +79,7 @@ func TestAHolderIsToldOfAnOverwrittenPageThoughNoChangeFalls(t *testing.T) {
 }
 
 func TestNobodyIsToldOfWhatAHolderMeantToEnd(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 5)
 	const set = " --key victim.key AS64496:AS-BUSY"
 	for _, whole := range [][]string{{"none"}, manyMembers(200_000), {"none"}} {
 		s.run("route as-set add"+set, manyMembers(100_000)...)

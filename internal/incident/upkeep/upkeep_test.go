@@ -152,8 +152,8 @@ func TestNewestRulesAreNamedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 }
 
 func TestAnUpkeepSaysWhatItsChoiceOfRulesCosts(t *testing.T) {
-	for known, want := range map[uint32]string{rules.Version - 1: "a recovery can lose fields", rules.Version: "Followers, monitors"} {
-		job, _ := keyRotation(t, rules.Version-1, operator.Report{Rules: known})
+	for known, want := range map[uint32]string{4: "a recovery can lose fields", 5: "a recovery can lose members", rules.Version: "Followers, monitors"} {
+		job, _ := keyRotation(t, min(known, rules.Version-1), operator.Report{Rules: known})
 		var said strings.Builder
 		job.Log = progress.New(&said)
 		if _, err := job.rulesToName(t.Context()); err != nil || !strings.Contains(said.String(), want) {

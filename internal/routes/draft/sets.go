@@ -116,14 +116,8 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 	hasAddresses := len(pages.free) > 0
 	deletions := pages.removals(was)
 	if verb == Replace {
-		change.OldPages, pages.replacing = deletions, true
-		for field := range was.Fields() {
-			if was.Name != "" {
-				change.Values[field] = ""
-			}
-		}
-		// Even if the set has no list of its own, its field tells a replay whose edits the change means to end.
-		change.Values[given.Field()] = ""
+		was.Name = given.Name // it may be new
+		change.Values, change.OldPages, pages.replacing = was.Ending(), deletions, true
 	} else if err := checkEditable(was, given.Seen, pages.fieldsAt); err != nil {
 		return nil, cmp.Or(pages.err, err)
 	}
@@ -178,11 +172,14 @@ func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetCh
 	return nil
 }
 
-// freeSlots lists the slots that have no value in fields, those that have been free longest first.
-// Equals are shuffled, since a history may lack entries.
+// freeSlots lists the slots that have no value in fields, in random order.
+// Where the rules would let a hidden edit be lost, those that have been free longest come first.
 func (r *Record) freeSlots(ctx context.Context, c *client.Client, fields map[string]string) ([]int, error) {
 	field := func(slot int) string { return routes.Edit{Slot: uint8(slot)}.Field() }
 	slots := slices.DeleteFunc(rand.Perm(routes.EditSlots), func(slot int) bool { return fields[field(slot)] != "" })
+	if r.head.MovesAside() {
+		return slots, nil
+	}
 	vacant, err := readVacancies(ctx, c, r.Numbers)
 	since := vacant[r.Numbers]
 	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(since[field(a)], since[field(b)]) })
@@ -221,19 +218,42 @@ func (p *pagePlacer) creation(at number.Range, fields entry.Fields) entry.Op {
 	return p.op(entry.CodeCreateRecord, at, p.head.Keeping(values))
 }
 
-func (p *pagePlacer) removal(at number.Range) entry.Op {
+// removal returns nil unless some fields at an address have a page of the set.
+func (p *pagePlacer) removal(set routes.Set, at number.Range, there map[string]string) entry.Op {
 	if !p.head.Merges() {
+		if !isOnlyPageOf(p.set, there) {
+			return nil
+		}
 		return p.op(entry.CodeDeleteRecord, at, nil)
 	}
-	return p.op(entry.CodeEditRecord, at, entry.NewFields(routes.BlankPage()))
+	blank := map[string]string{}
+	if there[routes.FieldPageOf] == p.set {
+		blank = routes.BlankPage()
+	}
+	for _, page := range set.AllPages() {
+		for _, aside := range page.FieldsAside(p.set) {
+			if there[aside] != "" {
+				blank[aside] = ""
+			}
+		}
+	}
+	if len(blank) == 0 {
+		return nil
+	}
+	blank[set.Field()] = "" // so that the rules spare the page, should it in truth be another set's
+	return p.op(entry.CodeEditRecord, at, entry.NewFields(blank))
 }
 
 // removals returns the changes that would delete a set's pages.
 func (p *pagePlacer) removals(set routes.Set) (deletions []entry.Op) {
 	taken := map[number.Range]bool{}
 	for _, page := range set.AllPages() {
-		if !taken[page.At] && isOnlyPageOf(p.set, p.fieldsAt(page.At)) && len(spans.Overlapping(p.held, page.At)) > 0 {
-			deletions, taken[page.At] = append(deletions, p.removal(page.At)), true
+		if taken[page.At] || len(spans.Overlapping(p.held, page.At)) == 0 {
+			continue
+		}
+		taken[page.At] = true
+		if op := p.removal(set, page.At, p.fieldsAt(page.At)); op != nil {
+			deletions = append(deletions, op)
 		}
 	}
 	return deletions
@@ -252,8 +272,10 @@ func (p *pagePlacer) arrange(first entry.Fields) (err error) {
 	} else {
 		at := start % uint64(len(p.free))
 		p.free = slices.Concat(p.free[at:], p.free[:at])
-		if p.vacant, err = readVacancies(p.ctx, p.client, number.Union(p.free...)...); err != nil {
-			return err
+		if !p.head.MovesAside() {
+			if p.vacant, err = readVacancies(p.ctx, p.client, number.Union(p.free...)...); err != nil {
+				return err
+			}
 		}
 		slices.SortStableFunc(p.free, func(a, b number.Range) int { return cmp.Compare(p.freedAt(a), p.freedAt(b)) })
 	}

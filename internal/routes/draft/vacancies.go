@@ -15,6 +15,7 @@ import (
 // An edit's slot and a page's address are used again. One that seems free may have a value that a forgery
 // has hidden, and that a recovery would bring back. The state cannot show that, but the log shows when each
 // value ended. A forgery that no recovery has undone is recent, so the place that has been free longest is the safest.
+// Only rules before version 6 need this: later ones move a hidden value aside.
 
 // vacancies has, for each field of some holdings' own records, the entry that ended its last value, or 0 if it never had one.
 type vacancies map[number.Range]map[string]uint64

@@ -37,7 +37,7 @@ func missedPage(s *state.State, at number.Range, pageOf string) (set, lacks stri
 		if p.At != at {
 			return false
 		}
-		_, err := p.Members(firstCell(Name(at), s.Record(Name(at))).Fields.Map())
+		_, err := p.Members(name, firstCell(Name(at), s.Record(Name(at))).Fields.Map())
 		return err != nil
 	}
 	if !slices.ContainsFunc(now.AllPages(), isBroken) {
