@@ -14,13 +14,16 @@ import (
 
 // demandSetBy returns the demand that op gives its holder, if it names one.
 func demandSetBy(op entry.Op) (need int, named bool) {
-	var written entry.Fields
 	switch op := op.(type) {
 	case *entry.Enrol:
-		written = op.Fields
+		return demandIn(op.Fields)
 	case *entry.SetFields:
-		written = op.Fields
+		return demandIn(op.Fields)
 	}
+	return 0, false
+}
+
+func demandIn(written entry.Fields) (need int, named bool) {
 	value, named := written.Map()[routes.FieldThreshold]
 	need, _ = routes.ParseThreshold(value) // the rules take a bad value for none
 	return need, named

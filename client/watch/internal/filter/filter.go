@@ -93,7 +93,10 @@ func Read(index uint64, logged []byte) *Entry {
 // filter. epochs are those that have opened by then, of which Open has been given every recovery since the filter began.
 func (f *Filter) Look(epochs []rules.Epoch, e *Entry) *Mark {
 	if entry.TypeOf(e.bytes) == entry.TypeImport && f.Contacts.Since == 0 {
-		return &Mark{gains: imported(e.bytes, func(id entry.HolderID) bool { return id == f.Holder })}
+		gains, demand := imported(e.bytes, func(id entry.HolderID) bool { return id == f.Holder })
+		m := &Mark{gains: gains, contacts: new(f.Contacts)}
+		m.contacts.Demand.Need = max(m.contacts.Demand.Need, demand)
+		return m
 	}
 	if e.change == nil {
 		return nil
@@ -204,15 +207,19 @@ func moved(op entry.Op) (number.Range, bool) {
 	return r, op.Code() == entry.CodeTransfer || op.Code() == entry.CodeAddNumbers
 }
 
-// imported returns the holdings that a chunk of the import gives to some holders.
-func imported(logged []byte, wanted func(entry.HolderID) bool) (ranges []number.Range) {
+// imported returns the holdings that a chunk of the import gives to some holders, and the highest demand that it gives any.
+func imported(logged []byte, wanted func(entry.HolderID) bool) (ranges []number.Range, demand int) {
 	_, items, _ := entry.ParseImport(logged) // junk gives nothing
 	for _, item := range items {
 		if item.What == entry.ImportHolding && wanted(item.Holder) {
 			ranges = append(ranges, item.Name.Range)
 		}
+		if item.What == entry.ImportHolder && wanted(item.Holder) {
+			need, _ := demandIn(item.Fields)
+			demand = max(demand, need)
+		}
 	}
-	return ranges
+	return ranges, demand
 }
 
 // Undo takes back a change that names the holder, and that a recovery has newly set aside. Give it those in order of index.

@@ -53,8 +53,9 @@ func (d *Describer) Describe(logged []byte) (a About) {
 	wanted := func(id entry.HolderID) bool { return d.holders[id] }
 	switch entry.TypeOf(logged) {
 	case entry.TypeImport:
-		a.widens = imported(logged, wanted)
-		a.named = len(a.widens) > 0
+		var demand int
+		a.widens, demand = imported(logged, wanted)
+		a.named = len(a.widens) > 0 || demand > 1
 	case entry.TypeChange:
 		if _, err := d.decoder.Decode(logged, &d.change); err != nil {
 			return a
