@@ -143,7 +143,7 @@ func (c *Client) Close() {
 	c.stopWork()
 	c.untilClose, c.stopWork = context.WithCancel(context.Background())
 	c.mu.Unlock()
-	c.memory.release()
+	c.memory.Release()
 	c.replicas.close()
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client/internal/headfile"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/trust"
 )
@@ -179,8 +180,8 @@ func (t *failover) err(ctx context.Context) error {
 	for _, f := range t.failed {
 		causes = append(causes, fmt.Errorf("%s: %w", f.replica.url, f.err))
 	}
-	if t.client.memory.blocked.Load() {
-		causes = append(causes, t.client.memory.errBlocked())
+	if blocked := t.client.memory.Blocked(); blocked != nil {
+		causes = append(causes, blocked)
 	}
 	if ctx.Err() != nil {
 		causes = append(causes, ctx.Err())
@@ -213,6 +214,6 @@ func hasCode(err error, codes ...string) bool {
 // fatal reports whether err must reach the user even if another replica would answer.
 func fatal(err error) bool {
 	_, fork := errors.AsType[*ForkError](err)
-	_, memory := errors.AsType[memoryError](err)
+	_, memory := errors.AsType[headfile.Error](err)
 	return fork || memory
 }

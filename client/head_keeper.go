@@ -184,11 +184,11 @@ func (k *headKeeper) accept(ctx context.Context, e *endpoint, h *Head) error {
 			return err
 		}
 		if base != nil && !base.Number.Less(h.Number) {
-			k.memory.guarded(func() { k.keep(h) })
+			k.memory.Guarded(func() { k.keep(h) })
 			return nil
 		}
 		var moved bool
-		locked := func(update func() error) error { return k.memory.locked(ctx, update) }
+		locked := func(update func() error) error { return k.memory.Locked(ctx, update) }
 		err = k.withStored(locked, func() (err error) { moved, err = k.advance(base, h); return err })
 		if err != nil {
 			return err
@@ -202,10 +202,10 @@ func (k *headKeeper) accept(ctx context.Context, e *endpoint, h *Head) error {
 
 // catchUpWithMemory takes in what other clients that share the memory have seen.
 func (k *headKeeper) catchUpWithMemory() error {
-	if !k.memory.changed() {
+	if !k.memory.Changed() {
 		return nil
 	}
-	return k.withStored(k.memory.reread, func() error { return nil })
+	return k.withStored(k.memory.Reread, func() error { return nil })
 }
 
 // withStored adopts the memory's head if that is newer, and calls then, both within guard.
