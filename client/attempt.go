@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 var errOvertaken = errors.New("another replica saved the change first")
@@ -38,7 +39,7 @@ func (s *sender) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 		} else {
 			noteLoss(d, open)
 		}
-		if d.to == e && isTimeout(d.err) {
+		if d.to == e && transport.IsTimeout(d.err) {
 			t.timeouts++
 		}
 		if fatal(d.err) {
@@ -104,7 +105,7 @@ func noteLoss(d delivery, writes []*write) {
 		} else {
 			w.doubt = true
 		}
-		w.last = fmt.Errorf("%s: %w", d.to.url, d.err)
+		w.last = fmt.Errorf("%s: %w", d.to.URL, d.err)
 	}
 }
 
@@ -180,7 +181,7 @@ func (s *sender) takeRefusals(ctx context.Context, t *failover, reply api.Submit
 }
 
 func reasonOf(r api.Result) error {
-	reason := errors.New(cmp.Or(printable(r.Reason), "the replica gave no reason"))
+	reason := errors.New(cmp.Or(transport.Printable(r.Reason), "the replica gave no reason"))
 	if r.Busy {
 		return busyError{reason}
 	}
@@ -216,9 +217,9 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 			return d
 		}
 	}
-	pool := e.writes
+	pool := e.Writes
 	if r.hasDocuments {
-		pool = e.documents
+		pool = e.Documents
 	}
 	if refusals := e.load.refusals(len(r.changes)); refusals != nil && !r.inDoubt {
 		return delivery{to: e, reply: api.SubmitReply{Results: refusals}}
@@ -242,9 +243,9 @@ func (r *writeRequest) exchange(ctx context.Context, limit time.Duration, e *end
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	d := delivery{to: e}
-	reply, err := e.postOn(ctx, pool, path+r.query, body)
+	reply, err := e.PostOn(ctx, pool, path+r.query, body)
 	if err == nil {
-		err = decodeReply(reply, &d.reply)
+		err = transport.DecodeReply(reply, &d.reply)
 	}
 	if err == nil {
 		e.noteHeard(d.reply.Stalled)

@@ -32,7 +32,7 @@ func (t *Tracer) Causes(ctx context.Context, v *verdict.Verdict) ([]history.Item
 // fetch reads an entry only to learn in whose history it is. That history proves its verdict.
 func (t *Tracer) fetch(ctx context.Context, index uint64) (*history.Item, error) {
 	hint, err := read(ctx, t.client, func(ctx context.Context, e *endpoint, floor *Head) (hint api.Entry, head *Head, err error) {
-		err = e.getJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &hint)
+		err = e.GetJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &hint)
 		if err == nil {
 			head, err = t.client.heads.resolve(ctx, e, floor, hint.Checkpoint, 0)
 		}

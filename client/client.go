@@ -27,13 +27,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/trust"
 )
 
 const (
 	// One replica gets at most this long before the next is asked. A read stays open after that.
-	readAttempt  = 2 * time.Second
+	readAttempt  = transport.ReadAttempt
 	writeAttempt = 3 * time.Second
 	// A replica that failed goes to the back of the queue for this long.
 	shunTime = 3 * time.Second

@@ -16,7 +16,7 @@ import (
 func (c *Client) Entry(ctx context.Context, index uint64) (*receipt.Receipt, error) {
 	return read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (*receipt.Receipt, *Head, error) {
 		var reply api.Entry
-		if err := e.getJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &reply); err != nil {
+		if err := e.GetJSON(ctx, fmt.Sprintf("%s?index=%d&%s", api.PathEntry, index, floor.floor()), &reply); err != nil {
 			return nil, nil, err
 		}
 		head, err := c.heads.resolve(ctx, e, floor, reply.Checkpoint, 0)
@@ -43,7 +43,7 @@ func (c *Client) Document(ctx context.Context, index uint64, hash entry.Hash, ke
 		return nil, err
 	}
 	return read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (document entry.Document, _ *Head, err error) {
-		document, err = e.postOn(ctx, e.documents, api.PathDocument+"?"+floor.floor(), body)
+		document, err = e.PostOn(ctx, e.Documents, api.PathDocument+"?"+floor.floor(), body)
 		if err == nil && document.Hash() != hash {
 			err = errors.New("it sent a document that does not match its hash")
 		}

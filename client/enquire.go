@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 // A replica can freeze just after it has answered a probe, and a change that it was given is then in
@@ -26,8 +27,8 @@ func (r *writeRequest) enquire(ctx context.Context, e *endpoint) (d delivery, an
 	if err != nil {
 		return delivery{}, false
 	}
-	d = r.exchange(ctx, r.limit, e, e.writes, api.PathEnquire, body)
-	if d.err != nil && (isTimeout(d.err) || ctx.Err() != nil) {
+	d = r.exchange(ctx, r.limit, e, e.Writes, api.PathEnquire, body)
+	if d.err != nil && (transport.IsTimeout(d.err) || ctx.Err() != nil) {
 		d.err = enquiryError{d.err}
 		return d, true
 	}

@@ -91,9 +91,9 @@ func (t *failover) hasFailed(e *endpoint) bool {
 // replica in good standing.
 func isSwamped(e *endpoint, replicas []*endpoint) bool {
 	const slack = 16
-	pending := e.reading.Load()
+	pending := e.Reading.Load()
 	return pending > slack && slices.ContainsFunc(replicas, func(other *endpoint) bool {
-		return other.shunned.Load() == 0 && pending > 2*other.reading.Load()+slack
+		return other.shunned.Load() == 0 && pending > 2*other.Reading.Load()+slack
 	})
 }
 
@@ -178,7 +178,7 @@ func (e *UnavailableError) Unwrap() []error { return e.Causes }
 func (t *failover) err(ctx context.Context) error {
 	var causes []error
 	for _, f := range t.failed {
-		causes = append(causes, fmt.Errorf("%s: %w", f.replica.url, f.err))
+		causes = append(causes, fmt.Errorf("%s: %w", f.replica.URL, f.err))
 	}
 	if blocked := t.client.memory.Blocked(); blocked != nil {
 		causes = append(causes, blocked)

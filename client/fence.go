@@ -40,10 +40,10 @@ func (k *headKeeper) learnFence(epoch *trust.Epoch, statements trust.Bundle) {
 // can cast doubt on the registry, so a claim without their order is a bad reply.
 func (k *headKeeper) checkFenceClaim(ctx context.Context, e *endpoint, head *Head) error {
 	epoch := head.Number.Epoch
-	if e.claims.fenced.Load() != epoch || k.fenceOf(head) != nil {
+	if e.Claims.Fenced.Load() != epoch || k.fenceOf(head) != nil {
 		return nil
 	}
-	err := e.get(ctx, fmt.Sprintf("%s?epoch=%d", api.PathFence, epoch), func(body []byte) error {
+	err := e.Get(ctx, fmt.Sprintf("%s?epoch=%d", api.PathFence, epoch), func(body []byte) error {
 		order, err := trust.ParseFence(append([]byte(nil), body...))
 		if err != nil {
 			return err
@@ -58,7 +58,7 @@ func (k *headKeeper) checkFenceClaim(ctx context.Context, e *endpoint, head *Hea
 		err = errors.New(err.Error())
 	}
 	if err != nil {
-		e.claims.fenced.Store(0) // until it says so again
+		e.Claims.Fenced.Store(0) // until it says so again
 		return fmt.Errorf("it says that epoch %d is fenced, and does not prove it: %w", epoch, err)
 	}
 	return nil

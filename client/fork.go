@@ -56,7 +56,7 @@ func (k *headKeeper) checkSameHistory(ctx context.Context, e *endpoint, a, b *He
 		return false, fmt.Errorf("linking checkpoint %s to %s: %w", older.Number, newer.Number, err)
 	}
 	return false, k.saveFork(older, newer, &receipt.Fork{
-		Replica: e.url, Records: newer.chain.Records(1), Older: older.Signed, Newer: newer.Signed, Prefix: (*receipt.Prefix)(prefix),
+		Replica: e.URL, Records: newer.chain.Records(1), Older: older.Signed, Newer: newer.Signed, Prefix: (*receipt.Prefix)(prefix),
 	})
 }
 
@@ -72,7 +72,7 @@ func (k *headKeeper) unproven(ctx context.Context, e *endpoint, head *Head, fail
 // provePrefix returns the proven root of tree's first size entries.
 func provePrefix(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tree) (*api.Consistency, error) {
 	var reply api.Consistency
-	if err := e.getJSON(ctx, fmt.Sprintf("%s?from=%d&to=%d", api.PathConsistency, size, tree.Size), &reply); err != nil {
+	if err := e.GetJSON(ctx, fmt.Sprintf("%s?from=%d&to=%d", api.PathConsistency, size, tree.Size), &reply); err != nil {
 		return nil, err
 	}
 	if err := tree.Extends(checkpoint.Tree{Size: size, Root: reply.Root}, reply.Proof); err != nil {

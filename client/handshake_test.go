@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 // The system accepts connections for a frozen process, which then never answers the handshake.
@@ -19,12 +21,12 @@ func TestHandshakeWithAFrozenReplicaEndsWithTheRequestsTime(t *testing.T) {
 	}
 	ended := make(chan error, 1)
 	go func() {
-		_, err := e.lookup("/", false, time.Now().Add(leastWait))
+		_, err := e.Lookup("/", false, time.Now().Add(leastWait))
 		ended <- err
 	}()
 	select {
 	case err := <-ended:
-		if !isSlowStart(err) || !changedNothing(err) {
+		if !transport.IsSlowStart(err) || !changedNothing(err) {
 			t.Errorf("it ended with %v, which does not say that nothing was sent in time", err)
 		}
 	case <-time.After(10 * time.Second):

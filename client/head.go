@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/rules"
@@ -104,7 +105,7 @@ func (c *Client) refresh(ctx context.Context, short bool) (*Head, error) {
 			patience = max(patience, firstWait)
 		}
 		began := time.Now()
-		body, err := e.lookup(api.PathHead+"?"+floor.floor(), false, deadline(ctx, patience))
+		body, err := e.Lookup(api.PathHead+"?"+floor.floor(), false, transport.Deadline(ctx, patience))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -112,7 +113,7 @@ func (c *Client) refresh(ctx context.Context, short bool) (*Head, error) {
 			c.replicas.noteAnswer(e, time.Since(began))
 		}
 		var wire api.Head
-		if err := decodeReply(body, &wire); err != nil {
+		if err := transport.DecodeReply(body, &wire); err != nil {
 			return nil, nil, err
 		}
 		h, err := c.heads.checkHead(ctx, e, wire)

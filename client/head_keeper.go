@@ -13,6 +13,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/trust"
 )
 
@@ -81,7 +82,7 @@ func (k *headKeeper) resolveWithin(ctx context.Context, e *endpoint, floor *Head
 	if h := k.recent.find(n, cosigned); h != nil {
 		return h, nil
 	}
-	key := e.url + " " + n.String()
+	key := e.URL + " " + n.String()
 	fetch := k.fetches.DoChan(key, func() (any, error) {
 		ctx, cancel := k.background()
 		defer cancel()
@@ -115,7 +116,7 @@ func (k *headKeeper) resolveWithin(ctx context.Context, e *endpoint, floor *Head
 // fetchHead gets a head from e, checks it, and ties it to the client's history.
 func (k *headKeeper) fetchHead(ctx context.Context, e *endpoint, query string) (*Head, error) {
 	var wire api.Head
-	if err := e.getJSON(ctx, api.PathHead+"?"+query, &wire); err != nil {
+	if err := e.GetJSON(ctx, api.PathHead+"?"+query, &wire); err != nil {
 		return nil, err
 	}
 	return k.checkHead(ctx, e, wire)
@@ -165,7 +166,7 @@ func (k *headKeeper) follow(chain *trust.Chain, s *checkpoint.Signed, records []
 
 // fetchStatements returns the records that a node has beyond chain, and a cosigner's fence order, all unchecked.
 func fetchStatements(ctx context.Context, e *endpoint, path string, chain *trust.Chain) (bundle trust.Bundle, err error) {
-	err = e.exchange(e.records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, deadline(ctx, 0), func(body []byte) (err error) {
+	err = e.Exchange(e.Records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, transport.Deadline(ctx, 0), func(body []byte) (err error) {
 		bundle, err = trust.ParseBundle(slices.Clone(body))
 		return err
 	})

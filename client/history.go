@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/signers"
@@ -118,8 +119,8 @@ func (c *Client) nextPage(ctx context.Context, h *history.History, limit int) (*
 	var withoutVerdicts atomic.Pointer[history.History]
 	whole, err := read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (*history.History, *Head, error) {
 		var page history.Page
-		decode := func(body []byte) error { return decodeReply(body, &page) }
-		if err := e.getOn(ctx, e.histories, target+floor.floor(), decode); err != nil {
+		decode := func(body []byte) error { return transport.DecodeReply(body, &page) }
+		if err := e.GetOn(ctx, e.Histories, target+floor.floor(), decode); err != nil {
 			return nil, nil, err
 		}
 		head, err := c.heads.resolve(ctx, e, floor, page.Checkpoint, 0)

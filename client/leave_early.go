@@ -1,13 +1,10 @@
 package client
 
 import (
-	"context"
-	"errors"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/valyala/fasthttp"
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 // A frozen or cut-off replica gives no error, only silence. So a short lookup
@@ -65,23 +62,13 @@ func (rs *replicaSet) noteAnswer(e *endpoint, took time.Duration) {
 
 // noteFailure records a move, if err only says that the patience with e ran out.
 func (t *failover) noteFailure(e *endpoint, err error) {
-	if !isTimeout(err) {
+	if !transport.IsTimeout(err) {
 		return
 	}
 	t.left = append(t.left, e)
 	if e.shunned.Load() == 0 {
 		t.client.replicas.debt.Add(moveCost)
 	}
-}
-
-func isTimeout(err error) bool {
-	return errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) || isSlowStart(err)
-}
-
-// isSlowStart reports whether a connection was not made in time.
-func isSlowStart(err error) bool {
-	failed, ok := errors.AsType[dialError](err)
-	return ok && os.IsTimeout(failed.error)
 }
 
 // goBack gives the replicas that were left their full time, once no other has answered.

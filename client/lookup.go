@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
@@ -106,7 +107,7 @@ func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error)
 	ask := func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration, strict bool) (*Answer, *Head, error) {
 		began := time.Now()
 		least, step := c.lookupArgs(e, floor, began, strict)
-		body, err := e.lookup(target+least+step, short && !c.options.NoPipelining, deadline(ctx, patience))
+		body, err := e.Lookup(target+least+step, short && !c.options.NoPipelining, transport.Deadline(ctx, patience))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -144,7 +145,7 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 			request = append(append(request, q.String()...), '\n')
 		}
 		some, err := read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (some []*Answer, _ *Head, _ error) {
-			body, err := e.post(ctx, api.PathLookups+"?"+floor.floor(), request)
+			body, err := e.Post(ctx, api.PathLookups+"?"+floor.floor(), request)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -193,5 +194,5 @@ func (c *Client) nextAnswer(ctx context.Context, reply *api.Answer, e *endpoint,
 	if err != nil {
 		return nil, c.heads.unproven(ctx, e, head, fmt.Errorf("its answer to %s is not proven at checkpoint %s: %w", q, head.Number, err))
 	}
-	return &Answer{Answer: found, Head: head, Replica: e.url, Fence: c.heads.fenceOf(head), proof: proof}, nil
+	return &Answer{Answer: found, Head: head, Replica: e.URL, Fence: c.heads.fenceOf(head), proof: proof}, nil
 }

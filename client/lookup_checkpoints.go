@@ -26,12 +26,12 @@ func stepArg(step time.Duration) string { return "&step=" + strconv.FormatInt(st
 // and the answer will hardly be older. If it is, the client refuses it all the same.
 func (c *Client) lookupArgs(e *endpoint, floor *Head, now time.Time, strict bool) (least, step string) {
 	switch {
-	case e.claims.proxied.Load():
+	case e.Claims.Proxied.Load():
 		step = proxiedArg
 	case c.pace.busy.Load():
 		step = busyArg
 	}
-	if !strict && floor != nil && floor.mayBeStale(now) && !e.claims.direct.Load() {
+	if !strict && floor != nil && floor.mayBeStale(now) && !e.Claims.Direct.Load() {
 		floor = nil
 	}
 	return floor.floor(), step

@@ -24,7 +24,7 @@ func TestDocumentsAreNeitherSentNorAskedForInPlainHTTPBeyondLoopback(t *testing.
 	}
 	defer c.Close()
 	far := directtest.Dial(strings.TrimPrefix(url, "http://"))
-	c.replicas.endpoints[url].writes.DialTimeout = func(address string, _ time.Duration) (net.Conn, error) { return far(t.Context(), "tcp", address) }
+	c.replicas.endpoints[url].Writes.DialTimeout = func(address string, _ time.Duration) (net.Conn, error) { return far(t.Context(), "tcp", address) }
 
 	keys := []*sig.PrivateKey{registrar}
 	if _, err := c.Do(t.Context(), &entry.AddNumbers{Range: servertest.Range("11.0.0.0/8")}, keys); err != nil {

@@ -84,8 +84,8 @@ func (rs *replicaSet) forgetWhoIsAwake() {
 
 // probe asks e for any answer, once for all the writes that are waiting. It leaves a connection open for one.
 func (rs *replicaSet) probe(e *endpoint) <-chan singleflight.Result {
-	return rs.probes.DoChan(e.url, func() (any, error) {
-		return nil, e.exchange(e.writes, api.PathHealth+"?"+api.HealthWrites, nil, time.Now().Add(writeAttempt), func(body []byte) error {
+	return rs.probes.DoChan(e.URL, func() (any, error) {
+		return nil, e.Exchange(e.Writes, api.PathHealth+"?"+api.HealthWrites, nil, time.Now().Add(writeAttempt), func(body []byte) error {
 			e.noteHeard(string(body) == api.HealthStalled)
 			return nil
 		})

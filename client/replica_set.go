@@ -50,6 +50,6 @@ func (rs *replicaSet) close() {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for _, e := range rs.endpoints {
-		e.close()
+		e.Close()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -23,8 +24,6 @@ const (
 	tilesAtOnce = 16
 	// bytesAtOnce is about how much they may hold together, going by the tiles before them.
 	bytesAtOnce = 4 << 20
-	// maxTileBytes is the size of a tile of the largest entries, each after its length.
-	maxTileBytes = torchwood.TileWidth * (2 + entry.MaxSize)
 	// stretchTime is how long one replica is read before its entries are proven, and count.
 	stretchTime = readAttempt / 2
 )
@@ -80,7 +79,7 @@ func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64
 	}
 	began, tiles := time.Now(), uint64(1)
 	for edge.Size() < end {
-		from, received := edge.Size(), e.tileBytes.Load()
+		from, received := edge.Size(), e.TileBytes.Load()
 		leaves, found, err := fetchEntries(ctx, e, from, min(end, from-from%torchwood.TileWidth+tiles*torchwood.TileWidth), from == first, pick)
 		for _, leaf := range leaves {
 			edge.Append(leaf)
@@ -92,7 +91,7 @@ func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64
 		if err != nil {
 			return s, err
 		}
-		tileSize := uint64(e.tileBytes.Load()-received) / tiles
+		tileSize := uint64(e.TileBytes.Load()-received) / tiles
 		tiles = min(max(bytesAtOnce/max(tileSize, 1), 1), tilesAtOnce)
 		// A small first tile that took long shows a far replica, which is worth one wide request.
 		if time.Since(began) >= stretchTime && (from > first || tiles == 1) {
@@ -152,7 +151,7 @@ func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needed bo
 	found := make([][]scanned, (end-1)/width-first/width+1)
 	failures := make([]error, len(found))
 	if !needed {
-		half, cancel := context.WithTimeout(ctx, time.Until(deadline(ctx, 0))/2)
+		half, cancel := context.WithTimeout(ctx, time.Until(transport.Deadline(ctx, 0))/2)
 		defer cancel()
 		ctx = half
 	}
@@ -183,7 +182,7 @@ func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needed bo
 			}
 			return nil
 		}
-		group.Go(func() { failures[i] = e.getOn(ctx, e.tiles, path, take) })
+		group.Go(func() { failures[i] = e.GetOn(ctx, e.Tiles, path, take) })
 	}
 	group.Wait()
 	for i, err := range failures {

@@ -2,12 +2,10 @@ package client
 
 import (
 	"context"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 // steadyBytes is how much of its tiles a replica must send in each readAttempt to be left the link.
@@ -29,7 +27,7 @@ func newLinkTurn() *linkTurn { return &linkTurn{taken: make(chan struct{}, 1)} }
 // tiles stop coming steadily. After a success it does not: a request cannot be called back.
 // Liars can send steadily too, one after another, so nobody waits past turn.ends.
 func (turn *linkTurn) run(ctx context.Context, e *endpoint, attempt func() error) error {
-	turn.once.Do(func() { turn.ends = time.Now().Add(time.Until(deadline(ctx, 0)) / 2) })
+	turn.once.Do(func() { turn.ends = time.Now().Add(time.Until(transport.Deadline(ctx, 0)) / 2) })
 	select {
 	case turn.taken <- struct{}{}:
 	case <-time.After(time.Until(turn.ends)):
@@ -42,10 +40,10 @@ func (turn *linkTurn) run(ctx context.Context, e *endpoint, attempt func() error
 		tick := time.NewTicker(readAttempt)
 		defer tick.Stop()
 		for steady := true; steady; {
-			before := e.tileBytes.Load()
+			before := e.TileBytes.Load()
 			select {
 			case <-tick.C:
-				steady = e.tileBytes.Load()-before >= steadyBytes
+				steady = e.TileBytes.Load()-before >= steadyBytes
 			case err := <-ended:
 				if err == nil {
 					return
@@ -58,26 +56,4 @@ func (turn *linkTurn) run(ctx context.Context, e *endpoint, attempt func() error
 	err := attempt()
 	ended <- err
 	return err
-}
-
-// dialCounting returns a dial whose connections add what they receive to total.
-func dialCounting(total *atomic.Int64) fasthttp.DialFuncWithTimeout {
-	return func(address string, timeout time.Duration) (net.Conn, error) {
-		conn, err := dial(address, timeout)
-		if err != nil {
-			return nil, err
-		}
-		return countingConn{conn, total}, nil
-	}
-}
-
-type countingConn struct {
-	net.Conn
-	total *atomic.Int64
-}
-
-func (c countingConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.total.Add(int64(n))
-	return n, err
 }

@@ -18,7 +18,7 @@ func TestReplicasThatSendJunkTakeHalfOfACallTogether(t *testing.T) {
 			go func() {
 				_ = turn.run(ctx, liar, func() error {
 					for ctx.Err() == nil {
-						liar.tileBytes.Add(steadyBytes)
+						liar.TileBytes.Add(steadyBytes)
 						time.Sleep(readAttempt / 4)
 					}
 					return ctx.Err()

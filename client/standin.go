@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -91,7 +92,7 @@ func (s *sender) awaitStandIn(ctx context.Context, t *failover, e *endpoint) *en
 		select {
 		case <-ctx.Done():
 			return nil
-		case found := <-s.comparisons.DoChan(e.url, func() (any, error) { return s.standInFor(e), nil }):
+		case found := <-s.comparisons.DoChan(e.URL, func() (any, error) { return s.standInFor(e), nil }):
 			last := found.Val.(*comparison)
 			if last.standIn != nil && !t.hasFailed(last.standIn) && ctx.Err() == nil {
 				return last.standIn
@@ -213,8 +214,8 @@ func (t *failover) noteReport(r report) {
 }
 
 func (e *endpoint) status(patience time.Duration) (status api.Status, err error) {
-	err = e.exchange(e.reads, api.PathStatus+"?"+api.StatusBrief, nil, time.Now().Add(patience), func(body []byte) error {
-		return decodeReply(body, &status)
+	err = e.Exchange(e.Reads, api.PathStatus+"?"+api.StatusBrief, nil, time.Now().Add(patience), func(body []byte) error {
+		return transport.DecodeReply(body, &status)
 	})
 	return status, err
 }

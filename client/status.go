@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/trust"
 )
 
@@ -85,14 +86,14 @@ func (c *Client) Status(ctx context.Context) *Status {
 	failures := make([]error, len(replicas))
 	var wg sync.WaitGroup
 	for i, e := range replicas {
-		wg.Go(func() { failures[i] = e.getJSON(ctx, api.PathStatus, &reports[i]) })
+		wg.Go(func() { failures[i] = e.GetJSON(ctx, api.PathStatus, &reports[i]) })
 	}
 	wg.Wait()
 
 	var leader *api.Status
 	for i := range reports {
 		report := &reports[i]
-		node := Node{Kind: "replica", Name: report.Name, URL: replicas[i].url, Up: true, State: report.Role, Note: report.Problem}
+		node := Node{Kind: "replica", Name: report.Name, URL: replicas[i].URL, Up: true, State: report.Role, Note: report.Problem}
 		if failures[i] != nil {
 			node.Up = false
 			node.State = "down"
@@ -122,7 +123,7 @@ func (c *Client) Status(ctx context.Context) *Status {
 	case leader == nil:
 		s.Problem = "reads work, but no replica leads, so writes are refused"
 	case leader.Problem != "":
-		s.Problem = "reads work, but writes are refused: " + printable(leader.Problem)
+		s.Problem = "reads work, but writes are refused: " + transport.Printable(leader.Problem)
 	case s.Witnesses.Signing < s.Witnesses.Quorum || s.Mirrors.Signing < s.Mirrors.Quorum:
 		s.Problem = "reads work, but too few witnesses or mirrors are signing, so no write can be saved"
 	}
@@ -146,7 +147,7 @@ func namedLeader(reports []api.Status, epoch uint64) string {
 			return ""
 		}
 	}
-	return printable(latest.Leader)
+	return transport.Printable(latest.Leader)
 }
 
 func (s *Status) lag(size uint64) *uint64 {

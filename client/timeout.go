@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"meridian.example/cadastre/client/internal/transport"
 )
 
 // A lazyTimeout is context.WithTimeout, put off until something waits on it. Most lookups only read
@@ -19,7 +21,7 @@ type lazyTimeout struct {
 }
 
 func withLazyTimeout(parent context.Context, limit time.Duration) *lazyTimeout {
-	return &lazyTimeout{parent: parent, until: deadline(parent, limit)}
+	return &lazyTimeout{parent: parent, until: transport.Deadline(parent, limit)}
 }
 
 // current returns the context that answers for t: the parent, while that would say the same.

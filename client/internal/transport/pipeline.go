@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"bufio"
@@ -25,7 +25,7 @@ const (
 // fasthttp.PipelineClient, it limits the size of a reply.
 type pipeline struct {
 	pool   *fasthttp.HostClient // for its address and settings
-	claims *claims
+	claims *Claims
 	// head and tail go around a request's target.
 	head, tail string
 
@@ -100,7 +100,7 @@ func (p *pipeline) answer(l *pipelinedConn, burst []*call) *pipelinedConn {
 		_ = l.Close()
 	}
 	if len(burst) > 0 {
-		p.close() // as in exchange, the others are probably dead too
+		p.close() // as in Exchange, the others are probably dead too
 	}
 	for _, c := range burst {
 		c.done <- err
@@ -140,7 +140,7 @@ func (p *pipeline) take(burst []*call, l *pipelinedConn) ([]*call, *pipelinedCon
 }
 
 func (p *pipeline) dial() (*pipelinedConn, error) {
-	conn, err := p.pool.DialTimeout(p.pool.Addr, readAttempt)
+	conn, err := p.pool.DialTimeout(p.pool.Addr, ReadAttempt)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (p *pipeline) send(l *pipelinedConn, burst []*call) ([]*call, error) {
 	for _, c := range burst {
 		l.requests = append(append(append(l.requests, p.head...), c.target...), p.tail...)
 	}
-	if err := l.SetDeadline(time.Now().Add(readAttempt)); err != nil {
+	if err := l.SetDeadline(time.Now().Add(ReadAttempt)); err != nil {
 		return burst, err
 	}
 	if _, err := l.Write(l.requests); err != nil {

@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"fmt"
@@ -14,11 +14,12 @@ import (
 // burst makes many calls at once, and returns how many got their own reply.
 func burst(t *testing.T, server *httptest.Server, path string) int {
 	t.Helper()
-	e, err := newEndpoint(server.URL+"/base/", server.Client().Transport.(*http.Transport).TLSClientConfig)
+	e := new(Node)
+	err := e.Init(server.URL+"/base/", server.Client().Transport.(*http.Transport).TLSClientConfig)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer e.close()
+	defer e.Close()
 	var good atomic.Int32
 	var wg sync.WaitGroup
 	for i := range 500 {

@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+func dial(address string, timeout time.Duration) (net.Conn, error) {
+	conn, err := net.DialTimeout("tcp", address, cmp.Or(timeout, ReadAttempt))
+	if err != nil {
+		return nil, dialError{err}
+	}
+	return conn, nil
+}
+
+// dialTLS returns a dial that ends with the handshake. Package fasthttp would leave that to
+// the first write, where no deadline bounds the wait for a frozen replica's answer.
+func dialTLS(connect fasthttp.DialFuncWithTimeout, config *tls.Config, host string) fasthttp.DialFuncWithTimeout {
+	config = cmp.Or(config.Clone(), new(tls.Config))
+	config.ServerName = cmp.Or(config.ServerName, host)
+	return func(address string, timeout time.Duration) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(timeout, ReadAttempt))
+		defer cancel()
+		plain, err := connect(address, timeout)
+		if err != nil {
+			return nil, err
+		}
+		conn := tls.Client(plain, config)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			_ = plain.Close() // it carried no request
+			return nil, dialError{err}
+		}
+		return conn, nil
+	}
+}
+
+// dialCounting returns a dial whose connections add what they receive to total.
+func dialCounting(total *atomic.Int64) fasthttp.DialFuncWithTimeout {
+	return func(address string, timeout time.Duration) (net.Conn, error) {
+		conn, err := dial(address, timeout)
+		if err != nil {
+			return nil, err
+		}
+		return countingConn{conn, total}, nil
+	}
+}
+
+type countingConn struct {
+	net.Conn
+	total *atomic.Int64
+}
+
+func (c countingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.total.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,213 @@
+// Package transport is a client's HTTP connections to one node. It chooses no node, and sends no write twice.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"filippo.io/torchwood"
+	"github.com/valyala/fasthttp"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	// ReadAttempt limits a dial, a burst of lookups, and a request whose context sets no deadline.
+	ReadAttempt = 2 * time.Second
+	// maxTileBytes is the size of a tile of the largest entries, each after its length.
+	maxTileBytes = torchwood.TileWidth * (2 + entry.MaxSize)
+)
+
+// A Node is the HTTP connections to one node.
+type Node struct {
+	URL string
+	// Writes hold their connection for a second or more, so they have a pool
+	// of their own and cannot keep reads waiting.
+	Reads, Writes, Records *fasthttp.HostClient
+	// Histories is for pages of history, which may carry wide verdicts. So may the reply to a write.
+	Histories *fasthttp.HostClient
+	// Tiles is for the log's entry tiles, which may be larger than any other read.
+	Tiles *fasthttp.HostClient
+	// TileBytes counts what that pool has received.
+	TileBytes atomic.Int64
+	// Documents is Writes, or without TLS a pool that stays on this machine.
+	Documents *fasthttp.HostClient
+	pipeline  *pipeline
+	// Reading counts the reads under way.
+	Reading atomic.Int32
+	Claims  Claims
+}
+
+// Init points a new Node at a URL. It makes no connection, and the Node must not be copied afterwards.
+func (n *Node) Init(address string, config *tls.Config) error {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("%q is not an http or https URL", address)
+	}
+	secure := u.Scheme == "https"
+	secured := func(plain fasthttp.DialFuncWithTimeout) fasthttp.DialFuncWithTimeout {
+		if secure {
+			return dialTLS(plain, config, u.Hostname())
+		}
+		return plain
+	}
+	connect := secured(dial)
+	pool := func(size, maxReply int) *fasthttp.HostClient {
+		return &fasthttp.HostClient{
+			Addr:                fasthttp.AddMissingPort(u.Host, secure),
+			IsTLS:               secure,
+			DialTimeout:         connect,
+			MaxConns:            size,
+			MaxConnWaitTimeout:  time.Minute,
+			MaxResponseBodySize: maxReply,
+			// Every resend must be ours, or a refusal of the second attempt
+			// would hide that the first may have landed.
+			MaxIdemponentCallAttempts: 1,
+			NoDefaultUserAgentHeader:  true,
+			DisablePathNormalizing:    true,
+		}
+	}
+	*n = Node{
+		URL:       strings.TrimSuffix(address, "/"),
+		Reads:     pool(1024, 8<<20),
+		Writes:    pool(4096, history.MaxReplyBytes),
+		Histories: pool(1024, history.MaxReplyBytes),
+		Tiles:     pool(1024, maxTileBytes),
+		Records:   pool(4, trust.MaxFileBytes),
+	}
+	n.Tiles.DialTimeout = secured(dialCounting(&n.TileBytes))
+	n.Documents = n.Writes
+	if !secure {
+		n.Documents = pool(n.Writes.MaxConns, n.Writes.MaxResponseBodySize)
+		n.Documents.DialTimeout = func(address string, timeout time.Duration) (net.Conn, error) {
+			conn, err := direct.DialLoopback(address, func() (net.Conn, error) { return n.Writes.DialTimeout(address, timeout) })
+			if err != nil {
+				return nil, dialError{err}
+			}
+			return conn, nil
+		}
+	}
+	n.pipeline = &pipeline{
+		pool:   n.Reads,
+		claims: &n.Claims,
+		head:   "GET " + strings.TrimSuffix(u.EscapedPath(), "/"),
+		tail:   " HTTP/1.1\r\nHost: " + u.Host + "\r\n\r\n",
+	}
+	return nil
+}
+
+func (n *Node) Close() {
+	n.Reads.CloseIdleConnections()
+	n.Writes.CloseIdleConnections()
+	n.Documents.CloseIdleConnections()
+	n.Records.CloseIdleConnections()
+	n.Histories.CloseIdleConnections()
+	n.Tiles.CloseIdleConnections()
+	n.pipeline.close()
+}
+
+// Get sends a GET for target, a path with its query. The reply is only valid
+// during use. It starts no goroutine, so it lasts until ctx's deadline, and
+// notices a cancellation only before it begins.
+func (n *Node) Get(ctx context.Context, target string, use func([]byte) error) error {
+	return n.GetOn(ctx, n.Reads, target, use)
+}
+
+// GetOn is Get on the connections of one pool.
+func (n *Node) GetOn(ctx context.Context, pool *fasthttp.HostClient, target string, use func([]byte) error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	n.Reading.Add(1)
+	defer n.Reading.Add(-1)
+	return n.Exchange(pool, target, nil, Deadline(ctx, 0), use)
+}
+
+// Lookup is Get for a reply to keep. If shared is set, it may be pipelined.
+func (n *Node) Lookup(target string, shared bool, until time.Time) (body []byte, err error) {
+	others := n.Reading.Add(1) - 1
+	defer n.Reading.Add(-1)
+	if shared && others >= pipelineAfter {
+		body, err = n.pipeline.get(target, until)
+		// A shared connection waits only ReadAttempt. A lookup that has longer goes on alone.
+		if !IsTimeout(err) || time.Until(until) < ReadAttempt {
+			return body, err
+		}
+	}
+	err = n.Exchange(n.Reads, target, nil, until, func(b []byte) error {
+		body = slices.Clone(b)
+		return nil
+	})
+	return body, err
+}
+
+func (n *Node) GetJSON(ctx context.Context, target string, reply any) error {
+	return n.Get(ctx, target, func(body []byte) error { return DecodeReply(body, reply) })
+}
+
+// Post sends body, and returns as soon as ctx ends.
+func (n *Node) Post(ctx context.Context, target string, body []byte) ([]byte, error) {
+	return n.PostOn(ctx, n.Writes, target, body)
+}
+
+// PostOn is Post on the connections of one pool.
+func (n *Node) PostOn(ctx context.Context, pool *fasthttp.HostClient, target string, body []byte) ([]byte, error) {
+	var reply []byte
+	done := make(chan error, 1)
+	until := Deadline(ctx, 0)
+	go func() {
+		done <- n.Exchange(pool, target, body, until, func(b []byte) error {
+			reply = append(reply, b...)
+			return nil
+		})
+	}()
+	select {
+	case err := <-done:
+		return reply, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *Node) Exchange(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
+	req := fasthttp.AcquireRequest()
+	resp := fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(req)
+	defer fasthttp.ReleaseResponse(resp)
+	req.SetRequestURI(n.URL + target)
+	if body != nil {
+		req.Header.SetMethod(fasthttp.MethodPost)
+		req.SetBodyRaw(body)
+	}
+	if err := pool.DoDeadline(req, resp, until); err != nil {
+		// The node may have restarted, which leaves every pooled connection dead.
+		if !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, direct.ErrPlain) {
+			n.Close()
+		}
+		return err
+	}
+	n.Claims.note(resp)
+	return readReply(resp, use)
+}
+
+// Deadline returns the end of a request that may take limit, or with 0, as long as ctx lasts.
+// Every call puts a deadline on its context.
+func Deadline(ctx context.Context, limit time.Duration) time.Time {
+	until := time.Now().Add(cmp.Or(limit, ReadAttempt))
+	if d, ok := ctx.Deadline(); ok && (limit == 0 || d.Before(until)) {
+		return d
+	}
+	return until
+}
