@@ -1,7 +1,6 @@
 package member
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,10 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
@@ -153,44 +149,17 @@ func newReconciliation(at checkpoint.Number, plan *reconcile.Plan, dryRun bool) 
 	return r
 }
 
-// send goes on past a refusal, as of numbers that an operator holds, so that one holder does not stop all others.
 func (f *reconcileFlags) send(cmd *cobra.Command, plan *reconcile.Plan, keys []*sig.PrivateKey, r *reconciliation) error {
 	c, err := f.Open(cmd)
 	if err != nil {
 		return err
 	}
-	refused, err := r.submit(cmd.Context(), c, plan.Steps[:plan.Moves], keys)
-	if err == nil {
-		_, err = r.submit(cmd.Context(), c, plan.AfterMoves(refused), keys)
+	sent, err := plan.Send(cmd.Context(), c, keys)
+	r.Saved, r.Refused = sent.Saved, append(r.Refused, sent.Refused...)
+	if errors.Is(err, reconcile.ErrInterrupted) {
+		return writeError{err}
 	}
 	return err
-}
-
-func (r *reconciliation) submit(ctx context.Context, c *client.Client, steps []reconcile.Step, keys []*sig.PrivateKey) (refused []entry.Op, err error) {
-	for batch := range slices.Chunk(steps, 1000) {
-		changes := make([]*client.Change, len(batch))
-		for i, step := range batch {
-			changes[i] = step.Change
-			if err := sig.UseEach(keys[:step.Signers], step.Sign); err != nil {
-				return nil, err
-			}
-		}
-		for i, result := range c.SubmitPatiently(ctx, changes) {
-			switch {
-			case result.Err == nil:
-				r.Saved++
-			case client.OutcomeOf(result.Err) == api.Refused:
-				refused = append(refused, changes[i].Op)
-				r.Refused = append(r.Refused, fmt.Sprintf("%.200s: %v", changes[i].Op, result.Err))
-			default:
-				err = writeError{fmt.Errorf("run the command again, and it goes on from whatever was saved: %w", result.Err)}
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return refused, nil
 }
 
 // leftOver returns an error if the registry still differs from the dump.
