@@ -77,6 +77,7 @@ most likely because a parcel took longer than that, so each found the whole queu
 ## What is left
 
 A sealed change cannot be refused. So it still ends as unknown if two rounds together take over about 7 s, however light the load.
+A burst of 10,000 at replicas that were starved down to 250 a second left 3,912 unknown, which is two rounds of the least quota. A lower one was not tried, since it would refuse the ordinary peak wherever a round takes a second.
 
 Nothing slows the leader for a follower that lags. With five replicas on 4 cores of a machine at a load average of 50, a follower's receipts took 2.5 s on average, and 128 of 80,000 updates ran out of time in one run.
 
