@@ -43,14 +43,14 @@ func TestFollowerThatGivesUpOnARequestVoidsItWithTheNext(t *testing.T) {
 		return func() bool {
 			l.senders.mu.Lock()
 			defer l.senders.mu.Unlock()
-			count, ok := l.senders.lost[follower.courier.sender]
+			count, ok := l.senders.lost[follower.forwarder.sender]
 			return ok && count == lost
 		}
 	}
 	l.senders.mu.Lock()
 	clear(l.senders.lost)
 	l.senders.mu.Unlock()
-	status, lost := follower.raftStatus(), follower.courier.lostCalls.Load()
+	status, lost := follower.raftStatus(), follower.forwarder.lostCalls.Load()
 	ask := func(status consensus.Status, s server.Submission) <-chan decision {
 		reply := make(chan decision, 1)
 		go func() { reply <- follower.ask(t.Context(), status, []server.Submission{s}, submitTimeout)[0] }()

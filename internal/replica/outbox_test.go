@@ -71,7 +71,7 @@ func TestABadSignatureSpoilsNoOtherRequestOfItsParcel(t *testing.T) {
 				return false
 			}
 			if route == "as to an earlier release" {
-				r.courier.unjoinedTerm.Store(to.Term)
+				r.forwarder.unjoinedTerm.Store(to.Term)
 			}
 			forged := g.fresh()
 			forged.Change.Signatures[0].Value[40] ^= 1
@@ -79,7 +79,7 @@ func TestABadSignatureSpoilsNoOtherRequestOfItsParcel(t *testing.T) {
 			for _, batch := range [][]server.Submission{{g.fresh()}, {forged}, {g.fresh(), g.fresh()}} {
 				requests = append(requests, newRequest(to, batch))
 			}
-			r.courier.deliver(requests, func() {})
+			r.forwarder.deliver(requests, func() {})
 			got = slices.Concat(<-requests[0].decided, <-requests[1].decided, <-requests[2].decided)
 			return !slices.ContainsFunc(got, func(d decision) bool { return d.Retry || d.Outcome == api.Unknown })
 		})

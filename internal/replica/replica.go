@@ -111,8 +111,8 @@ type Replica struct {
 	advancer      *advancer
 	starter       *starter
 	readiness     *readiness
-	chaser        *chaser
-	courier       *courier
+	catchUpLoop   *catchUpLoop
+	forwarder     *forwarder
 	dropped       *droppedRounds
 	lost          *lostRounds
 	fence         *fenceWatch
@@ -231,10 +231,10 @@ func (r *Replica) assemble() {
 	cfg, group, progress := r.cfg, r.group, &r.progress
 	finder := &changeFinder{progress: progress, log: r.archive.Log, index: r.index, recent: r.recent, searches: newSearches(), surveyCosigners: r.surveyor.surveyCosigners}
 	intake := &intake{leader: &r.leader, finder: finder}
-	r.courier = &courier{group: group, decideHere: intake.decideParcel, raftStatus: r.raftStatus, sender: rand.Uint64()}
+	r.forwarder = &forwarder{group: group, decideHere: intake.decideParcel, raftStatus: r.raftStatus, sender: rand.Uint64()}
 	r.submitter = &submitter{
 		progress: progress, group: group, finder: finder, intake: intake, metrics: r.metrics, raftStatus: r.raftStatus, momentOf: r.momentOf,
-		outbox: &outbox{deliver: r.courier.deliver, roundTrip: group.RoundTrip},
+		outbox: &outbox{deliver: r.forwarder.deliver, roundTrip: group.RoundTrip},
 	}
 	r.dropped = &droppedRounds{dir: filepath.Join(cfg.Dir, droppedDir), archive: r.archive}
 	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copies.urls}
@@ -262,7 +262,7 @@ func (r *Replica) assemble() {
 		advancer: r.advancer, transfer: r.transfer, snapshots: r.snapshots, log: r.log,
 	}
 	r.readiness = &readiness{progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log}
-	r.chaser = &chaser{progress: progress, surveyor: r.surveyor, advancer: r.advancer, raftStatus: r.raftStatus, log: r.log}
+	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, raftStatus: r.raftStatus, log: r.log}
 }
 
 // takePart loads the state, then follows or leads until ctx ends.
@@ -295,7 +295,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		stop()
 	})()
 	tasks.Go(func() error { return node.Run(working) })
-	tasks.Go(func() error { return r.chaser.keepUp(working) })
+	tasks.Go(func() error { return r.catchUpLoop.keepUp(working) })
 	tasks.Go(func() error { r.persister.run(working); return nil })
 	// Serving starts only now, or a change would find no node to wait at, and be refused at once.
 	tasks.Go(func() error { r.readiness.serveOnceCurrent(working, newest); return nil })

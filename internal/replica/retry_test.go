@@ -72,7 +72,7 @@ func TestReplicaThatReachesNoPeerCatchesUpFromTheMirror(t *testing.T) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer cancel()
-	wg.Go(func() { _ = r.chaser.keepUp(ctx) })
+	wg.Go(func() { _ = r.catchUpLoop.keepUp(ctx) })
 	g.eventually("it has the change", func() bool { return r.line.Load().base().size() > uint64(saved.index) })
 }
 

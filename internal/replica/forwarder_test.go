@@ -22,7 +22,7 @@ func TestACallOutlastsMissedHeartbeatsButNotAnElection(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			scene.then.Since = began.Add(silence)
-			c := &courier{raftStatus: func() consensus.Status {
+			c := &forwarder{raftStatus: func() consensus.Status {
 				if time.Since(began) < silence {
 					return consensus.Status{Term: 2, Since: began}
 				}

@@ -21,8 +21,8 @@ const (
 	surveyEvery = 10 * time.Second
 )
 
-// A chaser keeps the line moving while no leader does.
-type chaser struct {
+// A catchUpLoop keeps the line moving while no leader does.
+type catchUpLoop struct {
 	*progress
 	surveyor   *surveyor
 	advancer   *advancer
@@ -32,7 +32,7 @@ type chaser struct {
 
 // keepUp takes newer checkpoints from peers or mirrors while no leader supplies them.
 // Peers, mirrors and witnesses are asked side by side, since a question to silent cosigners lasts up to longestLimit.
-func (c *chaser) keepUp(ctx context.Context) error {
+func (c *catchUpLoop) keepUp(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	var surveyed atomic.Pointer[trust.Chain]
 	tasks.Go(func() error { c.keepSurveying(ctx, &surveyed); return nil })
@@ -53,7 +53,7 @@ func (c *chaser) keepUp(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (c *chaser) takeWhileStale(ctx context.Context, find func() *offer) error {
+func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) error {
 	for sleep.For(ctx, time.Second) {
 		if !c.stale() {
 			continue
@@ -68,7 +68,7 @@ func (c *chaser) takeWhileStale(ctx context.Context, find func() *offer) error {
 }
 
 // keepSurveying looks for an upkeep that this replica has missed, and stores the chain that the cosigners show.
-func (c *chaser) keepSurveying(ctx context.Context, surveyed *atomic.Pointer[trust.Chain]) {
+func (c *catchUpLoop) keepSurveying(ctx context.Context, surveyed *atomic.Pointer[trust.Chain]) {
 	var last time.Time
 	for sleep.For(ctx, time.Second) {
 		if !c.stale() {

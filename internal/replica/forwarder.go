@@ -17,8 +17,8 @@ import (
 	"meridian.example/cadastre/internal/sleep"
 )
 
-// A courier takes the outbox's parcels to the leader, and brings back its decisions.
-type courier struct {
+// A forwarder takes the outbox's parcels to the leader, and brings back its decisions.
+type forwarder struct {
 	group *peer.Group
 	// decideHere is for when this replica leads.
 	decideHere func(context.Context, parcel)
@@ -31,7 +31,7 @@ type courier struct {
 	unjoinedTerm atomic.Uint64
 }
 
-func (c *courier) deliver(requests []*request, admitted func()) {
+func (c *forwarder) deliver(requests []*request, admitted func()) {
 	to := requests[0].to
 	a := attempt{to.Term, c.sender, c.lostCalls.Load()}
 	if to.Leader == c.group.Self() {
@@ -76,7 +76,7 @@ const leaderMayReturn = 500 * time.Millisecond
 
 // awaitLoss returns once a leader whose reign has ended is not about to be heard from again.
 // A busy one misses heartbeats and keeps its term. Giving a call up then would put every change in doubt.
-func (c *courier) awaitLoss(ctx context.Context, of consensus.Status) {
+func (c *forwarder) awaitLoss(ctx context.Context, of consensus.Status) {
 	for heard := time.Now(); time.Since(heard) < leaderMayReturn; {
 		now := c.raftStatus()
 		if now.Leader == of.Leader && now.Since.After(of.Since) {
@@ -88,7 +88,7 @@ func (c *courier) awaitLoss(ctx context.Context, of consensus.Status) {
 	}
 }
 
-func (c *courier) deliverAlone(ctx context.Context, leader *peer.Client, a attempt, q *request) {
+func (c *forwarder) deliverAlone(ctx context.Context, leader *peer.Client, a attempt, q *request) {
 	reply, err := leader.Call(ctx, submitPath, appendRequests(a, q))
 	var decisions []decision
 	if err == nil && bounded.JSON(reply, &decisions, nil) == nil && len(decisions) == len(q.batch) {
@@ -99,7 +99,7 @@ func (c *courier) deliverAlone(ctx context.Context, leader *peer.Client, a attem
 }
 
 // fail answers the requests for which a call brought no decisions.
-func (c *courier) fail(err error, requests ...*request) {
+func (c *forwarder) fail(err error, requests ...*request) {
 	d := undone(errNotLeading)
 	if len(requests) > 0 && !errors.Is(err, peer.ErrUnreached) {
 		c.lostCalls.Add(1)
