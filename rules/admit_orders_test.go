@@ -231,6 +231,7 @@ func TestAnOrderIsRefusedIfItMayUndoOneOfAnEarlierVersion(t *testing.T) {
 			for _, second := range actions {
 				l := newLeader(t).under(versions[0])
 				held := l.holdBackAcrossASale(first, second)
+				held.RanksSharedFrom = l.size
 				l.under(versions[1]).want(rules.RefusedConflict, held)
 				l.want("", l.draft(held.Op, trustee))
 			}
@@ -250,6 +251,18 @@ func TestOrdersForTwoHoldersOfARecordMayBeDraftedTogether(t *testing.T) {
 		l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
 		l.want("", second)
 	}
+}
+
+func TestOrdersForTwoHoldersOfASplitRecordMayBeDraftedTogether(t *testing.T) {
+	const name = "10.0.0/23"
+	l := newLeader(t)
+	forSeller, forBuyer := l.record(entry.CodeEditRecord, name, "first"), l.record(entry.CodeEditRecord, name, "second")
+	forSeller.Addresses, forBuyer.Holder = block("10.0.0/24"), l.b
+	first, second := l.draft(forSeller, trustee), l.draft(forBuyer, trustee)
+	second.Stamp.Seq = first.Stamp.Seq + 1
+	l.want("", first)
+	l.want("", l.draft(&entry.Transfer{From: l.a, To: l.b, Range: block(name), KeepAssignments: true}, alice, bob, registrar))
+	l.want("", second)
 }
 
 func TestAdoptingVersion5NeitherRepeatsAnOrderNorVoidsADraft(t *testing.T) {

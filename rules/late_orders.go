@@ -13,6 +13,16 @@ import (
 // RanksOrders reports whether an order can prevail over a higher stamp, and so be late.
 func (m *Meta) RanksOrders() bool { return m.ranked() }
 
+// RanksSharedFrom returns the first entry from which orders on a record are ranked whoever holds it, or 0 if there is none yet.
+func RanksSharedFrom(epochs []Epoch) uint64 {
+	for _, e := range epochs {
+		if (&Meta{Version: e.Version}).since5() {
+			return e.Index
+		}
+	}
+	return 0
+}
+
 // IsLateOrder reports whether one order on a record undoes another, which was logged before it
 // for another holder, although the trustees drafted that one later.
 func IsLateOrder(order, logged *entry.Change) bool {
@@ -43,24 +53,18 @@ func (m admission) lateOrder(op *entry.RecordOp, was Record) error {
 }
 
 // unrankedOrders lists the entries of the orders that op would overwrite in a piece, that its signers
-// had not seen, and that may have left no stamp under the subjects which all holders share.
+// had not seen, and that left no stamp under the subjects which all holders share.
 func (m admission) unrankedOrders(op *entry.RecordOp, p Piece) (indexes []uint64) {
-	name := op.Name.Append(nil)
-	// An order that wrote a shared subject has passed this check itself, and op has outranked it.
-	// In a split record it may have written other numbers than this piece's.
-	isShared := func(kind byte, field []byte) bool {
-		return m.d.Meta().since5() && p.Range == op.Name.Range && m.d.Ordered(subject(kind, entry.Pool, slices.Concat(name, field)...)) != entry.Stamp{}
-	}
-	isUnseenOrder := func(s entry.Stamp) bool { return s == highestAt(s.Seen) && s.Seen >= m.a.Stamp.Seen }
-	if isShared(subjectRecord, nil) {
-		return nil
+	isUnranked := func(s entry.Stamp) bool {
+		isShared := m.d.Meta().since5() && s.Seen >= m.a.RanksSharedFrom
+		return s == highestAt(s.Seen) && s.Seen >= m.a.Stamp.Seen && !isShared
 	}
 	cell := p.Cell.Open()
-	if isUnseenOrder(cell.Floor) && !isShared(subjectRecordEdits, nil) {
+	if isUnranked(cell.Floor) {
 		indexes = append(indexes, cell.Floor.Seen)
 	}
 	for f := range cell.Fields.Rows() {
-		if !isUnseenOrder(f.Stamp) || isShared(subjectRecordField, f.Name) {
+		if !isUnranked(f.Stamp) {
 			continue
 		}
 		if _, named := fieldIn(op.Fields, string(f.Name)); named || op.Action != entry.CodeEditRecord {

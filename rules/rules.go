@@ -52,6 +52,9 @@ type Act struct {
 	// Signers are the distinct keys whose signatures hold, in the entry's order.
 	Signers []sig.PublicKey
 
+	// RanksSharedFrom is the function of that name for the log's epochs. Only the admission of an order reads it.
+	RanksSharedFrom uint64
+
 	// Only a replay sets the rest. Voided says that a ruling voids the change,
 	// and Discounted are the keys that one took from Signers. Barred are the
 	// sorted addresses at which an earlier recovery skipped it.

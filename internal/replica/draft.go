@@ -116,6 +116,7 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	limit := allowed.limit
 	if rules.IsOrder(m.txn, act) { // or a holder could keep it out, by taking every turn
 		limit = unlimitedReads
+		act.RanksSharedFrom = rules.RanksSharedFrom(m.sealed.chain.Effects())
 	}
 	reads, err := rules.AdmitWithin(m.txn, act, m.witnessedNow(), limit)
 	allowed.reads += reads

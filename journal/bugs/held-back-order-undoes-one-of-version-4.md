@@ -16,6 +16,7 @@ Under versions 3 and 4 that also refuses the second of two orders that were draf
 | The same on the final state | Any later sale would put two honest orders for one holder in doubt. |
 | A kind that a `void_irregular` line takes | It would change what signed rulings void. |
 
-**A wrong guess.** The note was first made only in the shards. An audit that goes on from saved progress applies a short tail on the trie, and listed nothing.
+**Wrong guesses.** Admission first told an order's version from the subjects in the state. Those name no numbers, so it refused honest pairs on a split record under any version. The leader now gives it the index at which version 5 began.
+The note was first made only in the shards. An audit that goes on from saved progress applies a short tail on the trie, and listed nothing.
 
-**Test.** `TestEveryReplayFindsALateOrder`, `TestAnOrderIsRefusedIfItMayUndoOneOfAnEarlierVersion`, `TestOrdersForTwoHoldersOfARecordMayBeDraftedTogether` and `TestAnAuditListsOnlyTheOrderThatUndoesALaterOne`.
+**Test.** `TestEveryReplayFindsALateOrder`, `TestAnOrderIsRefusedIfItMayUndoOneOfAnEarlierVersion`, `TestOrdersForTwoHoldersOfARecordMayBeDraftedTogether`, `TestOrdersForTwoHoldersOfASplitRecordMayBeDraftedTogether`, `TestTheLeaderRefusesALateOrderAfterAnUpkeepToNewRules` and `TestAnAuditListsOnlyTheOrderThatUndoesALaterOne`.
