@@ -64,6 +64,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The segment format](segment-format.md)
 - [Moving chunks as they are stored](stored-chunks.md)
 - [Documents after writes resume, and time until whole](documents.md)
+- [Checking documents again without downloading them](document-tokens.md)
 - [The scan: one pass over a stored chunk](scan.md)
 - [Replaying on all cores](replay.md)
 - [The replay as stages](stages.md)

@@ -24,6 +24,7 @@ const (
 	recordsPath    = "/archive/epochs/"
 	quarantinePath = "/archive/quarantine/"
 	DocumentsPath  = "/archive/documents"
+	digestPath     = DocumentsPath + "/digest"
 
 	// scanSpan is the most entries whose documents one request asks for.
 	scanSpan = segment.Size
@@ -61,6 +62,7 @@ func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest Newest) htt
 	mux.HandleFunc("GET "+quarantinePath+"{root}", a.serveQuarantine)
 	mux.Handle("GET "+setaside.Path, setaside.Handler(setaside.Node{Chain: a.Chain, Log: a.Log.Local(), Verdicts: a.verdictsOf, Scratch: a.Dir}))
 	mux.HandleFunc("GET "+DocumentsPath, guard.Require(a.serveDocuments))
+	mux.HandleFunc("GET "+digestPath, guard.Require(a.serveDigest))
 	mux.HandleFunc("GET "+DocumentsPath+"/{index}/{hash}", guard.Require(a.serveDocument))
 	return mux
 }
@@ -115,25 +117,67 @@ func (a *Archive) serveDocument(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(data) // The client has gone.
 }
 
-func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
+// spanOf reads the entries that a request for documents is about, or refuses it.
+func spanOf(w http.ResponseWriter, r *http.Request) (first, end uint64, ok bool) {
 	first, badFirst := strconv.ParseUint(r.FormValue("first"), 10, 64)
 	end, badEnd := strconv.ParseUint(r.FormValue("end"), 10, 64)
 	if errors.Join(badFirst, badEnd) != nil || end < first || end-first > scanSpan {
 		http.Error(w, fmt.Sprintf("give first and end, at most %d entries apart", scanSpan), http.StatusBadRequest)
-		return
+		return 0, 0, false
 	}
-	pack := document.NewWriter(stream(w))
+	return first, end, true
+}
+
+// scanServable visits the documents of some entries that may be served, and has any damage mended.
+func (a *Archive) scanServable(first, end uint64, visit func(document.Key, []byte)) error {
 	filter := erasureFilter{archive: a}
 	damaged, err := a.Documents.ScanNoting(first, end, func(k document.Key, data []byte) {
 		if filter.allows(k) {
-			pack.Add(document.Document{Key: k, Data: data})
+			visit(k, data)
 		}
 	})
 	for _, n := range damaged {
 		a.reportDamage(n)
 	}
+	return err
+}
+
+func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
+	first, end, ok := spanOf(w, r)
+	if !ok {
+		return
+	}
+	pack := document.NewWriter(stream(w))
+	err := a.scanServable(first, end, func(k document.Key, data []byte) { pack.Add(document.Document{Key: k, Data: data}) })
 	if err = errors.Join(err, pack.Flush()); err != nil {
 		a.opts.Logger.Warn("serving documents failed", "first", first, "error", err)
 		abort(w)
 	}
+}
+
+// serveDigest shows that this node holds what serveDocuments would send.
+func (a *Archive) serveDigest(w http.ResponseWriter, r *http.Request) {
+	first, end, ok := spanOf(w, r)
+	if !ok {
+		return
+	}
+	nonce, err := entry.ParseHash(r.FormValue("nonce"))
+	if err != nil {
+		http.Error(w, "give a nonce of 32 bytes, in hexadecimal", http.StatusBadRequest)
+		return
+	}
+	digest, seen := document.Digest{Nonce: nonce}, map[document.Key]bool{}
+	err = a.scanServable(first, end, func(k document.Key, data []byte) {
+		if !seen[k] { // a pack may have a document twice
+			seen[k] = true
+			digest.Add(k, data)
+		}
+	})
+	if err != nil {
+		a.opts.Logger.Warn("hashing documents failed", "first", first, "error", err)
+		http.Error(w, "the documents could not be read", http.StatusInternalServerError)
+		return
+	}
+	binaryReply(w)
+	_, _ = w.Write(digest.Sum[:]) // The client has gone.
 }

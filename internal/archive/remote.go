@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -171,9 +172,36 @@ func (r *Remote) records(ctx context.Context) (records [][]byte, unread error) {
 }
 
 func (r *Remote) documentSource() document.Source {
-	return document.Source{Scan: func(ctx context.Context, first, end uint64, visit func(document.Key, []byte)) error {
+	return document.Source{Sum: r.sumDocuments, Scan: func(ctx context.Context, first, end uint64, visit func(document.Key, []byte)) error {
 		return remoteDocuments{ctx, r}.Scan(first, end, visit)
 	}}
+}
+
+func (r *Remote) sumDocuments(ctx context.Context, first, end uint64, nonce entry.Hash) (sum entry.Hash, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, getTimeout)
+	defer cancel()
+	resp, err := r.getOnceFree(ctx, fmt.Sprintf("%s?first=%d&end=%d&nonce=%s", digestPath, first, end, nonce))
+	if err != nil {
+		return sum, err
+	}
+	body, err := readReply(resp, int64(len(sum)))
+	if fetch.IsAbsent(err) {
+		return sum, errors.ErrUnsupported
+	}
+	copy(sum[:], body)
+	return sum, err
+}
+
+// getOnceFree asks a node for documents, and asks again a few times if it is too busy.
+func (r *Remote) getOnceFree(ctx context.Context, path string) (*http.Response, error) {
+	resp, err := r.Do(ctx, http.MethodGet, path, nil)
+	pauses := retry.Doubling(firstBusyPause, lastBusyPause)
+	for try := 0; err == nil && resp.StatusCode == http.StatusTooManyRequests && try < busyTries; try++ {
+		_, _ = readReply(resp, 0) // to keep the connection
+		pauses.Wait(ctx)          // if ctx ends, Do says so
+		resp, err = r.Do(ctx, http.MethodGet, path, nil)
+	}
+	return resp, err
 }
 
 type remoteDocuments struct {
@@ -206,14 +234,7 @@ func (r remoteDocuments) Scan(first, end uint64, visit func(document.Key, []byte
 func (r remoteDocuments) scan(first, end uint64, visit func(document.Key, []byte)) error {
 	ctx, cancel := context.WithTimeout(r.ctx, scanTimeout)
 	defer cancel()
-	path := fmt.Sprintf("%s?first=%d&end=%d", DocumentsPath, first, end)
-	resp, err := r.Do(ctx, http.MethodGet, path, nil)
-	pauses := retry.Doubling(firstBusyPause, lastBusyPause)
-	for try := 0; err == nil && resp.StatusCode == http.StatusTooManyRequests && try < busyTries; try++ {
-		_, _ = readReply(resp, 0) // to keep the connection
-		pauses.Wait(ctx)          // if ctx ends, Do says so
-		resp, err = r.Do(ctx, http.MethodGet, path, nil)
-	}
+	resp, err := r.getOnceFree(ctx, fmt.Sprintf("%s?first=%d&end=%d", DocumentsPath, first, end))
 	if err != nil {
 		return err
 	}

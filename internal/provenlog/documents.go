@@ -21,9 +21,9 @@ const heavyAtOnce = 8
 // Copies.Opened. It is safe for concurrent use.
 type Documents struct {
 	sources []*Source
-	// dirs counts the directories, which come first. nodes has the rest.
+	// dirs counts the directories, which come first. Nodes has the rest.
 	dirs  int
-	nodes *document.Finder
+	Nodes *document.Finder
 	heavy chan struct{}
 }
 
@@ -38,7 +38,7 @@ func (c *Copies) Documents() *Documents {
 			d.dirs++
 		}
 	}
-	d.nodes = document.NewFinder(nodes)
+	d.Nodes = document.NewFinder(nodes)
 	return d
 }
 
@@ -108,16 +108,6 @@ func (d *Documents) InDirectories(ctx context.Context, n uint64, keys []document
 	return answers
 }
 
-// AtNodes looks for the keys of segment n that are not yet found, and returns an answer
-// for each node. It asks for a whole pack unless that is large and little of it is wanted.
-func (d *Documents) AtNodes(ctx context.Context, n uint64, keys []document.Key, found []bool) []document.Answer {
-	ignore := func(document.Key, []byte) {}
-	if d.Light(n) {
-		return d.nodes.Find(ctx, keys, found, ignore)
-	}
-	return d.nodes.FindScattered(ctx, keys, found, ignore)
-}
-
 // Fetch shows visit the Sorted keys' documents from any copies but the directories
 // that skip names. It asks nodes only if it may.
 func (d *Documents) Fetch(ctx context.Context, keys []document.Key, skip func(source int) bool, askNodes bool, visit func(document.Key, []byte)) {
@@ -130,6 +120,6 @@ func (d *Documents) Fetch(ctx context.Context, keys []document.Key, skip func(so
 	found := make([]bool, len(keys))
 	document.NewFinder(dirs).Find(ctx, keys, found, visit)
 	if askNodes {
-		d.nodes.FindScattered(ctx, keys, found, visit)
+		d.Nodes.FindScattered(ctx, keys, found, visit)
 	}
 }

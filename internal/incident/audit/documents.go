@@ -17,10 +17,23 @@ func (r *Result) FinishDocuments(ctx context.Context) error {
 	if !r.Findings.DocumentsPending {
 		return nil
 	}
-	err := r.Documents.Finish(ctx, r.Findings, r.Log.Again())
+	err := r.Documents.Finish(ctx, r.Findings, r.Log.Again(), r.tokens)
 	r.saved.Documents, r.saved.Tally = r.Documents.Progress()
 	r.saved.Named = r.Documents.Named()
 	return err
+}
+
+// documentTokens returns those in Dir, as far as this audit may use them, or nil.
+func (a *Auditor) documentTokens() *documents.Tokens {
+	switch {
+	case a.Dir == "" || a.Purpose.isMonitors(): // each turn would add a token, and write them all again
+		return nil
+	case a.Scan:
+		return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepAll}
+	case a.Purpose == ForRecovery:
+		return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepNone}
+	}
+	return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepForRecovery}
 }
 
 // ExcuseLaterErasures lets the check of documents replay on from this audit, to find the erasures after its head.
@@ -36,9 +49,9 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 	r.Documents.ExcuseLaterErasures(ctx, chain, r.Findings, job)
 }
 
-// ReopenDocuments takes up the documents of findings that another run wrote, with their sources and any more.
+// ReopenDocuments takes up the documents of the findings that a recovery wrote in dir, with their sources and any more.
 // The result is good for nothing else, and must not be saved. earlier, unless nil, is their audit, whose list spares reading the log.
-func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources, earlier *Result) (*Result, error) {
+func ReopenDocuments(ctx context.Context, dir string, chain *trust.Chain, f *findings.Findings, more provenlog.Sources, earlier *Result) (*Result, error) {
 	check, log, err := documents.Reopen(ctx, chain, f, more)
 	if err != nil {
 		return nil, err
@@ -46,5 +59,6 @@ func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findin
 	if earlier != nil {
 		check.Recall(earlier.Documents.Named())
 	}
-	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved.Progress)}, nil
+	tokens := &documents.Tokens{Dir: dir, Reserve: documents.KeepNone}
+	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved.Progress), tokens: tokens}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +46,9 @@ type Check struct {
 	fresh stitch.Span
 	// checks run beside the replay, which would otherwise wait for the chunk that starts one.
 	checks errgroup.Group
+	// tokens are those that Finish was given, and confirmed counts the documents that they spared it. That is never saved.
+	tokens    *Tokens
+	confirmed atomic.Uint64
 
 	mu      sync.Mutex
 	pending map[uint64]*wanted // by segment
@@ -71,6 +75,8 @@ type wanted struct {
 	span   stitch.Span
 	keys   []document.Key
 	chunks int
+	// tokens have one digest each, which is for this check to disclose.
+	tokens []token
 }
 
 // A Tally goes on counting after the lists are full.
@@ -235,7 +241,7 @@ func (d *Check) check(ctx context.Context, w *wanted, hasty bool) bool {
 		if hasty {
 			return false
 		}
-		answers = append(answers, d.search.AtNodes(ctx, n, w.keys, found)...)
+		answers = append(answers, d.atNodes(ctx, w, found)...)
 	}
 	if ctx.Err() != nil {
 		return false

@@ -83,6 +83,7 @@ func (d *Check) settle(erased []findings.Document) (findings.Documents, Tally) {
 func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 	var tally Tally
 	f.Documents, tally = d.settle(erased)
+	f.Documents.Confirmed = d.confirmed.Load()
 	f.DocumentsRestored = tally.Restored
 	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
 	f.DocumentsUnread = tally.unread + tally.MoreUnread

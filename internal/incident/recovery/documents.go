@@ -124,7 +124,7 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 	}
 	sources.Locations = append(slices.Clip(sources.Locations), r.dir.path(workdir.SeedDir))
 	sources.OwnCopy = r.dir.path(workdir.CopyDir)
-	return audit.ReopenDocuments(ctx, chain, f, sources, r.examined)
+	return audit.ReopenDocuments(ctx, r.Dir, chain, f, sources, r.examined)
 }
 
 func readsDocuments(record *trust.Record, key sig.PublicKey) bool {
