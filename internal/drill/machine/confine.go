@@ -58,7 +58,7 @@ func (s Share) Run(cmd *exec.Cmd) (peak uint64, err error) {
 	}
 	// The peak that a child leaves behind is never below its parent's, so it is read while the child lives.
 	for tick := time.Tick(10 * time.Millisecond); ; {
-		peak = max(peak, peakSoFar(cmd.Process.Pid))
+		peak = max(peak, PeakSoFar(cmd.Process.Pid))
 		select {
 		case err := <-ended:
 			return peak, err

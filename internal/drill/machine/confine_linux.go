@@ -34,7 +34,8 @@ func keepToCores(cmd *exec.Cmd, cores []int) error {
 	return unix.SchedSetaffinity(0, &set)
 }
 
-func peakSoFar(pid int) uint64 { return memoryOf(fmt.Sprint("/proc/", pid), "VmHWM:") }
+// PeakSoFar is the most memory that a running process has had.
+func PeakSoFar(pid int) uint64 { return memoryOf(fmt.Sprint("/proc/", pid), "VmHWM:") }
 
 // memoryOf is 0 for a process that has ended.
 func memoryOf(process, field string) (bytes uint64) {

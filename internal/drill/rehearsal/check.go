@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
@@ -36,6 +37,11 @@ func (r *run) check(ctx context.Context, a *attempt) error {
 func (r *run) checkAndStopReplicas(ctx context.Context) error {
 	if err := r.checkServed(ctx, r.expected.Holdings); err != nil {
 		return err
+	}
+	for _, n := range r.cluster.Replicas {
+		if peak := machine.PeakSoFar(n.PID); peak > 0 {
+			r.Log.Printf("%s peaked at %d MiB", n.Name, peak>>20)
+		}
 	}
 	return r.stopReplicas()
 }
