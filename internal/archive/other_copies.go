@@ -96,7 +96,7 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 		for _, peer := range peers {
 			sources = append(sources, stored.Node(peer.URL, peer.client))
 		}
-		return stored.NewFetcher(sources, a.Log.StoredHash)
+		return stored.NewFetcher(sources, a.Log.StoredHash).Frugal()
 	})
 }
 

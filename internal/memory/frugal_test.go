@@ -30,8 +30,8 @@ func TestFrugalLeavesThePaceAsItFoundIt(t *testing.T) {
 	}
 }
 
-func TestALargeStateGetsAGibibyteOfHeadroom(t *testing.T) {
-	for live, want := range map[uint64]int{0: 30, 2 << 30: 30, 5 << 30: 20, 8 << 30: 12, 40 << 30: 10} {
+func TestALargeStateGetsHalfAGibibyteOfHeadroom(t *testing.T) {
+	for live, want := range map[uint64]int{0: 30, 1 << 30: 30, 2 << 30: 25, 5 << 30: 10, 8 << 30: 6, 40 << 30: 5} {
 		if got := servingPace(live); got != want {
 			t.Errorf("a heap of %d bytes may grow by %d%%, and not %d%%", live, got, want)
 		}

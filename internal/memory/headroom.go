@@ -8,8 +8,8 @@ import (
 // A server's heap grows by servingPercent between collections, but by no more than
 // mostHeadroom, unless that is under leastPercent.
 const (
-	servingPercent, leastPercent = 30, 10
-	mostHeadroom                 = 1 << 30
+	servingPercent, leastPercent = 30, 5
+	mostHeadroom                 = 512 << 20
 )
 
 // Serving paces the collector for the rest of a process whose heap is mostly a state. The default would

@@ -38,14 +38,24 @@ type Fetcher struct {
 	ahead    int
 }
 
+// aheadForTheLink is how many chunks are read ahead besides those that the cores are about to use.
+const aheadForTheLink = 24
+
 // NewFetcher returns a fetcher, which needs no closing. Hash gives a chunk's true
 // hash, or false for one that is not to be fetched. It may be slow.
 func NewFetcher(sources []*Source, hash func(chunk uint64) (merkle.Hash, bool)) *Fetcher {
 	return &Fetcher{
 		sources: sources, hash: hash, expected: map[uint64]*expected{},
 		chunks: buffers{unit: 2 << 20}, hints: buffers{unit: align},
-		mostAhead: int(min(uint64(2*runtime.GOMAXPROCS(0)+24), memory.Allowed()/16/usualChunk+1)),
+		mostAhead: int(min(uint64(2*runtime.GOMAXPROCS(0)+aheadForTheLink), memory.Allowed()/16/usualChunk+1)),
 	}
+}
+
+// Frugal has f read no further ahead on a large machine than on a small one, for a node that
+// holds a state beside it. Call it before the first use.
+func (f *Fetcher) Frugal() *Fetcher {
+	f.mostAhead = min(f.mostAhead, aheadForTheLink)
+	return f
 }
 
 // Found says where a proven chunk came from. Sources go by their positions.
