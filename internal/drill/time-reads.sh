@@ -5,14 +5,16 @@
 #              on 8 cores, and then the most that it carries on those, and on 2, where it is the limit itself.
 #   followers  Updates' p99 at 2,000 a second, with the cluster on 16 cores and the load on 4 others: with no follower,
 #              with 20 apart (on the 12 cores left, and a RAM disk), and with 20 beside it (on its own cores and disk).
+#   cache      The hits of nginx before one replica that saves 2,000 updates a second, at each of RATES lookups a second.
+#              Beside them is the most that any cache could have: the share that repeats a query within its step of 2 s.
 #
-# Usage: time-reads.sh lookups|followers DIR [FLAGS FOR populate...], with both programs and jq on PATH. DIR must not exist.
+# Usage: time-reads.sh lookups|followers|cache DIR [FLAGS FOR populate...], with both programs, jq and nginx on PATH. DIR must not exist.
 set -euo pipefail
 what=$1 dir=$2
 shift 2
 
 elsewhere=$(mktemp -d /dev/shm/cadastre.XXXXXX)
-trap 'cadastre-drill down --dir "$dir" >/dev/null; rm -r "$elsewhere"' EXIT
+trap 'jobs -p | xargs -r kill; wait; cadastre-drill down --dir "$dir" >/dev/null; rm -r "$elsewhere"' EXIT
 cadastre-drill populate --out "$elsewhere/records" "$@" >/dev/null
 
 # up CORES FLAGS... starts the nodes that are not running.
@@ -58,7 +60,43 @@ followers() {
 	load 28-31 "beside: $text" "${rates[@]}"
 }
 
+# Release 0.7.0 sends no Cache-Control, so its answers get the time that is given here.
+start_nginx() {
+	cat >"$elsewhere/nginx.conf" <<-END
+		daemon off; user root; pid pid; worker_processes 10; events { worker_connections 4000; }
+		http {
+			client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path f; uwsgi_temp_path u; scgi_temp_path s;
+			log_format hits '\$msec \$upstream_cache_status \$arg_q'; access_log off;
+			proxy_cache_path cache keys_zone=answers:400m levels=2 use_temp_path=off inactive=10s;
+			proxy_http_version 1.1; proxy_set_header Connection "";
+			upstream replica { server $(jq -r '.replicas[0].url | ltrimstr("http://")' "$dir/cluster.json"); keepalive 256; }
+			server {
+				listen $1;
+				location / { proxy_pass http://replica; }
+				location = /v1/lookup { proxy_pass http://replica; proxy_cache answers; proxy_cache_valid 1s; access_log requests hits buffer=64k flush=1s; }
+			}
+		}
+	END
+	taskset -c 6-15 nginx -p "$elsewhere" -c nginx.conf -e stderr &
+}
+
+cache() {
+	up 0-5 --replicas 1 --import "$elsewhere/records"
+	start_nginx 127.0.0.1:18480
+	load 16-31 "" --updates 100 --duration 1s >/dev/null # gives the holders their keys
+	for rate in ${RATES:-5000 150000}; do
+		from=$((EPOCHSECONDS / 2 * 2 + ${LEAD:-12})) # each load first reads the registry
+		when=(--start "$(date -ud "@$from" +%FT%TZ)" --duration "${LENGTH:-10}s")
+		load 16-31 '\(.updates_per_s | round) updates/s' "${when[@]}" --updates 2000 &
+		load 16-31 '\(.lookups_per_s | round) lookups/s, \(.lookups_failed) failed' "${when[@]}" --lookups "$rate" --replica http://127.0.0.1:18480
+		wait $!
+		sleep 1
+		awk -v from="$from" '$1 >= from { all++; hits += $2 == "HIT"; again += seen[int(($1 - from) / 2), $3]++ > 0 }
+			END { printf "%.1f%% of %d were hits, and %.1f%% could be\n", 100 * hits / all, all, 100 * again / all }' "$elsewhere/requests"
+	done
+}
+
 case $what in
-lookups | followers) "$what" ;;
-*) echo "time-reads.sh: $what is neither lookups nor followers" >&2 && exit 1 ;;
+lookups | followers | cache) "$what" ;;
+*) echo "time-reads.sh: $what is none of lookups, followers and cache" >&2 && exit 1 ;;
 esac
