@@ -214,13 +214,13 @@ func (d *Check) Flush() {
 
 // check scans every directory, to say which copies were tampered with, and asks a URL
 // only for what no directory holds. It notes nothing, and reports false, if ctx ends,
-// or if it is hasty and would have to read much, to ask a URL or to know the erasures.
-func (d *Check) check(ctx context.Context, w *wanted, hasty bool) bool {
+// or if lightOnly is set and it would have to read much, to ask a URL or to know the erasures.
+func (d *Check) check(ctx context.Context, w *wanted, lightOnly bool) bool {
 	if len(w.keys) == 0 {
 		return true
 	}
 	n := w.keys[0].Index / segment.Size
-	if hasty && !d.search.Light(n) {
+	if lightOnly && !d.search.Light(n) {
 		return false
 	}
 	found := make([]bool, len(w.keys))
@@ -238,7 +238,7 @@ func (d *Check) check(ctx context.Context, w *wanted, hasty bool) bool {
 		}
 	}
 	if slices.Contains(found, false) && len(answers) < len(d.copies.Opened) {
-		if hasty {
+		if lightOnly {
 			return false
 		}
 		answers = append(answers, d.atNodes(ctx, w, found)...)
@@ -246,7 +246,7 @@ func (d *Check) check(ctx context.Context, w *wanted, hasty bool) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	return d.note(w, found, answers, hasty)
+	return d.note(w, found, answers, lightOnly)
 }
 
 // exceptions returns the documents that some source lacks, or that none has, by position.
@@ -279,7 +279,7 @@ func (d *Check) exceptions(keys []document.Key, found []bool, answers []document
 }
 
 // note adds the outcome of a check, and reports whether it could.
-func (d *Check) note(w *wanted, found []bool, answers []document.Answer, hasty bool) bool {
+func (d *Check) note(w *wanted, found []bool, answers []document.Answer, lightOnly bool) bool {
 	docs := d.exceptions(w.keys, found, answers)
 	missing := 0
 	for i := range docs {
@@ -297,7 +297,7 @@ func (d *Check) note(w *wanted, found []bool, answers []document.Answer, hasty b
 	tally, checked := &d.tally, &d.found.Checked
 	// With no room to remember each missing document, the whole span is left to the next run.
 	overflows := missing > 0 && w.span.Len() > 0 && len(d.found.Missing)+missing > maxMissing
-	if overflows && hasty {
+	if overflows && lightOnly {
 		return false
 	}
 	if overflows {

@@ -83,8 +83,8 @@ func namedIn(ctx context.Context, log *provenlog.Log, span stitch.Span) (keys []
 }
 
 // FetchRestored returns the documents that the findings list as restored, up to about
-// limit bytes. A hasty fetch reads only small packs, in directories.
-func (d *Check) FetchRestored(ctx context.Context, f *findings.Findings, limit int, hasty bool) (docs []document.Document) {
+// limit bytes. With lightOnly it reads only small packs, in directories.
+func (d *Check) FetchRestored(ctx context.Context, f *findings.Findings, limit int, lightOnly bool) (docs []document.Document) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	packs := map[uint64][]findings.Document{}
@@ -106,8 +106,8 @@ func (d *Check) FetchRestored(ctx context.Context, f *findings.Findings, limit i
 	group.SetLimit(packsAtOnce)
 	for n, restored := range packs {
 		group.Go(func() error {
-			if ctx.Err() == nil && (!hasty || d.search.Light(n)) {
-				d.fetch(ctx, restored, !hasty, keep)
+			if ctx.Err() == nil && (!lightOnly || d.search.Light(n)) {
+				d.fetch(ctx, restored, !lightOnly, keep)
 			}
 			return nil
 		})

@@ -29,11 +29,11 @@ const (
 	// maxUnsavedEntries is many times the rounds that an honest leader can have open.
 	maxUnsavedEntries = 1 << 20
 	// Before the seed is announced, it gets those that come within both of these.
-	hastyDocuments = 4 << 20
-	hastyTime      = 50 * time.Millisecond
-	// If more than hastyCount are restored it gets none. Most would have to follow anyway,
+	seedDocumentBytes = 4 << 20
+	seedDocumentTime  = 50 * time.Millisecond
+	// If more than seedDocumentCount are restored it gets none. Most would have to follow anyway,
 	// and each pack costs the seed and every replica some flushes.
-	hastyCount = 1000
+	seedDocumentCount = 1000
 	// documentsGrace is what a run gives the documents if it must stop with writes stopped.
 	documentsGrace = 2 * time.Second
 )

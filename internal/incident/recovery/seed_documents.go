@@ -17,12 +17,12 @@ func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result)
 	for _, doc := range result.Findings.Documents.Erased {
 		seed.Erased = append(seed.Erased, doc.Key())
 	}
-	if len(result.Findings.Documents.Restored) > hastyCount {
+	if len(result.Findings.Documents.Restored) > seedDocumentCount {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, hastyTime)
+	ctx, cancel := context.WithTimeout(ctx, seedDocumentTime)
 	defer cancel()
-	seed.Documents = result.Documents.FetchRestored(ctx, result.Findings, hastyDocuments, true)
+	seed.Documents = result.Documents.FetchRestored(ctx, result.Findings, seedDocumentBytes, true)
 }
 
 // unsavedDocuments fetches those of the head's last entries, if a node that was given as a source has entries which no
