@@ -111,7 +111,7 @@ func (d *Doubts) MayBeHonest(c Irregular) bool {
 	case rules.FalseClaim:
 		return true // an intruder may have shown an honest leader other facts
 	case rules.LateOrder:
-		return true // releases up to 0.10.0 admitted it
+		return true // a leader cannot see a later order that the holder has overwritten
 	case rules.Lapsed:
 		return true // an honest round can stall
 	case rules.SwellsAnswers:
