@@ -15,7 +15,6 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/sig"
@@ -69,16 +68,12 @@ type Archive struct {
 	epochs     atomic.Pointer[storedEpochs]
 	following  sync.Mutex // orders followRecords
 
+	others        *otherCopies
 	documentTurns fetch.Turns
 
-	storing     sync.Mutex // orders PutCheckpoint
-	mu          sync.Mutex
-	checkpoint  []byte
-	locations   []string
-	directories func() []*Copy
-	peers       []*Remote
-	fetcher     func() *stored.Fetcher
-	finder      func() *document.Finder
+	storing    sync.Mutex // orders PutCheckpoint
+	mu         sync.Mutex
+	checkpoint []byte
 	// fetched has the time at which each full segment came whole from other copies.
 	fetched map[uint64]time.Time
 }
@@ -95,6 +90,7 @@ func Open(dir string, opts Options) (*Archive, error) {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.others = newOtherCopies(a)
 	if err := a.open(); err != nil {
 		return nil, errors.Join(err, a.Close())
 	}
@@ -102,13 +98,13 @@ func Open(dir string, opts Options) (*Archive, error) {
 }
 
 func (a *Archive) open() (err error) {
-	if err := errors.Join(Create(a.Dir), durable.RemoveTemps(a.Dir), a.loadCopies()); err != nil {
+	if err := errors.Join(Create(a.Dir), durable.RemoveTemps(a.Dir), a.others.load()); err != nil {
 		return err
 	}
 	if a.Documents, err = document.Open(DocumentDir(a.Dir)); err != nil {
 		return err
 	}
-	log := logstore.Options{Directories: a.directoryLogs, Peers: a.peerLogs, Stored: a.storedChunks, Logger: a.opts.Logger}
+	log := logstore.Options{Directories: a.others.directoryLogs, Peers: a.others.peerLogs, Stored: a.others.storedChunks, Logger: a.opts.Logger}
 	if a.opts.Trust != nil {
 		if err := a.loadChain(); err != nil {
 			return err

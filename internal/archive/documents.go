@@ -50,7 +50,7 @@ func (a *Archive) DocumentUntil(ctx context.Context, k document.Key) ([]byte, er
 	if err == nil || a.Documents.Erased(k) {
 		return data, err
 	}
-	directories, peers := a.others()
+	directories, peers := a.others.list()
 	for _, c := range directories {
 		if data, err := c.documents.Get(k); err == nil {
 			return data, nil
@@ -107,10 +107,7 @@ func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []
 
 // findDocuments looks in the other copies for those that are not found.
 func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found []bool, visit func(document.Key, []byte)) {
-	a.mu.Lock()
-	finder := a.finder
-	a.mu.Unlock()
-	for _, answer := range finder().Find(ctx, keys, found, visit) {
+	for _, answer := range a.others.documents().Find(ctx, keys, found, visit) {
 		if answer.Err != nil && ctx.Err() == nil {
 			a.opts.Logger.Warn("a copy did not give its documents", "segment", keys[0].Index/segment.Size, "error", answer.Err)
 			if a.opts.Unread != nil {

@@ -45,11 +45,9 @@ func (a *Archive) Stored() ([]byte, *trust.Chain) { return a.Checkpoint(), nil }
 // HandlerAt is Handler for a node that may have a newer checkpoint than it has stored.
 func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest Newest) http.Handler {
 	guard := NewGuard(accepts)
-	a.mu.Lock()
-	if key := a.opts.Key; key != nil {
+	if key := a.others.signer(); key != nil {
 		guard.At(key.Public())
 	}
-	a.mu.Unlock()
 	log := tiles.Handler(a.Log.Local(), func() []byte {
 		note, _ := newest()
 		return note

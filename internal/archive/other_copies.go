@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,19 +15,44 @@ import (
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
-// An archive takes what it lacks from other copies: the directories and URLs that its
+// otherCopies supply what an archive lacks: the directories and URLs that its
 // seed listed, and its peers. It checks all that they give against its own hashes.
+type otherCopies struct {
+	ctx       context.Context // ends the fetches that reads fall back on
+	ownDir    string
+	client    *http.Client
+	unlisted  bool
+	chain     func() *trust.Chain
+	chunkHash func(chunk uint64) (merkle.Hash, bool)
 
-func (a *Archive) loadCopies() error {
-	locations, err := readCopies(a.Dir)
-	a.mu.Lock()
-	a.locations = locations
-	a.directories = keepOpen(slices.DeleteFunc(slices.Clone(locations), IsURL))
-	peers, key := a.opts.Peers, a.opts.Key
-	a.mu.Unlock()
-	a.SetPeers(peers, key)
+	mu          sync.Mutex
+	peerURLs    []string
+	key         *sig.PrivateKey
+	locations   []string
+	directories func() []*Copy
+	peers       []*Remote
+	fetcher     func() *stored.Fetcher
+	finder      func() *document.Finder
+}
+
+func newOtherCopies(a *Archive) *otherCopies {
+	return &otherCopies{
+		ctx: a.ctx, ownDir: a.Dir, client: a.opts.Client, unlisted: a.opts.Unlisted, peerURLs: a.opts.Peers, key: a.opts.Key, chain: a.Chain,
+		chunkHash: func(chunk uint64) (merkle.Hash, bool) { return a.Log.StoredHash(chunk) }, // the log opens later
+	}
+}
+
+func (o *otherCopies) load() error {
+	locations, err := readCopies(o.ownDir)
+	o.mu.Lock()
+	o.locations = locations
+	o.directories = keepOpen(slices.DeleteFunc(slices.Clone(locations), IsURL))
+	peers, key := o.peerURLs, o.key
+	o.mu.Unlock()
+	o.setPeers(peers, key)
 	return err
 }
 
@@ -48,47 +74,34 @@ func keepOpen(dirs []string) func() []*Copy {
 	}
 }
 
-// SetCopies durably replaces the directories and URLs to fetch from.
-func (a *Archive) SetCopies(locations []string) error {
-	return errors.Join(writeCopies(a.Dir, locations), a.loadCopies())
-}
-
-// Copies returns the directories and URLs to fetch from, besides the peers.
-func (a *Archive) Copies() []string {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return slices.Clone(a.locations)
-}
-
-// SetPeers replaces Options.Peers and Options.Key, as a new epoch may require.
-func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.opts.Peers, a.opts.Key, a.peers = urls, key, nil
-	all := slices.Concat(urls, a.locations)
+func (o *otherCopies) setPeers(urls []string, key *sig.PrivateKey) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.peerURLs, o.key, o.peers = urls, key, nil
+	all := slices.Concat(urls, o.locations)
 	for i, url := range all {
 		if i == len(urls) {
 			key = nil // a seed's copies are suspect, and could relay a signed request
 		}
 		if IsURL(url) && slices.Index(all, url) == i {
-			peer := NewRemote(url, key, a.opts.Client)
-			peer.unlisted = a.opts.Unlisted
-			a.peers = append(a.peers, peer)
+			peer := NewRemote(url, key, o.client)
+			peer.unlisted = o.unlisted
+			o.peers = append(o.peers, peer)
 		}
 	}
-	directories := slices.DeleteFunc(slices.Concat([]string{a.Dir}, a.locations), IsURL)
-	peers, signer := a.peers, a.opts.Key
-	a.finder = sync.OnceValue(func() *document.Finder {
+	directories := slices.DeleteFunc(slices.Concat([]string{o.ownDir}, o.locations), IsURL)
+	peers, signer := o.peers, o.key
+	o.finder = sync.OnceValue(func() *document.Finder {
 		var sources []document.Source
 		for _, dir := range directories[1:] { // the first is the archive's own
 			sources = append(sources, localSource(document.NewDir(DocumentDir(dir))))
 		}
-		for _, peer := range slices.Concat(peers, a.replacedMirrors(signer)) {
+		for _, peer := range slices.Concat(peers, o.replacedMirrors(signer)) {
 			sources = append(sources, peer.documentSource())
 		}
 		return document.NewFinder(sources)
 	})
-	a.fetcher = sync.OnceValue(func() *stored.Fetcher {
+	o.fetcher = sync.OnceValue(func() *stored.Fetcher {
 		var sources []*stored.Source
 		for _, dir := range directories {
 			sources = append(sources, StoredSource(dir))
@@ -96,15 +109,15 @@ func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) {
 		for _, peer := range peers {
 			sources = append(sources, stored.Node(peer.URL, peer.client))
 		}
-		return stored.NewFetcher(sources, a.Log.StoredHash).Frugal()
+		return stored.NewFetcher(sources, o.chunkHash).Frugal()
 	})
 }
 
 // replacedMirrors returns the mirrors of earlier epochs that the newest has dropped. After
 // a recovery they may have the only copy of a document. They may not read later ones, so
 // each request names its mirror, which then cannot pass it on.
-func (a *Archive) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
-	chain := a.Chain()
+func (o *otherCopies) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
+	chain := o.chain()
 	if chain == nil || key == nil {
 		return nil
 	}
@@ -112,7 +125,7 @@ func (a *Archive) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
 	for _, e := range slices.Backward(chain.Epochs()) {
 		for _, m := range e.Config.Mirrors.Members {
 			if !seen[m.Key] && e != chain.Current() && m.URL != "" {
-				remotes = append(remotes, NewRemote(m.URL, key, a.opts.Client).OnlyFor(m.Key))
+				remotes = append(remotes, NewRemote(m.URL, key, o.client).OnlyFor(m.Key))
 			}
 			seen[m.Key] = true
 		}
@@ -120,40 +133,69 @@ func (a *Archive) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
 	return remotes
 }
 
-func (a *Archive) storedChunks() *stored.Fetcher {
-	a.mu.Lock()
-	fetcher := a.fetcher
-	a.mu.Unlock()
+func (o *otherCopies) storedChunks() *stored.Fetcher {
+	o.mu.Lock()
+	fetcher := o.fetcher
+	o.mu.Unlock()
 	return fetcher()
 }
 
-func (a *Archive) others() ([]*Copy, []*Remote) {
-	a.mu.Lock()
-	directories, peers := a.directories, a.peers
-	a.mu.Unlock()
+func (o *otherCopies) list() ([]*Copy, []*Remote) {
+	o.mu.Lock()
+	directories, peers := o.directories, o.peers
+	o.mu.Unlock()
 	return directories(), peers
 }
 
-func (a *Archive) directoryLogs() (logs []*logstore.Copy) {
-	directories, _ := a.others()
+func (o *otherCopies) directoryLogs() (logs []*logstore.Copy) {
+	directories, _ := o.list()
 	for _, c := range directories {
 		logs = append(logs, c.Log.(*logstore.Copy))
 	}
 	return logs
 }
 
-func (a *Archive) peerLogs() (logs []logstore.Peer) {
-	_, peers := a.others()
+func (o *otherCopies) peerLogs() (logs []logstore.Peer) {
+	_, peers := o.list()
 	for _, p := range peers {
 		logs = append(logs, func(ctx context.Context) logstore.Source {
 			ctx, cancel := context.WithCancel(ctx)
-			stop := context.AfterFunc(a.ctx, cancel)
+			stop := context.AfterFunc(o.ctx, cancel)
 			context.AfterFunc(ctx, func() { stop() }) // the log ends ctx once it has its answer
 			return tiles.NewClient(ctx, p.URL+logPrefix, p.client).Learning(&p.tileLimit)
 		})
 	}
 	return logs
 }
+
+func (o *otherCopies) documents() *document.Finder {
+	o.mu.Lock()
+	finder := o.finder
+	o.mu.Unlock()
+	return finder()
+}
+
+// signer returns the key that signs requests to peers, or nil.
+func (o *otherCopies) signer() *sig.PrivateKey {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.key
+}
+
+// SetCopies durably replaces the directories and URLs to fetch from.
+func (a *Archive) SetCopies(locations []string) error {
+	return errors.Join(writeCopies(a.Dir, locations), a.others.load())
+}
+
+// Copies returns the directories and URLs to fetch from, besides the peers.
+func (a *Archive) Copies() []string {
+	a.others.mu.Lock()
+	defer a.others.mu.Unlock()
+	return slices.Clone(a.others.locations)
+}
+
+// SetPeers replaces Options.Peers and Options.Key, as a new epoch may require.
+func (a *Archive) SetPeers(urls []string, key *sig.PrivateKey) { a.others.setPeers(urls, key) }
 
 // CatchUp is CatchUpTo for a caller that appends nothing meanwhile.
 func (a *Archive) CatchUp(ctx context.Context, size uint64, root merkle.Hash, holes merkle.Holes) error {
@@ -166,8 +208,8 @@ func (a *Archive) CatchUpTo(ctx context.Context, goal logstore.Goal) error {
 	if a.Log.Size() < goal.Size {
 		defer a.Recheck()
 	}
-	from := logstore.Copies{Peers: a.peerLogs()}
-	for _, c := range a.directoryLogs() {
+	from := logstore.Copies{Peers: a.others.peerLogs()}
+	for _, c := range a.others.directoryLogs() {
 		if c.Size() >= goal.Size {
 			from.Near = append(from.Near, c)
 		}

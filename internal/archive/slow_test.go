@@ -175,7 +175,7 @@ func TestTileThatAlwaysTakesLongIsReadInTheEnd(t *testing.T) {
 		a := open(t, t.TempDir(), Options{Peers: []string{"http://127.0.0.1"}, Client: &http.Client{Transport: link}})
 		var err error
 		for range 4 {
-			_, err = a.peerLogs()[0](t.Context()).Hashes(0, 0, 1)
+			_, err = a.others.peerLogs()[0](t.Context()).Hashes(0, 0, 1)
 		}
 		must(t, err)
 	})
