@@ -3,8 +3,6 @@
 package multihash
 
 import (
-	"bytes"
-	"encoding/binary"
 	"simd/archsimd"
 	"slices"
 	"sync"
@@ -13,68 +11,36 @@ import (
 
 type four = archsimd.Uint32x4
 
-// A row holds a padded node, or the ends of a message.
-type row [3 * block]byte
+// A row holds a padded message.
+type row [(mostBlocks + 2) * block]byte
 
 // sumInPairs uses the processor's SHA instructions, as the standard library does.
 // But each waits for the last, which leaves time for a second message.
 func (w *vectorWorkspace) sumInPairs(sums [][32]byte, prefix string, data []byte, messages []Extent, order []int32) {
 	k := deriveForPairs()
-	var start [block]byte
-	copy(start[:], prefix)
-	var padded [lanes + 1]paddedMessage
+	for i := range w.rows {
+		copy(w.rows[i][:], prefix)
+	}
 	for group := range slices.Chunk(order, lanes) {
+		var blocks [lanes + 1]int
 		for lane, i := range group {
-			padded[lane].set(&w.rows[lane], &start, len(prefix), data[int(messages[i].Start)-len(prefix):messages[i].End])
+			row, length := w.rows[lane][:], int(messages[i].End-messages[i].Start)
+			// By whole blocks, into the margin: a call of copy would branch on each length.
+			for at := 0; at < length; at += block {
+				from := int(messages[i].Start) + at
+				copyBlock((*[block]byte)(row[len(prefix)+at:len(prefix)+at+block]), (*[block]byte)(data[from:from+block]))
+			}
+			blocks[lane] = pad(row, len(prefix)+length)
 		}
-		padded[len(group)].count = 0
 		for lane := 0; lane < len(group); {
 			partner := lane
-			if padded[lane+1].count == padded[lane].count {
+			if blocks[lane+1] == blocks[lane] {
 				partner++
 			}
-			var state pairState
-			state.begin(k)
-			for n, first := range padded[lane].blocks[:padded[lane].count] {
-				compressPair(&state, first, padded[partner].blocks[n], k)
-			}
-			state.end(&sums[group[lane]], &sums[group[partner]], k)
+			sumRows(&sums[group[lane]], &sums[group[partner]], w.rows[lane][:], w.rows[partner][:], blocks[lane], k)
 			lane = partner + 1
 		}
 	}
-}
-
-// A paddedMessage says where its blocks are. Only those at its ends are copies.
-type paddedMessage struct {
-	count  int
-	blocks [mostBlocks + 1]*fours
-}
-
-// The block that starts n bytes before the middle of ones has n bytes of those, and that of marker has the padding's first byte after n.
-var ones, marker = [2 * block]byte(append(bytes.Repeat([]byte{0xff}, block), make([]byte, block)...)), [2 * block]byte{block: 0x80}
-
-func blockAt(b []byte, at int) *fours { return foursOf((*[block]byte)(b[at : at+block])) }
-
-// set takes a message whose first bytes are to be replaced by a prefix, and which has the capacity for a Margin. The copies go in spare.
-func (m *paddedMessage) set(spare *row, prefix *[block]byte, prefixLength int, message []byte) {
-	whole, rest := len(message)/block, len(message)%block
-	m.count = blocksOf(len(message))
-	for n := 1; n < m.count-1; n++ { // unlike whole, the count is that of the message before, and so is predicted
-		m.blocks[n] = blockAt(message, n*block)
-	}
-	m.blocks[whole] = blockAt(message, whole*block)
-
-	to, from, mask, over := blockAt(spare[:], 0), blockAt(message, 0), blockAt(ones[:], block-prefixLength), foursOf(prefix)
-	to[0], to[1] = from[0].AndNot(mask[0]).Or(over[0]), from[1].AndNot(mask[1]).Or(over[1])
-	to[2], to[3] = from[2].AndNot(mask[2]).Or(over[2]), from[3].AndNot(mask[3]).Or(over[3])
-	m.blocks[0] = to
-
-	to, from, mask, over = blockAt(spare[:], block), m.blocks[whole], blockAt(ones[:], block-rest), blockAt(marker[:], block-rest)
-	to[0], to[1] = from[0].And(mask[0]).Or(over[0]), from[1].And(mask[1]).Or(over[1])
-	to[2], to[3] = from[2].And(mask[2]).Or(over[2]), from[3].And(mask[3]).Or(over[3])
-	m.blocks[whole], m.blocks[whole+1] = to, blockAt(spare[:], 2*block)
-	*(*[block]byte)(spare[2*block:]) = [block]byte{}
-	binary.BigEndian.PutUint64(spare[(1+m.count-whole)*block-8:], 8*uint64(len(message)))
 }
 
 // parentsInPairs puts the next level of a tree in the first half of nodes.
@@ -122,22 +88,11 @@ var deriveForPairs = sync.OnceValue(func() *pairConstants {
 })
 
 func sumRows(first, second *[32]byte, firstRow, secondRow []byte, blocks int, k *pairConstants) {
-	var state pairState
-	state.begin(k)
-	for at := 0; at < blocks*block; at += block {
-		compressPair(&state, blockAt(firstRow, at), blockAt(secondRow, at), k)
-	}
-	state.end(first, second, k)
-}
-
-// A pairState is that of two messages.
-type pairState [2][2]four
-
-func (state *pairState) begin(k *pairConstants) {
+	var state [2][2]four
 	state[0][0], state[0][1], state[1][0], state[1][1] = k.upper, k.lower, k.upper, k.lower
-}
-
-func (state *pairState) end(first, second *[32]byte, k *pairConstants) {
+	for at := 0; at < blocks*block; at += block {
+		compressPair(&state, foursOf((*[block]byte)(firstRow[at:at+block])), foursOf((*[block]byte)(secondRow[at:at+block])), k)
+	}
 	k.swapped(state[0][0].SelectFromPair(3, 2, 7, 6, state[0][1])).AsUint8x16().StoreSlice(first[:])
 	k.swapped(state[0][0].SelectFromPair(1, 0, 5, 4, state[0][1])).AsUint8x16().StoreSlice(first[16:])
 	k.swapped(state[1][0].SelectFromPair(3, 2, 7, 6, state[1][1])).AsUint8x16().StoreSlice(second[:])
@@ -151,7 +106,7 @@ func (k *pairConstants) swapped(words four) four {
 
 // compressPair has no helpers in its loop. The compiler orders instructions by their place in the source,
 // so those of an inlined function would move together, and overflow its 15 registers.
-func compressPair(state *pairState, first, second *fours, k *pairConstants) {
+func compressPair(state *[2][2]four, first, second *fours, k *pairConstants) {
 	a0, b0, c0, d0 := k.swapped(first[0]), k.swapped(first[1]), k.swapped(first[2]), k.swapped(first[3])
 	a1, b1, c1, d1 := k.swapped(second[0]), k.swapped(second[1]), k.swapped(second[2]), k.swapped(second[3])
 	upper0, lower0, upper1, lower1 := state[0][0], state[0][1], state[1][0], state[1][1]
