@@ -16,9 +16,10 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 	if e == nil || !e.ordinary || t.Age > rules.Window || rules.MayDisplace(t.Kind, fields) {
 		return false
 	}
-	held := s.upper.titles.At(r.title)
+	held, id := s.upper.titles.At(r.title), r.title // a title's own ID is in a cache line that was not fetched
 	if !s.upper.isQuick(r) {
 		held = s.plainTitle(t, r, e)
+		id = idOf(held)
 	}
 	if held == nil || e.holder != held.Value.holder || s.upper.mayNeedMoreKeys(t, e, fields, s.packedOf(r)) {
 		return false
@@ -32,7 +33,7 @@ func (s *Shard) tryQuick(t *stage.Tuple, index uint64, r *record, fields entry.F
 		s.claim(r, key{t.Name, tagOf(t.Shape, t.Kind)}, &s.op.Name)
 		e.title = held
 	}
-	r.title = held.ID
+	r.title = id
 	if rules.MayEmpty(t.Kind, fields) {
 		s.store(r, is)
 	} else {

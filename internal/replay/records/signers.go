@@ -100,13 +100,16 @@ func (all *editors) numbered(number uint32) *editor {
 func (all *editors) fetch(group []stage.Tuple) (sum uint64) {
 	var numbers, hashes [groupSize]uint32
 	unknown := numbers[:0]
+	var known [groupSize]*editor
 	for i := range group {
-		if group[i].Shape == stage.NoShape {
-			continue
+		if group[i].Shape != stage.NoShape {
+			known[i] = all.byNumber[group[i].Word]
 		}
-		if e := all.byNumber[group[i].Word]; e != nil {
-			sum += uint64(e.holder)
-		} else {
+	}
+	for i, e := range known[:len(group)] {
+		if e != nil {
+			sum += uint64(e.holder) + uint64(e.number)
+		} else if group[i].Shape != stage.NoShape {
 			unknown = append(unknown, group[i].Word)
 			sum += uint64(all.word(group[i].Word)[0])
 		}
