@@ -91,6 +91,7 @@ func decodeWithin(buf *Buffer, words []byte, skip int, out [][]byte, limit uint6
 	if err := d.begin(buf.stored, words, limit); err != nil {
 		return err
 	}
+	d.fetchWords(len(d.wordUses))
 	data := buf.Alloc(d.room + spare)[:0]
 	var unwanted Record
 	for i := -skip; i < len(out); i++ {
@@ -136,18 +137,25 @@ func (d *blockDecoder) loadWordUses() {
 	found := codec.Uints(uses, high)
 	clear(uses[found:])
 	uses = uses[:max(found, min(len(low), count))]
-	var touched byte
 	for i := range uses {
 		uses[i] <<= 8
 		if i < len(low) {
 			uses[i] |= uint32(low[i])
 		}
-		// The dictionary is larger than the cache. Here its misses overlap.
-		if at := uint64(uses[i]) * wordLen; at < uint64(len(d.words)) {
-			touched += d.words[at]
+	}
+	d.wordUses, d.wordsUsed = uses, 0
+}
+
+// fetchWords reads the next so many words that will be used. The dictionary is larger than the cache, and here its misses overlap.
+func (d *blockDecoder) fetchWords(count int) {
+	words, uses := d.words, d.wordUses[d.wordsUsed:]
+	var touched byte
+	for _, use := range uses[:min(count, len(uses))] {
+		if at := uint64(use) * wordLen; at < uint64(len(words)) {
+			touched += words[at]
 		}
 	}
-	d.wordUses, d.wordsUsed, d.touched = uses, 0, touched
+	d.touched += touched
 }
 
 // next appends one of the block's entries to b, which must have the capacity for

@@ -104,6 +104,7 @@ func (d *blockDecoder) fill(run *Run) error {
 		touched += signatures[at]
 	}
 	d.touched = touched
+	d.fetchWords(RunSize) // and no more, since checking a run's signatures empties the cache
 	for i := range run.Entries {
 		start := len(data)
 		var present bool
