@@ -41,7 +41,7 @@ func (e *Editor) editQuickly(old Cell, edits entry.Fields, stamp entry.Stamp, w 
 	binary.BigEndian.PutUint32(out[put:], w.Signer)
 	put += 4
 
-	at := floorEnd + bits.TrailingZeros64(varintEnds(in, floorEnd)) + 1 + 4
+	at := varintEnd(in, floorEnd) + 4
 	for len(edits) > 0 {
 		nameEnd := 1 + int(edits[0])
 		if edits[0] >= 0x80 || edits[nameEnd] >= 0x80 {
@@ -82,36 +82,36 @@ func findShort(in []byte, at, end int, name []byte) (row, stampAt int) {
 				return at, 0
 			}
 		}
-		ends := varintEnds(in, stampAt)
-		at = stampAt + bits.TrailingZeros64(ends&(ends-1)) + 1
+		at = varintEnd(in, varintEnd(in, stampAt))
 	}
 	return at, 0
 }
 
-// varintEnds has a bit for each of the 24 bytes from at that can end a varint. A stamp has at most 20.
-func varintEnds(in []byte, at int) uint64 {
-	const highBits, gather = 0x8080808080808080, 0x0002040810204081
-	b := (*[24]byte)(in[at:])
-	le := binary.LittleEndian
-	return (^le.Uint64(b[:])&highBits)*gather>>56 | (^le.Uint64(b[8:])&highBits)*gather>>56<<8 | (^le.Uint64(b[16:])&highBits)*gather>>56<<16
+// varintEnd returns where the varint at some place ends. Only one of over 8 bytes takes a branch.
+func varintEnd(in []byte, at int) int {
+	const highBits = 0x8080808080808080
+	ends := ^binary.LittleEndian.Uint64(in[at:at+8]) & highBits
+	if ends == 0 {
+		return at + 9 + int(in[at+8]>>7)
+	}
+	return at + bits.TrailingZeros64(ends)>>3 + 1
 }
 
 // seenAt returns where a stamp ends, and its Seen, or 2^56 or more if it is.
 func seenAt(in []byte, at int) (seen uint64, end int) {
-	ends := varintEnds(in, at)
-	length := uint(bits.TrailingZeros64(ends)) + 1
-	v := binary.LittleEndian.Uint64(in[at:]) & (1<<(8*length) - 1)
+	length := uint(varintEnd(in, at) - at)
+	v := binary.LittleEndian.Uint64(in[at:at+8]) & (1<<(8*length) - 1)
 	v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
 	v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
-	return v&0x0fffffff | v>>32<<28 | uint64((length-1)/8)<<56, at + bits.TrailingZeros64(ends&(ends-1)) + 1
+	return v&0x0fffffff | v>>32<<28 | uint64((length-1)/8)<<56, varintEnd(in, at+int(length))
 }
 
 // putShort writes a number below 2^56 as a varint, and returns where that ends. It may write up to 8 bytes.
 func putShort(out []byte, at int, v uint64) int {
-	length := (bits.Len64(v|1) + 6) / 7
+	length := (bits.Len64(v|1)*9 + 64) >> 6 // a seventh, rounded up
 	v = v&0x0fffffff | v>>28<<32
 	v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
 	v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1
-	binary.LittleEndian.PutUint64(out[at:], v|0x8080808080808080&(1<<uint(8*length-8)-1))
+	binary.LittleEndian.PutUint64(out[at:at+8], v|0x0080808080808080>>(-8*length&63))
 	return at + length
 }
