@@ -51,8 +51,7 @@ type Verifier struct {
 	nonces   *curve.RandomSum
 	ledger   ledger
 	deferred []tally
-	joined   []line // working memory
-	failed   []int  // ids for Settle to return
+	failed   []int // ids for Settle to return
 
 	// What earlier batches taught.
 	keys      keyTable
@@ -62,11 +61,11 @@ type Verifier struct {
 	wary      int  // how many more batches to search before they are summed
 	quiet     int  // how many batches have ended since a search last found errors
 
+	group   *Group
 	curve   curve.Workspace
 	decoder curve.HintedDecoder
 	hasher  *multihash.Hasher512
 	scratch *scratch
-	terms   []curve.Term
 	points  []curve.Affine
 	touched byte // keeps the compiler from dropping reads
 
@@ -77,7 +76,7 @@ type Verifier struct {
 
 // New returns an empty Verifier.
 func New() *Verifier {
-	v := &Verifier{probes: rand.NewPCG(rand.Uint64(), rand.Uint64()), verify: sig.Verify}
+	v := &Verifier{group: new(Group), probes: rand.NewPCG(rand.Uint64(), rand.Uint64()), verify: sig.Verify}
 	v.keys.reset()
 	return v
 }
@@ -90,13 +89,23 @@ func (v *Verifier) Add(public *sig.PublicKey, digest *[32]byte, s *sig.Signature
 // Next queues one signature, and returns the place for its digest. Fill that in
 // before the next call of Flush, Verify or Defer. It keeps none of the pointers.
 func (v *Verifier) Next(public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
+	return v.NextNamed(0, public, s)
+}
+
+// NextNamed is Next for a key that the caller knows by a small number, which spares looking for it.
+// Until ForgetNames, a name other than 0 must always come with the same key: nothing checks that.
+func (v *Verifier) NextNamed(name uint32, public *sig.PublicKey, s *sig.Signature) (digest *[32]byte) {
 	if v.queued-v.forgotten == len(v.pages)*pageSize {
 		v.pages = append(v.pages, new(page))
 	}
 	p, i := v.at(v.queued)
 	v.queued++
+	p.names[i] = name
 	return p.set(i, public, s)
 }
+
+// ForgetNames lets later batches give the names to other keys. Call it only between batches.
+func (v *Verifier) ForgetNames() { v.keys.forgetNames() }
 
 // Len returns how many signatures are queued.
 func (v *Verifier) Len() int { return v.queued }

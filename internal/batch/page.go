@@ -13,6 +13,7 @@ const pageSize = curve.HintedRun
 type page struct {
 	messages  [pageSize]multihash.Message // R, the key and the digest
 	responses [pageSize][32]byte          // s
+	names     [pageSize]uint32            // as in keyTable.byName
 	keys      [pageSize]int32             // in Verifier.keys, once the page is decoded
 	kept      *decoded                    // only a search needs this
 }
@@ -85,7 +86,7 @@ func (v *Verifier) decode(to *decoded, first, n int) {
 		nonce := [32]byte(p.messages[i][:])
 		encodings[i] = nonce
 	}
-	v.keys.findAll(p.keys[:n], p.messages[:n], &v.curve)
+	v.keys.findAll(p.keys[:n], p.names[:n], p.messages[:n], &v.curve)
 	v.hasher.Sum(to.challenges[:], p.messages[:n])
 
 	hints := v.hints[min(len(v.hints), first/curve.PerHint*curve.HintSize):]
@@ -95,7 +96,7 @@ func (v *Verifier) decode(to *decoded, first, n int) {
 	}
 
 	for i := range n {
-		if !to.nonces[i].Valid() || !v.keys.usable[p.keys[i]] || !isCanonical(&p.responses[i]) {
+		if !to.nonces[i].Valid() || !v.keys.isUsable(p.keys[i]) || !isCanonical(&p.responses[i]) {
 			v.checkAlone(first + i)
 			to.nonces[i] = curve.Affine{}
 		}

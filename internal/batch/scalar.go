@@ -51,19 +51,22 @@ func (a *partialSum) addProduct(z *curve.Weight, n *[32]byte) {
 	p4, c = bits.Add64(p4, h2, c)
 	p5, _ = bits.Add64(p5, 0, c)
 
-	h0, l0 = bits.Mul64(word(n, 0), z.Top)
-	h1, l1 = bits.Mul64(word(n, 1), z.Top)
-	h2, l2 = bits.Mul64(word(n, 2), z.Top)
-	h3, l3 = bits.Mul64(word(n, 3), z.Top)
-	p2, c = bits.Add64(p2, l0, 0)
-	p3, c = bits.Add64(p3, l1, c)
-	p4, c = bits.Add64(p4, l2, c)
-	p5, c = bits.Add64(p5, l3, c)
-	p6, _ := bits.Add64(h3, 0, c)
-	p3, c = bits.Add64(p3, h0, 0)
-	p4, c = bits.Add64(p4, h1, c)
-	p5, c = bits.Add64(p5, h2, c)
-	p6, _ = bits.Add64(p6, 0, c)
+	var p6 uint64
+	if z.Top != 0 { // about once in twelve
+		h0, l0 = bits.Mul64(word(n, 0), z.Top)
+		h1, l1 = bits.Mul64(word(n, 1), z.Top)
+		h2, l2 = bits.Mul64(word(n, 2), z.Top)
+		h3, l3 = bits.Mul64(word(n, 3), z.Top)
+		p2, c = bits.Add64(p2, l0, 0)
+		p3, c = bits.Add64(p3, l1, c)
+		p4, c = bits.Add64(p4, l2, c)
+		p5, c = bits.Add64(p5, l3, c)
+		p6, _ = bits.Add64(h3, 0, c)
+		p3, c = bits.Add64(p3, h0, 0)
+		p4, c = bits.Add64(p4, h1, c)
+		p5, c = bits.Add64(p5, h2, c)
+		p6, _ = bits.Add64(p6, 0, c)
+	}
 
 	// Signs are random, so a branch would be mispredicted. -p is ^p + 1.
 	var negative uint64

@@ -86,17 +86,19 @@ func (v *Verifier) errorOfFirst(n int) curve.Point {
 	if n == 0 {
 		return curve.Identity()
 	}
+	work := v.group.borrowSum()
+	defer v.group.giveBack(work)
 	last := &v.deferred[n-1]
 	lines := last.lines
 	if n > 1 {
-		v.ledger.beginRun(v.joined, 2*len(lines))
+		v.ledger.beginRun(work.joined, 3*len(lines))
 		for i := range n {
 			v.ledger.add(v.deferred[i].lines)
 		}
-		v.joined, lines = v.ledger.lines, v.ledger.lines
+		work.joined, lines, v.ledger.lines = v.ledger.lines, v.ledger.lines, nil
 	}
-	v.terms = v.appendKeyTerms(v.terms[:0], lines)
-	sum := v.curve.Sum(v.terms, scalarBits)
+	work.terms = v.appendKeyTerms(work.terms[:0], lines)
+	sum := work.curve.Sum(work.terms, scalarBits)
 	nonces := v.nonces.SumAt(&last.nonces)
 	sum.Add(&nonces)
 	sum.Double(3)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/scan"
 )
@@ -41,7 +42,7 @@ func (l scanLimits) inFlight() int { return l.scanners*l.longest*3/2 + 4 }
 // memoryOfMany is about what the scanners beyond the first few take, with their chunks. That
 // comes with the cores and not with the registry, so it is no reason to collect more often.
 func (l scanLimits) memoryOfMany() uint64 {
-	const few, each = fewChunks / usualSpan, 112 << 20
+	const few, each = fewChunks / usualSpan, 128 << 20
 	return uint64(max(0, l.scanners-few)) * each
 }
 
@@ -80,11 +81,15 @@ func (p *pipeline) whileScanning(ctx context.Context, end uint64, plays func(con
 	// The spans that wait here are being read ahead, which takes a distant source three round trips.
 	spans, cutter := make(chan span, 2+limits.scanners/2), &spanCutter{scanLimits: limits, first: p.counted, end: end}
 	scanning.Go(func() { p.sendSpans(ctx, q, cutter, spans) })
+	var verifiers *batch.Group
+	if end-p.counted > 2*ChunkSize { // a monitor's short tail has no use for a group's memory
+		verifiers = new(batch.Group)
+	}
 	for n := range limits.scanners {
 		// One scanner for each shard gives way to it. If all did, the other cores would stand idle.
 		givesWay := n < p.plan.Shards
 		scanning.Go(func() {
-			if err := p.scan(ctx, spans, q, givesWay); err != nil {
+			if err := p.scan(ctx, spans, q, verifiers, givesWay); err != nil {
 				fail(err)
 			}
 		})
@@ -109,8 +114,8 @@ func (p *pipeline) sendSpans(ctx context.Context, q *chunkQueue, cutter *spanCut
 	}
 }
 
-func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, givesWay bool) error {
-	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader}
+func (p *pipeline) scan(ctx context.Context, spans <-chan span, q *chunkQueue, verifiers *batch.Group, givesWay bool) error {
+	scanner := &scan.Scanner{Plan: p.plan, Checked: p.checked(), Stored: p.Stored, NewReader: p.NewReader, Verifiers: verifiers}
 	for s := range spans {
 		if err := scanner.Span(ctx, s.first, s.end, q); err != nil {
 			return err

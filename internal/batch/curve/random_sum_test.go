@@ -55,7 +55,12 @@ func TestMultipliersUseAllTheirBits(t *testing.T) {
 		var row multiplierRow
 		row.draw(random)
 		for lane := range lanes {
-			scalar := weightOf(row[0][lane], row[1][lane], row[2][lane]).Term(Base).Scalar
+			// They lie around zero, so this adds 2^127.
+			weight := weightOf(row[0][lane], row[1][lane], row[2][lane]+1<<(127-2*partBits))
+			if weight.Negative {
+				t.Fatalf("a multiplier is below -2^127: %v", row)
+			}
+			scalar := weight.Term(Base).Scalar
 			for bit := range set {
 				set[bit] += int(scalar[bit/8] >> (bit % 8) & 1)
 			}

@@ -39,10 +39,12 @@ const (
 	partMask = 1<<partBits - 1
 )
 
+// draw gives each multiplier one of the 2^128 values around zero. The size of a sum of four then mostly fits in two words.
 func (r *multiplierRow) draw(random *rand.Rand) {
+	const tops = 1 << (multiplierBits - 2*partBits)
 	for lane := range lanes {
 		r[0][lane], r[1][lane] = random.Int64N(1<<partBits), random.Int64N(1<<partBits)
-		r[2][lane] = random.Int64N(1 << (multiplierBits - 2*partBits))
+		r[2][lane] = random.Int64N(tops) - tops/2
 	}
 }
 

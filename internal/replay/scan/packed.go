@@ -32,6 +32,7 @@ func (k *packed) scan(s *sorter, p *segment.Packed, want entry.Hash, grown func(
 	if s.isFresh(0) { // hints count signatures from the start of the chunk
 		s.verifier.UseHints(p.Hints)
 	}
+	s.useWords(p.Words)
 	got, err := k.walker.Walk(p, func(run *segment.Run) error {
 		if err := k.add(s, run); err != nil {
 			return err
@@ -87,7 +88,7 @@ func addDescribed(s *sorter, place uint16, b []byte, r *segment.Record, id *entr
 		return false
 	}
 	if s.isFresh(place) {
-		digest := s.queue(place, 0, (*sig.PublicKey)(signed[2:]), (*sig.Signature)(signed[34:]))
+		digest := s.queue(place, 0, r.Word+1, (*sig.PublicKey)(signed[2:]), (*sig.Signature)(signed[34:]))
 		codec.Copy32(digest[:], id[:])
 	}
 	return true

@@ -61,7 +61,7 @@ func (p *plain) addTuple(s *sorter, place uint16, body []byte) bool {
 		return false
 	}
 	if s.isFresh(place) {
-		p.hashes.Add(s.queue(place, 0, &signature.Key, &signature.Value), entry.ChangeDomain, body)
+		p.hashes.Add(s.queue(place, 0, 0, &signature.Key, &signature.Value), entry.ChangeDomain, body)
 	}
 	return true
 }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
@@ -57,6 +58,8 @@ type Scanner struct {
 	// Stored may be nil. NewReader is called if a chunk cannot be had from there.
 	Stored    stage.Stored
 	NewReader func() stage.Reader
+	// Verifiers, unless nil, is shared with the other scanners of the log.
+	Verifiers *batch.Group
 
 	read   stage.Reader
 	sorter sorter
@@ -158,7 +161,7 @@ func (s *Scanner) fromStored(ctx context.Context, c *stage.Chunk, sink Sink, def
 		s.packed = new(packed)
 	}
 	return s.Stored.Offer(ctx, c.First/stage.ChunkSize, func(p *segment.Packed, want entry.Hash) bool {
-		s.sorter.begin(s.Plan, s.Checked, c)
+		s.sorter.begin(s.Plan, s.Checked, s.Verifiers, c)
 		verifier := s.sorter.verifier
 		if deferred {
 			verifier.WillDefer()
@@ -214,7 +217,7 @@ func (s *Scanner) fromReader(ctx context.Context, c *stage.Chunk, sink Sink) err
 				rest = rest[:countWithin(rest, splitter.PieceBytes())]
 			}
 			c.End = c.First + uint64(len(rest))
-			s.sorter.begin(s.Plan, s.Checked, c)
+			s.sorter.begin(s.Plan, s.Checked, s.Verifiers, c)
 			s.plain.scan(&s.sorter, rest)
 			s.sorter.sizes.measure(c)
 			sink.Filled(c)

@@ -22,6 +22,8 @@ type sorter struct {
 	sizes   sizes
 
 	verifier *batch.Verifier
+	// words is the start of the dictionary whose places, plus one, are the verifier's names for keys.
+	words *byte
 	// queued says where each signature in the verifier is from.
 	queued    []queued
 	decoder   entry.Decoder
@@ -36,9 +38,9 @@ type sorter struct {
 type queued struct{ place, n uint16 }
 
 // begin empties c, and makes it the chunk in hand.
-func (s *sorter) begin(plan *stage.Plan, checked stage.Checked, c *stage.Chunk) {
+func (s *sorter) begin(plan *stage.Plan, checked stage.Checked, group *batch.Group, c *stage.Chunk) {
 	if s.verifier == nil {
-		s.verifier = batch.New()
+		s.verifier = group.New()
 		s.decoder.Reuse = true
 	}
 	c.Reset(plan, c.First, c.End)
@@ -86,7 +88,7 @@ func (s *sorter) addWhole(place uint16, body []byte) {
 	}
 	for n := range s.change.Signatures {
 		signature := &s.change.Signatures[n]
-		*s.queue(place, n, &signature.Key, &signature.Value) = id
+		*s.queue(place, n, 0, &signature.Key, &signature.Value) = id
 	}
 	s.documents = s.change.AppendDocuments(s.documents[:0])
 	for _, document := range s.documents {
@@ -139,10 +141,18 @@ func (s *sorter) addTuple(place uint16, r *segment.Record, body []byte, id *entr
 	return true
 }
 
-// queue gives the verifier a signature, and returns the place for its digest.
-func (s *sorter) queue(place uint16, n int, key *sig.PublicKey, value *sig.Signature) *[32]byte {
+// useWords takes the dictionary of the chunk in hand. Words never change, so those that start at one address are the same.
+func (s *sorter) useWords(words []byte) {
+	if len(words) > 0 && s.words != &words[0] {
+		s.words = &words[0]
+		s.verifier.ForgetNames()
+	}
+}
+
+// queue gives the verifier a signature, and returns the place for its digest. name is as in batch.Verifier.NextNamed.
+func (s *sorter) queue(place uint16, n int, name uint32, key *sig.PublicKey, value *sig.Signature) *[32]byte {
 	s.queued = append(s.queued, queued{place, uint16(n)})
-	return s.verifier.Next(key, value)
+	return s.verifier.NextNamed(name, key, value)
 }
 
 // noteBad takes the positions that the verifier returned as it ended a batch.
