@@ -24,8 +24,8 @@ const (
 func Frugal() (done func()) { return frugal(frugalFrom) }
 
 // Lean is Frugal for a heap with so few pointers that a collection takes only some 20 ms for each gigabyte.
-// It acts only once the heap is larger by besides.
-func Lean(besides uint64) (done func()) { return paceFrom(frugalFrom+besides, &pacing.lean) }
+// It acts from three quarters of that size and besides, since the heap can grow by half before the next collection tells its size.
+func Lean(besides uint64) (done func()) { return paceFrom(frugalFrom*3/4+besides, &pacing.lean) }
 
 // FrugalEarly is Frugal from a quarter of that size, for work that nobody's writes wait for.
 func FrugalEarly() (done func()) { return frugal(frugalFrom / 4) }

@@ -3,6 +3,7 @@ package stored
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,11 +43,19 @@ func (f *Fetcher) segment(ctx context.Context, chunk uint64) *openSegment {
 		// Other searches will share these requests, and each has its own time limit.
 		seg = openOnDemand(context.WithoutCancel(ctx), f.sources, n)
 	}
-	if len(f.recent) > f.mostAhead*2/3 {
+	if len(f.recent) > f.mostSegments() {
 		f.recent = slices.Delete(f.recent, 0, 1)
 	}
 	f.recent = append(f.recent, seg)
 	return seg
+}
+
+// mostSegments bounds the dictionaries in memory. Only those of nodes are dear to get again.
+func (f *Fetcher) mostSegments() int {
+	if f.distant.Load() {
+		return f.mostAhead * 2 / 3
+	}
+	return min(f.mostAhead*2/3, runtime.GOMAXPROCS(0)*3/2+3)
 }
 
 func openOnDemand(ctx context.Context, sources []*Source, n uint64) *openSegment {

@@ -55,6 +55,9 @@ func Bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source
 		})
 	}
 	wg.Wait()
+	if tree != nil {
+		tree.ForgetNearCopies() // a replay needs their memory
+	}
 	return found
 }
 

@@ -134,3 +134,9 @@ func (c *cache[K, V]) get(key K, compute func() V) V {
 	c.mu.Unlock()
 	return s.value()
 }
+
+func (c *cache[K, V]) forget(unwanted func(K) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slots = slices.DeleteFunc(c.slots, func(s slot[K, V]) bool { return unwanted(s.key) })
+}

@@ -103,6 +103,11 @@ func (p *Pool) copyOf(source int, chunk uint64) *chunkCopy {
 	return p.copies.get(copyKey{source, chunk}, func() *chunkCopy { return readCopy(p.sources[source], chunk, p.GivenUp) })
 }
 
+// ForgetNearCopies lets go of the chunks that were read whole from near sources, which take 20 MB each.
+func (t *Tree) ForgetNearCopies() {
+	t.pool.copies.forget(func(k copyKey) bool { return placeOf(t.pool.sources[k.source]) == Near })
+}
+
 // rescued returns the parts of a chunk that can be mended from its stored bytes. A lost word
 // of a dictionary spoils entries in every tile, too many for a search among decoded entries.
 func (p *Pool) rescued(chunk Span, want Hash) *chunkCopy {

@@ -47,8 +47,10 @@ func (z *sizes) reserve(c *stage.Chunk) {
 	}
 }
 
+// reserve also lets go of far more than is expected, such as an import leaves.
 func reserve[List ~[]T, T any](empty *List, expected int) {
-	if cap(*empty) < expected {
+	const little = 64 << 10
+	if cap(*empty) < expected || cap(*empty) > 4*expected+little {
 		*empty = make(List, 0, expected+expected/8)
 	}
 }
