@@ -37,7 +37,7 @@ The product had grown by a third since 0.7.0, and we guessed that replaced desig
 | `deadcode` from `cmd/cadastre` | 25 functions. 14 are public, and stay. |
 | Exported names with no use in the product, and fields that are never set or never read | A few more. Most hits were methods for interfaces or templates, and keys of maps. |
 | Flags, JSON keys and HTTP paths of the removed designs | The refusal that explains an old ruling, and two deprecated public fields. Both stay. |
-| Code for programs before 0.7.0 | One function, which chose the version of `seals.json`. The rest reads stored data, or guards against 0.4.0. |
+| Code for programs before 0.7.0 | One function, which chose the version of `seals.json`. The rest reads stored data, guards against 0.4.0, or may serve stock witnesses (a 409 with no size). |
 | Runs of six like lines, and functions whose tokens are alike | 261 pairs of runs. The first 200 were nearly all imports, declarations or unrolled vector code. Real copies: the signer's flags and question, and the parsing of a copy's records. |
 
 Under 100 lines went. The growth is features, so only dropping one would make the product much smaller.

@@ -17,15 +17,13 @@ import (
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/retry"
-	"meridian.example/cadastre/trust"
 )
 
 // A File is the head file of one registry's directory. It is replaced only under a
 // lock, by a head proven to extend the one before, so whatever any process
 // finds there extends all that any of them has seen.
 type File struct {
-	dir     string
-	trusted *trust.Chain
+	dir string
 
 	// writer holds a token for the one goroutine that has or awaits the directory's lock.
 	writer chan struct{}
