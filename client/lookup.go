@@ -102,10 +102,6 @@ func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error)
 		return nil, err
 	}
 	target := api.PathLookup + "?q=" + url.QueryEscape(q.String()) + "&"
-	verify := state.Verify
-	if around, ok := q.Neighbourhood(); ok { // a trial: such an answer makes no receipt, and a crowded one fails
-		target, verify = api.PathLookup+"?around&q="+url.QueryEscape(around.String())+"&", state.VerifyWithin
-	}
 	// A long page would hold up the lookups behind it.
 	short := (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Limit < state.DefaultLimit
 	ask := func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration, strict bool) (*Answer, *Head, error) {
@@ -122,7 +118,7 @@ func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error)
 		if err != nil {
 			return nil, nil, err
 		}
-		answer, err := c.nextAnswer(ctx, &reply, e, head, q, verify)
+		answer, err := c.nextAnswer(ctx, &reply, e, head, q)
 		return answer, head, err
 	}
 	return readShort(ctx, c, short, func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration) (*Answer, *Head, error) {
@@ -158,7 +154,7 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 				return nil, nil, err
 			}
 			for i := 0; i == 0 || i < len(batch) && reply.More(); i++ {
-				answer, err := c.nextAnswer(ctx, &reply, e, head, batch[i], state.Verify)
+				answer, err := c.nextAnswer(ctx, &reply, e, head, batch[i])
 				if err != nil {
 					return nil, nil, err
 				}
@@ -189,14 +185,12 @@ func (c *Client) openAnswer(ctx context.Context, e *endpoint, floor *Head, body 
 	return reply, head, c.heads.checkFenceClaim(ctx, e, head)
 }
 
-func (c *Client) nextAnswer(ctx context.Context, reply *api.Answer, e *endpoint, head *Head, q state.Query,
-	verify func([32]byte, state.Query, []byte) (*state.Answer, error),
-) (*Answer, error) {
+func (c *Client) nextAnswer(ctx context.Context, reply *api.Answer, e *endpoint, head *Head, q state.Query) (*Answer, error) {
 	proof, err := reply.NextProof()
 	if err != nil {
 		return nil, err
 	}
-	found, err := verify(head.StateRoot, q, proof)
+	found, err := state.Verify(head.StateRoot, q, proof)
 	if err != nil {
 		return nil, c.heads.unproven(ctx, e, head, fmt.Errorf("its answer to %s is not proven at checkpoint %s: %w", q, head.Number, err))
 	}

@@ -67,9 +67,6 @@ func (r *Reader) Finish() error {
 	return nil
 }
 
-// Incomplete reports whether the proof left out something that was read.
-func (r *Reader) Incomplete() bool { return r.incomplete }
-
 type parser struct {
 	rest          []byte
 	fault         string

@@ -64,15 +64,7 @@ func (s *Server) markHolds(ctx *fasthttp.RequestCtx) {
 }
 
 func (s *Server) prove(ctx *fasthttp.RequestCtx, v *Served, q state.Query) error {
-	b := append(ctx.Response.SwapBody(nil)[:0], v.header...)
-	if ctx.QueryArgs().Has("around") && q.Kind == state.QueryNumbers {
-		var start int
-		b, start = api.BeginProof(b)
-		b = v.State.AppendNeighbourhood(b, q.Range)
-		api.EndProof(b, start)
-	} else {
-		b = v.appendProof(b, q)
-	}
+	b := v.appendProof(append(ctx.Response.SwapBody(nil)[:0], v.header...), q)
 	ctx.Response.SwapBody(b)
 	ctx.SetContentType(typeBinary)
 	s.metrics.lookups.Inc()
