@@ -45,7 +45,7 @@ const (
 )
 
 // MaxStep is the longest step that a lookup can ask for: the time for which a server keeps its reader at one checkpoint.
-const MaxStep = 60 * time.Second
+const MaxStep = 2 * time.Second
 
 // An Error is the JSON body of every reply whose status is not 200. Unless
 // its code is CodeInternal, the request has changed nothing.

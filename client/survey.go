@@ -13,7 +13,7 @@ import (
 
 const (
 	// staleAfter is the age at which a checkpoint prompts a second opinion.
-	staleAfter = 62 * time.Second
+	staleAfter = 3 * time.Second
 	// A survey waits at least surveyTime for slow nodes, and the next is surveyGap later.
 	surveyTime = 750 * time.Millisecond
 	surveyGap  = time.Second

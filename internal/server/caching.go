@@ -21,7 +21,7 @@ const (
 	revalidate = "no-cache"
 	// An answer's URL names the client's newest checkpoint, so no copy of it is too old for its client.
 	forASecond = "max-age=1"
-	forAStep   = "max-age=60"
+	forAStep   = "max-age=2"
 )
 
 // viewFor returns the view that answers a lookup, given the newest, and how long a cache may keep the answer.
