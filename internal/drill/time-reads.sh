@@ -7,14 +7,16 @@
 #              with 20 apart (on the 12 cores left, and a RAM disk), and with 20 beside it (on its own cores and disk).
 #   cache      The hits of nginx before one replica that saves 2,000 updates a second, at each of RATES lookups a second.
 #              Beside them is the most that any cache could have: the share that repeats a query within its step of 2 s.
+#   lagging    The megabytes that one of three replicas receives until it serves, entries too, after it has missed
+#              300,000 updates, and then from an empty disk. Only connections that are still open count.
 #
-# Usage: time-reads.sh lookups|followers|cache DIR [FLAGS FOR populate...], with both programs, jq and nginx on PATH. DIR must not exist.
+# Usage: time-reads.sh lookups|followers|cache|lagging DIR [FLAGS FOR populate...], with both programs, jq, nginx and ss on PATH. DIR must not exist.
 set -euo pipefail
 what=$1 dir=$2
 shift 2
 
 elsewhere=$(mktemp -d /dev/shm/cadastre.XXXXXX)
-trap 'jobs -p | xargs -r kill; wait; cadastre-drill down --dir "$dir" >/dev/null; rm -r "$elsewhere"' EXIT
+trap 'jobs -p | xargs -r kill; wait; cadastre-drill down --dir "$dir" >/dev/null || true; rm -r "$elsewhere"' EXIT
 cadastre-drill populate --out "$elsewhere/records" "$@" >/dev/null
 
 # up CORES FLAGS... starts the nodes that are not running.
@@ -23,9 +25,9 @@ up() { taskset -c "$1" cadastre-drill up --dir "$dir" "${@:2}" >/dev/null; }
 # load CORES TEXT FLAGS... prints a line, in which jq fills in the result.
 load() { taskset -c "$1" cadastre-drill bench serve --dir "$dir" --json "${@:3}" 2>>"$dir/narration" | jq -r "\"$2\""; }
 
-# stop ROLE returns once those nodes have ended.
+# stop NODES returns once those that jq selects have ended.
 stop() {
-	pids=$(jq -r "[.$1[].pid] | join(\" \")" "$dir/cluster.json")
+	pids=$(jq -r "[$1.pid] | join(\" \")" "$dir/cluster.json")
 	kill $pids
 	while [[ $(ps -o state= -p "$pids") =~ [A-Y] ]]; do sleep 0.05; done
 }
@@ -35,7 +37,7 @@ lookups() {
 	up 0-7 --replicas 1 --import "$elsewhere/records"
 	load 8-31 "paced: $text" --lookups 200000 --duration 4s
 	load 8-31 "8 cores: $text" --lookups 500000 --duration 3s
-	stop replicas
+	stop '.replicas[]'
 	up 0-1
 	load 8-31 "2 cores: $text" --lookups 250000 --duration 2s
 }
@@ -52,7 +54,7 @@ followers() {
 	done
 	up 16-27 --followers 20
 	load 28-31 "apart: $text" "${rates[@]}"
-	stop followers
+	stop '.followers[]'
 	rm "$dir"/data/follower-*
 	mv "$elsewhere"/follower-* "$dir/data/"
 	sync
@@ -96,7 +98,26 @@ cache() {
 	done
 }
 
+# rejoin TEXT starts the third replica.
+rejoin() {
+	up 0-15
+	ss -HtinpO | grep "pid=$(jq '.replicas[2].pid' "$dir/cluster.json")," | grep -o 'bytes_received:[0-9]*' |
+		awk -F: -v text="$1" '{ all += $2 } END { printf "%s: %.0f MB\n", text, all / 1e6 }'
+}
+
+lagging() {
+	up 0-15 --replicas 3 --import "$elsewhere/records"
+	stop '.replicas[2]'
+	load 16-31 '\(.updates_saved) updates' --updates 10000 --bulk-updates 100 --duration 30s
+	rejoin behind
+	stop '.replicas[2]'
+	rm -r "$(jq -r '.replicas[2].dir' "$dir/cluster.json")"
+	jq 'del(.replicas[2].seed)' "$dir/cluster.json" >"$elsewhere/cluster.json"
+	mv "$elsewhere/cluster.json" "$dir"
+	rejoin empty
+}
+
 case $what in
-lookups | followers | cache) "$what" ;;
-*) echo "time-reads.sh: $what is none of lookups, followers and cache" >&2 && exit 1 ;;
+lookups | followers | cache | lagging) "$what" ;;
+*) echo "time-reads.sh: $what is none of lookups, followers, cache and lagging" >&2 && exit 1 ;;
 esac
