@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -74,6 +75,8 @@ func (p *pipeline) work() {
 	var l *pipelinedConn
 	var burst []*call
 	for {
+		// A new goroutine runs next, so without this a burst would leave with the one call that started it.
+		runtime.Gosched()
 		burst, l = p.take(burst[:0], l)
 		if len(burst) == 0 {
 			return
