@@ -2,7 +2,7 @@
 # Measures what reads cost on a machine of 32 cores, and fails on a wrong answer.
 #
 #   lookups    One replica, with the load on 24 other cores: its microseconds for a lookup at 200,000 a second
-#              on 8 cores, and then the most that it carries on those, and on 2, where it is the limit itself.
+#              on 8 cores, and then the most that it carries on those, and on 2.
 #   followers  Updates' p99 at 2,000 a second, with the cluster on 16 cores and the load on 4 others: with no follower,
 #              with 20 apart (on the 12 cores left, and a RAM disk), and with 20 beside it (on its own cores and disk).
 #   cache      The hits of nginx before one replica that saves 2,000 updates a second, at each of RATES lookups a second.
@@ -35,7 +35,7 @@ stop() {
 lookups() {
 	text='\(.lookups_per_s | round)/s, \(1e7 * .cores.replica / .lookups_per_s | round / 10) µs, the load \(1e6 * .cores.load / .lookups_per_s | round)'
 	up 0-7 --replicas 1 --import "$elsewhere/records"
-	load 8-31 "paced: $text" --lookups 200000 --duration 4s
+	load 8-31 "paced: $text, p99 \(.lookup_p99_ms)" --lookups 200000 --duration 4s
 	load 8-31 "8 cores: $text" --lookups 500000 --duration 3s
 	stop '.replicas[]'
 	up 0-1
