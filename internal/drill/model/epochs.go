@@ -27,7 +27,7 @@ func LatestRecovery(epochs []Epoch) (size uint64) {
 }
 
 // Newest is the newest version of the rules.
-const Newest = 5
+const Newest = 6
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.

@@ -9,8 +9,7 @@ import (
 const MergeFlag = "-merge"
 
 func (s *State) isMerge(c *Change) bool {
-	names := slices.Sorted(maps.Keys(c.Fields))
-	return s.Version >= 5 && c.Op == CreateRecord && len(names) > 0 && names[0] == MergeFlag && c.Fields[MergeFlag] == ""
+	return s.Version >= 5 && c.Op == CreateRecord && c.names(MergeFlag) && c.Fields[MergeFlag] == "" && slices.Min(slices.Collect(maps.Keys(c.Fields))) == MergeFlag
 }
 
 // mergesInto reports whether c is a merge that acts on the cell as an edit.
@@ -61,7 +60,7 @@ func (s *State) meetMerges(a Act, old, cell Cell) {
 	merge, edit := s.isMerge(a.Change), s.editsHolding(a.Change)
 	into, flagged := s.mergesInto(a.Change, old), a.names(MergeFlag)
 	overtaken := !a.rank.judged.exceeds(old.highest())
-	for what, met := range map[string]bool{
+	s.count(map[string]bool{
 		"a merge into a live cell":                into,
 		"a merge that replaces a cell":            merge && old.Live && !into,
 		"a merge into an imported cell":           into && old.Imported,
@@ -74,9 +73,5 @@ func (s *State) meetMerges(a Act, old, cell Cell) {
 		"an edit that empties a cell":             edit && old.Live && !cell.Live,
 		"an edit that empties a newer cell":       edit && overtaken && !cell.Live,
 		"an edit that empties what was not there": edit && !old.Live && !cell.Live,
-	} {
-		if met {
-			s.Met[Case{What: what}]++
-		}
-	}
+	})
 }

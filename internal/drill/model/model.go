@@ -216,6 +216,9 @@ type State struct {
 
 	// Irregular has the kind of each irregular change since the latest recovery. It is no part of the registry.
 	Irregular map[uint64]string
+	// LateOrders has the index of each late order, from the start of the log. It is no part of the registry either.
+	LateOrders   []uint64
+	recordOrders []Act
 
 	pieces int
 	// Expired counts the tombstones that were left out.
@@ -229,6 +232,15 @@ func NewState(atoms Atoms) *State {
 		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{}, Subjects: map[Hash]Stamp{},
 		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{},
 		Irregular: map[uint64]string{}, Met: map[Case]int{},
+	}
+}
+
+// count notes those of the cases that were met.
+func (s *State) count(cases map[string]bool) {
+	for what, met := range cases {
+		if met {
+			s.Met[Case{What: what}]++
+		}
 	}
 }
 

@@ -15,10 +15,13 @@ func (s *State) applyByNumber(a Act) Outcome {
 		if slices.Contains(a.barred, atom) {
 			continue
 		}
-		if f := s.faultAt(a, atom); f != none {
+		d := s.displace(a.Change, s.Cells[Place{a.Name, atom}])
+		f := s.faultAt(a, atom, d.now)
+		s.meetDisplacement(a, d, f)
+		if f != none {
 			misses[atom] = f
 		} else {
-			s.effectAt(a, atom, renamed)
+			s.effectAt(a, atom, d.now, renamed)
 			applied = true
 		}
 	}
@@ -26,9 +29,8 @@ func (s *State) applyByNumber(a Act) Outcome {
 	return Outcome{Misses: misses}
 }
 
-func (s *State) faultAt(a Act, atom Range) Fault {
+func (s *State) faultAt(a Act, atom Range, cell Cell) Fault {
 	h, held := s.Holdings[atom]
-	cell := s.Cells[Place{a.Name, atom}]
 	var fresh bool
 	switch a.Op {
 	case AddNumbers:
@@ -65,8 +67,7 @@ func (s *State) piece(renamed map[int]int, old int) int {
 	return renamed[old]
 }
 
-func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
-	place := Place{a.Name, atom}
+func (s *State) effectAt(a Act, atom Range, old Cell, renamed map[int]int) {
 	switch a.Op {
 	case AddNumbers:
 		s.Holdings[atom] = Holding{Pool, a.rank.judged, nil, s.piece(renamed, 0)}
@@ -82,7 +83,7 @@ func (s *State) effectAt(a Act, atom Range, renamed map[int]int) {
 		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.Hash), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
 	default:
-		s.Cells[place] = s.written(a, s.Cells[place])
+		s.Cells[Place{a.Name, atom}] = s.written(a, old)
 	}
 }
 

@@ -1,7 +1,9 @@
 package model
 
 import (
+	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"filippo.io/edwards25519"
 	"github.com/hdevalence/ed25519consensus"
@@ -149,15 +151,36 @@ func (c *Change) readOperation(r *reader) {
 // Signers are the distinct keys whose signatures hold.
 func (c *Change) Signers() (keys []Key) {
 	for _, s := range c.Signatures {
-		p, err := new(edwards25519.Point).SetBytes(s.Key[:])
-		if err != nil || p.MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1 {
-			continue
-		}
-		if !slices.Contains(keys, s.Key) && ed25519consensus.Verify(s.Key[:], c.ID[:], s.value) {
+		if !slices.Contains(keys, s.Key) && s.holds(c.ID) {
 			keys = append(keys, s.Key)
 		}
 	}
 	return keys
+}
+
+// verified has the digests of the signatures that held, since tests read the same entries many times.
+// It is no sync.Map, whose pointers would cost the collector more than this saves.
+var verified = struct {
+	sync.Mutex
+	held map[Hash]bool
+}{held: map[Hash]bool{}}
+
+func (s signature) holds(id Hash) bool {
+	digest := sha256.Sum256(slices.Concat(s.Key[:], id[:], s.value))
+	verified.Lock()
+	held := verified.held[digest]
+	verified.Unlock()
+	if held {
+		return true
+	}
+	p, err := new(edwards25519.Point).SetBytes(s.Key[:])
+	if err != nil || p.MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1 || !ed25519consensus.Verify(s.Key[:], id[:], s.value) {
+		return false
+	}
+	verified.Lock()
+	defer verified.Unlock()
+	verified.held[digest] = true
+	return true
 }
 
 // Inert reports whether b is a well-formed seal or epoch part.

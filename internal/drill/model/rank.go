@@ -185,6 +185,9 @@ func (s *State) writeSubjects(a Act, applied bool) {
 	if a.rank.applies {
 		write(written)
 		s.meet(a, applied)
+		if applied && a.Op >= CreateRecord {
+			s.noteRecordOrder(a)
+		}
 	}
 	if a.rank.applies || a.Op == Move && s.Version >= Ranked && s.order(a.Buyer, a.Keys) {
 		write(noted)

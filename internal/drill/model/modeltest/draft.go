@@ -49,6 +49,9 @@ func (g *tangle) owner(r model.Range) entry.Hash {
 }
 
 func (g *tangle) op() entry.Op {
+	if g.sets && g.percent(50) {
+		return g.setOp()
+	}
 	holder, key, r := entry.Hash(pick(g.dice, g.holders)), sig.PublicKey(pick(g.dice, memberKeys)), g.span()
 	roll := g.IntN(100)
 	if g.contested {

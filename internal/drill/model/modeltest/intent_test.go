@@ -54,7 +54,8 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 			}
 		}
 	}
-	Seeds(t, 40, func(t *testing.T, seed uint64) { judge(t, seed, model.Newest) })
+	Seeds(t, 40, func(t *testing.T, seed uint64) { judge(t, seed, 5) })
+	t.Run("newest", func(t *testing.T) { Seeds(t, 3, func(t *testing.T, seed uint64) { judge(t, seed, model.Newest) }) })
 	// In each, a key signs a transfer for one party after a skipped change took its role at the other.
 	for _, seed := range []uint64{463, 1066, 1233} {
 		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed, 4) })

@@ -254,13 +254,22 @@ func expect(l *model.Log, job replay.Job) (*model.State, model.Quarantine) {
 	return l.Replay(job.Size, epochsOf(job), rulingOf(job.Pending), quarantineOf(job.Earlier))
 }
 
-// misremarked lists the first differences in the kinds of irregular changes since the latest recovery.
+// misremarked lists the first differences in the kinds of irregular changes, and in late orders, since the latest recovery.
 func misremarked(s *model.State, job replay.Job, got *replay.Result) []string {
 	want, remarked := facts{}, facts{}
 	for index, kind := range s.Irregular {
 		want.put(kind, "irregular change %9d", index)
 	}
-	for r := range got.Remarks(model.LatestRecovery(epochsOf(job))) {
+	recent, late := model.LatestRecovery(epochsOf(job)), got.LateOrders()
+	for _, index := range s.LateOrders {
+		if index >= recent {
+			want.put(true, "late order %9d", index)
+		}
+	}
+	for r := range got.Remarks(recent) {
+		if late(r) {
+			remarked.put(true, "late order %9d", r.Index)
+		}
 		if r.Irregular != rules.Regular {
 			remarked.put(r.Irregular, "irregular change %9d", r.Index)
 		}

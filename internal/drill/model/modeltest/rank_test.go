@@ -366,7 +366,9 @@ func TestAHeldBackOrderUndoesNoLaterOneForAnotherHolder(t *testing.T) {
 		"an upkeep before the later order": {one, other, 4, 5, 5, false},
 		"an upkeep after it, and no sale":  {one, one, 4, 4, 5, false},
 		"an upkeep after one for the pool": {one, pool, 4, 4, 5, false},
-		// Earlier versions, in docs/rules.md, leaves these two.
+		"an upkeep to version 6":           {one, other, 5, 5, 6, false},
+		// Earlier versions, in docs/rules.md, leaves these three.
+		"an upkeep from 4 to 6":           {one, other, 4, 4, 6, true},
 		"an upkeep after the later order": {one, other, 4, 4, 5, true},
 		"version 4":                       {one, other, 4, 4, 4, true},
 	} {
@@ -402,6 +404,9 @@ func TestAHeldBackOrderUndoesNoLaterOneForAnotherHolder(t *testing.T) {
 				s.superseded(t)
 			} else {
 				s.superseded(t, s.Size-1)
+			}
+			if end, _ := expect(model.Read(s.Entries), s.Job(s.Size, len(s.Epochs))); slices.Contains(end.LateOrders, s.Size-1) != c.prevails {
+				t.Errorf("the late orders are %v", end.LateOrders)
 			}
 		}
 		for _, held := range actions {

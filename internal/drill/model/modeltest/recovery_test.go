@@ -194,8 +194,10 @@ func newSite(t *testing.T, seed uint64) *site {
 }
 
 func TestRecoveriesNeverCertifyWhatTheModelDoesNot(t *testing.T) {
-	Seeds(t, 4, func(t *testing.T, seed uint64) {
+	var seen tally
+	Seeds(t, 5, func(t *testing.T, seed uint64) {
 		s := newSite(t, seed)
+		s.sets = seed%5 == 4
 		monitor, ledgers := t.TempDir(), t.TempDir()
 		for round := range 4 {
 			s.grow(50+s.IntN(100), false)
@@ -218,5 +220,9 @@ func TestRecoveriesNeverCertifyWhatTheModelDoesNot(t *testing.T) {
 				s.recover(s.options(a, ledgers))
 			}
 		}
+		end, _ := s.expected()
+		seen.add(1, "histories")
+		seen.met(end)
 	})
+	seen.require(t, "an edit moved aside", "a page moved aside")
 }

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
@@ -146,8 +147,22 @@ func everyCase() []string {
 	return cases
 }
 
-// agreed runs a job through both, and fails if they differ.
+// agreed compares a job, and repeats one of version 6 under version 5, whose epochs stay in logs for good.
 func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Result {
+	t.Helper()
+	if slices.ContainsFunc(job.Epochs, func(e rules.Epoch) bool { return e.Version > 5 }) {
+		older := job
+		older.Epochs, older.From = slices.Clone(job.Epochs), nil
+		for i, e := range older.Epochs {
+			older.Epochs[i].Version = min(e.Version, 5)
+		}
+		compared(t, how+", under version 5", l, older)
+	}
+	return compared(t, how, l, job)
+}
+
+// compared runs a job through both, and fails if they differ.
+func compared(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Result {
 	t.Helper()
 	got := must(replay.Run(t.Context(), job))
 	Check(t, how, l, job, got)
@@ -155,9 +170,19 @@ func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Resu
 }
 
 func TestReplayNeverDiffersFromTheModel(t *testing.T) {
+	compareTangles(t, 72, func(seed uint64) *History { return Tangled(seed, seed%6 == 0 || seed%30 == 2) }, everyCase())
+}
+
+func TestDisplacedEditsAndPagesDoNotDiffer(t *testing.T) {
+	testenv.Slow(t)
+	compareTangles(t, 24, TangledWithSets, append([]string{"an upkeep from version 5 to 6", "a recovery of version 5, then one of 6"}, displacementCases...))
+}
+
+// compareTangles replays so many histories in every way, and they must meet these cases between them.
+func compareTangles(t *testing.T, seeds uint64, tangled func(seed uint64) *History, cases []string) {
 	var seen tally
-	Seeds(t, 72, func(t *testing.T, seed uint64) {
-		h, d := Tangled(seed, seed%6 == 0 || seed%30 == 2), dice{rand.New(rand.NewPCG(seed, 2))}
+	Seeds(t, seeds, func(t *testing.T, seed uint64) {
+		h, d := tangled(seed), dice{rand.New(rand.NewPCG(seed, 2))}
 		if seed%5 == 1 {
 			h.Punch(d.Rand)
 		}
@@ -171,7 +196,7 @@ func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 		seen.versions(h.Epochs)
 
 		whole.Workers = 1
-		want := agreed(t, "one worker", l, whole)
+		want := compared(t, "one worker", l, whole)
 		same := func(how string, job replay.Job) {
 			if got := must(replay.Run(t.Context(), job)); got.State.Root() != want.State.Root() || got.Quarantine.Root() != want.Quarantine.Root() {
 				t.Fatalf("%s gives other roots than one worker:\n%s", how, disagreement(s, q, got))
@@ -188,7 +213,7 @@ func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 			job.From, job.Workers, job.CheckSeals = from, 2, d.percent(30)
 			t.Logf("stage: %d entries, %d epochs, a draft that reaches %d, seals %t", job.Size, len(job.Epochs), job.Pending.Reach(), job.CheckSeals)
 			var saved bytes.Buffer
-			if err := agreed(t, "resumed", l, job).Save(&saved); err != nil {
+			if err := compared(t, "resumed", l, job).Save(&saved); err != nil {
 				t.Fatal(err)
 			}
 			from = must(replay.Load(&saved))
@@ -196,7 +221,7 @@ func TestReplayNeverDiffersFromTheModel(t *testing.T) {
 		whole.From, whole.CheckSeals = from, false
 		same("resumed", whole)
 	})
-	seen.require(t, everyCase()...)
+	seen.require(t, cases...)
 }
 
 func TestLaterHolesFreeNothingFromTheQuarantine(t *testing.T) {

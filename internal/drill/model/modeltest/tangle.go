@@ -75,6 +75,9 @@ type tangle struct {
 	// many are held back, repeated or overtaken.
 	contested bool
 	disputed  model.Seat // the contact that most changes are about, for a while
+	// In a history with sets, half the changes are to the AS sets in a few records.
+	sets       bool
+	setRecords []model.Range
 
 	holders  []model.Hash
 	names    []model.Name
@@ -104,9 +107,10 @@ func newTangle(seed uint64) *tangle {
 	return g
 }
 
-// Tangled returns a whole history. A long one has stretches of seals.
-func Tangled(seed uint64, long bool) *History {
-	g := newTangle(seed)
+// Tangled returns a whole history under versions 1 to 5. A long one has stretches of seals.
+func Tangled(seed uint64, long bool) *History { return newTangle(seed).history(long) }
+
+func (g *tangle) history(long bool) *History {
 	g.open(g.epoch(true))
 	for recoveries := g.IntN(4); ; recoveries-- {
 		for range 2 {
@@ -137,10 +141,13 @@ func (g *tangle) either(ordinary, contested int) int {
 
 // version returns a new epoch's version of the rules. Nothing keeps it from falling.
 func (g *tangle) version() uint64 {
-	if g.contested && len(g.Epochs) > 0 && g.versions.percent(75) {
-		return oneOf[uint64](g.versions, model.Ranked, 4, model.Newest)
+	if g.sets {
+		return oneOf[uint64](g.versions, 5, 6, 6)
 	}
-	return 1 + g.versions.Uint64N(model.Newest)
+	if g.contested && len(g.Epochs) > 0 && g.versions.percent(75) {
+		return oneOf[uint64](g.versions, model.Ranked, 4, 5)
+	}
+	return 1 + g.versions.Uint64N(5)
 }
 
 func (g *tangle) setup() entry.Setup {

@@ -103,13 +103,6 @@ func (x *lax) appoint(registrars []model.Key) {
 	x.registrars, x.Epochs[len(x.Epochs)-1].Pool = registrars, &pool
 }
 
-func fieldsOf(values map[string]string) (f entry.Fields) {
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		f = f.With(name, values[name])
-	}
-	return f
-}
-
 func (x *lax) values(choices []choice, n int) map[string]string {
 	values := map[string]string{}
 	for range n {
