@@ -31,7 +31,7 @@ func RunWithin(ctx context.Context, job Job, allowance Cost) (*Result, error) {
 
 func (job Job) within(allowance Cost) Job {
 	job.allowance, job.loadsAtCount = &allowance, true
-	job.KeepWaypoint, job.Second = nil, nil
+	job.KeepWaypoint, job.Second, job.SealsOnTheWay = nil, nil, nil
 	job.IgnoreExpiries, job.CheckSeals = true, false
 	return job
 }

@@ -26,12 +26,10 @@ func (r *run) bulk(ctx context.Context, base *Result) (*Result, error) {
 	defer p.keeping.Wait()
 	played := p.playPastWaypoints(ctx, base)
 	p.sealCheck.end()
-	result, err := p.completeTables(ctx, played)
-	sealed, unchecked := p.sealCheck.finish()
-	err = cmp.Or(err, unchecked)
+	result, err := p.withSealed(p.completeTables(ctx, played))
 	p.tables, p.shards, p.sequence = nil, nil, nil // the second replay may need their memory
 	if fork := p.second.await(err); err == nil {
-		result.fork, result.Sealed = fork, sealed
+		result.fork = fork
 	}
 	return result, err
 }
@@ -91,8 +89,9 @@ func (p *pipeline) shardAppliers() (appliers []applier) {
 	for n := range p.plan.Shards {
 		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {
 			skips, err := p.shards.Apply(n, &c.Chunk, c.Effects)
-			if p.sealCheck != nil {
-				c.writes[n] = p.shards.Shard(n).Writes()
+			if writes := p.shards.Shard(n).Writes(); writes != nil {
+				c.writes[n] = writes
+				p.scanned.chargeMore(c, writes.Memory())
 			}
 			return skips, err
 		})

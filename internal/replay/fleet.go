@@ -11,6 +11,8 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/records"
+	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -34,7 +36,7 @@ type Task struct {
 	First       uint64
 	Base        *state.State
 	BaseEffects stage.Effects
-	// Final takes the records as they are after the last change.
+	// Final takes the records as they are after the last change. It is nil if only seals are checked.
 	Final *stage.Final
 	// KeepScans says that a replay of the same entries may follow, with the same seed and shards. That one has Scans.
 	KeepScans bool
@@ -58,9 +60,10 @@ type Coordinator interface {
 	Await(ctx context.Context, first uint64) error
 	// Fill completes such a chunk, whose First and End are set, but for its records.
 	Fill(c *stage.Chunk) error
-	// Follow takes a chunk's effects, and Skips returns what all shards skipped of it.
+	// Follow takes a chunk's effects, and Skips returns what all shards skipped of it. If the plan
+	// checks seals, Skips also returns each shard's writes, which are whole unless the plan's SealLimit is then passed.
 	Follow(c *stage.Chunk, effects stage.Effects)
-	Skips(ctx context.Context, c *stage.Chunk) ([]stage.Skip, error)
+	Skips(ctx context.Context, c *stage.Chunk) ([]stage.Skip, []*roots.Writes, error)
 	// Finish waits until Task.Final is complete.
 	Finish(ctx context.Context) error
 	// Close must be called in any case.
@@ -84,24 +87,23 @@ func (r *run) fleetPays(base *Result, end uint64) bool {
 	const entriesEach, every = 8, 128
 	cost := uint64(2 * ChunkSize)
 	base.State.SampleRecords(every, func(number.Range) { cost += every * entriesEach })
-	// A check of the seals replays those entries here in any case.
-	return end-base.Size > cost && len(r.sealsOnTheWay(base)) == 0
+	return end-base.Size > cost
 }
 
 // spread is bulk with a fleet's help, for as long as that lasts.
 func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	r.reportOnce()
-	tables := holdings.NewTables()
 	keepScans := r.Second != nil && r.forksAfter(base.Size) && base.Size == forkSize(r.Pending.Reach())
 	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(keepScans)))
-	task := Task{Plan: plan, Checked: r.checked(), NewReader: r.NewReader, Scratch: r.Scratch, KeepScans: keepScans, Final: stage.NewFinal(r.newStorage())}
+	task := Task{Plan: plan, KeepScans: keepScans, Final: stage.NewFinal(r.newStorage())}
 	if kept := r.takeScans(base); kept != nil {
 		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans
 	}
-	task.First, task.Base, task.BaseEffects = base.Size, base.State, tables.Load(base.State, base.Opened)
-	p := r.newPipeline(base, plan, tables.NewSequence(plan, base.Tally))
-	p.tables, p.coordinator = tables, r.Fleet.Start(ctx, task)
-	result, err := p.completeRemotely(ctx, p.playRemotely(ctx), task.Final)
+	p, err := r.startFleet(ctx, base, task, r.sealsOnTheWay(base))
+	if err != nil {
+		return nil, err
+	}
+	result, err := p.withSealed(p.completeRemotely(ctx, p.playRemotely(ctx), task.Final))
 	if err == nil && task.KeepScans {
 		result.rulingStart = new(*base)
 		result.rulingStart.scans = &keptScans{plan, p.coordinator.Scans()}
@@ -120,8 +122,27 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	return r.bulk(ctx, base)
 }
 
+// startFleet completes a task that goes on from base, and returns its pipeline, whose coordinator must be closed.
+// That compares the seals in some stretches, if there are any.
+func (r *run) startFleet(ctx context.Context, base *Result, task Task, stretches []rules.Stretch) (*pipeline, error) {
+	check, err := r.startSealCheck(task.Plan, base, stretches)
+	if err != nil {
+		return nil, err
+	}
+	tables := holdings.NewTables()
+	task.Checked, task.NewReader, task.Scratch = r.checked(), r.NewReader, r.Scratch
+	task.First, task.Base, task.BaseEffects = base.Size, base.State, tables.Load(base.State, base.Opened)
+	if check != nil {
+		task.BaseEffects = records.AppendHeld(task.BaseEffects, base.State)
+	}
+	p := r.newPipeline(base, task.Plan, tables.NewSequence(task.Plan, base.Tally))
+	p.tables, p.sealCheck, p.coordinator = tables, check, r.Fleet.Start(ctx, task)
+	return p, nil
+}
+
 // completeRemotely is completeTables for shards on a fleet. It closes the coordinator.
 func (p *pipeline) completeRemotely(ctx context.Context, played error, final *stage.Final) (*Result, error) {
+	p.sealCheck.end()
 	result, err := p.complete(ctx, played)
 	brake := p.plan.Brake
 	if result.judgingCost = brake.Spent(); err == nil {
@@ -171,10 +192,15 @@ func (r *run) spreadAroundFork(ctx context.Context, base *Result) (*Result, erro
 	if r.KeepWaypoint != nil && !start.isSwollen() { // as in pipeline.keepWaypoint
 		r.KeepWaypoint(new(*start))
 	}
-	if !r.fleetPays(start, r.Size) {
-		return r.bulk(ctx, start)
+	rest := r.bulk
+	if r.fleetPays(start, r.Size) {
+		rest = r.spread
 	}
-	return r.spread(ctx, start)
+	result, err := rest(ctx, start)
+	if err == nil {
+		result.Sealed = start.Sealed // none is checked on the way from there on
+	}
+	return result, err
 }
 
 // takeScans returns the scans of the entries after base, if the run is the one without their ruling, or else nil.
@@ -224,10 +250,26 @@ func (p *pipeline) playRemotely(ctx context.Context) error {
 	for range p.Workers {
 		fillers = append(fillers, func(context.Context) error { return p.receive(q, taken) })
 	}
-	skips := func(ctx context.Context, c *pendingChunk) ([]stage.Skip, error) {
-		return p.coordinator.Skips(ctx, &c.Chunk)
+	skips := func(ctx context.Context, c *pendingChunk) (skips []stage.Skip, err error) {
+		skips, c.writes, err = p.coordinator.Skips(ctx, &c.Chunk)
+		return skips, err
 	}
 	return p.drive(ctx, q, int(p.Size/ChunkSize)+1, fillers, []applier{skips})
+}
+
+// toFleet sends a chunk's effects to the shards, and returns a stand-in, so that the holdings need not wait for the slowest.
+func (p *pipeline) toFleet(q *chunkQueue, c *pendingChunk) *pendingChunk {
+	if p.sealCheck == nil {
+		p.coordinator.Follow(&c.Chunk, c.Effects)
+		return q.standIn(c, nil)
+	}
+	followed, wrote := c.Effects.Without(stage.Wrote)
+	p.coordinator.Follow(&c.Chunk, followed)
+	c = q.standIn(c, wrote)
+	// Shards make writes faster than the tree takes them, and only the want of effects holds them back.
+	const usualWrites = 96 * ChunkSize
+	q.chargeMore(c, usualWrites)
+	return c
 }
 
 // admit takes memory for each chunk in turn, once a worker has scanned it.

@@ -87,6 +87,13 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 			}
 		})
 	}
+	if p.sealCheck != nil {
+		appliers = append(appliers, func(_ context.Context, c *pendingChunk) ([]stage.Skip, error) {
+			c.upperWrites = upperWrites(c.Effects, c.Seals)
+			q.chargeMore(c, c.upperWrites.Memory())
+			return nil, nil
+		})
+	}
 	queues, applied := make([]chan *pendingChunk, len(appliers)), make(chan *pendingChunk, depth)
 	for n, apply := range appliers {
 		queues[n] = make(chan *pendingChunk, depth)
@@ -127,6 +134,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		}
 		clear(c.shardSkips)
 		clear(c.writes)
+		c.upperWrites = nil
 		q.finish(c)
 	}
 	filling.Wait()
@@ -171,18 +179,16 @@ func (p *pipeline) toShards(q *chunkQueue, c *pendingChunk, queues []chan *pendi
 		p.Progress(c.End)
 	}
 	if p.coordinator != nil {
-		p.coordinator.Follow(&c.Chunk, c.Effects)
-		// The judge needs nothing else of it, so the holdings need not wait for the slowest shard.
-		c = q.standIn(c)
+		c = p.toFleet(q, c)
 	}
 	if count := len(c.Skips) + len(c.Review); count > 0 {
 		q.chargeSkips(c, count)
 	}
 	if p.sealCheck != nil {
 		q.chargeMore(c, len(c.Effects))
+		c.writes = slices.Grow(c.writes[:0], p.plan.Shards)[:p.plan.Shards]
 	}
 	c.shardSkips = slices.Grow(c.shardSkips[:0], len(queues)+1)[:len(queues)]
-	c.writes = slices.Grow(c.writes[:0], len(queues))[:len(queues)]
 	c.waiting.Store(int32(len(queues)))
 	for _, queue := range queues {
 		queue <- c
@@ -216,9 +222,6 @@ func (p *pipeline) reportDocuments(c *stage.Chunk, documents []Document) {
 // noteSkips takes those of the nth applier.
 func (c *pendingChunk) noteSkips(n int, skips []stage.Skip, applied chan<- *pendingChunk, q *chunkQueue) {
 	c.shardSkips[n] = skips
-	if c.writes[n] != nil {
-		q.chargeMore(c, c.writes[n].Memory())
-	}
 	if len(skips) > 0 {
 		q.chargeSkips(c, len(skips))
 	}

@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -20,15 +21,16 @@ type pendingChunk struct {
 	// shardSkips has those of each shard, and waiting counts the shards still at work on it.
 	shardSkips [][]stage.Skip
 	waiting    atomic.Int32
-	// writes has those of each shard, if seals are checked in bulk.
-	writes []*roots.Writes
+	// If seals are checked in bulk, writes has those of each shard, and upperWrites those of the holdings.
+	writes      []*roots.Writes
+	upperWrites *roots.Writes
 	// charged is the memory that the queue has counted for it.
 	charged int
 	// huge says that it was read without a limit.
 	huge bool
 	// documents are those that the earlier pieces of a huge chunk name.
 	documents []Document
-	// standsIn says that it has only the First, End, Skips and Review of a chunk whose memory was taken back.
+	// standsIn says that it has only what the judge and the check of seals need of a chunk whose memory was taken back.
 	standsIn bool
 	// second shares the chunk's memory, and has the Work of a second replay.
 	second *pendingChunk
@@ -313,9 +315,10 @@ func (q *chunkQueue) release(p *pendingChunk) {
 	})
 }
 
-// standIn takes back p ahead of its turn, and returns a chunk with only its First, End, Skips and Review.
-func (q *chunkQueue) standIn(p *pendingChunk) *pendingChunk {
-	other := &pendingChunk{Chunk: stage.Chunk{First: p.First, End: p.End}, standsIn: true}
+// standIn takes back p ahead of its turn, and returns a chunk with only its First, End, Seals, Skips and Review, and these effects.
+func (q *chunkQueue) standIn(p *pendingChunk, effects stage.Effects) *pendingChunk {
+	other := &pendingChunk{Chunk: stage.Chunk{First: p.First, End: p.End, Seals: slices.Clone(p.Seals)}, standsIn: true}
+	other.Effects = effects
 	other.Skips, p.Skips = p.Skips, nil
 	other.Review, p.Review = p.Review, nil
 	q.update(func() {

@@ -44,7 +44,7 @@ func (job *Job) costlyChunk() int64 { return cmp.Or(job.chunkWork, 1<<30) }
 // job.Epochs may begin after first, since replicas knew nothing of its ruling. It ends early
 // only as Job.LeavesCostlySeals says.
 //
-// Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers, Waypoints and
+// Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers, Fleet, Waypoints and
 // Progress. Its From, which may be of any size, spares checking signatures again.
 // before, which may be nil, spares most of a replay if it is a result up to at most first.
 func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (CheckedSeals, error) {
@@ -147,7 +147,7 @@ func (job Job) EndingAt(size uint64) Job {
 
 // upTo is the replay of the first size entries, as replicas then saw them.
 func (job Job) upTo(size uint64) Job {
-	return Job{Size: size, Epochs: job.EndingAt(size).Epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers}
+	return Job{Size: size, Epochs: job.EndingAt(size).Epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers, Fleet: job.Fleet}
 }
 
 // stateAt replays the first size entries. It goes on from known, which may be nil, if it can.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/roots"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
 )
 
@@ -23,12 +25,40 @@ func (job *Job) checksSealsInBulk(base *Result) bool {
 // checkSealsInBulk replays the entries after base in tables, only to compare the seals from index first on. The result has
 // FalseSeals, and the Size up to which those were sought. That is less than the job's if a chunk cost too much.
 func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) (*Result, error) {
+	stretches := []rules.Stretch{{First: first, End: r.Size}}
+	if r.fleetPays(base, r.Size) {
+		// With a fleet the holdings run far ahead of the check, which would end sooner than here if they spent the allowance.
+		result, err := r.checkSealsOnFleet(ctx, base, stretches)
+		if !errors.Is(err, ErrAlone) && !errors.Is(err, ErrTooWide) {
+			return result, err
+		}
+	}
 	defer memory.Lean(r.scanLimits().memoryOfMany())()
-	p, err := r.loadSealing(base, []rules.Stretch{{First: first, End: r.Size}})
+	p, err := r.loadSealing(base, stretches)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = p.complete(ctx, p.play(ctx)); errors.Is(err, errCostlySeals) || errors.Is(err, ErrTooWide) {
+	if _, err = p.complete(ctx, p.play(ctx)); errors.Is(err, ErrTooWide) {
+		err = nil
+	}
+	return p.onlySealed(base, err)
+}
+
+func (r *run) checkSealsOnFleet(ctx context.Context, base *Result, stretches []rules.Stretch) (*Result, error) {
+	p, err := r.startFleet(ctx, base, Task{Plan: r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(false)))}, stretches)
+	if err != nil {
+		return nil, err
+	}
+	defer p.coordinator.Close()
+	if _, err = p.complete(ctx, p.playRemotely(ctx)); err == nil {
+		err = p.coordinator.Finish(ctx)
+	}
+	return p.onlySealed(base, cmp.Or(err, p.plan.Brake.Err()))
+}
+
+// onlySealed is the result of checkSealsInBulk, given how its replay ended.
+func (p *pipeline) onlySealed(base *Result, err error) (*Result, error) {
+	if errors.Is(err, errCostlySeals) {
 		err = nil
 	}
 	checked, unchecked := p.sealCheck.finish()
@@ -66,28 +96,47 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 	if len(stretches) == 0 {
 		return r.loadResult(base), nil
 	}
-	// A follower's own state may take most of the room.
-	treeRoom := max(r.heapRoom()-int64(memory.Live()), r.heapRoom()/8) * 3 / 8
-	check := newSealCheck(roots.New(r.Workers, treeRoom, r.Scratch), base.Size, stretches)
-	if err := check.load(base.State); err != nil {
-		return nil, err
-	}
-	const mostEffectBytes = 32 << 20 // a chunk of nothing but sales has 20 MB
 	// The stages after the scan now have half of the work, and a scanner gives way for each shard.
 	const mostShards = 18
 	plan := r.newPlan(cmp.Or(r.Shards, max(r.shardsNeeded(), min(mostShards, r.Workers*9/16))))
-	limit := plan.SealLimit()
-	plan.Seals, limit.Work, limit.EffectBytes = true, r.costlyChunk(), int(min(mostEffectBytes, r.heapRoom()))
-	limit.Lower(forkSize(stretches[len(stretches)-1].End+ChunkSize-1) + 1)
+	check, err := r.startSealCheck(plan, base, stretches)
+	if err != nil {
+		return nil, err
+	}
 	p := r.loadTables(base, plan)
 	p.sealCheck = check
 	return p, nil
 }
 
+// startSealCheck has the stages of a plan that goes on from base give their writes, and returns the check that takes them.
+// With no stretches it does nothing, and returns nil.
+func (r *run) startSealCheck(plan *stage.Plan, base *Result, stretches []rules.Stretch) (*sealCheck, error) {
+	if len(stretches) == 0 {
+		return nil, nil
+	}
+	const mostEffectBytes = 32 << 20 // a chunk of nothing but sales has 20 MB
+	limit := plan.SealLimit()
+	plan.Seals, limit.Work, limit.EffectBytes = true, r.costlyChunk(), int(min(mostEffectBytes, r.heapRoom()))
+	limit.Lower(forkSize(stretches[len(stretches)-1].End+ChunkSize-1) + 1)
+	// A follower's own state may take most of the room.
+	treeRoom := max(r.heapRoom()-int64(memory.Live()), r.heapRoom()/8) * 3 / 8
+	check := newSealCheck(roots.New(r.Workers, treeRoom, r.Scratch), base.Size, stretches)
+	return check, check.load(base.State)
+}
+
+// withSealed waits for any check of seals on the way, and adds its outcome to that of the replay.
+func (p *pipeline) withSealed(result *Result, err error) (*Result, error) {
+	sealed, unchecked := p.sealCheck.finish()
+	if err = cmp.Or(err, unchecked); err == nil {
+		result.Sealed = sealed
+	}
+	return result, err
+}
+
 // checkSealsOf gives the check the next chunk, unless a stage has left out some of its writes.
 func (p *pipeline) checkSealsOf(c *pendingChunk) error {
 	if !p.plan.SealLimit().PassedBy(c.End) && !p.plan.Brake.Stopped() {
-		return p.sealCheck.take(c.End, c.Seals, c.writes...)
+		return p.sealCheck.take(c.End, c.Seals, append(slices.Clip(c.writes), c.upperWrites)...)
 	}
 	if p.sealCheck.end(); p.onlySeals != nil && !p.plan.Brake.Stopped() {
 		return errCostlySeals

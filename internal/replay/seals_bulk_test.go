@@ -7,20 +7,27 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker/workertest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
 
 func TestSealsCheckedInBulkAreJudgedAsByThePlainRules(t *testing.T) {
-	compareSeals(t, *histories, false)
+	compareSeals(t, *histories, false, 0)
+}
+
+func TestSealsCheckedOnWorkersAreJudgedAsByThePlainRules(t *testing.T) {
+	testenv.Slow(t)
+	compareSeals(t, *histories/2+1, false, 2)
+	t.Run("in little memory", func(t *testing.T) { compareSeals(t, *histories/10+1, true, 2) })
 }
 
 func TestSealsCheckedInLittleMemoryAreJudgedAsByThePlainRules(t *testing.T) {
 	testenv.Slow(t)
-	compareSeals(t, *histories/5+1, true)
+	compareSeals(t, *histories/5+1, true, 0)
 }
 
-func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
+func compareSeals(t *testing.T, count uint64, fillsMemory bool, workers int) {
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -71,6 +78,12 @@ func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
 			case 2:
 				job = replay.InPieces(job, 20_000)
 			}
+			hasRoom := seed%5 != 2 && !fillsMemory
+			if workers > 0 && hasRoom && seed%3 != 2 { // they leave a chunk in pieces to the coordinator
+				job.Fleet = workertest.Strict(t, workers)
+			} else if workers > 0 {
+				job.Fleet = workertest.Start(t, workers).For(nil)
+			}
 			if fillsMemory {
 				job.CountFrom = first
 				if got, end, err := replay.CheckSealsWithin(t.Context(), job, first, nil, replay.Cost{Reads: 1 << 40, Bytes: 1 << 30}); err != nil || got != want || end < job.Size {
@@ -82,7 +95,7 @@ func compareSeals(t *testing.T, count uint64, fillsMemory bool) {
 				t.Errorf("from entry %d in %d shards it finds %+v, not %+v (%v)", first, job.Shards, got, want, err)
 			}
 			job.SealsOnTheWay, job.Certified = []rules.Stretch{{First: first, End: job.Size}}, nil
-			compareOnTheWay(t, job, spoiled, seed%5 != 2 && !fillsMemory)
+			compareOnTheWay(t, job, spoiled, hasRoom)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
@@ -53,7 +54,29 @@ func (c *sealCheck) load(from *state.State) error {
 	return err
 }
 
-// take is given the end of the next chunk, its seals, and each shard's writes.
+// upperWrites returns those among the effects of a chunk that has these seals. No shard writes to the same keys.
+func upperWrites(effects stage.Effects, seals []stage.Seal) *roots.Writes {
+	writes := roots.NewWrites()
+	var e stage.Effect
+	for len(effects) > 0 {
+		if effects = effects.Cut(&e); e.Kind != stage.Wrote {
+			continue
+		}
+		for writes.Batch < len(seals) && seals[writes.Batch].Index < e.Index {
+			writes.Batch++
+		}
+		start, end := codec.BytesAt(e.Bytes, 0)
+		if key := trie.Whole(e.Bytes[start:end]); e.Flag {
+			writes.Put(key, e.Bytes[end:])
+		} else {
+			writes.Delete(key)
+		}
+	}
+	writes.Flush()
+	return writes
+}
+
+// take is given the end of the next chunk, its seals, and all its writes.
 func (c *sealCheck) take(end uint64, seals []stage.Seal, writes ...*roots.Writes) error {
 	for _, some := range writes {
 		c.window.Add(some, len(c.seals))

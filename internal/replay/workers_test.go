@@ -74,6 +74,26 @@ func TestWorkersGoOnFromAnEarlierState(t *testing.T) {
 	}
 }
 
+func TestWorkersGoOnWithTheReplayWhereSealsCostTooMuch(t *testing.T) {
+	for seed := range *histories / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := shortHistory(seed)
+			h.calmChunks(2, 500)
+			job := replay.WithChunkWork(h.job(), 1000<<(2*seed))
+			job.SealsOnTheWay = []rules.Stretch{{End: job.Size}}
+			h.log.sealsTruly = true
+			want := replayPlainly(h.log, job)
+			job.Fleet, job.Shards = workertest.Strict(t, 2), 3
+			for _, checked := range compare(t, "on workers", job, want).Sealed {
+				if checked.False.Count > 0 {
+					t.Errorf("true seals are called false: %+v", checked)
+				}
+			}
+		})
+	}
+}
+
 func TestWorkersGiveUpAtTheSameAllowanceAsOneMachine(t *testing.T) {
 	for seed := range *histories / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -33,6 +34,8 @@ type Check struct {
 	Entries *provenlog.Log
 	Copies  *provenlog.Copies
 	Holes   merkle.Holes
+	// Pool, unless nil, is the workers to use.
+	Pool *worker.Pool
 
 	// Passed are the seals that the replay checked on its way, of those that Unchecked named.
 	Passed []replay.CheckedSeals
@@ -213,7 +216,7 @@ func (c *Check) stretchAt(index uint64) (job replay.Job, since uint64) {
 	// The replay's own log may compare every copy of each chunk, which has been done.
 	log := c.Entries.Again()
 	job.Stored = log.Stored()
-	job.NewReader = log.NewWholeReader
+	job.NewReader, job.Fleet = log.NewWholeReader, c.Pool.For(log)
 	return job, since
 }
 

@@ -1,18 +1,15 @@
 package records
 
 import (
-	"hash/maphash"
 	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
-	"meridian.example/cadastre/trie"
 )
 
 // A sealer has a shard give all its writes to the trie, batch by batch, for a plan that checks seals.
@@ -52,15 +49,17 @@ type member struct {
 
 func (m member) compare(other member) int { return m.name.Compare(other.name) }
 
-// keySeed shares out the keys that are no bucket's.
-var keySeed = maphash.MakeSeed()
+func (s *Shard) startSealing() *sealer {
+	s.sealer = &sealer{shard: s, prompt: newPrompt(), holdings: map[number.Range]state.Item{}, crowds: map[number.Range][]member{}}
+	s.upper.pairs = &s.sealer.Writer
+	return s.sealer
+}
 
 // startSealing gives each shard a sealer.
 func (all *Set) startSealing() {
 	holdings := slices.Collect(all.base.AllHoldings())
 	all.each(func(s *Shard) {
-		z := &sealer{shard: s, prompt: newPrompt(), holdings: map[number.Range]state.Item{}, crowds: map[number.Range][]member{}}
-		s.sealer, s.upper.pairs = z, &z.Writer
+		z := s.startSealing()
 		for _, h := range holdings {
 			if s.plan.ShardOfRange(h.Range) == s.number {
 				z.holdings[rules.CoveringPrefix(h.Range)] = state.HoldingItem(h.Range, state.AppendHoldingBody(nil, h))
@@ -138,21 +137,12 @@ func (z *sealer) reach(index uint64) {
 
 // follow takes an effect that is stage.Wrote or stage.Held.
 func (z *sealer) follow(e *stage.Effect) {
-	s := z.shard
-	if e.Kind == stage.Held {
-		var r number.Range
-		if body := e.Bytes[number.DecodeInto(&r, e.Bytes):]; s.plan.ShardOfRange(r) == s.number {
-			z.putHolding(r, body)
-		}
+	if e.Kind != stage.Held {
 		return
 	}
-	start, end := codec.BytesAt(e.Bytes, 0)
-	switch key := e.Bytes[start:end]; {
-	case uint32(maphash.Bytes(keySeed, key))%uint32(s.plan.Shards) != uint32(s.number):
-	case e.Flag:
-		z.writes.Put(trie.Whole(key), e.Bytes[end:])
-	default:
-		z.writes.Delete(trie.Whole(key))
+	var r number.Range
+	if body := e.Bytes[number.DecodeInto(&r, e.Bytes):]; z.shard.plan.ShardOfRange(r) == z.shard.number {
+		z.putHolding(r, body)
 	}
 }
 

@@ -36,6 +36,14 @@ var spareWrites = sync.Pool{New: func() any {
 // NewWrites returns an empty list, at batch 0.
 func NewWrites() *Writes { return spareWrites.Get().(*Writes) }
 
+// Release lets another list have the memory of one that has been flushed.
+func (w *Writes) Release() {
+	const usualSize = 2 << 20 // an import's are far larger
+	if w.Batch, w.list, w.keys, w.hashes = 0, w.list[:0], w.keys[:0], w.hashes[:0]; w.Memory() <= usualSize {
+		spareWrites.Put(w)
+	}
+}
+
 // Expect makes room for about so many writes. Growing by appends would touch five times the memory.
 func (w *Writes) Expect(count int) {
 	const usualKey = 12
@@ -121,11 +129,8 @@ func (w *Window) Sort() {
 
 func (w *Window) reset() {
 	spareGroups.Put(w.sorted)
-	const usualSize = 2 << 20 // an import's are far larger
 	for _, l := range w.lists {
-		if l.Batch, l.list, l.keys, l.hashes = 0, l.list[:0], l.keys[:0], l.hashes[:0]; l.Memory() <= usualSize {
-			spareWrites.Put(l.Writes)
-		}
+		l.Release()
 	}
 	*w = Window{}
 }

@@ -22,7 +22,7 @@ type Chunk struct {
 	First, End uint64
 	// Changes counts the well-formed changes, and LastChange is the index of the last.
 	Changes, LastChange uint64
-	// FirstChange is the index of the first. It and Seals never reach another machine.
+	// FirstChange is the index of the first.
 	FirstChange uint64
 	Seals       []Seal
 	// Leading counts the Ordered entries that come before every well-formed change.

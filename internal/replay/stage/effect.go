@@ -45,7 +45,7 @@ const (
 	// period of the last change before it, as of which tombstones were pruned.
 	Imported
 	// Wrote and Held are only for a plan with Seals. The Bytes of Wrote are a key of the trie, after its
-	// length. If Flag is set the rest is its value, and otherwise the key is deleted.
+	// length. If Flag is set the rest is its value, and otherwise the key is deleted. No shard needs it.
 	Wrote
 	// The Bytes of Held are a holding's range, and then its body in its bucket, or none if it is gone.
 	Held
@@ -79,4 +79,19 @@ func (list Effects) Cut(e *Effect) Effects {
 	start, end := codec.BytesAt(list, head)
 	e.Bytes = list[start:end]
 	return list[end:]
+}
+
+// Without returns the list less its effects of one kind, and a list of those. The first takes over the memory of list.
+func (list Effects) Without(kind EffectKind) (kept, removed Effects) {
+	var e Effect
+	for kept = list[:0]; len(list) > 0; {
+		rest := list.Cut(&e)
+		if encoded := list[:len(list)-len(rest)]; e.Kind == kind {
+			removed = append(removed, encoded...)
+		} else {
+			kept = append(kept, encoded...)
+		}
+		list = rest
+	}
+	return kept, removed
 }

@@ -18,6 +18,9 @@ import (
 // A replay that does not start at the founding goes on from a state, its base. The effects that lead to that travel
 // with those of the first span. Each shard fetches its records from the coordinator, as does one that is rebuilt.
 
+// hasBase is also true of the state that the founding leaves, before any entry.
+func (c *coordinator) hasBase() bool { return len(c.BaseEffects) > 0 }
+
 // divideBase returns the frames of each shard's part of the base.
 func (c *coordinator) divideBase() (frames [][]kept, err error) {
 	frames = make([][]kept, c.Plan.Shards)

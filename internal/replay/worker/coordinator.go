@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 	"meridian.example/cadastre/internal/sleep"
@@ -119,7 +120,7 @@ type coordinator struct {
 }
 
 // traffic counts bytes: between workers, and to and from the coordinator.
-type traffic struct{ batches, ordered, effects, final atomic.Uint64 }
+type traffic struct{ batches, ordered, effects, writes, final atomic.Uint64 }
 
 // Start implements replay.Fleet.
 func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
@@ -136,8 +137,8 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	if earlier, ok := task.Scans.(*scans); ok {
 		c.reuse(earlier)
 	}
-	if task.First > 0 {
-		c.effects = codec.AppendBytes(nil, task.BaseEffects)
+	if c.hasBase() {
+		c.effects = c.appendEffects(nil, task.BaseEffects, 0)
 		c.running.Go(func() { _, _ = c.supply.base() }) // which ends the replay if it fails
 	}
 	c.edition.Store(&edition{news: news{Holders: make([]byte, len(c.spans))}, nodes: slices.Clone(c.nodes), outdated: make(chan struct{})})
@@ -225,7 +226,7 @@ func (c *coordinator) Fill(chunk *stage.Chunk) error {
 
 // Follow implements replay.Coordinator.
 func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
-	c.effects, c.lastChange = codec.AppendBytes(c.effects, effects), max(c.lastChange, chunk.LastChange)
+	c.effects, c.lastChange = c.appendEffects(c.effects, effects, chunk.End), max(c.lastChange, chunk.LastChange)
 	s := c.spanOf(chunk.First)
 	if chunk.End < s.end {
 		return
@@ -246,25 +247,28 @@ func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 }
 
 // Skips implements replay.Coordinator.
-func (c *coordinator) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Skip, err error) {
+func (c *coordinator) Skips(ctx context.Context, chunk *stage.Chunk) (skips []stage.Skip, writes []*roots.Writes, err error) {
 	if s := c.spanOf(chunk.First); chunk.First == s.first {
 		if err := c.await(ctx, s.applied); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		c.skips = c.skips[:0]
 		for i := range s.skips {
 			b, err := s.skips[i].read()
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			c.skips = append(c.skips, codec.NewReader(b))
 			c.keeper.release(&s.skips[i])
 		}
 	}
 	for i := 0; i < len(c.skips) && err == nil; i++ {
-		skips, err = wire.ReadSkips(skips, c.skips[i].Bytes())
+		if skips, err = wire.ReadSkips(skips, c.skips[i].Bytes()); err == nil && c.Plan.Seals {
+			writes = append(writes, nil)
+			writes[i], err = c.readWrites(&c.skips[i], chunk)
+		}
 	}
-	return skips, err
+	return skips, writes, err
 }
 
 // Finish implements replay.Coordinator.
@@ -272,8 +276,10 @@ func (c *coordinator) Finish(ctx context.Context) error {
 	if c.Plan.Brake.HasAllowance() {
 		close(c.finishing)
 	}
-	if err := c.await(ctx, c.finished); err != nil {
-		return err
+	if c.Final != nil {
+		if err := c.await(ctx, c.finished); err != nil {
+			return err
+		}
 	}
 	c.supply.stopReading()
 	c.noting.Lock()
@@ -283,8 +289,8 @@ func (c *coordinator) Finish(ctx context.Context) error {
 	defer c.mu.Unlock()
 	c.report()
 	t := &c.traffic
-	c.pool.log.Printf("bytes sent for each entry: %.1f between workers, %.1f of ordered entries, %.1f of effects, %.1f of final records",
-		each(&t.batches), each(&t.ordered), each(&t.effects), each(&t.final))
+	c.pool.log.Printf("bytes sent for each entry: %.1f between workers, %.1f of ordered entries, %.1f of effects, %.1f of writes, %.1f of final records",
+		each(&t.batches), each(&t.ordered), each(&t.effects), each(&t.writes), each(&t.final))
 	// This settles the cause. Giving up later would have Close drop the log's tallies of a replay that stands.
 	c.fail(errFinished)
 	if cause := context.Cause(c.ctx); !errors.Is(cause, errFinished) {

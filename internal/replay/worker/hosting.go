@@ -29,6 +29,8 @@ type hostedShard struct {
 	// brake is nil unless the replay has an allowance. It would count a second reading of the final records too.
 	brake    *stage.Brake
 	finished atomic.Bool
+	// sealLimit is shared by the session's shards.
+	sealLimit *stage.SealLimit
 	// joins counts the records that join has fetched values for. After joinErr, nothing of the shard is right.
 	joins   atomic.Int64
 	joinErr error
@@ -39,8 +41,14 @@ type hostedShard struct {
 	batches wire.Batches
 }
 
+// A chunkOutcome is what a shard skipped of a chunk, and its encoded writes if it gives them.
+type chunkOutcome struct {
+	skips  []stage.Skip
+	writes []byte
+}
+
 // apply sends a frame for each span in turn, after its length. A frame has the bytes that
-// were fetched from other workers, whether the shard has passed mostJoins, any count of its cost, and then each chunk's skips.
+// were fetched from other workers, whether the shard has passed mostJoins, any count of its cost, and then each chunk's outcome.
 func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	n, err := number(r, "shard", s.Plan.Shards)
 	if err != nil {
@@ -52,7 +60,7 @@ func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	}
 	own := *plan
 	own.Brake = s.Plan.newBrake()
-	h := &hostedShard{session: s, number: n, records: records.New(&own, n), brake: own.Brake, digests: make([][sha256.Size]byte, s.Spans)}
+	h := &hostedShard{session: s, number: n, records: records.NewHosted(&own, n), brake: own.Brake, sealLimit: own.SealLimit(), digests: make([][sha256.Size]byte, s.Spans)}
 	// The skips of a few spans may wait for their values, while the shard goes on.
 	const mostWaiting = 16
 	frames := make(chan chan []byte, mostWaiting)
@@ -117,7 +125,7 @@ func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frame
 		for next := span + len(h.ahead); next < min(span+window, h.Spans); next++ {
 			h.ahead = append(h.ahead, h.startFetch(fetching, next, h.number))
 		}
-		skips, count, err := h.applyNext(ctx, span)
+		outcomes, count, err := h.applyNext(ctx, span)
 		if err != nil {
 			return err
 		}
@@ -134,16 +142,16 @@ func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frame
 		}
 		const flood = 1 << 12 // of which only one span is kept in memory
 		if count > 0 && count < flood {
-			group.Go(func() error { return h.report(ctx, skips, frame) })
-		} else if err := h.report(ctx, skips, frame); err != nil {
+			group.Go(func() error { return h.report(ctx, outcomes, frame) })
+		} else if err := h.report(ctx, outcomes, frame); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// applyNext applies the span whose fetch is first. It returns each chunk's skips, and their count.
-func (h *hostedShard) applyNext(ctx context.Context, span int) (skips [][]stage.Skip, count int, err error) {
+// applyNext applies the span whose fetch is first. It returns each chunk's outcome, and the count of their skips.
+func (h *hostedShard) applyNext(ctx context.Context, span int) (outcomes []chunkOutcome, count int, err error) {
 	f := h.ahead[0]
 	h.ahead = h.ahead[1:]
 	close(f.wanted)
@@ -162,23 +170,26 @@ func (h *hostedShard) applyNext(ctx context.Context, span int) (skips [][]stage.
 	}
 	effects := codec.NewReader(all)
 	if span == 0 && h.HasBase {
-		if err := h.load(ctx, effects.Bytes()); err != nil {
+		if err := h.load(ctx, h.readEffects(&effects, 0)); err != nil {
 			return nil, 0, err
 		}
 	}
-	skips = make([][]stage.Skip, len(h.batches.Chunks))
-	for i := range skips {
-		skips[i] = h.records.Apply(&h.batches.Chunks[i], &h.batches.Batches[i], effects.Bytes())
-		count += len(skips[i])
+	for i := range h.batches.Chunks {
+		c := &h.batches.Chunks[i]
+		skips := h.records.Apply(c, &h.batches.Batches[i], h.readEffects(&effects, c.End))
+		outcomes, count = append(outcomes, chunkOutcome{skips, h.encodeWrites(c)}), count+len(skips)
 	}
-	return skips, count, cmp.Or(h.joinErr, effects.Finish())
+	return outcomes, count, cmp.Or(h.joinErr, effects.Finish())
 }
 
 // report gives a span's skips their true values and IDs, and sends its frame.
-func (h *hostedShard) report(ctx context.Context, skips [][]stage.Skip, done chan<- []byte) error {
+func (h *hostedShard) report(ctx context.Context, outcomes []chunkOutcome, done chan<- []byte) error {
 	var blanks []wire.Blank
 	var incomplete []*stage.Skip
-	for _, some := range skips {
+	size := 0
+	for _, o := range outcomes {
+		size += len(o.writes) + 2*binary.MaxVarintLen32
+		some := o.skips
 		for i := range some {
 			if some[i].Notes != nil { // facts have no placeholders
 				continue
@@ -196,12 +207,14 @@ func (h *hostedShard) report(ctx context.Context, skips [][]stage.Skip, done cha
 	for _, skip := range incomplete {
 		skip.Act.ID = records.Identify(skip.Act)
 	}
-	frame := binary.AppendUvarint(nil, h.fetched.Swap(0))
+	frame := binary.AppendUvarint(make([]byte, 0, size), h.fetched.Swap(0))
 	frame = h.appendCount(codec.AppendBool(frame, h.joins.Load() > mostJoins))
 	var chunk []byte
-	for _, some := range skips {
-		chunk = wire.AppendSkips(chunk[:0], some)
-		frame = codec.AppendBytes(frame, chunk)
+	for _, o := range outcomes {
+		chunk = wire.AppendSkips(chunk[:0], o.skips)
+		if frame = codec.AppendBytes(frame, chunk); h.Plan.Seals {
+			frame = codec.AppendBytes(frame, o.writes)
+		}
 	}
 	done <- frame
 	return nil

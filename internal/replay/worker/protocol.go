@@ -11,7 +11,7 @@
 // A worker keeps a span's batches until the replay ends. Shards learn from the news where
 // each is (news.go), and fetch it without its long values, few of which are ever needed
 // (values.go). A step that is lost or slow is simply run again elsewhere (assign.go,
-// shards.go), and the first result counts.
+// shards.go), and the first result counts. For a check of seals, shards also send their writes (sealing.go).
 //
 // pool.go and coordinator.go are the coordinator's side, and server.go and session.go a worker's.
 package worker
@@ -35,6 +35,7 @@ import (
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 // The version in the paths covers the formats of entries and of package wire too.
@@ -66,7 +67,7 @@ type briefing struct {
 	// Plan lacks its Earlier, which the worker fetches if HasEarlier.
 	Plan       plan
 	HasEarlier bool
-	// HasBase says that the first span does not begin the log.
+	// HasBase says that the replay goes on from a state.
 	HasBase bool
 	Spans   int
 	// Inherits, if set, is the ID of the replay whose scans this one reuses, and ScanPlan is its plan.
@@ -86,6 +87,9 @@ type plan struct {
 	EarlierFor, Shards int
 	Seed               [2]uint64
 	IgnoreIrregular    bool
+	// SealWork is the Work of its SealLimit.
+	Seals    bool
+	SealWork int64
 	// Counts says that its Brake has this Allowance, from CountFrom on.
 	Counts    bool
 	Allowance stage.Cost
@@ -95,7 +99,7 @@ type plan struct {
 func planOf(p *stage.Plan) plan {
 	plain := plan{
 		Size: p.Size, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
-		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
+		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed, Seals: p.Seals, SealWork: p.SealLimit().Work,
 	}
 	if p.Brake.HasAllowance() {
 		plain.Counts, plain.Allowance, plain.CountFrom = true, *p.Brake.Allowance, p.Brake.From
@@ -103,11 +107,14 @@ func planOf(p *stage.Plan) plan {
 	return plain
 }
 
-func (p plan) unprepared() *stage.Plan {
-	return &stage.Plan{
+// prepare returns the whole plan, given its Earlier.
+func (p plan) prepare(earlier *verdict.Store) *stage.Plan {
+	whole := &stage.Plan{
 		Size: p.Size, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
-		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed,
+		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed, Seals: p.Seals, Earlier: earlier,
 	}
+	whole.Prepare().SealLimit().Work = p.SealWork
+	return whole
 }
 
 // A source is one of the audit's. It is at a URL, on some workers' disks, or else

@@ -11,8 +11,8 @@ import (
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
 	// Earlier is fetched apart, only the holdings read SeenBy, and each shard has a Brake of its own.
-	// A replay with either of the others is never spread.
-	apart := []string{"Earlier", "SeenBy", "Seals", "OnlyAuthority", "Brake"}
+	// A replay with OnlyAuthority is never spread.
+	apart := []string{"Earlier", "SeenBy", "OnlyAuthority", "Brake"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {

@@ -53,8 +53,8 @@ type packer struct {
 	buf []byte
 }
 
-func (p *packer) pack(k *keeper, chunks []*stage.Chunk, shard int) (shardPart, error) {
-	p.buf = p.Append(p.buf[:0], chunks, shard)
+func (p *packer) pack(k *keeper, job *scanJob, shard int) (shardPart, error) {
+	p.buf = p.Append(p.buf[:0], job.plan, job.chunks, shard)
 	b, digest := p.Values()
 	batches, badBatches := k.keep(bytes.Clone(p.buf))
 	values, badValues := k.keep(bytes.Clone(b))
@@ -186,7 +186,7 @@ func (s *session) keepBatches(job *scanJob) error {
 			p := sparePackers.Get().(*packer)
 			defer sparePackers.Put(p)
 			for shard := core; shard < len(batches); shard += cores {
-				batches[shard], errs[shard] = p.pack(s.keeper, job.chunks, shard)
+				batches[shard], errs[shard] = p.pack(s.keeper, job, shard)
 			}
 		})
 	}

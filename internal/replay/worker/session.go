@@ -116,17 +116,16 @@ func (s *session) reach(i int, src source) *stored.Source {
 }
 
 func (s *session) preparePlan() (*stage.Plan, error) {
-	p := s.Plan.unprepared()
 	if !s.HasEarlier {
-		return p.Prepare(), nil
+		return s.Plan.prepare(nil), nil
 	}
 	resp, err := s.coordinator.open(s.ctx, earlierPath, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	p.Earlier, err = verdict.ReadStore(resp.Body, s.server.Scratch)
-	return p.Prepare(), err
+	earlier, err := verdict.ReadStore(resp.Body, s.server.Scratch)
+	return s.Plan.prepare(earlier), err
 }
 
 // prepareScanPlan has a second scan of a span lay out its values as the first did.
@@ -135,9 +134,7 @@ func (s *session) prepareScanPlan() (*stage.Plan, error) {
 	if err != nil || s.ScanPlan == nil {
 		return own, err
 	}
-	p := s.ScanPlan.unprepared()
-	p.Earlier = own.Earlier
-	return p.Prepare(), nil
+	return s.ScanPlan.prepare(own.Earlier), nil
 }
 
 func (s *session) includes(key sig.PublicKey) bool {

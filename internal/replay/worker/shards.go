@@ -140,6 +140,9 @@ func (c *coordinator) run(ctx context.Context, r *runner) error {
 			return err
 		}
 	}
+	if c.Final == nil {
+		return nil
+	}
 	if err := c.await(ctx, c.finishing); err != nil {
 		return err
 	}

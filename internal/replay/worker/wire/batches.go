@@ -27,10 +27,10 @@ type Packer struct {
 }
 
 // Append appends one shard's batches in some chunks, with only the words that they use.
-// It leaves out the long values, which Values then returns.
-func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
+// It leaves out the long values, which Values then returns, unless the plan checks seals: those show every value.
+func (p *Packer) Append(b []byte, plan *stage.Plan, chunks []*stage.Chunk, shard int) []byte {
 	p.names, p.values = names{}, p.values[:0]
-	b = binary.AppendUvarint(b, uint64(len(chunks)))
+	b = binary.AppendUvarint(codec.AppendBool(b, plan.Seals), uint64(len(chunks)))
 	p.words = p.words[:0]
 	var numbered *byte
 	for _, c := range chunks {
@@ -42,7 +42,12 @@ func (p *Packer) Append(b []byte, chunks []*stage.Chunk, shard int) []byte {
 		b = appendBad(append(binary.AppendUvarint(b, c.First), c.Context[:]...), c)
 		b = binary.AppendUvarint(b, uint64(len(batch.Tuples)))
 		b = codec.AppendBytes(b, p.pack(c, batch.Tuples))
-		b = codec.AppendBytes(codec.AppendBytes(b, p.outline(batch.Fields)), batch.Whole)
+		if plan.Seals {
+			b = codec.AppendBytes(appendForSealer(b, c), batch.Fields)
+		} else {
+			b = codec.AppendBytes(b, p.outline(batch.Fields))
+		}
+		b = codec.AppendBytes(b, batch.Whole)
 	}
 	p.digest = sha256.Sum256(p.values)
 	return append(codec.AppendBytes(b, p.words), p.digest[:]...)
@@ -68,6 +73,7 @@ type Batches struct {
 	Digest [sha256.Size]byte
 
 	tuples []stage.Tuple
+	seals  []stage.Seal
 	fields []byte
 	names  names
 	next   Location
@@ -77,14 +83,22 @@ type Batches struct {
 func (s *Batches) Read(b []byte, span int) error {
 	s.fields, s.next = s.fields[:0], locationOf(span, 0)
 	r := codec.NewReader(b)
-	s.Chunks, s.Batches, s.tuples = s.Chunks[:0], s.Batches[:0], s.tuples[:0]
+	s.Chunks, s.Batches, s.tuples, s.seals = s.Chunks[:0], s.Batches[:0], s.tuples[:0], s.seals[:0]
+	checksSeals := r.Bool()
 	for range r.Count(1) {
 		c := stage.Chunk{First: r.Uint(), Context: r.Hash()}
 		c.Bad = readBad(&r, c.First)
 		start, count := len(s.tuples), r.Count(1)
 		s.tuples = slices.Grow(s.tuples, count)[:start+count]
 		r.Fail(unpack(s.tuples[start:], r.Bytes()))
-		fields, err := s.expand(r.Bytes())
+		var fields []byte
+		var err error
+		if checksSeals {
+			s.readForSealer(&r, &c)
+			fields = r.Bytes()
+		} else {
+			fields, err = s.expand(r.Bytes())
+		}
 		r.Fail(err)
 		s.Chunks = append(s.Chunks, c)
 		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: fields, Whole: r.Bytes()})

@@ -19,7 +19,7 @@ func PackOrdered(chunks []*stage.Chunk) (names []byte, parts [][]byte) {
 	// About half of the names come again.
 	d := dictionary{make(map[sig.PublicKey]uint32, count/2), make([]byte, 0, count/2*nameSize)}
 	for _, c := range chunks {
-		parts = append(parts, d.appendOrdered(make([]byte, 0, len(c.Ordered)+nameSize*len(c.Routines.Names)/3), c))
+		parts = append(parts, d.appendOrdered(make([]byte, 0, len(c.Ordered)+nameSize*len(c.Routines.Names)/3+(1+nameSize)*len(c.Seals)), c))
 	}
 	return d.names, parts
 }
@@ -33,7 +33,7 @@ func (d *dictionary) appendOrdered(b []byte, c *stage.Chunk) []byte {
 		b = codec.AppendBool(binary.AppendUvarint(b, doc.Index-index), doc.Personal)
 		index, hashes[i] = doc.Index, sig.PublicKey(doc.Hash)
 	}
-	b = c.Gaps.AppendTo(d.appendNumbers(b, hashes))
+	b = appendSeals(c.Gaps.AppendTo(d.appendNumbers(b, hashes)), c)
 	return codec.AppendBytes(binary.AppendUvarint(b, uint64(c.Leading)), c.Ordered)
 }
 
@@ -53,6 +53,7 @@ func ReadOrdered(part, names []byte, c *stage.Chunk) error {
 	}
 	readNames(&r, names, len(c.Documents), func(i int) *[nameSize]byte { return (*[nameSize]byte)(&c.Documents[i].Hash) })
 	c.Gaps = stage.ReadGaps(&r)
+	readSeals(&r, c)
 	c.Leading = int(r.Uint())
 	c.Ordered = append(c.Ordered[:0], r.Bytes()...)
 	return r.Finish()

@@ -14,11 +14,10 @@ import (
 )
 
 func TestNoFieldIsAddedWithoutAnEncoding(t *testing.T) {
-	const onlyForSeals = 2 // FirstChange and Seals: no worker checks seals
 	for _, c := range []struct {
 		value  any
 		fields int
-	}{{stage.Chunk{}, 13 + onlyForSeals}, {stage.Routine{}, 11}, {stage.Batch{}, 3}, {stage.Tuple{}, 9}, {stage.Skip{}, 6}, {rules.Outcome{}, 6}, {rules.Shortfall{}, 6}} {
+	}{{stage.Chunk{}, 15}, {stage.Routine{}, 11}, {stage.Batch{}, 3}, {stage.Tuple{}, 9}, {stage.Skip{}, 6}, {rules.Outcome{}, 6}, {rules.Shortfall{}, 6}} {
 		if got := reflect.TypeOf(c.value).NumField(); got != c.fields {
 			t.Errorf("%T has %d fields, and this package encodes %d: send the new one, and raise the workers' version", c.value, got, c.fields)
 		}
@@ -46,7 +45,7 @@ func TestTuplesOfEveryLengthSurvivePacking(t *testing.T) {
 	}
 	chunks[0].Records[0].Tuples = chunks[1].Records[0].Tuples[:9]
 	var got Batches
-	if err := got.Read(new(Packer).Append(nil, chunks, 0), 0); err != nil {
+	if err := got.Read(new(Packer).Append(nil, new(stage.Plan), chunks, 0), 0); err != nil {
 		t.Fatal(err)
 	}
 	word := func(c *stage.Chunk, t *stage.Tuple) []byte {
