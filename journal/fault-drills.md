@@ -691,7 +691,106 @@ No run lost a saved change, logged a refused one or gave a wrong answer. The che
 | 29 | Outcomes took over 11 s, and 8,065 changes ended as unknown with no fault. The starved proxies held bytes for up to 8 s. Run 10, at a load of 40, had none. |
 | 18, 25, 32 | Nothing was saved while one mirror was down and the recorder's lying one was needed. By reading, that liar refuses the call with which a leader resumes a broken push, so there was no quorum. The scene is unchanged. |
 | 26 | In two windows most edits took over 2 s. Runs 8 and 32, at a load under 75, had no slow window. |
-| 21 | Fifty old changes, sent again just after a recovery, had not all got their receipts within 15 s. The cause was not established. |
+| 21 | Fifty old changes, sent again just after a recovery, had not all got their receipts within 15 s. The cause was [found later](#three-failures-that-a-starved-machine-did-not-explain). |
+
+### The same runs on b088da25
+
+Another model repeated the set once, again eight at a time beside other work. Runs 34, 37, 40 and 46 failed as 29, 25, 26 and 21 had. Runs 48 to 51 looked for the causes.
+
+| Run | Faults | Operations | Violations | Load |
+|---|---|---|---|---|
+| 33 | Robberies | 48,230 | 0 | 59 to 80 |
+| 34 | Far: overloads | 208,573 | 2 | 170 to 231 |
+| 35 | Far: a minority restarts at each step | 57,221 | 0 | 157 to 210 |
+| 36 | Far: stock witnesses, lost rounds | 68,242 | 0 | 14 to 139 |
+| 37 | Far: faults with two rounds open | 304,371 | 1 | 14 to 231 |
+| 38 | Far: the upgrade from 0.7.0 | 68,353 | 0 | 146 to 210 |
+| 39 | Far: the upgrade from 0.9.0 | 92,334 | 0 | 14 to 85 |
+| 40 | As run 8 | 345,498 | 1 | 14 to 231 |
+| 41 | As run 18 | 432,894 | 0 | 10 to 231 |
+| 42 | As run 19 | 402,297 | 0 | 10 to 231 |
+| 43 | Overloads | 550,425 | 0 | 10 to 45 |
+| 44 | A robbery in the old kind | 38,831 | 0 | 146 to 210 |
+| 45 | Followers' faults, and lost sites | 96,425 | 0 | 10 to 85 |
+| 46 | The upgrade from 0.8.0, and recoveries | 201,453 | 1 | 127 to 231 |
+| 47 | A planted loss, which must fail | 7,149 | 345 | 189 to 202 |
+| 48 | Far: three forms of the lying mirror, with progress only measured | 60,908 | 0 |  |
+| 49 | Far: a late third round, likewise | 66,934 | 0 |  |
+| 50 | Run 46, cut to two recoveries | 60,762 | 0 | 46 to 60 |
+| 51 | Most of run 46, stopped before it had a result |  |  |  |
+
+In run 48 the liar stalled 6 of 8 windows, exactly those in which it was asked for `/log/`. When it relayed those calls, it stalled none. So run 37 was the recorder's fault.
+In run 49 each late third round stopped writes until a dead replica returned, which is the known limit on lost rounds.
+
+### Three failures that a starved machine did not explain
+
+The guess was that runs 34, 40 and 46 had only lacked CPU. Repeated unchanged on a quieter machine, two passed and one failed. New scenes then brought about one effect of starvation each, and found a cause in the product for all three.
+f4042628 is release 0.10.0, and the later commits have the fixes. No run but the planted one lost a saved change or gave a wrong answer.
+
+| Run | Code | Faults | Operations | Violations | Load |
+|---|---|---|---|---|---|
+| 52 | f4042628 | As run 34 | 250,528 | 0 | 3 to 22 |
+| 53 | f4042628 | As run 46 | 146,482 | 0 | 3 to 59 |
+| 54 | f4042628 | As run 40 | 332,393 | 1 | 3 to 63 |
+| 55 | f4042628 | Far: 47 saved changes are sent again after a recovery, with 3 sales that were never logged | 14,100 | 0 | 23 to 30 |
+| 56 | f4042628 | The same, near, on nodes that run an eighth of the time | 11,291 | 0 | 41 to 59 |
+| 57 | f4042628 | The same with 400 such edits, on nodes that run freely | 13,765 | 3 | 45 to 63 |
+| 58 | f4042628 | The same with 4 such edits, and a twelfth of the time | 19,249 | 1 | 45 to 63 |
+| 59 | f4042628 | Far: an overload in which every cosigner moves 1 s away | 132,354 | 2 | 23 to 30 |
+| 60 | f4042628 | The same, with a mirror's calls traced | 129,234 | 2 | 47 to 59 |
+| 61 | f4042628 | The same with 0.8 s | 132,773 | 0 | 45 to 58 |
+| 62 | f4042628 | As run 59, with the code's wait for votes raised to 20 s | 142,100 | 2 | 55 to 59 |
+| 63 | f4042628 | Far: an overload of nodes that run a quarter of the time | 50,783 | 1 | 54 to 57 |
+| 64 | f4042628 | Far: the leader's site is cut off ten times, with 40 witnesses | 44,601 | 4 | 48 to 61 |
+| 65 | f4042628 | The same twenty times | 85,049 | 6 | 40 to 75 |
+| 66 | f4042628 | Holds, enquiries, `watch`, and scenes of old bugs | 57,285 | 0 | 40 to 61 |
+| 67 | f4042628 | The scene of run 86, from 0.10.0 to itself | 134,561 | 0 | 40 to 62 |
+| 68 | f4042628 | As run 43 | 548,735 | 0 | 43 to 74 |
+| 69 | f4042628 | As run 34 | 263,921 | 0 | 43 to 59 |
+| 70 | f4042628 | As run 37 | 277,300 | 0 | 60 to 149 |
+| 71 | f4042628 | As run 36 | 66,571 | 0 | 67 to 149 |
+| 72 | f4042628 | As run 39 | 89,010 | 0 | 60 to 120 |
+| 73 | f4042628 | As run 38 | 66,182 | 0 | 75 to 124 |
+| 74 | f4042628 | As run 35 | 57,118 | 0 | 91 to 109 |
+| 75 | f4042628 | A planted loss, which must fail | 6,369 | 133 | 91 to 94 |
+| 76 | 4f48e228 | As run 43 | 431,801 | 0 | 100 to 122 |
+| 77 | 4f48e228 | As run 34 | 205,868 | 0 | 104 to 122 |
+| 78 | 4f48e228 | As run 59 | 125,227 | 0 | 104 to 109 |
+| 79 | 4f48e228 | As run 63 | 43,211 | 3 | 106 to 109 |
+| 80 | 4f48e228 | As run 40 | 335,133 | 0 | 61 to 108 |
+| 81 | 4f48e228 | As run 46 | 158,224 | 0 | 70 to 108 |
+| 82 | 4f48e228 | As run 57 | 8,951 | 0 | 92 to 99 |
+| 83 | 99143029 | As run 43, with a floor under the flood | 528,546 | 0 | 82 to 108 |
+| 84 | 99143029 | As run 34, likewise | 250,584 | 0 | 82 to 108 |
+| 85 | 99143029 | As run 59, likewise | 132,072 | 0 | 96 to 101 |
+| 86 | 99143029 | The upgrade from 0.10.0, with lost disks, a hold, a robbery and `watch` | 142,996 | 0 | 68 to 187 |
+| 87 | 99143029 | As run 64 | 44,877 | 1 | 68 to 187 |
+
+| Runs | Cause | How it showed |
+|---|---|---|
+| 21, 46, 57, 58 | [Each resent edit that was never logged had the log searched anew](bugs/old-batch-gets-no-answer.md), and the receipts waited behind that. | The first guess, that lists of IDs were being rebuilt, was wrong: runs 55 and 56 took under a second. Run 53 passed, but its first 50 changes took 3.0 s, and four were such edits. Run 82 took 0.3 s where run 57 gave up at 15 s. |
+| 29, 34, 59, 60 | [Votes that took over 1 s made each push start over](bugs/late-votes-stop-writes.md). | In run 60 the traced mirror got no votes for 18 s, through three leaders. Run 61 passed. |
+| 62, 63 | [Admission did not shrink as rounds slowed](bugs/slow-rounds-leave-changes-unknown.md). | With the first cause gone, 14,417 changes of the flood still ended unknown. |
+| 40, 54, 64, 65 | [A replica that was cut off held an edit for 2 s](bugs/cut-off-replica-holds-an-update.md). | Many slow edits ended at exactly 2.01 s, and some were saved after over 3 s, while the proxies of run 65 stalled for 0.03 s at most. |
+
+The nodes' logs of runs 21 to 46 were not at hand, so those runs are matched to these causes by their symptoms. Two failures stand:
+
+- In run 79 the nodes saved about 250 changes a second. Of the opening burst 3,912 ended unknown, and two replies took 11.5 s. The manual lists this as a [limit](../docs/limits.md#availability).
+- In one window of run 87, 36 of 152 edits took over 2 s, and up to 2.6 s. Tasks on the machine were then waiting for the disk about 40% of the time. The worst window of run 64 fell in such a stall too. No run had the stall alone.
+
+Run 80 was within its limits, but one edit took 3.95 s to be refused while a site was frozen.
+
+The recorder changed too:
+
+| Change | Why |
+|---|---|
+| Each recorder runs in its own Unix session, floods run apart, and other runs go five at a time. | Linux shared the CPU out by session, so eight runs' proxies together had the weight of one witness. They had stalled for up to 8 s at a load of 230. Since, they have stalled for under 0.5 s, with floods at loads up to 122. |
+| The liar serves `/log/` while it must cosign. | Run 48. |
+| A third round is dropped at only one point of the scene for lost rounds. | It was also dropped where progress is promised whatever arrives late. |
+| Every request must have an outcome in 10 s, and every write of the library in its 15 s and half a second. | The limit was 11 s, and batches and the library had none. |
+| The burst that measures what is carried is judged too. | In run 63 about 800 of its changes ended unknown, unseen. |
+| A flood is at least twice what 0.10.0 carried. | The fixes refuse that burst sooner, which lowered the measured rate. A flood of run 77 was only 1.2 times what it saved. |
+| `watch`, holds and enquiries are judged. | They had no check here. Of 45 spoiled records of run 66, one was at first missed, since a change to the recorder had left it unspoiled. Once that was mended, all were caught. |
 
 ## The drill's faults at release 0.9.0
 
