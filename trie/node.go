@@ -26,6 +26,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"unsafe"
+
+	"meridian.example/cadastre/internal/codec"
 )
 
 // A Hash is a node's SHA-256 hash.
@@ -218,7 +220,7 @@ func (m *message) writePart(end int, bit byte, part []byte) int {
 		return end
 	}
 	m[0] |= bit
-	*(*Hash)(m[end:]) = Hash(part)
+	codec.Copy32(m[end:], part)
 	return end + sha256.Size
 }
 

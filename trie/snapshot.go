@@ -317,6 +317,13 @@ var errBlock = fmt.Errorf("%w: a block is malformed", ErrSnapshot)
 func decode(b []byte) (_ run, err error) {
 	s := sketches.Get().(*sketch)
 	defer s.free()
+	// Another core has read the block. Parsing skips through it, and would wait for each pair in turn.
+	const cacheLine = 64
+	var warmth byte
+	for at := 0; at < len(b); at += cacheLine {
+		warmth ^= b[at]
+	}
+	s.warmth = warmth
 	if s.pairs, err = appendPairs(s.pairs, b); err != nil {
 		return run{}, err
 	}
