@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -86,7 +87,7 @@ type coordinator struct {
 	spans    []*span
 	// reused is nil unless an earlier replay scanned them.
 	reused *scans
-	// spanSize is how many entries each span has, but the first and the last.
+	// spanSize is how many entries each span has, but the first, the last and those that are heavy.
 	spanSize uint64
 
 	// effects are those of the span that the holdings are in, and skips those of the span being judged.
@@ -200,7 +201,9 @@ func (c *coordinator) await(ctx context.Context, done <-chan struct{}) error {
 // giveUp leaves the replay to the coordinator.
 func (c *coordinator) giveUp(why error) { c.fail(fmt.Errorf("%w: %w", replay.ErrAlone, why)) }
 
-func (c *coordinator) spanOf(index uint64) *span { return c.spans[index/c.spanSize-c.First/c.spanSize] }
+func (c *coordinator) spanOf(index uint64) *span {
+	return c.spans[sort.Search(len(c.spans), func(i int) bool { return index < c.spans[i].end })]
+}
 
 // Await implements replay.Coordinator.
 func (c *coordinator) Await(ctx context.Context, first uint64) error {

@@ -20,12 +20,15 @@ type diskInfo struct {
 	Path string
 	// Identity is the same on every machine that has these very files at that path.
 	Identity string
+	// Sizes are those of the Segments' files.
 	Segments []uint64
+	Sizes    []int64
 	State    stateFile
 }
 
 func describeDisk(dir string) diskInfo {
 	d := diskInfo{Path: dir, Segments: archive.Segments(dir), State: describeStateFile(dir)}
+	d.Sizes = segmentSizes(dir, d.Segments)
 	if path, err := filepath.Abs(dir); err == nil {
 		d.Path = path
 	}

@@ -23,6 +23,7 @@ type span struct {
 	number     int
 	first, end uint64
 	home       *home
+	heavy      bool
 
 	// Each of these is set before the channel above it is closed.
 	scanned  chan struct{}
@@ -65,17 +66,35 @@ func (c *coordinator) cutSpans() {
 	const leastEach = 6
 	chunks := int((c.Plan.Size - c.First) / stage.ChunkSize)
 	c.spanSize = uint64(floorPowerOfTwo(chunks/leastEach/len(c.nodes), segment.Chunks)) * stage.ChunkSize
+	heavy := c.pool.heavySegments()
 	for first, end := range stage.Cut(c.First, c.Plan.Size, c.spanSize) {
-		s := &span{
-			number: len(c.spans), first: first, end: end, skips: make([]kept, c.Plan.Shards),
-			scanned: make(chan struct{}), followed: make(chan struct{}), applied: make(chan struct{}),
+		if !heavy[first/segment.Size] {
+			c.addSpan(first, end)
+			continue
 		}
-		s.home = c.homeOf(first)
-		s.home.fresh = append(s.home.fresh, s)
-		c.spans = append(c.spans, s)
+		for first, end := range stage.Cut(first, end, stage.ChunkSize) {
+			c.addSpan(first, end).heavy = true
+		}
 	}
 	c.freshCount = len(c.spans)
 	c.borrowTime = firstBorrowTime * time.Duration(c.spanSize) / segment.Size
+}
+
+func (c *coordinator) addSpan(first, end uint64) *span {
+	s := &span{
+		number: len(c.spans), first: first, end: end, home: c.homeOf(first), skips: make([]kept, c.Plan.Shards),
+		scanned: make(chan struct{}), followed: make(chan struct{}), applied: make(chan struct{}),
+	}
+	s.home.fresh, c.spans = append(s.home.fresh, s), append(c.spans, s)
+	return s
+}
+
+// turnsEach is how many usual chunks each of its own may be worth.
+func (s *span) turnsEach() int {
+	if s.heavy {
+		return heavyTurns
+	}
+	return 1
 }
 
 func (c *coordinator) startScan(n *node, s *span, cores int) {
@@ -110,9 +129,9 @@ func (c *coordinator) startScan(n *node, s *span, cores int) {
 	a := &attempt{span: s, node: n, cancel: cancel, began: time.Now(), parts: (s.chunks() + part - 1) / part, borrowed: borrowed}
 	s.attempts, n.scans = append(s.attempts, a), append(n.scans, a)
 	for _, other := range n.scans {
-		a.turns += float64(other.span.chunks()) / float64(n.cores)
+		a.turns += float64(other.span.chunks()*other.span.turnsEach()) / float64(n.cores)
 	}
-	a.turns = max(a.turns, float64(part))
+	a.turns = max(a.turns, float64(max(part, s.turnsEach())))
 	c.running.Go(func() {
 		defer cancel()
 		order.Hashes = c.hashesOf(s)
@@ -201,6 +220,8 @@ func (c *coordinator) accept(a *attempt, checked *stage.Checked) (first bool) {
 	first = s.checked == nil
 	if first {
 		s.checked = checked
+	}
+	if first && !s.heavy { // whose turns are only a guess
 		const weight = 8
 		took := time.Duration(float64(time.Since(a.began)) / a.turns)
 		usual := c.chunkTimeOf(a)
