@@ -21,8 +21,8 @@ import (
 
 // A Fleet is other machines, which can take over the scan and the shards of records.
 type Fleet interface {
-	// Shards is how many the plan should have, given its Task.KeepScans.
-	Shards(keepScans bool) int
+	// Shards is how many the plan should have, given whether they will go on for long after the scan.
+	Shards(outlastScan bool) int
 	Start(ctx context.Context, task Task) Coordinator
 }
 
@@ -94,7 +94,9 @@ func (r *run) fleetPays(base *Result, end uint64) bool {
 func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	r.reportOnce()
 	keepScans := r.Second != nil && r.forksAfter(base.Size) && base.Size == forkSize(r.Pending.Reach())
-	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(keepScans)))
+	// The shards wait for the holdings of an import, while the scan goes on. A replay that reuses scans has none.
+	imports := base.Size == 0 && !r.Epochs[0].Import.IsZero()
+	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(imports || keepScans)))
 	task := Task{Plan: plan, KeepScans: keepScans, Final: stage.NewFinal(r.newStorage())}
 	if kept := r.takeScans(base); kept != nil {
 		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans

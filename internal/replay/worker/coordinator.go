@@ -61,8 +61,8 @@ type fleet struct {
 }
 
 // Shards implements replay.Fleet. Each shard follows all the effects, and gets its own words, so there are no more than it takes.
-func (f fleet) Shards(keepScans bool) int {
-	if keepScans { // the next replay has nothing else for the cores to do
+func (f fleet) Shards(outlastScan bool) int {
+	if outlastScan { // the cores then have nothing else to do
 		return f.pool.shards(1)
 	}
 	const scannersEach = 3
