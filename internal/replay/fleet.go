@@ -32,10 +32,9 @@ type Task struct {
 	Checked   stage.Checked
 	NewReader func() Reader
 	Scratch   string
-	// First is the index at which it begins. Base is the state there, and BaseEffects lead to that.
-	First       uint64
-	Base        *state.State
-	BaseEffects stage.Effects
+	// First is the index at which it begins. Base is the state there, or nil before the founding.
+	First uint64
+	Base  *state.State
 	// Final takes the records as they are after the last change. It is nil if only seals are checked.
 	Final *stage.Final
 	// KeepScans says that a replay of the same entries may follow, with the same seed and shards. That one has Scans.
@@ -50,6 +49,19 @@ type Scans any
 type keptScans struct {
 	plan  *stage.Plan
 	scans Scans
+	// upper is that of the result, for the replay that reuses them.
+	upper *loadedUpper
+}
+
+// A loadedUpper is tables with the upper layers of a state, and the effects that lead to those.
+type loadedUpper struct {
+	tables  *holdings.Tables
+	effects stage.Effects
+}
+
+func loadUpper(from *Result) *loadedUpper {
+	tables := holdings.NewTables()
+	return &loadedUpper{tables, tables.Load(from.State, from.Opened)}
 }
 
 // A Coordinator is a Fleet at work on one replay. It is asked about each chunk in order,
@@ -60,6 +72,8 @@ type Coordinator interface {
 	Await(ctx context.Context, first uint64) error
 	// Fill completes such a chunk, whose First and End are set, but for its records.
 	Fill(c *stage.Chunk) error
+	// FollowBase takes the effects that lead to any Task.Base, before those of a chunk.
+	FollowBase(effects stage.Effects)
 	// Follow takes a chunk's effects, and Skips returns what all shards skipped of it. If the plan
 	// checks seals, Skips also returns each shard's writes, which are whole unless the plan's SealLimit is then passed.
 	Follow(c *stage.Chunk, effects stage.Effects)
@@ -98,17 +112,23 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 	imports := base.Size == 0 && !r.Epochs[0].Import.IsZero()
 	plan := r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(imports || keepScans)))
 	task := Task{Plan: plan, KeepScans: keepScans, Final: stage.NewFinal(r.newStorage())}
+	var loaded *loadedUpper
 	if kept := r.takeScans(base); kept != nil {
-		plan.Seed, plan.Shards, task.Scans = kept.plan.Seed, kept.plan.Shards, kept.scans
+		plan.Seed, plan.Shards, task.Scans, loaded = kept.plan.Seed, kept.plan.Shards, kept.scans, kept.upper
 	}
-	p, err := r.startFleet(ctx, base, task, r.sealsOnTheWay(base))
+	p, err := r.startFleet(ctx, base, task, r.sealsOnTheWay(base), loaded)
 	if err != nil {
 		return nil, err
 	}
+	next := &keptScans{plan: plan}
+	var loading sync.WaitGroup
+	if keepScans {
+		loading.Go(func() { next.upper = loadUpper(base) })
+	}
 	result, err := p.withSealed(p.completeRemotely(ctx, p.playRemotely(ctx), task.Final))
-	if err == nil && task.KeepScans {
-		result.rulingStart = new(*base)
-		result.rulingStart.scans = &keptScans{plan, p.coordinator.Scans()}
+	if loading.Wait(); err == nil && keepScans {
+		result.rulingStart, next.scans = new(*base), p.coordinator.Scans()
+		result.rulingStart.scans = next
 	}
 	if !errors.Is(err, ErrAlone) {
 		return result, err
@@ -125,20 +145,30 @@ func (r *run) spread(ctx context.Context, base *Result) (*Result, error) {
 }
 
 // startFleet completes a task that goes on from base, and returns its pipeline, whose coordinator must be closed.
-// That compares the seals in some stretches, if there are any.
-func (r *run) startFleet(ctx context.Context, base *Result, task Task, stretches []rules.Stretch) (*pipeline, error) {
-	check, err := r.startSealCheck(task.Plan, base, stretches)
-	if err != nil {
-		return nil, err
+// That compares the seals in some stretches, if there are any. loaded may be nil.
+func (r *run) startFleet(ctx context.Context, base *Result, task Task, stretches []rules.Stretch, loaded *loadedUpper) (*pipeline, error) {
+	check := r.planSealCheck(task.Plan, base.Size, stretches)
+	task.Checked, task.NewReader, task.Scratch, task.First = r.checked(), r.NewReader, r.Scratch, base.Size
+	if base.Opened > 0 {
+		task.Base = base.State
 	}
-	tables := holdings.NewTables()
-	task.Checked, task.NewReader, task.Scratch = r.checked(), r.NewReader, r.Scratch
-	task.First, task.Base, task.BaseEffects = base.Size, base.State, tables.Load(base.State, base.Opened)
+	coordinator := r.Fleet.Start(ctx, task) // which scans while the tables are loaded
+	if loaded == nil {
+		loaded = loadUpper(base)
+	}
+	effects := loaded.effects
 	if check != nil {
-		task.BaseEffects = records.AppendHeld(task.BaseEffects, base.State)
+		if err := check.load(base.State); err != nil {
+			coordinator.Close()
+			return nil, err
+		}
+		effects = records.AppendHeld(effects, base.State)
 	}
-	p := r.newPipeline(base, task.Plan, tables.NewSequence(task.Plan, base.Tally))
-	p.tables, p.sealCheck, p.coordinator = tables, check, r.Fleet.Start(ctx, task)
+	if task.Base != nil {
+		coordinator.FollowBase(effects)
+	}
+	p := r.newPipeline(base, task.Plan, loaded.tables.NewSequence(task.Plan, base.Tally))
+	p.tables, p.sealCheck, p.coordinator = loaded.tables, check, coordinator
 	return p, nil
 }
 

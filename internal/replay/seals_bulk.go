@@ -45,7 +45,7 @@ func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) 
 }
 
 func (r *run) checkSealsOnFleet(ctx context.Context, base *Result, stretches []rules.Stretch) (*Result, error) {
-	p, err := r.startFleet(ctx, base, Task{Plan: r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(false)))}, stretches)
+	p, err := r.startFleet(ctx, base, Task{Plan: r.newPlan(cmp.Or(r.Shards, r.Fleet.Shards(false)))}, stretches, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -99,8 +99,8 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 	// The stages after the scan now have half of the work, and a scanner gives way for each shard.
 	const mostShards = 18
 	plan := r.newPlan(cmp.Or(r.Shards, max(r.shardsNeeded(), min(mostShards, r.Workers*9/16))))
-	check, err := r.startSealCheck(plan, base, stretches)
-	if err != nil {
+	check := r.planSealCheck(plan, base.Size, stretches)
+	if err := check.load(base.State); err != nil {
 		return nil, err
 	}
 	p := r.loadTables(base, plan)
@@ -108,11 +108,11 @@ func (r *run) loadSealing(base *Result, stretches []rules.Stretch) (*pipeline, e
 	return p, nil
 }
 
-// startSealCheck has the stages of a plan that goes on from base give their writes, and returns the check that takes them.
+// planSealCheck has the stages of a plan that begins at index start give their writes, and returns the check that takes them.
 // With no stretches it does nothing, and returns nil.
-func (r *run) startSealCheck(plan *stage.Plan, base *Result, stretches []rules.Stretch) (*sealCheck, error) {
+func (r *run) planSealCheck(plan *stage.Plan, start uint64, stretches []rules.Stretch) *sealCheck {
 	if len(stretches) == 0 {
-		return nil, nil
+		return nil
 	}
 	const mostEffectBytes = 32 << 20 // a chunk of nothing but sales has 20 MB
 	limit := plan.SealLimit()
@@ -120,8 +120,7 @@ func (r *run) startSealCheck(plan *stage.Plan, base *Result, stretches []rules.S
 	limit.Lower(forkSize(stretches[len(stretches)-1].End+ChunkSize-1) + 1)
 	// A follower's own state may take most of the room.
 	treeRoom := max(r.heapRoom()-int64(memory.Live()), r.heapRoom()/8) * 3 / 8
-	check := newSealCheck(roots.New(r.Workers, treeRoom, r.Scratch), base.Size, stretches)
-	return check, check.load(base.State)
+	return newSealCheck(roots.New(r.Workers, treeRoom, r.Scratch), start, stretches)
 }
 
 // withSealed waits for any check of seals on the way, and adds its outcome to that of the replay.

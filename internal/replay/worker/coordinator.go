@@ -138,8 +138,7 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	if earlier, ok := task.Scans.(*scans); ok {
 		c.reuse(earlier)
 	}
-	if c.hasBase() {
-		c.effects = c.appendEffects(nil, task.BaseEffects, 0)
+	if task.Base != nil {
 		c.running.Go(func() { _, _ = c.supply.base() }) // which ends the replay if it fails
 	}
 	c.edition.Store(&edition{news: news{Holders: make([]byte, len(c.spans))}, nodes: slices.Clone(c.nodes), outdated: make(chan struct{})})
@@ -226,6 +225,9 @@ func (c *coordinator) Fill(chunk *stage.Chunk) error {
 	chunk.Context = c.Plan.ContextAt(chunk.End - 1)
 	return wire.ReadOrdered(b, names, chunk)
 }
+
+// FollowBase implements replay.Coordinator.
+func (c *coordinator) FollowBase(effects stage.Effects) { c.effects = c.appendEffects(nil, effects, 0) }
 
 // Follow implements replay.Coordinator.
 func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {

@@ -98,7 +98,7 @@ func (c *coordinator) employ(m *member) {
 }
 
 func (c *coordinator) open(m *member) (*node, error) {
-	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, HasBase: c.hasBase(), Spans: len(c.spans), Self: m.number, Sources: c.sources}
+	b := briefing{Plan: planOf(c.Plan), HasEarlier: c.Plan.Earlier != nil, HasBase: c.Base != nil, Spans: len(c.spans), Self: m.number, Sources: c.sources}
 	if c.reused != nil {
 		b.Inherits, b.ScanPlan = c.reused.id, &c.reused.plan
 	}

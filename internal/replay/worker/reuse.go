@@ -13,7 +13,7 @@ import (
 )
 
 // The scan of a replay under a draft ruling also serves the replay without it, which follows at once. The second
-// coordinator takes over the ordered entries of the first, and each session the batches of the one before it.
+// coordinator takes over the ordered entries and the base of the first, and each session the batches of the one before it.
 // A span whose batches are gone by then is scanned again, as if its worker had been lost.
 
 // scans is what a finished coordinator leaves for the next. It is a replay.Scans.
@@ -22,6 +22,7 @@ type scans struct {
 	plan   plan
 	keeper *keeper
 	spans  []*span
+	base   [][]kept
 	gaps   map[uint64]stage.Gaps
 	// Without these no second scan would ever seem late.
 	ownChunkTime, borrowedChunkTime time.Duration
@@ -37,9 +38,13 @@ func (c *coordinator) Scans() replay.Scans {
 	for _, s := range c.spans {
 		c.keeper.release(new(s.effects))
 	}
+	var base [][]kept
+	if c.Base != nil {
+		base, _ = c.supply.base() // the shards have had it
+	}
 	c.supply.mu.Lock()
 	defer c.supply.mu.Unlock()
-	return &scans{c.id, planOf(c.Plan), c.keeper, c.spans, maps.Clone(c.supply.gaps), c.ownChunkTime, c.borrowedChunkTime}
+	return &scans{c.id, planOf(c.Plan), c.keeper, c.spans, base, maps.Clone(c.supply.gaps), c.ownChunkTime, c.borrowedChunkTime}
 }
 
 // reuse makes every span one that has been scanned, and that no worker is known to hold.
