@@ -144,7 +144,7 @@ func (s *session) scanParts() {
 		giveWay()
 	}
 	var p part
-	scanner := &scan.Scanner{NewReader: func() stage.Reader {
+	scanner := &scan.Scanner{Verifiers: &s.verifiers, NewReader: func() stage.Reader {
 		return func(ctx context.Context, first, _ uint64) ([][]byte, error) {
 			return s.readEntries(ctx, p.scanJob, first)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/batch"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -38,6 +39,7 @@ type session struct {
 	plan, scanPlan func() (*stage.Plan, error)
 	sources        []*stored.Source
 	parts          chan part
+	verifiers      batch.Group
 	keeper         *keeper
 	// spareKeeper keeps that open when the session ends, and reports whether it was in time.
 	spareKeeper func() bool
