@@ -53,6 +53,19 @@ Runs of 15 s had updates' p99 at up to 9 times that without followers. A chunk f
 In runs of 33 s the difference is gone. The tails are too noisy to show a ratio of 1.1, and we did not establish why the lag's p99 passes a second with twenty.
 Syncing the log every 30 s in place of every second gave no gain that this noise shows.
 
+### Apart from the cluster
+
+With 20 followers on the cluster's own 32 cores and disk, 0.9.0 had updates' p99 at 582, 311 and 291 ms, against 239, 254 and 239 with none. That mixes what followers cost the replicas with what they cost the machine.
+So `time-reads.sh followers` keeps the cluster on the same 16 cores throughout. The [figures](../docs/figures.md#reads) have its latencies: 1.02 to 1.04 times with the followers apart, and 1.8 to 3.0 beside it.
+
+| Cores in use, at 72f8cfba | None | 20 apart |
+|---|---|---|
+| Five replicas | 2.75, 2.71, 2.76 | 3.08, 3.08, 3.24 |
+| 40 witnesses, which no follower calls while checkpoints come | 0.53, 0.54, 0.54 | 0.59, 0.60, 0.61 |
+
+The witnesses rose by 11 to 13%, presumably since the virtual cores share real ones, and the replicas by 12 to 17%. That leaves at most 0.12 of a core for feeding ten followers, answering the polls of twenty,
+and the benchmark's own polls for the lag. So nothing was changed. Whether cores or the disk hurt more beside the cluster was not separated.
+
 ## The monitor past its alarms
 
 After one forgery every later seal is false, so "skip the alarm with this index" would raise a new one each round. An alarm now notes how far its monitor had checked, and whether the last seal was false.

@@ -149,4 +149,4 @@ The import of 8 million wrote no manifest. A smaller run like it was refused at 
   And on a log of over a million entries, the collector was paused while the state was stored, though that makes more garbage than the tables take. At 2 million records and 12 million changes the replay's peak went from 2.1 or 2.2 GiB to 1.9.
 - **A bound on the export's tables by default** would meet 4 GiB at any size, and was rejected. On a log that is only an import it is cheap: 8 million records took 1.3 GiB and 37% more processor time under `GOMEMLIMIT=1500MiB`.
   But with 2 million records and 12 million changes, that limit took 3.1 times the processor time, and 1 GiB took 4.9 times.
-- **A replica** holds 395 bytes a record, which is 7.4 GiB at 20 million before any garbage. So 6 GiB needs another form of the trie in memory. Its garbage is now bounded by 1 GiB and not by 30%, which saves 1.2 GiB there by arithmetic. That bound starts above 8 million records, and was not measured.
+- **A replica** holds 395 bytes a record, which is 7.4 GiB at 20 million before any garbage. So 6 GiB needs another form of the trie in memory. Its garbage is now bounded by 1 GiB and not by 30%, which saves 1.2 GiB there by arithmetic. That bound starts above 8 million records, and was not measured. Both have [shrunk since](state-trie.md#smaller-packs).

@@ -64,6 +64,26 @@ copies each changed subtree of up to 16 KiB into one allocation that the collect
 Packs need no reclamation of their own, since a pointer to any part keeps the whole alive. The live heap
 at 4M records is about the same as before, 1.6 GiB.
 
+### Smaller packs
+
+A new replica of 20 million records peaked at 11.8 GiB, against a limit of 11. **The guess that taking its seed cost the difference was wrong.** The estimate of 9 GiB came from `populate`, whose records are shorter.
+A generated record takes 278 bytes in the file and took 533 on the heap, so the state alone was 9.9 GiB. Of those bytes, 160 were two nodes, 32 the value's hash, and 35 the allocator's rounding.
+
+| Change | Gain by itself | At 20 million, by arithmetic |
+|---|---|---|
+| A packed node has offsets for pointers, and takes 54 bytes, not 80 | 52 bytes a record | 1.0 GiB |
+| A packed leaf of up to 1 KiB lacks its value's hash | 32 bytes | 0.6 GiB |
+| Both, with less rounding, measured at 100,000 and at 2 million records | From 533 bytes to 434 | 1.8 GiB |
+| 512 MiB for garbage, not 1 GiB | Not measured. Above 1.7 GiB, collections come up to twice as often. | 0.5 GiB |
+| A node that fills its archive reads 24 chunks ahead, not 88 on 32 cores | The heap beside the state fell from 590 MiB to 520, on a log of only 42 chunks | About 0.5 GiB |
+| A waiting replica drops the state that it held before a fetch copies the packs | Not measured: about 10 kB for each key that differs, up to a second state | Little, unless it was prepared long ago |
+| Not taken: keep only the pairs, in memory, and make a pack when it is read, as an audit does | From 751 MiB to 537 at 2 million records | 2.1 GiB more |
+
+The last is the only one that comes near 6 GiB. But under Zipf's law it took 14.2, 13.6 and 14.3 µs to prove a key, against 3.3, 3.3 and 2.5, and every edit would leave a pack behind until something folded it again.
+
+In turn on one core of a busy machine, with 300,000 records, a proof took 3.4, 3.0 and 2.9 µs against 3.9, 3.5 and 3.1 before. An edit took 8.5, 9.5 and 7.6 against 7.6, 8.5 and 8.2.
+A load took 102, 145, 136, 139 and 143 ms against 105, 144, 119, 134 and 118. At first an edit hashed and copied the value that it was about to replace, for 270 bytes more garbage.
+
 ## Departures from the design
 
 The design says that of overlapping assignments "the smallest, then the lowest, is the most specific",
