@@ -39,7 +39,11 @@ found_large() {
 found_many() {
 	local count=${WITNESSES:-1000}
 	local killed=$((count * 15 / 100)) lying=$((count * 75 / 1000))
-	"$drill" up --dir "$cluster" --witnesses "$count" >/dev/null
+	# With a thread for each core, the witnesses would pass the usual limit on threads. The other nodes start again with all.
+	GOMAXPROCS=1 "$drill" up --dir "$cluster" --witnesses "$count" >/dev/null
+	nodes '(.replicas, .mirrors)[].pid' | xargs kill -KILL
+	sleep 1
+	"$drill" up --dir "$cluster" >/dev/null
 	serve --updates 100 --duration 1s >/dev/null
 	nodes ".witnesses[:$lying + $killed][].pid" | xargs kill -KILL
 	nodes ".witnesses[-$killed:][].pid" | xargs kill -STOP
