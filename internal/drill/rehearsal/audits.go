@@ -75,7 +75,7 @@ func (r *run) timeAudit(ctx context.Context, a *attempt, more ...string) (*findi
 		return nil, 0, fmt.Errorf("emptying the page cache: %w", err)
 	}
 	start := time.Now()
-	if _, err := r.cadastre(ctx, "audit", append(a.auditFlags(), more...)...); err != nil {
+	if _, err := r.cadastre(ctx, "audit", slices.Concat(a.auditFlags(), r.workerFlags, more)...); err != nil {
 		return nil, 0, err
 	}
 	seconds := time.Since(start).Seconds()

@@ -30,8 +30,10 @@ type run struct {
 
 	cluster *cluster.Cluster
 	workers []*cluster.Node
-	client  *client.Client
-	closers []io.Closer
+	// workerFlags have a command use those.
+	workerFlags []string
+	client      *client.Client
+	closers     []io.Closer
 	// trust is the recovery's trust file, and relays has the URL of each distant mirror.
 	trust  string
 	relays map[string]string

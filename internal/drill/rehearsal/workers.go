@@ -11,7 +11,7 @@ import (
 )
 
 // startWorkers starts those that the options ask for, with the copies on their disks,
-// and has every recovery use them.
+// and has every recovery and timed audit use them.
 func (r *run) startWorkers(ctx context.Context) error {
 	if r.Workers == 0 {
 		return nil
@@ -31,7 +31,7 @@ func (r *run) startWorkers(ctx context.Context) error {
 			return err
 		}
 	}
-	r.workers = nodes
+	r.workers, r.workerFlags = nodes, flags
 	r.RecoverFlags = slices.Concat(r.RecoverFlags, flags)
 	return nil
 }

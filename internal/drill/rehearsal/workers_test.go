@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )
 
@@ -99,5 +100,20 @@ func TestAWorkerAndItsAuditorMustKnowEachOther(t *testing.T) {
 	}
 	if dial(stranger, w.Key) == nil || dial(auditor, stranger.Public()) == nil {
 		t.Fatal("a stranger was served, or believed")
+	}
+}
+
+func TestAScanOnWorkersFindsThePlantedSealsAndDamage(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	o := generate(t, history.Options{Changes: 500_000, Seed: 3})
+	o.Scan, o.Workers, o.WorkerCores = true, 2, 1
+	for _, o.RulingReach = range []float64{0, 90} {
+		var log strings.Builder
+		o.Log = progress.New(io.MultiWriter(t.Output(), &log))
+		expectRight(t, rehearse(t, o))
+		if text := log.String(); strings.Count(text, " of writes") == strings.Count(text, " 0.0 of writes") || strings.Contains(text, "machine alone") {
+			t.Errorf("under a ruling that reaches back %v%%, no seals were checked on the workers", o.RulingReach)
+		}
 	}
 }
