@@ -36,7 +36,8 @@ type Log struct {
 	// ProveElsewhere, if not nil, is offered the chunks of ProveRest first. It calls TookElsewhere for those that it has had proven.
 	ProveElsewhere func(ctx context.Context, chunks []uint64)
 
-	readers sync.Pool
+	readers  sync.Pool
+	comparer comparer
 
 	mu       sync.Mutex
 	read     map[uint64]bool

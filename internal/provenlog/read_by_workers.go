@@ -1,11 +1,17 @@
 package provenlog
 
 import (
+	"context"
+	"runtime"
 	"slices"
+	"sync"
 
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/replay/stage"
 )
 
 // Workers on other machines read chunks themselves, and say where they found each.
@@ -24,8 +30,33 @@ func (l *Log) Locations() (locations []string) {
 // KeepsFingerprints reports whether the chunks will be hashed again soon, so that workers should keep their own.
 func (l *Log) KeepsFingerprints() bool { return l.Fingerprints != nil }
 
-// TookElsewhere is took for a chunk that no other source was compared with.
-func (l *Log) TookElsewhere(n uint64, found stored.Found) {
+// A comparer compares the sources for a scan whose chunks are replayed elsewhere.
+type comparer struct {
+	start  sync.Once
+	stored stage.Stored
+	// walkers has one for each chunk that may be in hand.
+	walkers chan *segment.Walker
+}
+
+// compare proves and tallies the nth chunk as a scan on this machine does, and reports whether it could. To prove one
+// copy again takes a fraction of the time that the others would, which then need only have the same bytes.
+func (c *comparer) compare(ctx context.Context, l *Log, n uint64) bool {
+	c.start.Do(func() {
+		c.stored, c.walkers = l.Stored(), make(chan *segment.Walker, runtime.GOMAXPROCS(0))
+		for range cap(c.walkers) {
+			c.walkers <- new(segment.Walker)
+		}
+	})
+	walker := <-c.walkers
+	defer func() { c.walkers <- walker }()
+	return c.stored.Offer(ctx, n, func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(walker, p, want) })
+}
+
+// TookElsewhere is took for a chunk that no other source was compared with. A scan leaves the chunk unread if ctx ends.
+func (l *Log) TookElsewhere(ctx context.Context, n uint64, found stored.Found) {
+	if l.ScanTo != nil && (l.comparer.compare(ctx, l, n) || ctx.Err() != nil) {
+		return
+	}
 	for source, end := range l.ScanTo {
 		if l.Tree.ChunkSpan(n).End > end || source == found.Source || slices.Contains(found.Damaged, source) {
 			continue

@@ -30,7 +30,7 @@ type Log interface {
 	// ChunkHash reports false for a chunk that must come through a reader.
 	ChunkHash(n uint64) (merkle.Hash, bool)
 	// TookElsewhere notes where a worker found a chunk, and Forget drops the notes from the nth chunk on.
-	TookElsewhere(n uint64, found stored.Found)
+	TookElsewhere(ctx context.Context, n uint64, found stored.Found)
 	Forget(n uint64)
 	KeepsFingerprints() bool
 }
@@ -49,11 +49,11 @@ func (p *Pool) For(log Log) replay.Fleet {
 // onlyReader is a log whose every chunk comes through the coordinator.
 type onlyReader struct{}
 
-func (onlyReader) Locations() []string                  { return nil }
-func (onlyReader) ChunkHash(uint64) (merkle.Hash, bool) { return merkle.Hash{}, false }
-func (onlyReader) TookElsewhere(uint64, stored.Found)   {}
-func (onlyReader) Forget(uint64)                        {}
-func (onlyReader) KeepsFingerprints() bool              { return false }
+func (onlyReader) Locations() []string                                 { return nil }
+func (onlyReader) ChunkHash(uint64) (merkle.Hash, bool)                { return merkle.Hash{}, false }
+func (onlyReader) TookElsewhere(context.Context, uint64, stored.Found) {}
+func (onlyReader) Forget(uint64)                                       {}
+func (onlyReader) KeepsFingerprints() bool                             { return false }
 
 type fleet struct {
 	pool *Pool

@@ -108,7 +108,7 @@ func (p *proving) employ(ctx context.Context, m *member, to link) (allDone bool)
 		first, last := p.finish(job)
 		for n, found := range report.Found {
 			if first {
-				p.log.TookElsewhere(n, renumbered(found, sources))
+				p.log.TookElsewhere(ctx, n, renumbered(found, sources))
 			}
 		}
 		if last {

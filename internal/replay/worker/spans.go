@@ -205,7 +205,7 @@ func (c *coordinator) scan(ctx context.Context, a *attempt, order scanOrder) err
 		c.publish(s, ordered, names)
 	}
 	for n, found := range report.Found {
-		c.log.TookElsewhere(n, found)
+		c.log.TookElsewhere(c.ctx, n, found)
 		if order.Fingerprint {
 			c.pool.fingerprinted.Store(n*stage.ChunkSize, a.node.member)
 		}
