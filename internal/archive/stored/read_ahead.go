@@ -92,7 +92,7 @@ func (s *search) readEarly() {
 	if helpers := s.helpers(); helpers != nil {
 		copies = min(len(*helpers), mostEarly)
 	}
-	for range copies {
+	for len(s.early) < copies {
 		c := s.await()
 		if c == nil {
 			return
