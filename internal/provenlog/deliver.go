@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
@@ -31,12 +33,13 @@ func (l *Log) ProvenChunk(reader *stitch.Reader, n uint64) (stitch.Chunk, error)
 	return c, nil
 }
 
-// repairsAtOnce bounds the segments that Deliver works on, at about 100 MB each.
+// repairsAtOnce bounds the segments that Deliver decodes or stitches, at about 100 MB each.
 const repairsAtOnce = 8
 
 // Deliver writes these whole chunks, in order of number, into the segments of a new
 // log directory. It takes them from l.Repairs, or else stitches them one by one.
 func (l *Log) Deliver(ctx context.Context, chunks []uint64, dir string) error {
+	sound := l.soundRepairs(ctx, chunks)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(repairsAtOnce, runtime.GOMAXPROCS(0)))
 	for len(chunks) > 0 {
@@ -44,13 +47,39 @@ func (l *Log) Deliver(ctx context.Context, chunks []uint64, dir string) error {
 		count, _ := slices.BinarySearch(chunks, (n+1)*segment.Chunks)
 		part := chunks[:count]
 		chunks = chunks[count:]
-		group.Go(func() error { return l.deliverSegment(ctx, n, part, dir) })
+		group.Go(func() error { return l.deliverSegment(ctx, n, part, sound, dir) })
 	}
 	return group.Wait()
 }
 
-func (l *Log) deliverSegment(ctx context.Context, n uint64, chunks []uint64, dir string) error {
-	if held, ok := l.keptIn(n); ok {
+// soundRepairs lists those of the chunks that the repairs hold, as far as that can be proven
+// without having their entries in memory. Writes are stopped meanwhile, so it uses every core.
+func (l *Log) soundRepairs(ctx context.Context, chunks []uint64) map[uint64]bool {
+	sound := map[uint64]bool{}
+	if l.Repairs == nil {
+		return sound
+	}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for part := range slices.Chunk(chunks, len(chunks)/provingCores()+1) {
+		wg.Go(func() {
+			dir, walker, p := segment.NewDir(l.Repairs.dir), new(segment.Walker), new(segment.Packed)
+			for _, n := range part {
+				want, whole := l.ChunkHash(n)
+				if whole && ctx.Err() == nil && dir.Pack(n, want, p) == nil && l.Repairs.fingerprints.Prove(walker, p, entry.Hash(want)) {
+					mu.Lock()
+					sound[n] = true
+					mu.Unlock()
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return sound
+}
+
+func (l *Log) deliverSegment(ctx context.Context, n uint64, chunks []uint64, sound map[uint64]bool, dir string) error {
+	if held, ok := l.keptIn(n, sound); ok {
 		for _, name := range []string{segment.Name(n), segment.HintsName(n)} {
 			if err := durable.Link(filepath.Join(l.Repairs.dir, name), filepath.Join(dir, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 				return err
@@ -84,7 +113,7 @@ func (l *Log) deliverSegment(ctx context.Context, n uint64, chunks []uint64, dir
 
 // keptIn says which chunks of segment n the repairs hold. It reports false if any is
 // damaged, or not this log's, as may happen when an earlier run had another head or ruling.
-func (l *Log) keptIn(n uint64) (held [segment.Chunks]bool, ok bool) {
+func (l *Log) keptIn(n uint64, sound map[uint64]bool) (held [segment.Chunks]bool, ok bool) {
 	if l.Repairs == nil {
 		return held, false
 	}
@@ -100,12 +129,11 @@ func (l *Log) keptIn(n uint64) (held [segment.Chunks]bool, ok bool) {
 		}
 		chunk := n*segment.Chunks + uint64(i)
 		want, _ := l.ChunkHash(chunk)
-		entries := l.kept(chunk, buf)
-		if root != want || entries == nil {
+		if root != want || !sound[chunk] && l.kept(chunk, buf) == nil {
 			return held, false
 		}
 		tiles, err := dir.Tiles(chunk)
-		if err != nil || !slices.Equal(tiles, segment.HashTiles(entries, chunk*stitch.ChunkSize, nil)) {
+		if err != nil || merkle.NewPyramid(segment.TileLevel, 0, tiles, nil).Row(segment.ChunkLevel)[0] != want {
 			return held, false
 		}
 	}

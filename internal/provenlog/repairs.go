@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
 )
@@ -19,6 +20,8 @@ type Repairs struct {
 	dir string
 	// closed repairs are only read.
 	closed bool
+	// fingerprints are of the chunks that this process has added as they were stored.
+	fingerprints *stored.Fingerprints
 
 	mu   sync.Mutex
 	open map[uint64]*repairing
@@ -34,7 +37,7 @@ type repairing struct {
 // NewRepairs returns the repairs in dir, which is made when it is first needed.
 func NewRepairs(dir string) *Repairs {
 	_ = durable.RemoveTemps(dir) // usually there is no such directory
-	return &Repairs{dir: dir, open: map[uint64]*repairing{}}
+	return &Repairs{dir: dir, fingerprints: stored.NewFingerprints(), open: map[uint64]*repairing{}}
 }
 
 // forReading returns the same repairs for one who will not Flush, and so must add nothing.
@@ -42,7 +45,7 @@ func (r *Repairs) forReading() *Repairs {
 	if r == nil {
 		return nil
 	}
-	return &Repairs{dir: r.dir, closed: true}
+	return &Repairs{dir: r.dir, closed: true, fingerprints: r.fingerprints}
 }
 
 func (r *Repairs) keepEntries(chunk uint64, entries [][]byte) {
@@ -53,7 +56,10 @@ func (r *Repairs) keepEntries(chunk uint64, entries [][]byte) {
 }
 
 func (r *Repairs) keepPacked(chunk uint64, root merkle.Hash, p *segment.Packed) {
-	r.keep(chunk, func(w *segment.Writer) error { return w.AddPacked(chunk, root, p) })
+	r.keep(chunk, func(w *segment.Writer) error {
+		r.fingerprints.Add(root, p)
+		return w.AddPacked(chunk, root, p)
+	})
 }
 
 // keep adds a chunk if it can. A full disk must not end an audit.

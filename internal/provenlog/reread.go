@@ -107,12 +107,16 @@ func (l *Log) goneEnds(first, end uint64) (chunks []uint64) {
 // expectedAhead is more chunks than a fetcher reads ahead, so that it is the fetcher which bounds them.
 const expectedAhead = 256
 
+// provingCores is how many chunks the cores and the memory allow to be proven at once.
+func provingCores() int {
+	return max(1, min(runtime.GOMAXPROCS(0), int(min(memory.Allowed(), 1<<40)/4/cappedBytes)))
+}
+
 // prove reads these chunks as a replay would: as stored, or else with a reader.
 func (l *Log) prove(ctx context.Context, chunks []uint64) error {
 	meter := l.meter(ctx, "hashing", progress.Work{End: uint64(len(chunks)) * stitch.ChunkSize}, chunks)
 	defer meter.Stop()
 	group, ctx := errgroup.WithContext(ctx)
-	cores := max(1, min(runtime.GOMAXPROCS(0), int(min(memory.Allowed(), 1<<40)/4/cappedBytes)))
 	stored, waiting := l.Stored(), make(chan uint64, expectedAhead)
 	group.Go(func() error {
 		defer close(waiting)
@@ -128,7 +132,7 @@ func (l *Log) prove(ctx context.Context, chunks []uint64) error {
 		}
 		return nil
 	})
-	for range min(cores, len(chunks)) {
+	for range min(provingCores(), len(chunks)) {
 		group.Go(func() error {
 			walker := new(segment.Walker)
 			isTrue := func(p *segment.Packed, want entry.Hash) bool { return l.Fingerprints.Prove(walker, p, want) }

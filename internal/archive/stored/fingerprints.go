@@ -22,7 +22,10 @@ type Fingerprints struct {
 	proven sync.Map
 }
 
-type fingerprint struct{ words, blocks [16]byte }
+type fingerprint struct {
+	words, blocks [16]byte
+	wordBytes     int
+}
 
 // NewFingerprints returns an empty set, with a key of its own.
 func NewFingerprints() *Fingerprints {
@@ -40,6 +43,7 @@ func (f *Fingerprints) of(p *segment.Packed) (sums fingerprint) {
 	nonce := make([]byte, f.mac.NonceSize())
 	f.mac.Seal(sums.words[:0], nonce, nil, p.Words)
 	f.mac.Seal(sums.blocks[:0], nonce, nil, p.Blocks)
+	sums.wordBytes = len(p.Words)
 	return sums
 }
 
@@ -65,7 +69,12 @@ func (f *Fingerprints) match(root merkle.Hash, p *segment.Packed) bool {
 		return false
 	}
 	want, known := f.proven.Load(root)
-	return known && want == f.of(p)
+	if !known {
+		return false
+	}
+	// A proven chunk uses no word past its dictionary, so a longer one decodes it alike.
+	words := p.Words[:min(len(p.Words), want.(fingerprint).wordBytes)]
+	return want == f.of(&segment.Packed{Words: words, Blocks: p.Blocks})
 }
 
 // Has reports whether any bytes were proven to have this hash.

@@ -16,6 +16,9 @@ func TestAFingerprintMatchesOnlyTheProvenBytes(t *testing.T) {
 	if !known.match(root, stored("words", "blocks")) {
 		t.Error("the same bytes do not match")
 	}
+	if !known.match(root, stored("words and more", "blocks")) {
+		t.Error("they do not match beside a longer dictionary")
+	}
 	if known.match(merkle.Hash{2}, stored("words", "blocks")) {
 		t.Error("they match another chunk")
 	}
