@@ -57,7 +57,7 @@ It is 6 if it found nothing, and left some seals unchecked, which --scan checks,
 				return printAlarm(cmd, watch(cmd.Context(), *a))
 			}
 			a.Purpose = audit.ForOperator
-			findings, err := auditInDir(cmd.Context(), a, a.Run)
+			findings, err := auditInDir(cmd.Context(), a)
 			if err != nil {
 				return err
 			}

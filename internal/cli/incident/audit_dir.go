@@ -10,15 +10,16 @@ import (
 )
 
 // auditInDir runs an audit with the directory claimed, and writes its report.
-func auditInDir(ctx context.Context, a *audit.Auditor, run func(context.Context) (*audit.Result, error)) (*findings.Findings, error) {
+func auditInDir(ctx context.Context, a *audit.Auditor) (*findings.Findings, error) {
 	lock, err := recovery.ClaimDir(a)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = lock.Close() }()
-	result, err := run(ctx)
+	a.Report = report.Write
+	result, err := a.Run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return result.Findings, report.Write(a.Dir, result.Findings)
+	return result.Findings, nil
 }

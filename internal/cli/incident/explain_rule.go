@@ -166,5 +166,5 @@ func (f *explainFlags) auditAgain(cmd *cobra.Command, c explain.Case, ruling rul
 	if err := flagset.Certificates(certificates).Read(&a.Sources); err != nil {
 		return nil, err
 	}
-	return auditInDir(cmd.Context(), a, a.Run)
+	return auditInDir(cmd.Context(), a)
 }

@@ -19,6 +19,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
@@ -125,14 +127,21 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	if r.Replay != nil {
 		beside.Go(func() { workdir.WriteOutline(a.Dir, r.Replay.State, a.Log) })
 	}
-	// The replay is saved first, since checking seals may take long.
-	saveErr := r.SaveKeepingLost(a.Dir)
+	var saving errgroup.Group
+	saving.Go(func() error { return r.SaveKeepingLost(a.Dir) })
+	// The replay is saved first, since checking seals may take long. The audit before a trial has checked those.
+	if !r.Findings.Trial {
+		_ = saving.Wait() // and again below
+	}
 	beside.Wait()
 	if r.Replay != nil && !a.Purpose.isQuick() {
 		err = a.sealsOf(r).Run(ctx)
 	}
 	r.Findings.LastSealSkipped = r.Findings.LastSealSkipped && !r.Findings.SealsAreSettled()
-	return r, errors.Join(documentsErr, saveErr, err, r.Findings.Write(a.Dir), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
+	if a.Report != nil && documentsErr == nil && err == nil {
+		saving.Go(func() error { return a.Report(a.Dir, r.Findings) })
+	}
+	return r, errors.Join(documentsErr, err, r.Findings.Write(a.Dir), saving.Wait(), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
 }
 
 // KeepProgressBeforeLoss keeps the progress in dir if this audit lacks entries that it had. Call it before Save.

@@ -61,6 +61,8 @@ type Request struct {
 	Fingerprints *stored.Fingerprints
 	// Building is as in replay.Job.
 	Building func(*state.Preview)
+	// Report, if set, writes the final findings in another form, while Run writes its own files.
+	Report func(dir string, f *findings.Findings) error
 }
 
 // A Purpose is why an audit is made. It decides what the audit may leave out, or take from an earlier one.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay"
 )
 
@@ -27,6 +28,7 @@ func (a *Auditor) prepareTrial() saved.ReplayLoader {
 	if err != nil || !a.isTrial(earlier) || reach >= earlier.Tree.Size {
 		return replay.LoadInto
 	}
+	memory.Expect(16 << 30) // as the replay will, when the process is busy and that takes longer
 	a.expected = saved.ExpectWaypoint(a.Dir, reach)
 	return replay.LoadWithoutState
 }

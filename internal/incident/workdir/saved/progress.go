@@ -74,7 +74,7 @@ func (s *Progress) Write(dir, name string) error {
 	if err != nil {
 		return err
 	}
-	return durable.Stream(filepath.Join(dir, name), 0o644, func(w io.Writer) error {
+	return durable.StreamUncached(filepath.Join(dir, name), 0o644, func(w io.Writer) error {
 		_, err := io.WriteString(w, progressHeader+durable.Stamp(string(line)))
 		return errors.Join(err, save(w))
 	})
