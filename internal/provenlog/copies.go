@@ -43,9 +43,9 @@ type Sources struct {
 	// Patient gives nodes patientTimeout to open, and not openTimeout.
 	Patient bool
 	// OwnCopy, if set, is a directory that keeps what nodes give, and is read before them.
-	// With CopyLocal it keeps what directories give too.
+	// CopyLocal says how much it keeps of what directories give.
 	OwnCopy   string
-	CopyLocal bool
+	CopyLocal LocalCopying
 }
 
 // Check catches a mistyped directory, which would otherwise pass for a lost copy, and a mistyped limit on the own copy.

@@ -16,6 +16,17 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
+// LocalCopying is how much the own copy keeps of what directories give.
+type LocalCopying int
+
+// The ways of copying.
+const (
+	CopyNone LocalCopying = iota
+	// CopyIfIdle keeps what the disk can take without holding up the replay. See Log.AwaitKept.
+	CopyIfIdle
+	CopyAll
+)
+
 // A keeper is the reader's own copy as a pool's source, and decides what goes into it. It comes after
 // Copies.Opened in the pool, and is not among them: it is evidence of nothing, and has no documents.
 // A nil keeper keeps nothing.
@@ -23,6 +34,8 @@ type keeper struct {
 	*owncopy.Copy
 	// copied says of each open source whether what it gives is kept.
 	copied []bool
+	// background, unless nil, is offered what the other sources give.
+	background *owncopy.Background
 	// relied has the number of each whole chunk that Kept has vouched for.
 	relied sync.Map
 }
@@ -30,7 +43,10 @@ type keeper struct {
 func newKeeper(s Sources, opened []*Source) *keeper {
 	k := &keeper{Copy: owncopy.Open(s.OwnCopy)}
 	for _, src := range opened {
-		k.copied = append(k.copied, src.Remote || s.CopyLocal)
+		k.copied = append(k.copied, src.Remote || s.CopyLocal == CopyAll)
+	}
+	if s.CopyLocal == CopyIfIdle {
+		k.background = owncopy.NewBackground(k.Copy)
 	}
 	return k
 }
@@ -57,8 +73,19 @@ func (k *keeper) keepRead(tree *stitch.Tree, c stitch.Chunk) {
 }
 
 func (k *keeper) keepFound(tree *stitch.Tree, chunk uint64, root merkle.Hash, found stored.Found) {
-	if k.takes(found.Source) {
+	switch {
+	case k.takes(found.Source):
 		k.KeepPacked(tree.Size(), chunk, root, *found.Packed)
+	// A chunk that some source failed to give is left for the next audit to read, whose findings then name that source.
+	case k != nil && k.background != nil && len(found.Damaged)+len(found.Doubted) == 0 && !k.Claims(chunk, root):
+		k.background.Offer(tree.Size(), chunk, root, found.Packed)
+	}
+}
+
+// AwaitKept waits for the chunks that CopyIfIdle is still writing.
+func (l *Log) AwaitKept() {
+	if own := keeperAmong(l.Tree.Sources()); own != nil && own.background != nil {
+		own.background.Wait()
 	}
 }
 

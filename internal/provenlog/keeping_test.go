@@ -233,9 +233,26 @@ func TestDirectoriesAreCopiedOnlyOnRequest(t *testing.T) {
 	if _, err := os.Stat(dir); err == nil {
 		t.Error("a pass from a directory wrote a copy")
 	}
-	m.pass(t, m.open(t, Sources{Locations: []string{m.archive.Dir}, OwnCopy: dir, CopyLocal: true}))
+	m.pass(t, m.open(t, Sources{Locations: []string{m.archive.Dir}, OwnCopy: dir, CopyLocal: CopyAll}))
 	m.nodes = nil
 	m.pass(t, m.open(t, Sources{OwnCopy: dir}))
+}
+
+func TestAChunkThatASourceFailedToGiveIsNotCopiedInTheBackground(t *testing.T) {
+	t.Parallel()
+	whole, head, _ := twoChunks(t)
+	s := Sources{Locations: []string{damagedAt(t, whole, 0.8), whole}, OwnCopy: filepath.Join(t.TempDir(), "copy"), CopyLocal: CopyIfIdle}
+	first := s.OpenAround(t.Context(), nil).Prove(head, nil)
+	must(t, first.ProveRest(t.Context()))
+	first.AwaitKept()
+	later := s.OpenAround(t.Context(), nil).Prove(head, nil)
+	must(t, later.ProveUnkept(t.Context()))
+	if kept := keptChunks(later); !slices.Equal(kept, []uint64{0}) || len(later.Failed(0)) == 0 {
+		t.Errorf("chunks %v are kept, and a later pass finds damage at %v", kept, later.Failed(0))
+	}
+	if root, _ := later.ChunkHash(0); !keeperAmong(later.Tree.Sources()).Holds(later.Tree.ChunkSpan(0), root) {
+		t.Error("the kept chunk is not true")
+	}
 }
 
 func TestASmallDiskKeepsTheNewestChunks(t *testing.T) {

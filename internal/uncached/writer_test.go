@@ -30,6 +30,23 @@ func TestAFileOfAnyLengthIsWrittenWhole(t *testing.T) {
 	}
 }
 
+func TestAWriteAtAnyOffsetChangesJustThoseBytes(t *testing.T) {
+	f, err := os.Create(filepath.Join(t.TempDir(), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	random, want := rand.NewChaCha8([32]byte{}), make([]byte, stretch+4*Align)
+	for _, write := range [][2]int{{0, len(want)}, {1, 0}, {1, 10}, {Align - 1, 2}, {Align, Align}, {7, stretch + 2*Align}} {
+		part := want[write[0]:][:write[1]]
+		_, _ = random.Read(part)
+		err := WriteAt(f, part, int64(write[0]))
+		if got, unread := os.ReadFile(f.Name()); errors.Join(err, unread) != nil || !bytes.Equal(got, want) {
+			t.Errorf("after %d bytes at %d the file is wrong: %v", write[1], write[0], errors.Join(err, unread))
+		}
+	}
+}
+
 func TestAFailedWriteIsReportedAndStopsTheProducer(t *testing.T) {
 	f, err := os.Create(filepath.Join(t.TempDir(), "file"))
 	if err := errors.Join(err, f.Close()); err != nil {

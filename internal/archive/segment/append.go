@@ -30,6 +30,7 @@ func Append(dir string, chunk uint64, add func(*Writer) error) (err error) {
 	}
 	defer func() { err = errors.Join(err, w.file.Close()) }()
 	end := int64(w.offset)
+	w.uncached = true
 	w.replaced, w.slots[chunk%Chunks] = w.slots[chunk%Chunks], slot{}
 	if err = add(w); err == nil {
 		err = w.file.Sync()

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/uncached"
 )
 
 // A Writer builds one segment, which replaces any older file on Commit.
@@ -25,6 +26,8 @@ type Writer struct {
 	hints  []Hints
 	// replaced is the slot that Append is filling anew.
 	replaced slot
+	// uncached is set by Append, which syncs at once, and whose readers go around the page cache too.
+	uncached bool
 	// extends is the length of the file that Extend appends to, or 0 for a new file.
 	extends int64
 
@@ -218,7 +221,7 @@ func (w *Writer) moveUp(from, to, length uint64) error {
 // The chunk ends in so many further bytes, which are written already.
 func (w *Writer) write(chunk uint64, s slot, further uint64, parts ...[]byte) error {
 	for _, part := range slices.Insert(parts, 0, w.enc.words.from(int(s.firstWord))) {
-		if _, err := w.file.WriteAt(part, int64(s.offset+s.length)); err != nil {
+		if err := w.writeAt(part, int64(s.offset+s.length)); err != nil {
 			return err
 		}
 		s.length += uint64(len(part))
@@ -226,6 +229,14 @@ func (w *Writer) write(chunk uint64, s slot, further uint64, parts ...[]byte) er
 	s.length += further
 	w.slots[chunk%Chunks], w.offset = s, w.offset+s.length
 	return nil
+}
+
+func (w *Writer) writeAt(b []byte, offset int64) error {
+	if w.uncached {
+		return uncached.WriteAt(w.file.File, b, offset)
+	}
+	_, err := w.file.WriteAt(b, offset)
+	return err
 }
 
 // Holds reports whether a chunk has been kept or added.

@@ -166,13 +166,25 @@ func TestWhatTheOwnCopyLacksIsHashedAgainAfterTheFence(t *testing.T) {
 	s.wantRefusalBeforeSigning()
 }
 
-func TestADirectoryThatWasNotCopiedIsReadAgainAfterTheFence(t *testing.T) {
-	s := standBy(t)
-	late := s.addTile()
-	disk := s.onDisk()
-	s.options.Signatures, s.options.Ruling = s.trustees(), new(ruling.DraftOf(rules.Ruling{Void: []rules.Void{late}}))
-	s.atFence = func() { s.zeroOldEntries(disk) }
-	s.wantRefusalBeforeSigning()
+func TestWithTheTrusteesAtHandADirectoryIsCopiedOrElseReadAgainAfterTheFence(t *testing.T) {
+	for name, copied := range map[string]bool{"copied": true, "not copied": false} {
+		t.Run(name, func(t *testing.T) {
+			s := standBy(t)
+			late := s.addTile()
+			disk := s.onDisk()
+			s.options.Signatures, s.options.Ruling = s.trustees(), new(ruling.DraftOf(rules.Ruling{Void: []rules.Void{late}}))
+			s.atFence = func() {
+				if s.zeroOldEntries(disk); !copied {
+					ok(os.RemoveAll(s.ownCopy()))
+				}
+			}
+			if copied {
+				s.wantWholeRecovery()
+			} else {
+				s.wantRefusalBeforeSigning()
+			}
+		})
+	}
 }
 
 func TestADamagedOwnCopyIsMendedOnceWritesResume(t *testing.T) {

@@ -96,6 +96,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		read.Repairs = provenlog.NewRepairs(filepath.Join(a.Dir, workdir.RepairsDir))
 	}
 	defer read.Repairs.Flush()
+	defer read.AwaitKept()
 	read.Fingerprints = a.Fingerprints
 	r.Log, read.Progress = read, a.Log
 	certified, err := a.earlierQuarantine(ctx, s, records, adopted)

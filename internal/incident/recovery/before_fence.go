@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/provenlog"
 )
 
 // tryAll tries what could stop the record, or keep its epoch from opening. A fence cannot be lifted, and
@@ -100,8 +101,11 @@ func (r *recovery) getReady(ctx context.Context) error {
 func (r *recovery) liveAuditor() *audit.Auditor {
 	a := r.auditor(audit.BeforeFence)
 	a.From, a.Fingerprints, a.Draft = r.live, r.fingerprints, *cmp.Or(r.Ruling, new(ruling.Draft))
-	// With the trustees at hand, the copying would take longer than the second hashing that it saves.
-	a.Sources.CopyLocal = !r.trusteesAreAtHand()
+	a.Sources.CopyLocal = provenlog.CopyAll
+	// With the trustees at hand, waiting for the disk would take longer than the second reading that it saves.
+	if r.trusteesAreAtHand() {
+		a.Sources.CopyLocal = provenlog.CopyIfIdle
+	}
 	return a
 }
 
@@ -125,7 +129,7 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 		return err
 	}
 	r.holdLive(ctx, result)
-	if isFirst && a.Sources.CopyLocal {
+	if isFirst && a.Sources.CopyLocal == provenlog.CopyAll {
 		if err := r.copyDirectories(ctx, result); err != nil {
 			return err
 		}

@@ -22,6 +22,9 @@ import (
 // copyOwed lists the chunks that were skipped, from before the seed is written until they have been hashed.
 const copyOwed = "copy.pending"
 
+// lightRehash is how many chunks are hashed too quickly to hold up any replicas that start on this machine.
+const lightRehash = 64
+
 type skippedChunks struct {
 	Version int      `json:"version"`
 	Chunks  []uint64 `json:"chunks"`
@@ -60,6 +63,9 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 		}
 	}
 	r.Log.Printf("hashing %s again", own)
+	if len(skipped.Chunks) > lightRehash {
+		yieldToReplicas(ctx, r.Record.Config.Replicas)
+	}
 	log, err := r.openHead(ctx)
 	if err != nil {
 		return err
@@ -78,7 +84,7 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 // openHead returns the log up to the head of a complete recovery.
 func (r *recovery) openHead(ctx context.Context) (*provenlog.Log, error) {
 	search := r.Search()
-	search.Sources.CopyLocal = true // a source that is given only now is none of the seed's
+	search.Sources.CopyLocal = provenlog.CopyAll // a source that is given only now is none of the seed's
 	search.Chain = r.atNewAddresses(r.Verified.Chain)
 	search.Sources.Locations = append(slices.Clip(search.Sources.Locations), r.dir.path(workdir.SeedDir))
 	for _, m := range search.Chain.Current().Config.Mirrors.Members {
