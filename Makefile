@@ -72,7 +72,7 @@ test-portable:
 
 test-race:
 	@if [ "$$(go env CGO_ENABLED)" = 1 ] && command -v "$$(go env CC)" >/dev/null; then set -x; \
-		$(GO) $(TEST) -race -run 'FastReplay|FailedRead|HugeChunks|EverySlice' ./internal/replay -histories 2; \
+		$(GO) $(TEST) -race -run 'FastReplay|FailedRead|HugeChunks|EverySealIsChecked' ./internal/replay -histories 2; \
 	else echo "Skipping the race detector, which needs cgo and a C compiler."; fi
 
 test-interop:
