@@ -43,9 +43,11 @@ func (w *world) play() {
 // settle finds the head. It waits for the slow only when it must, as an audit does.
 func (f *fence) settle(purpose head.Purpose) (*head.Head, error) {
 	found, err := f.findHead(f.evidence(purpose), f.pool, stitch.Quick)
+	f.checkProven(found)
 	if err != nil || found.Unproven > 0 {
 		f.hearAll()
 		found, err = f.findHead(f.evidence(purpose), f.pool, stitch.Exhaustive)
+		f.checkProven(found)
 	}
 	f.require(err == nil || !f.Escrows(), stopped, "every honest cosigner has answered, and there is no head: %v", err)
 	return found, err
@@ -78,6 +80,7 @@ func (f *fence) recover() {
 		abandoned = found.Abandoned()
 	} else {
 		f.checkUncut(found)
+		f.reached["rounds proven unsaved"] += uint64(min(len(found.Unsaved), 1))
 	}
 	record, kept := f.draft(trust.Recovery, found), f.historyOf(treeOf(found))
 	record.Abandoned = abandoned
@@ -95,6 +98,7 @@ func (f *fence) cut() *head.Head {
 	for _, c := range cuts {
 		f.checkCut(c, risk)
 	}
+	f.checkOffer(cuts)
 	chosen := cuts[f.rng.IntN(len(cuts))]
 	if !chosen.Marked {
 		f.atRisk = risk.End
@@ -158,7 +162,7 @@ func (f *fence) tryHostileRecords(kind trust.Kind) {
 		if f.Escrows() && f.chance(80) {
 			hostile.Escrow = claim.with(claim.mirrored)
 		}
-		if f.CheckNext(hostile) == nil {
+		if !f.Escrows() || f.CheckNext(hostile) == nil {
 			f.require(lacks >= 0, unwitnessed, "the trustees would sign a head at %v, which is not escrowed", claim)
 			f.require(false, dropped, "the trustees would sign a head at %v, which lacks %v", claim, f.rounds[lacks])
 		}

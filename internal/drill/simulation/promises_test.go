@@ -61,11 +61,28 @@ func (f *fence) checkHead(kept *history) {
 // checkUncut holds a recovery's head, if no cut chose it, to more.
 func (f *fence) checkUncut(found *head.Head) {
 	kept := f.historyOf(treeOf(found))
+	for _, r := range f.rounds {
+		f.require(f.Escrows() || kept.contains(r.history) || !f.vouched(r.history), dropped, "the head %v lacks %v, which is held and has a quorum's word", kept, r)
+	}
+	f.checkMirrorsAllow(kept)
+}
+
+// checkProven demands of every head that is found, for any purpose, that it own up to a tail that only liars saw.
+func (f *fence) checkProven(found *head.Head) {
+	if found != nil && found.Unproven == 0 && !f.Escrows() {
+		kept := f.historyOf(treeOf(found))
+		f.require(f.honestWitnessSaw(kept), unwitnessed, "only liars saw the head %v, which passes for proven", kept)
+	}
+}
+
+func (f *fence) honestWitnessSaw(h *history) bool {
+	return h == f.floor || slices.ContainsFunc(f.rounds, func(r *round) bool { return r.contains(h) && len(r.cosigned) > len(f.lyingWitnesses) })
+}
+
+func (f *fence) checkMirrorsAllow(kept *history) {
 	if kept == f.floor || f.Escrows() {
 		return
 	}
-	honestSaw := slices.ContainsFunc(f.rounds, func(r *round) bool { return r.contains(kept) && len(r.cosigned) > len(f.lyingWitnesses) })
-	f.require(honestSaw || found.Unproven > 0, unwitnessed, "only liars saw the head %v, which passes for proven", kept)
 	mirrorsRemember := slices.ContainsFunc(f.answers, func(a trust.Answer) bool {
 		_, role := f.Cosigner(a.Cosigner)
 		return role == trust.Mirror && a.Tree != f.floor.tree
@@ -78,6 +95,8 @@ func (f *fence) checkUncut(found *head.Head) {
 // checkCut demands that a cut lose a saved round only if it is not marked, and only where the trustees are told.
 func (f *fence) checkCut(cut head.Cut, risk stitch.Span) {
 	kept := f.historyOf(cut.Tree)
+	f.checkHead(kept)
+	f.checkMirrorsAllow(kept)
 	for _, r := range f.rounds {
 		if !f.isSaved(r) || kept.contains(r.history) {
 			continue
@@ -86,6 +105,16 @@ func (f *fence) checkCut(cut head.Cut, risk stitch.Span) {
 		f.require(risk.First <= uint64(kept.shared(r.history)) && r.tree.Size <= risk.End, dropped, "the cut %v lacks %v, and only %v are said to be at risk", kept, r, risk)
 		f.reached["cuts that would lose"]++
 	}
+}
+
+// checkOffer demands that the trustees can keep any saved round, and that the first cut is no liars' invention.
+func (f *fence) checkOffer(cuts []head.Cut) {
+	for _, r := range f.rounds {
+		keeps := func(c head.Cut) bool { return f.historyOf(c.Tree).contains(r.history) }
+		f.require(!f.isSaved(r) || slices.ContainsFunc(cuts, keeps), dropped, "%v was saved, and no cut keeps it", r)
+	}
+	first := f.historyOf(cuts[0].Tree)
+	f.require(f.honestWitnessSaw(first), unwitnessed, "only liars saw %v, which is offered", first)
 }
 
 // vouched reports whether a quorum is shown to have signed h, or a held extension of it.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -61,7 +62,7 @@ type counts map[string]uint64
 
 var mustBeReached = []string{
 	"upkeeps", "recoveries with escrow true", "recoveries with escrow false", "changes of kind", "old disks", "split votes", "released votes",
-	"unsaved heads", "cuts with mark true", "cuts with mark false", "cuts that would lose", "lost lists",
+	"unsaved heads", "cuts with mark true", "cuts with mark false", "cuts that would lose", "lost lists", "rounds proven unsaved",
 }
 
 // run plays the schedule of a seed, and returns the promise that it broke, if any.
@@ -75,7 +76,7 @@ func run(r rules, seed uint64, sum counts, logf func(string, ...any)) (broken *v
 			panic(p)
 		}
 	}()
-	(&world{rules: r, rng: rand.New(rand.NewPCG(seed, 0)), reached: sum, logf: logf}).play()
+	(&world{rules: r, rng: rand.New(rand.NewPCG(seed, 0)), fullRoster: seed >= firstOnFullRoster, reached: sum, logf: logf}).play()
 	return nil
 }
 
@@ -109,6 +110,21 @@ func TestSchedulesBreakNoPromise(t *testing.T) {
 	}
 }
 
+// From this seed on, every schedule has 40 witnesses.
+const firstOnFullRoster = 1 << 32
+
+func TestSchedulesOnFortyWitnessesBreakNoPromise(t *testing.T) {
+	testenv.Slow(t)
+	for n := range *schedules / 20 {
+		t.Run(fmt.Sprint(firstOnFullRoster+n), func(t *testing.T) {
+			t.Parallel()
+			if broken := run(product, firstOnFullRoster+n, counts{}, nil); broken != nil {
+				t.Errorf("%s: %s", broken.promise, broken.detail)
+			}
+		})
+	}
+}
+
 func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 	testenv.Slow(t)
 	for _, test := range []struct {
@@ -130,6 +146,7 @@ func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 		{"an answer without an escrowed note is dropped", stopped, 11, func(r *rules) { r.findHead = dropBareAnswers }},
 		{"the newest note is marked as the cut", dropped, 135, func(r *rules) { r.cuts = markTheShortest }},
 		{"two mirrors' answers are enough for a mark", dropped, 495, func(r *rules) { r.cuts = markOnTwoMirrors }},
+		{"only the longest cut is offered", dropped, 808, func(r *rules) { r.cuts = offerTheLongest }},
 		{"trustees compare only sizes", dropped, 14, func(r *rules) { r.approve = compareSizes }},
 		{"a recomputed quarantine is believed", shrunk, 93, func(r *rules) { r.recomputed = noNewHole }},
 	} {
@@ -191,6 +208,11 @@ func markTheShortest(ev head.Evidence, pool *stitch.Pool) []head.Cut {
 		cuts[i].Marked = i == 0
 	}
 	return cuts
+}
+
+func offerTheLongest(ev head.Evidence, pool *stitch.Pool) []head.Cut {
+	cuts := head.Cuts(ev, pool)
+	return cuts[len(cuts)-1:]
 }
 
 func markOnTwoMirrors(ev head.Evidence, pool *stitch.Pool) []head.Cut {

@@ -19,7 +19,8 @@ type world struct {
 	logf    func(string, ...any) // nil unless the schedule is being told
 	serial  uint32
 
-	epochs []*epoch
+	fullRoster bool
+	epochs     []*epoch
 	// witnesses and mirrors run the product. The liars are only names.
 	witnesses, mirrors           []*cosigner
 	lyingWitnesses, lyingMirrors []string
@@ -45,7 +46,7 @@ var rosters = [][2]int{{4, 3}, {4, 3}, {6, 4}, {6, 4}, {7, 5}, {7, 5}, {8, 5}, {
 // found starts the registry.
 func (w *world) found() {
 	roster := rosters[w.rng.IntN(len(rosters))]
-	if w.chance(1) {
+	if w.chance(1) || w.fullRoster {
 		roster = [2]int{40, 25}
 	}
 	record := trusttest.Founding(roster[0], roster[1], 3)
