@@ -21,6 +21,33 @@ A client that has been away has a `min` that nobody shares. It asks without one,
 
 ## Measured
 
-`go test ./client -run XXX -bench CacheHits -benchtime 1x`, behind nginx 1.22: 16 clients, two servers, 4 million addresses, five checkpoints a second. The results are in [figures](../docs/figures.md).
+`go test ./client -run XXX -bench CacheHits -benchtime 1x`, behind nginx 1.22, has 16 clients, two servers, 4 million addresses, and five checkpoints a second.
+0.9.0 had 39% of hits at 5,000 a second, 51% at 28,000, and 60, 58 and 61% at 95,000 to 128,000.
+
+**Those figures flattered it.** That benchmark asks for one address of each record. The target of 60% was set for the load of `bench serve`, in which 55% of lookups are of any address in a record, and 9% of a random range or number.
+`time-reads.sh cache` sends that load beside 2,000 updates a second, with 4 million records. At 5,000 a second, 0.7.0 has 15% of hits and this design 24.2%: see the [figures](../docs/figures.md#reads).
+Only 24.3 to 24.4% of those lookups repeat a query within their step, so nothing is left to gain at this step with these URLs.
+
+Offered 150,000 a second, one load and an nginx on ten cores carried 48,000 and 46,000, and the rest came late or timed out. 39.7 and 39.5% were hits. A third run passed its time limit. Which of the two was the limit was not found.
+
+## Trying for 60%
+
+Only two things can change: how long clients stay at a checkpoint, and how many queries share a URL. Both were built, and run once each behind nginx at 5,000 a second, with every answer checked.
+
+| | Hits | Bytes a lookup: to the client; from the server | The server's MiB |
+|---|---|---|---|
+| **Steps of 2 s** | 24.1% | 1,968; 1,466 | 1,784 |
+| One answer for all of a /24 or /48 (4f517222, reverted) | 36.8% | 3,463; 2,084 | 1,741 |
+| Steps of a minute (2f845449, reverted) | 44.0% | 1,980; 1,050 | 2,911 |
+| Both | 62.6% | 3,429; 1,151 | 2,934 |
+
+Only both together pass 60%. But a reader would then see a change, a fence or a recovery up to a minute late, where it is now seconds. The server also keeps a minute of replaced packs.
+
+The wider answer alone would reach the same 62% at 150,000 a second, by arithmetic, since a step then has as many lookups. It lost because it raises the share of hits and not what they are for: the server sends more bytes at either rate,
+and clients three quarters more. They would pay that behind any proxy, be it a cache or not, and would have to cut each proof down to make a receipt.
+
+Still wider answers were only counted, in the log of 100,000 such lookups. With steps of 2 s, a /20 or /40 gives 43%, and a /16 or /32 gives 70%. A /16 there has about 10,000 records, which is 2 MB an answer.
+
+So the target is missed. A follower beside the cache takes every lookup off the replicas, and is the better remedy.
 
 nginx also closes a connection after 1,000 requests, which failed the rest of a pipelined burst. Those are now sent again on a new connection.

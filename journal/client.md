@@ -139,3 +139,30 @@ With nowhere else to go, each lookup had taken the path that keeps a late reques
 
 Before that change, `bench serve` was in turn with 0.7.0 at one replica on 8 cores, with a million records. The load's 22 cores were the limit in both: 247,000 to 300,000 a second against 272,000 to 313,000.
 The replica took 16.6 to 18.4 µs a lookup there, against 14.8 to 16.0. That tenth more is not explained. With one client for both and 200,000 records, it took 7.6 to 8.2 against 7.4 to 7.7.
+
+`time-reads.sh lookups` then showed that the gap in the rate was the client's, and had gone with that change. Each release ran under its own load, three times in turn. The 0.7.0 column is from the runs beside 72f8cfba.
+
+| | 0.7.0 | 72f8cfba | With smaller packs and fuller bursts |
+|---|---|---|---|
+| Thousands a second on 8 cores | 280, 312, 309 | 456, 482, 450 | 479, 486, 464 |
+| On 2 cores | 130, 130, 133 | 130, 129, 130 | 142, 146, 131, beside 131, 119, 147 |
+| The replica's µs at 200,000 a second | 22.0, 22.0, 20.1 | 22.9, 22.2, 21.4 | 21.0, 21.2, 21.1 |
+
+A few percent of the replica's time were real: choosing a step's checkpoint takes 5% of its profile, half of that to read the clock.
+
+### Bursts
+
+With five URLs the client had gained little. Writing to sockets took 11% of its profile, and `stat` of the shared memory 7%, which a promise needs. A call that finds a pipeline free starts a goroutine,
+and Go runs that one next, before other callers can add theirs. The goroutine now yields first.
+
+`go test ./client -run - -bench ClientCost -trust D/trust` has 512 callers on four cores ask the same five replicas of 0.7.0, with 200,000 records. Five runs in turn, on a machine with a load of about 90:
+
+| | µs a lookup |
+|---|---|
+| 0.7.0 | 50.3, 58.3, 46.1, 45.2, 54.2 |
+| Before | 44.4, 47.6, 41.3, 39.8, 45.3 |
+| **Yield before each burst** (bd101f6f) | 38.0, 42.2, 38.7, 36.6, 38.7 |
+| Also one string for all of a record's fields. Dropped, as within the noise. | 38.2, 48.6, 36.8, 34.8, 36.8 |
+| Also three pipelines to a replica, not twelve. Dropped. | 42.5, 41.9, 40.8, 44.0, 41.2 |
+
+The yield did not lengthen the tail. At 200,000 a second on a quiet machine, p99 was 21, 7 and 7 ms, against 23, 21 and 20 for 0.7.0.

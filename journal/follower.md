@@ -75,5 +75,5 @@ While the seals stay false, a further change to the served state with nothing lo
 
 ## On a quiet machine
 
-With 32 otherwise idle cores, [twenty followers lagged under 300 ms](../docs/figures.md#five-replicas), so the second above came from starved cores. Updates' p99 was 1.2 times that with none in two runs, and 2.4 times in one whose host was busy.
+With 32 otherwise idle cores, [twenty followers lagged under 300 ms](../docs/figures.md#reads), so the second above came from starved cores. Updates' p99 was 1.2 times that with none in two runs, and 2.4 times in one whose host was busy.
 The followers shared the replicas' cores and disk. Only separate machines can show what they cost the replicas themselves.

@@ -81,6 +81,9 @@ A replica's choice between replay and fetch takes a replay as 20 µs an entry on
 
 Replicas of 0.7.0 and 0.8.0 caught up from new peers, and a new one from peers of 0.7.0. A narrow link was not tried.
 
+`time-reads.sh lagging` counts all that a replica receives, entries too, with a million records. 300,000 updates behind, it took 63 MB in each of three runs, in turn with 271, 269 and 269 for 0.7.0.
+From an empty disk it took 228, 208 and 208 MB, against 345 each time. No update was sent meanwhile.
+
 ## New replicas
 
 Differences cross the operator's link once for each replica, and the whole state only once, since the replicas pass it around. So the sender

@@ -86,7 +86,7 @@ cache() {
 	up 0-5 --replicas 1 --import "$elsewhere/records"
 	start_nginx 127.0.0.1:18480
 	load 16-31 "" --updates 100 --duration 1s >/dev/null # gives the holders their keys
-	for rate in ${RATES:-5000 150000}; do
+	for rate in ${RATES:-5000}; do
 		from=$((EPOCHSECONDS / 2 * 2 + ${LEAD:-12})) # each load first reads the registry
 		when=(--start "$(date -ud "@$from" +%FT%TZ)" --duration "${LENGTH:-10}s")
 		load 16-31 '\(.updates_per_s | round) updates/s' "${when[@]}" --updates 2000 &
