@@ -46,6 +46,14 @@ func (t *token) covers(keys []document.Key) (positions []int) {
 	return positions
 }
 
+// next returns the digest that a check may disclose. A sum of zero comes of a damaged file, and is that of a node with no documents.
+func (t *token) next(reserve Reserve) (d document.Digest, ok bool) {
+	if len(t.Digests) > int(reserve) {
+		d = t.Digests[len(t.Digests)-1]
+	}
+	return d, d.Sum != entry.Hash{}
+}
+
 // firstFrom returns the position of the first of the sorted keys that is of this entry or a later one.
 func firstFrom(keys []document.Key, index uint64) int {
 	i, _ := slices.BinarySearchFunc(keys, index, func(k document.Key, index uint64) int { return cmp.Compare(k.Index, index) })
@@ -103,14 +111,19 @@ func (s *Tokens) spend(work []*wanted) map[*wanted][]token {
 		file.Segments = map[uint64][]token{} // which costs one download
 	}
 	s.bySegment, s.hasNew = file.Segments, false
-	spent := map[*wanted][]token{}
+	spent, disclosed := map[*wanted][]token{}, map[entry.Hash]bool{}
 	for _, w := range work {
-		tokens := s.bySegment[w.span.First/segment.Size]
-		for i, t := range tokens {
-			if last := len(t.Digests) - 1; last >= int(s.Reserve) && w.span.First <= t.First && t.End <= w.span.End {
-				tokens[i].Digests, t.Digests = t.Digests[:last], t.Digests[last:]
+		for _, t := range s.bySegment[w.span.First/segment.Size] {
+			if next, ok := t.next(s.Reserve); ok && w.span.First <= t.First && t.End <= w.span.End {
+				t.Digests, disclosed[next.Nonce] = []document.Digest{next}, true
 				spent[w] = append(spent[w], t)
 			}
+		}
+	}
+	// The tokens of one download share their nonces, and this work may have only some of those tokens.
+	for _, tokens := range s.bySegment {
+		for i, t := range tokens {
+			tokens[i].Digests = slices.DeleteFunc(t.Digests, func(d document.Digest) bool { return disclosed[d.Nonce] })
 		}
 	}
 	if len(spent) == 0 || s.write() != nil {

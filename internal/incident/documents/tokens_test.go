@@ -99,3 +99,36 @@ func FuzzTokensFile(f *testing.F) {
 		tokens.add(d.tokens)
 	})
 }
+
+func savedTokens(t *testing.T, tokens []token) *Tokens {
+	saved := &Tokens{Dir: t.TempDir()}
+	saved.spend(nil)
+	saved.add(tokens)
+	saved.keepNew()
+	return saved
+}
+
+func TestANonceThatOneTokenDisclosedIsUsedForNoOtherLater(t *testing.T) {
+	d := randomDownload(1)
+	saved := savedTokens(t, d.tokens)
+	part, whole := &wanted{span: d.tokens[0].Span}, &wanted{span: stitch.Span{End: segment.Size}}
+	disclosed := saved.spend([]*wanted{part})[part][0].Digests[0].Nonce
+	later := saved.spend([]*wanted{whole})[whole]
+	if len(later) != len(d.tokens) {
+		t.Errorf("%d of %d tokens are left", len(later), len(d.tokens))
+	}
+	for _, token := range later {
+		if token.Digests[0].Nonce == disclosed {
+			t.Errorf("a node could have kept its answer for %v", token.Span)
+		}
+	}
+}
+
+func TestATokenThatHasLostItsSumIsNotUsed(t *testing.T) {
+	damaged := randomDownload(1).tokens[:1]
+	damaged[0].Digests[digestsPerToken-1].Sum = entry.Hash{}
+	whole := &wanted{span: stitch.Span{End: segment.Size}}
+	if spent := savedTokens(t, damaged).spend([]*wanted{whole})[whole]; len(spent) > 0 {
+		t.Errorf("a node with no documents would match %+v", spent)
+	}
+}
