@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -70,4 +71,32 @@ func TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress(t *testing.T) {
 	s.Expect(s.run("transfer 10.1.0.0 --from VICTIM --to OTHER --key victim.key --out sale.change"), "takes a page of members from the set AS64496:AS-HIDDEN")
 	s.run("route as-set replace --key victim.key AS64496:AS-HIDDEN none")
 	s.Expect(s.run("lookup --json 10.1.0.0"), "!as-set-")
+}
+
+// Programs of 0.9.0 and 0.10.0 read edits only from slots, and pass over any other field in silence.
+func TestKnownIssueEarlierProgramsMissAnEditThatFoundNoSlot(t *testing.T) {
+	s := newScene(t)
+	fill, hide, _ := fillSlots(routes.EditSlots)
+	if !slices.Contains(s.editAfter([]entry.Op{fill}, hide), "AS9999") {
+		t.Fatal("the new edit was not saved")
+	}
+	if edit := regexp.MustCompile(`"as-set-[0-9a-f]{16}": *"add to [^"]*"`).FindString(s.run("lookup --json AS64496")); edit != "" {
+		t.Skipf("known issue: they leave out %s", edit)
+	}
+}
+
+func TestKnownIssueAnEndedSetComesBackWithAnEditThatAForgeryHid(t *testing.T) {
+	s := newScene(t)
+	fill, hide, members := fillSlots(1)
+	s.logAsVictim(fill)
+	s.run("route as-set add --key victim.key AS64496:AS-EDITED AS2")
+	s.forge(hide)
+	s.run("route as-set replace --key victim.key AS64496:AS-EDITED none")
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	if got, err := s.try("route as-set show AS64496:AS-EDITED"); err == nil {
+		s.Expect(s.victimsNotice(), "RESTORED to .*AS64496:AS-EDITED, "+members[0])
+		t.Skipf("known issue: the set that its holder ended has %s", got)
+	}
+	s.refused("route as-set show AS64496:AS-EDITED", "has no set")
 }
