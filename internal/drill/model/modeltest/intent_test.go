@@ -14,8 +14,14 @@ import (
 
 // This test judges the rules themselves, against a ground truth that they cannot see.
 func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
+	for version := uint64(4); version <= model.Newest; version++ {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) { judgeRules(t, version) })
+	}
+}
+
+func judgeRules(t *testing.T, version uint64) {
 	var seen tally
-	judge := func(t *testing.T, seed, version uint64) {
+	judge := func(t *testing.T, seed uint64) {
 		w := corrupted(seed, version)
 		l, job := model.Read(w.Entries), w.Job(w.Size, len(w.Epochs))
 		agreed(t, "a corrupted registry", l, job)
@@ -54,11 +60,10 @@ func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
 			}
 		}
 	}
-	Seeds(t, 40, func(t *testing.T, seed uint64) { judge(t, seed, 5) })
-	t.Run("newest", func(t *testing.T) { Seeds(t, 3, func(t *testing.T, seed uint64) { judge(t, seed, model.Newest) }) })
-	// In each, a key signs a transfer for one party after a skipped change took its role at the other.
+	Seeds(t, 40, judge)
+	// In each, under version 4, a key signs a transfer for one party after a skipped change took its role at the other.
 	for _, seed := range []uint64{463, 1066, 1233} {
-		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed, 4) })
+		t.Run(fmt.Sprint("shadowed/", seed), func(t *testing.T) { judge(t, seed) })
 	}
 	seen.require(t, "forged, class 1", "forged, class 2", "forged, class 3", "forged, class 4", "honest, applied", "honest, partly applied",
 		"honest, dependent, no-authority", "honest, dependent, no-contact", "honest, dependent, not-held", "honest, dependent, no-record")
