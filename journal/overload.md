@@ -74,10 +74,27 @@ With the quota, the scene left none unknown, and its slowest change took 6.8 s.
 A request that has waited 2 s in a queue is refused, but for the last 256. The first try refused all that had waited 1 s. On starved replicas that saved 73 a second, where 930 had been saved,
 most likely because a parcel took longer than that, so each found the whole queue too old.
 
+## A turnstile before the parser
+
+With the quota, a burst of 10,000 callers at starved one-core replicas still left 3,912 unknown. The first guess was the least quota, since that is two rounds of it. It was wrong: in a trace, a round of 67 changes
+took 8.8 s to commit. Raft's messages waited in Go's run queue, behind thousands of requests that were being parsed and refused.
+
+So a write now waits at a turnstile, which lets 32 for each core through, and the next only once every ready socket has been read. In these runs the cosigners were far, and all nodes ran an eighth of the time, at load averages of 40 to 56.
+
+| Build, each adding to the last | Unknown | Replies later than 10 s |
+|---|---|---|
+| The quota | 4,176, and none was saved | Not judged |
+| A turnstile of 16, which refuses after 2 s | 2,537 | About 1,700 |
+| It refuses after 500 ms in a crowd | 315 | 5,025 |
+| A least quota of 512, not kept since it would refuse the peak among slow cosigners | 26, 0, 0 | 948 in the first |
+| The turnstile takes 32, goes by the kernel's time of arrival, and holds no write for over 3 s. The least quota is 256 only among slow replicas. The leader waits 7.75 s, not 7. | 0, 1 | 0, 0 |
+
+The late replies that were read were refusals that had awaited their turn. The last row's changes were not measured apart. Its one unknown came after 0.26 s: the change was in an open round already, and the leader had just found its quorum late.
+The price is what is saved during such a burst: 151 and 66 a second, against 495 in the second row. With a quarter of the time it was 1,818, and none was unknown or late.
+
 ## What is left
 
 A sealed change cannot be refused. So it still ends as unknown if two rounds together take over about 7 s, however light the load.
-A burst of 10,000 at replicas that were starved down to 250 a second left 3,912 unknown, which is two rounds of the least quota. A lower one was not tried, since it would refuse the ordinary peak wherever a round takes a second.
 
 Nothing slows the leader for a follower that lags. With five replicas on 4 cores of a machine at a load average of 50, a follower's receipts took 2.5 s on average, and 128 of 80,000 updates ran out of time in one run.
 

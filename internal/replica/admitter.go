@@ -23,6 +23,7 @@ type admitter struct {
 	ctx       context.Context // ends with the leadership
 	raft      *consensus.Leadership
 	outlook   lead.Outlook
+	roundTrip func() time.Duration
 	entries   *logstore.Log
 	finder    *changeFinder
 	holdsCopy *atomic.Pointer[holds.Copy]
@@ -52,7 +53,7 @@ func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, se
 	m := &admitter{
 		progress: &r.progress, ctx: ctx, raft: raft, outlook: lead.NewOutlook(tip.size(), *r.savedIn.Load(), r.momentOf(raft.Term())),
 		entries: r.archive.Log, finder: r.finder, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
-		senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(),
+		roundTrip: r.group.RoundTrip, senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(),
 	}
 	m.restart(tip, nil)
 	if m.outlook.OwesRound(tip.size()) {
@@ -88,7 +89,7 @@ func (m *admitter) awaken() {
 func (m *admitter) awaitRoom() error {
 	for began := time.Now(); ; {
 		m.mu.Lock()
-		d, full, patience := m.next, len(m.next.entries) >= m.quota.Changes(), m.quota.Patience()
+		d, full, patience := m.next, len(m.next.entries) >= m.quota.Changes(m.roundTrip()), m.quota.Patience()
 		m.mu.Unlock()
 		if !full {
 			return nil

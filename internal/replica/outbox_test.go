@@ -184,7 +184,7 @@ func TestLeaderAdmitsNoMoreThanItsQuotaBehindARoundThatStalls(t *testing.T) {
 	l := g.at(0).leader.Load()
 	m := newAdmitter(t.Context(), g.at(0).Replica, l.raft, l.senders) // nobody seals its draft
 	m.clocks.Store(l.clocks.Load())
-	m.next.entries = make([][]byte, m.quota.Changes())
+	m.next.entries = make([][]byte, m.quota.Changes(0))
 	ctx, cancel := context.WithTimeout(t.Context(), submitTimeout)
 	defer cancel()
 	for _, batch := range [][]server.Submission{{late}, {late, saved.Submission}} {

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A socket is a TCP connection that is cheaper for short requests.
@@ -56,6 +58,18 @@ func newSocket(c net.Conn) net.Conn {
 		return true
 	}
 	return s
+}
+
+// sinceLastByte returns how long ago c's last byte reached this machine, which may be long before it was read.
+func sinceLastByte(c net.Conn) (age time.Duration) {
+	if s, ok := c.(*socket); ok {
+		_ = s.raw.Control(func(fd uintptr) { // it fails only once closed
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				age = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return age
 }
 
 func (t *transfer) call(trap, fd uintptr) syscall.Errno {

@@ -2,6 +2,11 @@
 
 package server
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func newSocket(c net.Conn) net.Conn { return c }
+
+func sinceLastByte(net.Conn) time.Duration { return 0 }

@@ -31,6 +31,10 @@ type decider func(context.Context, []Submission) []Result
 
 func (s *Server) takeChanges(ctx *fasthttp.RequestCtx, decide decider) error {
 	return withBody(ctx, api.MaxRequest, func(body []byte) error {
+		arrived, err := writesTurnstile().admit(connOf(ctx.Conn()).Conn)
+		if err != nil {
+			return err
+		}
 		var request api.SubmitRequest
 		// A body of millions of empty objects would decode to far more than
 		// its size, so they are counted first. Base64 has no braces.
@@ -55,13 +59,13 @@ func (s *Server) takeChanges(ctx *fasthttp.RequestCtx, decide decider) error {
 		if !c.pending.TryAcquire(int64(count)) {
 			return failure(api.CodeBusy, "your address has too many changes waiting; let those finish first")
 		}
-		return s.save(ctx, request.Changes, decide, func() { c.pending.Release(int64(count)) })
+		return s.save(ctx, arrived, request.Changes, decide, func() { c.pending.Release(int64(count)) })
 	})
 }
 
 // save always replies with results: once a change may be on its way, only its
 // own result may say what became of it. It calls release when the work has ended.
-func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide decider, release func()) error {
+func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api.Submission, decide decider, release func()) error {
 	reply := api.SubmitReply{Results: make([]api.Result, len(changes))}
 	var batch []Submission
 	var positions []int
@@ -90,6 +94,7 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide
 	}
 	// A read from a disk that hangs heeds no context, so the work is left behind when time is up.
 	settled, c, blank := make(chan api.SubmitReply, 1), connOf(ctx.Conn()), slices.Clone(reply.Results)
+	due := arrived.Add(s.limits.Submit - s.limits.Submit/20) // the rest is for the reply
 	go func() {
 		defer close(settled)
 		defer func() {
@@ -99,10 +104,12 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide
 		}()
 		settled <- func() api.SubmitReply {
 			defer release()
-			return s.settle(c, changes, batch, positions, blank, decide)
+			wait, cancel := context.WithDeadline(context.Background(), due.Add(-s.limits.Submit/10)) // the rest is for proofs
+			defer cancel()
+			return s.settle(wait, c, changes, batch, positions, blank, decide)
 		}()
 	}()
-	late := time.NewTimer(s.limits.Submit)
+	late := time.NewTimer(time.Until(due))
 	defer late.Stop()
 	select {
 	case outcome, ok := <-settled:
@@ -119,10 +126,8 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, changes []api.Submission, decide
 }
 
 // settle decides and proves a batch, which is the changes at these positions. It fills in their results.
-func (s *Server) settle(c *conn, changes []api.Submission, batch []Submission, positions []int, all []api.Result, decide decider) api.SubmitReply {
+func (s *Server) settle(wait context.Context, c *conn, changes []api.Submission, batch []Submission, positions []int, all []api.Result, decide decider) api.SubmitReply {
 	reply := api.SubmitReply{Results: all}
-	wait, cancel := context.WithTimeout(context.Background(), s.limits.Submit-s.limits.Submit/20) // the rest is for proofs
-	defer cancel()
 	results := decide(wait, batch)
 	if results == nil { // an enquiry, about changes that are to be submitted
 		return api.SubmitReply{Results: []api.Result{}}

@@ -7,6 +7,8 @@ const (
 	fullRound = 1500 * time.Millisecond
 	// leastQuota is a second of the peak, so that far cosigners keep no usual load waiting.
 	leastQuota = 2048
+	// starvedQuota takes its place while rounds are slow and replicas take starvedTrip to answer each other. The cosigners are then not the cause.
+	starvedQuota, starvedTrip = 256, 100 * time.Millisecond
 	// Changes wait up to longestHold for a draft with room. They wait less as rounds near slowRound,
 	// since they need time for two rounds afterwards.
 	longestHold, slowRound = time.Second, 2500 * time.Millisecond
@@ -27,7 +29,12 @@ type openRound struct {
 }
 
 // Changes returns how many changes fill a draft.
-func (q *Quota) Changes() int { return max(leastQuota, q.earned) }
+func (q *Quota) Changes(roundTrip time.Duration) int {
+	if q.took > fullRound && roundTrip > starvedTrip {
+		return max(starvedQuota, q.earned)
+	}
+	return max(leastQuota, q.earned)
+}
 
 // Patience returns how long further changes may wait for the next draft.
 func (q *Quota) Patience() time.Duration { return min(longestHold, slowRound-q.took) }

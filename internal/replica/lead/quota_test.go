@@ -17,7 +17,7 @@ func flood(offered int, fixed, perChange time.Duration) (rate int, slowest time.
 		if draft == 0 {
 			draftSince = now
 		}
-		if draft < min(quota.Changes(), 20_000) {
+		if draft < min(quota.Changes(0), 20_000) {
 			draft += offered / 1000
 		}
 		if now.Before(roundEnds) {
@@ -63,6 +63,20 @@ func TestChangesDoNotAwaitADraftWhereRoundsLeaveNoTime(t *testing.T) {
 		quota.Sealed(1, 1, start)
 		if quota.Saved(1, start.Add(took)); quota.Patience() > 0 != want {
 			t.Errorf("after a round of %v they wait %v", took, quota.Patience())
+		}
+	}
+}
+
+func TestOnlySlowRoundsAmongSlowReplicasTakeLessThanASecondOfThePeak(t *testing.T) {
+	var start time.Time
+	for _, took := range []time.Duration{time.Second, 3 * time.Second} {
+		for _, trip := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+			var quota lead.Quota
+			quota.Sealed(50, 1, start)
+			quota.Saved(1, start.Add(took))
+			if starved := took > time.Second && trip > time.Millisecond; quota.Changes(trip) < 2000 != starved {
+				t.Errorf("rounds of %v and trips of %v leave %d", took, trip, quota.Changes(trip))
+			}
 		}
 	}
 }
