@@ -775,7 +775,7 @@ f4042628 is release 0.10.0, and the later commits have the fixes. No run but the
 
 The nodes' logs of runs 21 to 46 were not at hand, so those runs are matched to these causes by their symptoms. Two failures stand:
 
-- In run 79 the nodes saved about 250 changes a second. Of the opening burst 3,912 ended unknown, and two replies took 11.5 s. The manual lists this as a [limit](../docs/limits.md#availability).
+- In run 79 the nodes saved about 250 changes a second. Of the opening burst 3,912 ended unknown, and two replies took 11.5 s. A [turnstile](overload.md#a-turnstile-before-the-parser) has since mended that.
 - In one window of run 87, 36 of 152 edits took over 2 s, and up to 2.6 s. Tasks on the machine were then waiting for the disk about 40% of the time. The worst window of run 64 fell in such a stall too. No run had the stall alone.
 
 Run 80 was within its limits, but one edit took 3.95 s to be refused while a site was frozen.
