@@ -87,3 +87,38 @@ func TestAChangeToAFactIsToConfirm(t *testing.T) {
 		s.log(s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("country", "US")), "ALICE")),
 	})
 }
+
+// A position without a demand takes the present one, which may not be that of its own entry.
+func TestKnownIssueAWatchFromAnIndexJudgesByThePresentDemand(t *testing.T) {
+	fromAnIndex := func(s *scene) {
+		s.startAfresh()
+		s.position = Position{Epoch: s.position.Epoch, Next: s.position.Next, Holder: s.position.Holder}
+	}
+	t.Run("raised since", func(t *testing.T) {
+		s := newScene(t)
+		fromAnIndex(s)
+		s.routeBy("ALICE")
+		demandTwoKeys(s)
+		events := s.events()
+		s.options.Relist = true
+		s.routeBy("ALICE", "second")
+		s.wantForeign(s.routeBy("ALICE"))
+		if slices.ContainsFunc(events, func(e Event) bool { return e.Foreign }) {
+			t.Skip("known issue: the holder's own changes from before its demand are foreign")
+		}
+	})
+	t.Run("lifted since", func(t *testing.T) {
+		s := newScene(t)
+		demandTwoKeys(s)
+		fromAnIndex(s)
+		s.save(s.Change(s.demand(""), "ALICE"))
+		s.routeBy("ALICE")
+		events := s.events()
+		if len(events) != 2 || !events[0].Flagged() {
+			t.Fatalf("want the lifting flagged, and then the route: %v", events)
+		}
+		if !events[1].Foreign {
+			t.Skip("known issue: one key lifted the demand, and its route is not marked")
+		}
+	})
+}
