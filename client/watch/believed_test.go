@@ -52,14 +52,25 @@ func TestASaleByAKeyThatWasAddedUnderAFalseThresholdIsFlagged(t *testing.T) {
 			s.position.Keys = keys(s)
 			s.Forge(s.Change(s.need(entry.RoleManage, 1), "ALICE", "clerk"), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
 			want := []entry.ID{s.Do(s.add("intruder", entry.AllRoles), "clerk"), s.Do(s.sale("10.1.5.0/24"), "clerk", "intruder", "THIEF", "registrar")}
-			if name == "0.6.0" { // Fingerprints lack the managers' threshold, so the holder is only asked to confirm.
-				s.want("flagged", Event.Flagged, want)
-				return
-			}
 			s.Do(s.sale("10.1.6.0/24"), "ALICE", "clerk", "THIEF", "registrar")
 			s.wantForeign(want...)
 		})
 	}
+}
+
+func TestFingerprintsOutweighTwoFalseThresholds(t *testing.T) {
+	s := newScene(t)
+	s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+	roles := []entry.Roles{entry.RoleTransfer, entry.RoleManage}
+	for _, role := range roles {
+		s.Do(s.need(role, 2), "ALICE")
+	}
+	s.startAfresh()
+	s.position.Keys = s.fingerprints()
+	for _, role := range roles {
+		s.Forge(s.Change(s.need(role, 1), "ALICE", "clerk"), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
+	}
+	s.wantForeign(s.Do(s.add("intruder", entry.AllRoles), "clerk"), s.Do(s.sale("10.1.5.0/24"), "intruder", "THIEF", "registrar"))
 }
 
 func TestAnAdditionThatIsLoggedAgainBringsNoOtherKeyBack(t *testing.T) {

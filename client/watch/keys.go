@@ -126,14 +126,29 @@ func (p Position) roster(o overflow) *filter.Contacts {
 // vouchedRoles returns those of a listed contact's roles that p's fingerprints bear out, and whether they name it at all.
 // A fingerprint stands for a key and, if that had the transfer role, for the holder's threshold too.
 func (p Position) vouchedRoles(contact state.Contact, holder *state.Holder) (entry.Roles, bool) {
-	has := func(text string) bool {
-		sum := sha256.Sum256([]byte(text))
-		return slices.Contains(strings.Split(p.Keys, ","), hex.EncodeToString(sum[:12]))
-	}
-	if has(fmt.Sprintf("%s transfer %d", contact.Key, holder.TransferThreshold)) {
+	if p.hasSeller(contact.Key, holder.TransferThreshold) {
 		return contact.Roles, true
 	}
-	return contact.Roles &^ entry.RoleTransfer, has(contact.Key.String())
+	return contact.Roles &^ entry.RoleTransfer, p.hasFingerprintOf(contact.Key.String())
+}
+
+// vouchedThreshold returns the transfer threshold in the fingerprint of any listed contact, or 0.
+func (p Position) vouchedThreshold(listed []state.Contact) (need int) {
+	for need = entry.MaxSignatures; need > 0; need-- {
+		if slices.ContainsFunc(listed, func(c state.Contact) bool { return p.hasSeller(c.Key, need) }) {
+			break
+		}
+	}
+	return need
+}
+
+func (p Position) hasSeller(key sig.PublicKey, threshold int) bool {
+	return p.hasFingerprintOf(fmt.Sprintf("%s transfer %d", key, threshold))
+}
+
+func (p Position) hasFingerprintOf(text string) bool {
+	sum := sha256.Sum256([]byte(text))
+	return slices.Contains(strings.Split(p.Keys, ","), hex.EncodeToString(sum[:12]))
 }
 
 // hasFingerprints reports whether p's Keys are of a release up to 0.7.0, and name any key.

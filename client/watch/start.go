@@ -183,6 +183,11 @@ func (s *starter) listContacts(ctx context.Context, m *member, p Position, known
 	}
 	contacts, listed := filter.Listed(m.next, holder.TransferThreshold, holder.ManageThreshold, holder.LastResort), holder.Contacts
 	contacts.BelieveDemand(holder.Fields, m.next)
+	if p.hasFingerprints() && !s.options.Relist {
+		// Fingerprints lack the managers' threshold. A false one must not let fewer keys than a sale needs add another.
+		need := p.vouchedThreshold(listed)
+		contacts.Transfer.Need, contacts.Manage.Need = max(contacts.Transfer.Need, need), max(contacts.Manage.Need, need)
+	}
 	holder.Contacts = nil
 	for _, contact := range listed {
 		believed := contact.Index < m.next || p.Next == 0 || known != nil && known.Keys[contact.Key].Counts

@@ -666,6 +666,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watch-never-passes-an-order-of-a-large-holder](watch-never-passes-an-order-of-a-large-holder.md) | `watch --once` of a large holder never moves past an order that took a block |
 | [watch-of-the-pool-misses-added-numbers](watch-of-the-pool-misses-added-numbers.md) | A running `watch POOL` did not follow numbers that `pool add` brought |
 | [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
+| [watch-believes-thresholds-beside-fingerprints](watch-believes-thresholds-beside-fingerprints.md) | From fingerprints alone, `watch` counted a key that one manager added under a false threshold |
 | [watch-passes-a-route-by-one-key-of-two](watch-passes-a-route-by-one-key-of-two.md) | `watch` did not flag a route that one key had signed where its holder demands two |
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
