@@ -622,3 +622,27 @@ those callers' own address wait their turn, at a p99 of 250 ms. None of this was
 These are medians of processor time on one busy Zen 5 core, for 16 batches of 56,000 signatures by 20,000 keys.
 `go test -run - -bench Span -cpu 1 ./internal/batch` times a similar load.
 `GODEBUG=cpu.avx512f=off` or `GODEBUG=cpu.avx512f=off,cpu.avx2=off` selects the second or third row.
+
+## Writes in 0.10.0
+
+`internal/drill/time-failover.sh` leaves 15 of 40 witnesses down, slow or lying, with the rest 250 ms away and the mirrors 100 ms. It sends updates
+to a small registry, and strikes at a random moment of a round. These are three runs of d7102fac at 2,000 a second, in turn with 0.9.0.
+
+| The slowest update of each run, in seconds | 0.10.0 | 0.9.0 |
+|---|---|---|
+| No fault | 1.04, 1.04, 1.04 | 1.32, 1.34, 1.33 |
+| The leader is killed | 1.27, 1.17, 1.34 | 1.54, 1.53, 1.62 |
+| The leader is frozen | 1.39, 1.25, 1.31 | 2.21, 2.06, 2.06 |
+| It is frozen for 3 s with a second replica and a mirror | 1.34, 1.37, 1.35 | 2.02, 2.28, 1.77 |
+| Those and 13 of the 15 witnesses lose their power, and start again | 1.41, 1.74, 1.33 | 1.94, 2.13, 1.86 |
+
+[Later runs](failover.md#rounds-that-overlap) took up to 1.93 s on hosts that withheld up to 4% of the cores. On starved machines, one took 2.43 s and one 2.56.
+
+Next, all nodes share 10 cores and a million records, and each request is one update. These are three runs of d3e7ef06. The rest were refused, and none was unknown. See [the other runs](overload.md).
+
+| `bench serve --updates` | 14,000 | 18,000 | 36,000 |
+|---|---|---|---|
+| Thousands saved a second | 13.3, 12.9, 13.0 | 16.3, 14.9, 16.0 | 15.6, 14.1, 16.1 |
+
+For 0.11.0's runs of `time-failover.sh`, the drill of 0.7.0 founded that release's cluster, and the new drill drove it. Those runs last 7 to 9 s, so they are mostly of 0.7.0's first rounds, which are not paced.
+The scenes of `time-writes.sh` followed each other on one cluster for each release, so the overload came after 1.3 million changes.
