@@ -60,7 +60,8 @@ func TestASaleByAKeyThatWasAddedUnderAFalseThresholdIsFlagged(t *testing.T) {
 
 func TestFingerprintsOutweighTwoFalseThresholds(t *testing.T) {
 	s := newScene(t)
-	s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+	s.Do(s.add("clerk", entry.RoleManage), "ALICE") // its fingerprint has no threshold, so it goes on counting
+	s.Do(s.add("seller", entry.RoleTransfer), "ALICE")
 	roles := []entry.Roles{entry.RoleTransfer, entry.RoleManage}
 	for _, role := range roles {
 		s.Do(s.need(role, 2), "ALICE")
