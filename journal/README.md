@@ -78,6 +78,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [What workers send one another](shuffle.md)
 - [What is left on the coordinator](coordinator.md)
 - [Workers under a ruling, and from saved progress](workers-under-a-ruling.md)
+- [Seals on workers](seals-on-workers.md)
 - [One pass for a ruling](ruling-fork.md)
 - [A directory that has audited is prepared](prepared-directory.md)
 - [One state on disk, and differences from it](shared-states.md)

@@ -63,3 +63,23 @@ One run on the way reported a difference. It was given an eighth of a copy as a 
 - **That the holdings bind.** They took up to 200 spans a second when there was a backlog, and the scan gives 70 to 100.
 
 The workers' own 65 s on about seven cores come to over 9 s. With 1.5 s before and 3.5 s after, these machines would need 14 s if none were slow. To go below that, shards must own ranges of addresses, and be able to move from a slow machine with their state.
+
+## Many records
+
+With an import, twelve workers were only 5.4 times as fast as two cores. We had guessed that the coordinator's build was to blame. A timeline of every span showed a chain in which one step ran at a time.
+One worker had the whole import in its first span, which took 2 s where others took 0.4, and was scanned a second time for being late. The holdings then took 1.4 s. By then the scan was over, and a third of the cores ran the shards for 2.3 s.
+Under a ruling, each of the two later replays also waited 0.4 to 0.6 s for its tables, and then 1 s for one core to divide the state among the shards.
+
+These are seconds of `cadastre recover`, in turn, on four workers of two cores with 12 million changes, 1.2 million records and 30,000 holders. The machine was shared, with a load of 15 to 45.
+
+| Change | Before | After |
+|---|---|---|
+| Each chunk of a segment that is half as large again as the median is a span by itself, and may take eight times as long (1cafcd91) | 6.0, 5.5, 6.4 | 3.7, 4.5, 4.8 |
+| With an import, a shard for each core (f158d5b3) | 3.7, 4.5, 4.8 | 3.1, 3.7, 3.7 |
+| Under a ruling that reaches back 90%: the scan starts before the tables are loaded, the second replay's are loaded beside the first, and the state is divided on all cores, once for both (1f7206d9). These three were not timed apart. | 7.3, 10.6, 9.4 | 7.2, 8.4, 8.7 |
+| A worker's two scanners share their decoded keys (da91b872) | 2.9, 3.1, 3.1, 2.9 | 3.6, 2.9, 2.9, 3.2: none shown. It is kept for workers of more cores, where it was not timed. |
+
+Sizes come from the workers' disks, so empty workers get no short spans. Short spans at the start of every log were not tried: each sums every key's term again.
+
+What is left is serial but short: the start, the holdings of the import and of its holders' first keys, the last records, the build, and the new replicas' loading. A ruling pays for the last records and the build three times.
+To save those, shards would have to fork on their workers, which was not built. The 600 million changes have neither an import nor a ruling, so none of this helps them.

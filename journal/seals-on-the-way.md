@@ -37,7 +37,7 @@ Under 1,200 MiB, d94f0dda peaked at 1,435: the scan's buffers and the holdings c
 
 Until a ruling that the replicas did not know reaches into the log, the audit's own replay has the very states that they should have sealed. So its shards give the writes (01b2b1fc).
 Only the entries from a ruling's reach to its recovery need a replay of their own. That starts from a waypoint if there is one, and is now tried in tables before the trie takes it on one core.
-A replay on workers checks none on its way, so the coordinator then replays again by itself.
+A replay on workers checked none on its way until [0.11.0](seals-on-workers.md).
 
 Sealing makes each cut at once, which an intruder can make slow. So past 1 GiB of records read in a chunk, a shard drops its sealer and goes on as in any replay.
 

@@ -56,5 +56,4 @@ The gain on 0.7.0 is [from before](many-records.md): the coordinator builds that
 
 ## Seals
 
-Their check still uses no workers. Shards could send their writes, at about 50 bytes a change, but the tree that gives each seal's root takes about 1.5 µs a write, and would stay on the coordinator.
-To spread it, each worker must own a range of keys, or a stretch of time with the state at its start. Neither was built.
+Their check used no workers until [0.11.0](seals-on-workers.md).
