@@ -74,6 +74,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Many records](many-records.md)
 - [Why a change costs more on 32 cores](many-cores.md)
 - [A cold recovery, stretch by stretch](cold-recovery.md)
+- [The last tenth of a cold recovery](cache-misses.md)
 - [Spreading a recovery over small machines](workers.md)
 - [What workers send one another](shuffle.md)
 - [What is left on the coordinator](coordinator.md)
