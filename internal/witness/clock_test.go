@@ -3,8 +3,10 @@ package witness_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -139,6 +141,25 @@ func FuzzParseRows(f *testing.F) {
 	f.Fuzz(func(t *testing.T, page []byte) {
 		if rows, err := clock.ParseRows(page); err == nil && !slices.Equal(clock.AppendRows(nil, rows), page) {
 			t.Fatal("the rows have two spellings")
+		}
+	})
+}
+
+func FuzzAQueryOfTheClockSurvivesItsText(f *testing.F) {
+	f.Add(clock.Query{Epoch: 2, From: 1, Around: []uint64{0, 7}}.String())
+	rows := []clock.Row{{Tree: log.Tree(1), Epoch: 1}, {Tree: log.Tree(2), Epoch: 2}}
+	f.Fuzz(func(t *testing.T, text string) {
+		values, _ := url.ParseQuery(text) // a server, too, goes on with the pairs that are well formed
+		q, err := clock.ParseQuery(values)
+		if err != nil {
+			return
+		}
+		values, _ = url.ParseQuery(q.String())
+		if again, err := clock.ParseQuery(values); err != nil || !reflect.DeepEqual(q, again) {
+			t.Errorf("%v came back as %v: %v", q, again, err)
+		}
+		if selected := q.Select(rows); len(selected) > len(rows) {
+			t.Errorf("%v selects %d of %d rows", q, len(selected), len(rows))
 		}
 	})
 }
