@@ -6,5 +6,7 @@
 //
 //	go test ./internal/e2e/formats -run TestWrite -write NAME
 //
+// The positions of watches are apart, in testdata/watch, since a log must go on past them.
+//
 // The keys in a set were made for it and guard nothing.
 package formats

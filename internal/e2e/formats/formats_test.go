@@ -3,6 +3,7 @@ package formats
 import (
 	"bytes"
 	"encoding/json"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -55,10 +56,11 @@ func must[T any](value T, err error) T {
 // Raft log and the fence's answers are opened by their own packages' tests.
 func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 	binary := must(cluster.FindBinary(t.Context(), t.TempDir()))
-	for _, set := range must(os.ReadDir("testdata")) {
-		t.Run(set.Name(), func(t *testing.T) {
+	t.Run("watch positions", func(t *testing.T) { resumeEveryWatch(t, binary) })
+	for _, set := range must(fs.Glob(os.DirFS("testdata"), "v*")) {
+		t.Run(set, func(t *testing.T) {
 			dir := t.TempDir()
-			check(t, os.CopyFS(dir, os.DirFS(filepath.Join("testdata", set.Name()))))
+			check(t, os.CopyFS(dir, os.DirFS(filepath.Join("testdata", set))))
 			t.Chdir(dir)
 			founded := must(trust.Parse(must(os.ReadFile("trust"))))
 			chain := must(founded.Extend(must(trust.ParseRecord(must(os.ReadFile("audit/record"))))))
@@ -68,10 +70,10 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			t.Run("witness", func(t *testing.T) { openWitness(t, founded) })
 			t.Run("member", func(t *testing.T) { openMember(t) })
 			t.Run("stripped certificate", func(t *testing.T) { refuseStrippedCertificate(t, binary) })
-			if semver.Compare(set.Name(), "v0.4.0") >= 0 {
+			if semver.Compare(set, "v0.4.0") >= 0 {
 				t.Run("files since 0.4.0", func(t *testing.T) { openNewerFiles(t, binary) })
 			}
-			if semver.Compare(set.Name(), "v0.9.0") >= 0 {
+			if semver.Compare(set, "v0.9.0") >= 0 {
 				t.Run("files since 0.9.0", func(t *testing.T) { openRoutesAndStatements(t, binary) })
 			}
 		})
