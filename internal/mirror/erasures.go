@@ -42,6 +42,8 @@ type erasureKeeper struct {
 	log     *slog.Logger
 	// listing is full while the erasures that wait are listed.
 	listing chan struct{}
+	// parsing is full while a statement is parsed. Anyone may send one, and short lines take many times their size.
+	parsing chan struct{}
 }
 
 // load takes the statements that the mirror was sent before it started. If one is lost,
@@ -98,7 +100,12 @@ func (k *erasureKeeper) serveAdd(w http.ResponseWriter, r *http.Request) ([]byte
 	if err != nil {
 		return nil, err
 	}
+	done, err := witness.TakeTurn(r, k.parsing)
+	if err != nil {
+		return nil, err
+	}
 	s, err := trust.ParseErasures(body)
+	done()
 	if err != nil {
 		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}

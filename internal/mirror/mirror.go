@@ -117,7 +117,7 @@ func Open(config Config) (*Mirror, error) {
 	m.verdicts = &verdictKeeper{dir: config.Dir, chain: m.store.Chain, peers: m.currentPeers, log: config.Logger}
 	m.erasures = &erasureKeeper{
 		dir: filepath.Join(config.Dir, erasuresDir), archive: m.archive, chain: m.store.Chain,
-		saved: m.saved.Load, log: config.Logger, listing: make(chan struct{}, 1),
+		saved: m.saved.Load, log: config.Logger, listing: make(chan struct{}, 1), parsing: make(chan struct{}, 1),
 	}
 	m.tiled = &tiledLogs{store: m.store, log: m.archive.Log}
 	m.learnRecords()

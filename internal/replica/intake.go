@@ -10,12 +10,26 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/witness"
 )
 
 // An intake takes in parcels for the leader, whether or not this replica leads.
 type intake struct {
 	leader *atomic.Pointer[leader]
 	finder *changeFinder
+	// arriving bounds the memory of the parcels that are being read.
+	arriving *witness.Uploads
+}
+
+// parcelRoom is far more than honest replicas have on the way, since nearly all parcels are within parcelBytes.
+const parcelRoom = 8 * api.MaxRequest
+
+// receive reads a parcel. It is charged only until then, so none is dropped while it is being decided.
+func (in *intake) receive(w http.ResponseWriter, req *http.Request, most int) (p parcel, err error) {
+	in.arriving.Charge(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		p, err = readParcel(http.MaxBytesReader(w, req.Body, api.MaxRequest), most)
+	})).ServeHTTP(w, req)
+	return p, err
 }
 
 func (in *intake) serveClosed(w http.ResponseWriter, _ *http.Request) {
@@ -70,7 +84,7 @@ func (in *intake) decideForwarded(ctx context.Context, p parcel) {
 }
 
 func (in *intake) serveParcel(w http.ResponseWriter, req *http.Request) {
-	p, err := readParcel(http.MaxBytesReader(w, req.Body, api.MaxRequest), parcelChanges)
+	p, err := in.receive(w, req, parcelChanges)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -97,7 +111,7 @@ func (in *intake) serveParcel(w http.ResponseWriter, req *http.Request) {
 const answerGap = time.Millisecond
 
 func (in *intake) serveSubmit(w http.ResponseWriter, req *http.Request) {
-	p, err := readParcel(http.MaxBytesReader(w, req.Body, api.MaxRequest), 1)
+	p, err := in.receive(w, req, 1)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -32,6 +33,9 @@ type operatorCalls struct {
 	leader     *atomic.Pointer[leader]
 	status     func() api.Status
 	raftStatus func() consensus.Status
+	// These bound the memory of requests, since an operator's key may be stolen.
+	uploads *witness.Uploads
+	parsing chan struct{}
 }
 
 func (o *operatorCalls) serveReport(w http.ResponseWriter, _ *http.Request) {
@@ -115,33 +119,45 @@ func inJSON[Request, Reply any](do func(*leader, context.Context, Request) (Repl
 
 // atLeader runs an operator's request, which must be safe to repeat, at whichever replica leads.
 func (o *operatorCalls) atLeader(do leaderCall) http.HandlerFunc {
-	return func(w http.ResponseWriter, req *http.Request) {
-		ctx, cancel := context.WithTimeout(req.Context(), operatorTimeout)
-		defer cancel()
-		body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, trust.MaxFileBytes))
-		var reply []byte
-		for again := err == nil; again; {
-			status := o.raftStatus()
-			if l := o.leader.Load(); l != nil {
-				reply, err = do(ctx, l, body)
-			} else if status.Leader != 0 && status.Leader != o.group.Self() {
-				reply, err = o.group.Client(status.Leader).Call(ctx, req.URL.Path, body)
-			} else {
-				err = errNotLeading
-			}
-			moved := errors.Is(err, errNotLeading) || errors.Is(err, holds.ErrEnded) || errors.Is(err, consensus.ErrNotProposed) || err != nil && status.Reign.Err() != nil
-			again = moved && sleep.For(ctx, retryPause)
-		}
-		if errors.Is(err, errNotLeading) {
-			err = errNoLeader
-		}
-		if err != nil && ctx.Err() != nil { // as while witnesses are away, and leaders take turns
-			err = fmt.Errorf("no leader finished this in time, but it may have taken effect: see cadastre status, and repeat it once that shows a leader and a quorum (%w)", err)
-		}
+	return o.uploads.Charge(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		reply, err := o.runAtLeader(w, req, do)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
 		_, _ = w.Write(reply) // The operator has gone.
+	})).ServeHTTP
+}
+
+func (o *operatorCalls) runAtLeader(w http.ResponseWriter, req *http.Request, do leaderCall) (reply []byte, _ error) {
+	ctx, cancel := context.WithTimeout(req.Context(), operatorTimeout)
+	defer cancel()
+	body, err := witness.ReadBody(w, req, trust.MaxFileBytes)
+	if err != nil {
+		return nil, err
 	}
+	done, err := witness.TakeTurnToParse(req, body, o.parsing)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	for again := true; again; {
+		status := o.raftStatus()
+		if l := o.leader.Load(); l != nil {
+			reply, err = do(ctx, l, body)
+		} else if status.Leader != 0 && status.Leader != o.group.Self() {
+			reply, err = o.group.Client(status.Leader).Call(ctx, req.URL.Path, body)
+		} else {
+			err = errNotLeading
+		}
+		moved := errors.Is(err, errNotLeading) || errors.Is(err, holds.ErrEnded) || errors.Is(err, consensus.ErrNotProposed) || err != nil && status.Reign.Err() != nil
+		again = moved && sleep.For(ctx, retryPause)
+	}
+	if errors.Is(err, errNotLeading) {
+		err = errNoLeader
+	}
+	if err != nil && ctx.Err() != nil { // as while witnesses are away, and leaders take turns
+		err = fmt.Errorf("no leader finished this in time, but it may have taken effect: see cadastre status, and repeat it once that shows a leader and a quorum (%w)", err)
+	}
+	return reply, err
 }

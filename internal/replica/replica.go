@@ -38,6 +38,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/statefile"
+	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -230,7 +231,7 @@ func (r *Replica) openArchive() (err error) {
 func (r *Replica) assemble() {
 	cfg, group, progress := r.cfg, r.group, &r.progress
 	finder := &changeFinder{progress: progress, log: r.archive.Log, index: r.index, recent: r.recent, searches: newSearches(), surveyCosigners: r.surveyor.surveyCosigners}
-	intake := &intake{leader: &r.leader, finder: finder}
+	intake := &intake{leader: &r.leader, finder: finder, arriving: witness.NewUploads(parcelRoom)}
 	r.forwarder = &forwarder{group: group, decideHere: intake.decideParcel, raftStatus: r.raftStatus, sender: rand.Uint64()}
 	r.submitter = &submitter{
 		progress: progress, group: group, finder: finder, intake: intake, metrics: r.metrics, raftStatus: r.raftStatus, momentOf: r.momentOf,
@@ -244,7 +245,10 @@ func (r *Replica) assemble() {
 		progress: progress, group: group, cosigners: r.cosigners, logKeys: &r.logKeys, archiveDisk: &r.archiveDisk,
 		node: &r.node, trouble: &r.trouble, raftStatus: r.raftStatus, log: r.log,
 	}
-	r.operatorCalls = &operatorCalls{progress: progress, group: group, logKeys: &r.logKeys, leader: &r.leader, status: r.Status, raftStatus: r.raftStatus}
+	r.operatorCalls = &operatorCalls{
+		progress: progress, group: group, logKeys: &r.logKeys, leader: &r.leader, status: r.Status, raftStatus: r.raftStatus,
+		uploads: witness.NewUploads(witness.UploadRoom), parsing: make(chan struct{}, 1),
+	}
 	r.verdicts = &verdictRepair{progress: progress, archive: r.archive, index: r.index, seed: cfg.Seed, group: group, mirrorURLs: r.copies.mirrorURLs, log: r.log}
 	r.snapshots = &snapshotter{
 		file: statefile.New(archive.StatePath(cfg.Dir)), shift: group.Self() * snapshotEvery / uint64(group.Size()),

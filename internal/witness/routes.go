@@ -123,19 +123,25 @@ func TakeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
 	return nil, &gate.Refusal{Status: http.StatusTooManyRequests, Reason: "too many such requests at once: try again"}
 }
 
+// TakeTurnToParse is TakeTurn for a body that may take many times its size once parsed. A small one needs
+// no turn, so junk cannot keep it out. Read the body first, so that no sender decides how long a turn lasts.
+func TakeTurnToParse(r *http.Request, body []byte, turns chan struct{}) (done func(), _ error) {
+	if len(body) <= smallBundle {
+		return func() {}, nil
+	}
+	return TakeTurn(r, turns)
+}
+
 func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, error) {
 	body, err := ReadBody(w, r, trust.MaxFileBytes)
 	if err != nil {
 		return trust.Bundle{}, err
 	}
-	if len(body) > smallBundle {
-		// The turn is taken only now, so that no sender decides how long it lasts.
-		done, err := TakeTurn(r, h.parses)
-		if err != nil {
-			return trust.Bundle{}, err
-		}
-		defer done()
+	done, err := TakeTurnToParse(r, body, h.parses)
+	if err != nil {
+		return trust.Bundle{}, err
 	}
+	defer done()
 	chain := h.store.Chain()
 	b, err := chain.ParseBundle(body)
 	switch {

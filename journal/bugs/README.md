@@ -517,6 +517,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [replicas-not-asked-for-saved-entries](replicas-not-asked-for-saved-entries.md) | The replicas were not asked for saved entries |
 | [replicas-note-is-forgotten](replicas-note-is-forgotten.md) | A sale that a replica proved saved was fetched, and then given up |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
+| [requests-at-once-exhaust-a-node](requests-at-once-exhaust-a-node.md) | Many requests at once ran a mirror or a replica out of memory |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
 | [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |

@@ -29,11 +29,11 @@ func (r *Receiver) incomingFiles() string { return filepath.Join(r.incoming(), "
 
 func (r *Receiver) routes() http.Handler {
 	routes := http.NewServeMux()
-	routes.HandleFunc("POST "+readyPath, r.handle(r.ready))
+	routes.Handle("POST "+readyPath, http.MaxBytesHandler(r.handle(r.ready), 0))
 	routes.HandleFunc("POST "+advancePath, r.serveAdvance)
-	routes.HandleFunc("POST "+piecePath, r.handle(r.takePiece))
+	routes.Handle("POST "+piecePath, http.MaxBytesHandler(r.handle(r.takePiece), mostPacked))
 	routes.HandleFunc("POST "+filesPath, r.alone(r.handle(r.takeFiles)))
-	routes.HandleFunc("POST "+completePath, r.alone(r.handle(r.complete)))
+	routes.Handle("POST "+completePath, http.MaxBytesHandler(r.alone(r.handle(r.complete)), 0))
 	return routes
 }
 
