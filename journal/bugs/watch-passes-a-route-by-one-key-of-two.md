@@ -11,3 +11,6 @@ The filter has no records, so it cannot tell whether a deletion ends a route, an
 To mark every routing change instead would have needed no new form of position, and would have paged every member for its daily work.
 
 **Test.** `TestOneKeyDoesNotGetRoundADemandForTwoUnflagged` and the others in `client/watch/demand_test.go`.
+
+**What remains.** A position without a demand takes the present one. The state has the stamp of the field's last write, which can show that the value is newer than the position, but not what the value was before.
+Only the log before the position has that, and `watch` reads only forward. Taking "no demand" in that case would pass a route by one key if the demand went from two to three. So the watch keeps the present value, and a watch from entry 1 is exact.
