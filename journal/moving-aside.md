@@ -28,6 +28,8 @@ On a true state no command displaces anything but a page that an unfinished comm
 ## Left as they are
 
 - A page cannot go to a place that released programs read, so they refuse that set. With all 256 slots taken, which is twice what a command fills, an edit goes to a hashed name that they pass over.
+  No wording can warn `route as-set show`, which reads the proven record itself. Only a field in that record can make it refuse, such as an edit with an impossible page.
+  A command cannot sign one, since it is shown free slots. So the rules would have to write it, for each set, and give up a slot to it. That was not built.
 - Two full pages at one address are `too-large`. The change is doubtful, so no flag voids it.
 - A copied page stays if its set is replaced while the page is still hidden. No set lists it, so it means nothing.
 

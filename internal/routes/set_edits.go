@@ -193,9 +193,31 @@ func (s Set) Fields() map[string]string {
 	return fields
 }
 
-// Ending returns the empty fields that end s. Even if s has no list of its own, that field is among
+// isEnded reports whether the last word on s is a signed list of no members. Emptying its fields
+// would end only those that the signer was shown, while a list outlives every earlier edit.
+func (s Set) isEnded() bool {
+	return s.Seen > 0 && len(s.Members)+len(s.Pages) == 0 && len(s.steps()) == 1
+}
+
+// WithoutEnded returns d less the sets that their holder has ended.
+func (d Data) WithoutEnded() Data {
+	if slices.ContainsFunc(d.Sets, Set.isEnded) {
+		d.Sets = slices.DeleteFunc(slices.Clone(d.Sets), Set.isEnded)
+	}
+	return d
+}
+
+// HasEndingOrEditAside reports whether releases up to 0.10.0 read d's sets otherwise:
+// they show an ended set as empty, and pass over an edit that has no slot.
+func (d Data) HasEndingOrEditAside() bool {
+	return slices.ContainsFunc(d.Sets, func(s Set) bool {
+		return s.isEnded() || slices.ContainsFunc(s.Edits, func(e Edit) bool { return e.aside != "" })
+	})
+}
+
+// Blank returns the fields of s, with no values. Even if s has no list of its own, that field is among
 // them, in each spelling of the name: it tells the rules whose edits are not to be moved aside.
-func (s Set) Ending() map[string]string {
+func (s Set) Blank() map[string]string {
 	fields := map[string]string{s.Field(): ""}
 	for _, e := range s.Edits {
 		fields[e.Field()], fields[hashedField(e.spelling)] = "", ""

@@ -704,6 +704,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
 | [set-edit-is-overwritten-in-silence](set-edit-is-overwritten-in-silence.md) | A recovered AS set lacked an edit or a page, and nobody was told |
+| [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
 | [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit did not see its memory limit |
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |

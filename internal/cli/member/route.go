@@ -50,7 +50,7 @@ func (d *routeDrafting) open(numbers number.Range) routes.Data {
 	if d.err != nil {
 		return routes.Data{}
 	}
-	return d.record.Data
+	return d.record.WithoutEnded()
 }
 
 func (d *routeDrafting) asn(text string) routes.ASN {

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/rules"
 )
 
 func TestAnEditLosesNoneThatAForgeryHid(t *testing.T) {
@@ -85,18 +86,22 @@ func TestKnownIssueEarlierProgramsMissAnEditThatFoundNoSlot(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnEndedSetComesBackWithAnEditThatAForgeryHid(t *testing.T) {
-	s := newScene(t)
-	fill, hide, members := fillSlots(1)
-	s.logAsVictim(fill)
-	s.run("route as-set add --key victim.key AS64496:AS-EDITED AS2")
-	s.forge(hide)
-	s.run("route as-set replace --key victim.key AS64496:AS-EDITED none")
-	s.Recover(0, "--source", s.Disk)
-	s.Serve()
-	if got, err := s.try("route as-set show AS64496:AS-EDITED"); err == nil {
-		s.Expect(s.victimsNotice(), "RESTORED to .*AS64496:AS-EDITED, "+members[0])
-		t.Skipf("known issue: the set that its holder ended has %s", got)
+func TestAnEndedSetStaysEndedThoughAForgeryHidAnEdit(t *testing.T) {
+	for name, version := range map[string]uint32{"version 4": 4, "newest": rules.Version} {
+		t.Run(name, func(t *testing.T) {
+			s := newSceneUnder(t, version)
+			fill, hide, _ := fillSlots(1)
+			s.logAsVictim(fill)
+			s.run("route as-set add --key victim.key AS64496:AS-EDITED AS2")
+			s.forge(hide)
+			s.run("route as-set replace --key victim.key AS64496:AS-EDITED none")
+			s.Recover(0, "--source", s.Disk)
+			s.Serve()
+			s.refused("route as-set show AS64496:AS-EDITED", "has no set")
+			s.Expect(s.run("lookup AS64496"), "!AS-EDITED")
+			s.Expect(s.victimsNotice(), "!RESTORED")
+			s.run("route as-set add --key victim.key AS64496:AS-EDITED AS3")
+			s.Expect(s.run("route as-set show AS64496:AS-EDITED"), "^AS3\n$")
+		})
 	}
-	s.refused("route as-set show AS64496:AS-EDITED", "has no set")
 }

@@ -33,7 +33,7 @@ func InForce(ctx context.Context, c *client.Client, a *state.Answer, holder entr
 	return all, failed
 }
 
-// A Record is the one for a prefix or an AS number, which need not exist, and what counts of it.
+// A Record is the one for a prefix or an AS number, which need not exist, and what counts of it, with its ended sets.
 type Record struct {
 	routes.Data
 	holder entry.HolderID
@@ -49,7 +49,7 @@ func Open(ctx context.Context, c *client.Client, holder entry.HolderID, numbers 
 	}
 	r := &Record{Data: routes.Data{Numbers: numbers}, holder: holder, pieces: piecesIn(answer), head: c.Head()}
 	if len(r.pieces) > 0 { // the leader refuses the change unless the holder has all the numbers
-		r.Data = inforce.Of(r.pieces[0], holder, func(number.Range) bool { return true })
+		r.Data = inforce.WithEnded(r.pieces[0], holder, func(number.Range) bool { return true })
 	}
 	return r, nil
 }

@@ -117,7 +117,7 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 	deletions := pages.removals(was)
 	if verb == Replace {
 		was.Name = given.Name // it may be new
-		change.Values, change.OldPages, pages.replacing = was.Ending(), deletions, true
+		change.Values, change.OldPages, pages.replacing = was.Blank(), deletions, true
 	} else if err := checkEditable(was, given.Seen, pages.fieldsAt); err != nil {
 		return nil, cmp.Or(pages.err, err)
 	}
@@ -144,6 +144,10 @@ const howToReplace = `save the members with "cadastre route as-set show NAME > F
 
 // writeLists spreads a list over as many fields as it takes. A replacement has the set's own first, and then additions.
 func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetChange, verb Verb, given routes.Set) (err error) {
+	if verb == Replace && len(given.Members)+len(given.Pages) == 0 {
+		change.Values[given.Field()] = given.Value() // which also ends the edits that a forgery has hidden
+		return nil
+	}
 	fields := r.Fields()
 	maps.Copy(fields, change.Values)
 	var slots []int

@@ -31,7 +31,7 @@ func After(d routes.Data, op entry.Op) routes.Data {
 				_ = next.Read(name, is[name]) // a bad value says nothing
 			}
 		}
-		return next
+		return next.WithoutEnded()
 	}
 	return d
 }

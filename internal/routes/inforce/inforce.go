@@ -21,6 +21,11 @@ import (
 // record that is live at every number of its name was signed by those who hold them now, or imported for them.
 // Only a split record can have several such holders, so holdsAll is asked only about that.
 func Of(piece state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) routes.Data {
+	return WithEnded(piece, holder, holdsAll).WithoutEnded()
+}
+
+// WithEnded is [Of], but has each ended set as one with no members.
+func WithEnded(piece state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) routes.Data {
 	d := routes.Data{Numbers: piece.Name.Range}
 	// The pool's key is the registrar's, which is online, and free numbers have no business being routed.
 	if piece.Name.Kind != entry.KindHolding || piece.Extent() != d.Numbers || holder == entry.Pool {
@@ -40,14 +45,29 @@ func Of(piece state.Record, holder entry.HolderID, holdsAll func(number.Range) b
 }
 
 // Among is [Of] for each record of which an answer has a piece. It leaves out those that say nothing.
-func Among(pieces []state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) (all []routes.Data) {
+func Among(pieces []state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) []routes.Data {
+	return WithoutEnded(AmongWithEnded(pieces, holder, holdsAll))
+}
+
+// WithoutEnded leaves out the ended sets, and the records that say nothing else.
+func WithoutEnded(stored []routes.Data) (all []routes.Data) {
+	for _, d := range stored {
+		if left := d.WithoutEnded(); len(left.Sets) == len(d.Sets) || len(left.Lines()) > 0 {
+			all = append(all, left)
+		}
+	}
+	return all
+}
+
+// AmongWithEnded is to [WithEnded] as [Among] is to [Of].
+func AmongWithEnded(pieces []state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) (all []routes.Data) {
 	seen := map[entry.Name]bool{}
 	for _, piece := range pieces {
 		if !HasFields(piece.Fields) || seen[piece.Name] {
 			continue
 		}
 		seen[piece.Name] = true
-		if d := Of(piece, holder, holdsAll); len(d.Lines()) > 0 {
+		if d := WithEnded(piece, holder, holdsAll); len(d.Lines()) > 0 {
 			all = append(all, d)
 		}
 	}

@@ -39,6 +39,10 @@ const insideVersion = 4
 // an answer that differs by that has it, so that release 0.9.0 can still verify all the others.
 const edgeVersion = 7
 
+// endingVersion is the first wording that leaves out an ended AS set, and counts an edit that has no slot.
+// Again, only an answer about such a record has it.
+const endingVersion = 8
+
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.
 const headVersion, alarmedHeadVersion = 1, 2
@@ -101,7 +105,7 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 		return nil, err
 	}
 	var b []byte
-	r.Version, b, err = decode(proof, edgeVersion)
+	r.Version, b, err = decode(proof, endingVersion)
 	if err != nil {
 		return nil, err
 	}

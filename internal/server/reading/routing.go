@@ -33,7 +33,7 @@ func (r *Reading) Routing(numbers number.Range, holder *state.Holder) []routes.D
 		if holder == nil || a.Query.Kind != state.QueryNumbers || a.Query.Range != numbers {
 			continue
 		}
-		return inforce.Among(a.Records, holder.ID, func(all number.Range) bool {
+		return r.worded(inforce.AmongWithEnded(a.Records, holder.ID, func(all number.Range) bool {
 			for q := (&state.Query{Kind: state.QueryNumbers, Range: all, Limit: state.MaxLimit}); q != nil; {
 				page := r.Ask(*q)
 				if slices.ContainsFunc(holdingsIn(page), func(h state.Holding) bool { return h.Holder != holder.ID }) {
@@ -42,9 +42,23 @@ func (r *Reading) Routing(numbers number.Range, holder *state.Holder) []routes.D
 				q = page.Next
 			}
 			return true
-		})
+		}))
 	}
 	return nil
+}
+
+// worded returns what the answer's wording shows of some records, and raises a replica's wording if they need that.
+func (r *Reading) worded(stored []routes.Data) []routes.Data {
+	switch {
+	case !slices.ContainsFunc(stored, routes.Data.HasEndingOrEditAside):
+		return stored
+	case r.state != nil:
+		r.Version, r.proof[0] = endingVersion, endingVersion
+	case r.Version < endingVersion:
+		r.Disclaim("that its AS sets are in force as shown")
+		return stored
+	}
+	return inforce.WithoutEnded(stored)
 }
 
 // Delegation returns the delegation of exactly one reverse zone, if it has one.

@@ -55,6 +55,24 @@ func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
 	}
 }
 
+func TestAnswersLeaveOutAnEndedSet(t *testing.T) {
+	r := servertest.Sample(t)
+	web, text := protocols(t, r)
+	ending := routes.Set{Name: "AS64497:AS-X", Seen: 2}
+	edit := routes.Edit{List: routes.Set{Name: ending.Name, Seen: 1, Members: []string{"AS1"}}}
+	r.Describe("ALPHA", entry.KindHolding, "AS64497", ending.Field(), ending.Value(), edit.Field(), edit.Value())
+	for _, query := range []string{"AS64497", ending.Name, "/autnum/64497"} {
+		p := text
+		if strings.HasPrefix(query, "/") {
+			p = web
+		}
+		answer := p.ask(query)
+		if proven, err := p.verify(r.Trust, []byte(answer)); err != nil || proven[0].Unproven != "" || strings.Contains(answer, "as-set") {
+			t.Errorf("%s: %v, %v, of:\n%s", query, proven, err, answer)
+		}
+	}
+}
+
 func TestAListShowsNoRoutingFieldOfASplitRecord(t *testing.T) {
 	r := servertest.Sample(t)
 	_, text := protocols(t, r)
