@@ -49,6 +49,15 @@ None of the losing options was built.
 
 A holder can also add any public key as its contact, the registrar's too, and then call it stolen. A theft discounts a key for every holder, so a shared key is held back.
 
+## A trial from the manual alone
+
+A model that had read no code and had not seen what was planted recovered `generate --changes 1000000 --attack stolen-keys --seed 8731` at d055112e, with the README and `docs/`.
+After one audit, the ruling took three commands: `explain leads:`, `cadastre-drill ask` and `rule`. It named 22 stolen keys and voided 20 changes. Three trustees checked and signed, five replicas served, and the certificate verified, with 5,458 verdicts.
+`grade` ran once, at the end, and found no change that wrongly stood or fell.
+
+The trial is easier than an incident. Members answer truthfully, the handles say `THIEF` and `ROBBED`, and the manual says that the planted ruling lets the thief's enrolment stand.
+The manual did not say which key reads a staged history's documents, how to go on after the ruling, or what to do about a dispute that is taken with caution. It now does.
+
 ## What is left
 
 - A stolen key that only edited records or added a contact leaves no lead. Only its owner's `watch` shows it.

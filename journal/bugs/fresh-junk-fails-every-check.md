@@ -1,6 +1,6 @@
 # After a flood, a mirror that showed fresh junk failed every `trustee check`
 
-**Found by** a model acting as reviewer, from a lead that a fixer left.
+**Found by** a model, from a lead that an earlier fix left.
 
 **How it showed.** The witnesses signed 3,800 checkpoints that nobody holds. One mirror answered only under `/log/`, and served each run another made-up round. If its size was that of a branch which the record names, no `--give-up` covered it. If it grew, each check asked for a new one. So no trustee could pass the record. With junk that never changed, `--give-up` did. A recovery with no flood and no ruling passed, and so did release 0.6.0.
 

@@ -1,6 +1,6 @@
 # A leader whose archive was slow, and whose Raft log was quick, kept the lead
 
-**Found by** a model in this round, which left no script.
+**Found by** a model, which left no script.
 
 **How it showed.** Seen once, with delays in `pwrite` and `openat`.
 
