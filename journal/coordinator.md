@@ -13,7 +13,7 @@ Fewer machines would not answer that, since the scan would hide the coordinator.
 **They do not fit, and the coordinator is not the largest part.** Its cores are half idle until the last records come. The time goes to the shards, and to waiting for the slowest machine.
 
 The machines were virtual, of the Zen 4 generation, where those of [the earlier runs](shuffle.md) were Zen 5. Their traffic crosses tunnels that use their own cores. At any time a few lost a quarter to a half of their cores to other tenants, and the coordinator up to a third.
-The method is that of [the drill](../docs/drill.md#on-separate-machines), on `generate --changes 600000000 --old-kind --rules 4`. Five workers' machines also ran the new replicas. It took 117 core-hours.
+The method is that of [the steps below](#repeating-the-run-on-separate-machines), on `generate --changes 600000000 --old-kind --rules 4`. Five workers' machines also ran the new replicas. It took 117 core-hours.
 
 | Seconds to the first update, in turn | 0.7.0 | 0d08c4b3 |
 |---|---|---|
@@ -83,3 +83,36 @@ Sizes come from the workers' disks, so empty workers get no short spans. Short s
 
 What is left is serial but short: the start, the holdings of the import and of its holders' first keys, the last records, the build, and the new replicas' loading. A ruling pays for the last records and the build three times.
 To save those, shards would have to fork on their workers, which was not built. The 600 million changes have neither an import nor a ruling, so none of this helps them.
+
+## Repeating the run on separate machines
+
+`bench recover` runs on the coordinator, with the witnesses and mirrors, which take 43 ports from `--listen` up. You start the workers and the new replicas.
+
+1. Write [the history in parts](#a-history-in-parts), the last on the coordinator. Give each worker a replica's and a mirror's copy, with
+   [every Nth segment](../docs/workers.md#where-the-log-comes-from). One worker needs all five replicas' copies.
+2. Make the workers', replicas', auditor's and new log keys, and a certificate with `cadastre-drill certs`. Set `SSL_CERT_FILE` everywhere.
+3. On each worker, empty the page cache and start `cadastre worker`.
+4. Run the command below. It writes `D/run/trust`, and waits.
+5. Copy that file to five machines, and start a replica on each, on an empty directory, with `--await-seed`. Stop them after the run.
+
+```sh
+cadastre-drill bench recover --dir D --no-disks --listen c.example:9000 --certs certs --log-key log.key \
+  --replica https://r1.example:8100 --deliver $R1@r1.example:8101 ... \
+  -- --auditor-key auditor.key --worker $W1@w1.example:7000 ...
+```
+
+To run the mirrors elsewhere too, give `--mirror URL` three times. Mirror 1 takes `D/run/trust`, `D/run/keys/mirror-1.key`, and a fresh copy of `D/copies/mirror0` with `D/witnesses/mirror0` as its `cosigner/`.
+
+### A history in parts
+
+Several machines can each write a part of a large history. They exchange only summaries of a few megabytes.
+
+```sh
+cadastre-drill generate --dir D --changes 600000000 --part 7/32   # on machine 7 of 32
+# copy every machine's D/parts/*.part into D/parts on all of them
+cadastre-drill generate --dir D --join                            # on every machine
+```
+
+Every machine then has the same trust file, witnesses and `expected.json`, and its own part of each copy. Give a recovery both a replica's and a mirror's copy from each
+machine, since the replicas' are damaged. Only the last part has `expected.state`, so run `bench recover` there.
+`rewrite`, `no-good-copy`, `every-chunk-damaged` and the attacks in the last three rows of [their table](../docs/drill.md#attacks) cannot be written in parts.

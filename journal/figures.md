@@ -541,6 +541,43 @@ Its replicas had 2 cores, and the restarts had 10 lookups a second. Each cell is
 | The leader is cut from the witnesses for 9 s of 14: updates' p99, slowest | 5.5 s, 5.6 s, and 309 refused | 1.2 s, 1.3 s |
 | 15 witnesses are frozen, at 400 updates and 5,000 lookups a second, three runs in turn: updates' p99 | 557 to 573 ms | 561 to 573 ms |
 
+#### Measuring from several machines
+
+Found the registry as in [founding.md](../docs/founding.md), with [a drill's certificate](../docs/tls.md#a-drill-on-separate-machines), importing the file from `populate`. One machine
+sends the updates. Run that alone once, to give the holders their keys. Then start all together:
+
+```sh
+# on one machine
+cadastre-drill bench serve --trust trust --updates 2000 --start 2027-01-05T12:00:00Z \
+    --trustee-key t1.key --trustee-key t2.key --trustee-key t3.key
+# on each of the others
+cadastre-drill bench serve --trust trust --lookups 100000 --start 2027-01-05T12:00:00Z
+```
+
+Add up the rates, and take the worst machine's percentiles. Leave time before `--start` for every
+machine to read the registry.
+
+#### Measuring clients that check nothing
+
+This gives one replica's rates for native, JSON, RDAP and WHOIS answers, on kept connections and on new ones.
+
+```sh
+go test ./internal/e2e/reading -run - -bench . -connections 128 -cluster D -within 1.0.0.0-3.255.255.255
+```
+
+RDAP and WHOIS can pass the [rate](../docs/api.md#limits) allowed to one address. Raise it with `--limit rate=N` on the replica.
+
+#### Measuring other systems
+
+`interop/peers` puts Tessera and etcd under the same schedule and accounting:
+
+```sh
+cd interop
+go build -o ../bin/ ./peers filippo.io/torchwood/cmd/litewitness filippo.io/torchwood/cmd/witnessctl
+../bin/peers -rate 2000 tessera ../bin      # 25 of 40 litewitnesses, 12 of them paused
+../bin/peers fill URL... && ../bin/peers -rate 50000 etcd URL...
+```
+
 ### Witnesses
 
 Both tables are as of 0.3.0. With every node on 8 cores of the Zen 3 machine, a small registry and 2,000 updates a second, one run each:

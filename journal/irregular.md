@@ -42,3 +42,17 @@ These were weighed by reasoning. Only the chosen ones were built.
 - That the generator wrote nothing irregular. `takeover` gave 100 members a handle that a hidden enrolment had taken. The later holder was the innocent one,
   which the log cannot show. The manual now warns of it, and the generator uses a look-alike handle.
 - That the last checkpoint before a transfer dates it. On an idle log that can be hours early, so the first checkpoint after it is used where witnesses cannot have thinned it away.
+
+## Checks that are harmless to skip
+
+These parts of admission make no change irregular.
+
+| Check | Why skipping it is harmless |
+|---|---|
+| `conflict`, `superseded` | The holder's keys signed that very change, and it overwrites only what has a lower stamp. |
+| `bad-value` | Answers show such a value as a remark. A routing field or an `other-registry` that admission refuses does not count. |
+| `overlap` | The holder could cover the same numbers with assignments. In exports, a holding's record that has facts comes before one that has none. Both parties sign a transfer that cuts an assignment. |
+| `lockout`, `unusable-key` | The manage keys could as well hand the holder to a key that they throw away. |
+| The rest of `custody` | A holder that the custodian still signs for is still marked. A holder's manage keys may add any key, and a second claimant needs the registrar. |
+| `rules-version` | Before version 5 a merge replaces the record, as any creation by those keys would. Only trustees can bind keys. |
+| `no-contact`, `no-record`, `document`, `half-order`, `stolen-key` | The change alters no answer, or the trustees signed it, or the stolen signature is discounted. |

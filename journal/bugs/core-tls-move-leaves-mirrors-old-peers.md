@@ -6,6 +6,6 @@
 
 **Cause.** A mirror reads the trust file only as it starts.
 
-**Fix.** docs/tls.md has a last step that restarts every mirror.
+**Fix.** [The procedure](../../CHANGELOG.md#move-a-registry-off-http) has a last step that restarts every mirror.
 
 **Test.** None: only the steps changed, and they were not run.
