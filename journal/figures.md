@@ -543,7 +543,7 @@ Its replicas had 2 cores, and the restarts had 10 lookups a second. Each cell is
 
 #### Measuring from several machines
 
-Found the registry as in [founding.md](../docs/founding.md), with [a drill's certificate](../docs/tls.md#a-drill-on-separate-machines), importing the file from `populate`. One machine
+Found the registry as in [founding.md](../docs/founding.md), with [a drill's certificate](#a-drills-certificate), importing the file from `populate`. One machine
 sends the updates. Run that alone once, to give the holders their keys. Then start all together:
 
 ```sh
@@ -556,6 +556,16 @@ cadastre-drill bench serve --trust trust --lookups 100000 --start 2027-01-05T12:
 
 Add up the rates, and take the worst machine's percentiles. Leave time before `--start` for every
 machine to read the registry.
+
+#### A drill's certificate
+
+```sh
+cadastre-drill certs tls node0 node1 node2     # names or IP addresses
+export SSL_CERT_FILE=$PWD/tls/cert.pem         # on every machine
+```
+
+Copy `tls` to each machine, and give its nodes `--tls-cert tls/cert.pem --tls-key tls/key.pem`.
+All machines share the key, so use it only for a drill.
 
 #### Measuring clients that check nothing
 
