@@ -124,7 +124,7 @@ Whether a batch is searched before its sum decides only the order of work: a sum
 
 ## What is left
 
-Under a ruling, `recover` audits before the fence and [reads its sources again](ruling-fork.md) after it. That is one more pass at the disk's speed, 2.1 to 2.5 s of the 2.7 s that a ruling adds, and it stays, since an intruder who sees a fence coming can destroy what was read.
+Under a ruling, `recover` audits before the fence and [reads its sources again](ruling-fork.md) after it. That is one more pass at the disk's speed, 2.1 to 2.5 s of the 2.7 s that a ruling adds, since an intruder who sees a fence coming can destroy what was read. Release 0.11.0 [copies them instead](ruling-fork.md#copying-while-the-ruling-is-tried).
 The second replay must also load the state at the ruling's start, so that every machine counts alike.
 
 The shards of records take 5.3 and 5.7 s of processor time for 20 million changes, where those of 0.7.0 took 3.7 and 4.4 in turn. That is 4% of a recovery, and more than the gap to the target. No one function accounts for it.

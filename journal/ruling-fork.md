@@ -60,6 +60,35 @@ And `recover` began to audit under its ruling before it fences. This host was bu
 By medians a step is 0.22 of a cold recovery, and 0.27 in the worst round. But the cold ratios went from 1.05 and 1.16 to 1.33 and 1.54, against targets of 1.15 and 1.5. The audit before the fence is one pass. After it the recovery hashes the whole log again, for about 3 s,
 since the intruder sees a fence coming and can destroy what was read. To skip that for a recent audit was not built, for that reason. It can go once the recovery keeps a copy of what it hashed. In these runs nothing is logged between the audit and the fence.
 
+## Copying while the ruling is tried
+
+In 0.10.0 a reach of 4% added about 3.4 s to 13.3. Reading the sources again after the fence took 2.3 to 2.4 s of that, at the disk's speed, and the fork most of the rest.
+
+| Option | Outcome |
+|---|---|
+| Skip the second reading after a recent audit | Not built. An intruder who wipes the sources at the fence would leave a signed record whose entries are nowhere. |
+| Leave the first reading in the page cache | Not built. A cached page says nothing of the source. |
+| Hold the chunks in memory | Not built. It takes 10 GB more, and a crash loses them. |
+| **Write them to the own copy in the background, around the page cache, and drop what the disk cannot take** | Chosen. `dd` wrote 3.2 GB/s there, and the replay proves 1. |
+
+Hints stay out, since their file is written anew for each chunk. So does a chunk that some source failed to give: the audit after the fence reads it, and names that source.
+
+d055112e with 100 million changes on 32 cores without AVX-512, in turn. No verdict was wrong.
+
+| Seconds | To the first update | Of that, after the fence | Processor | Ratio of medians; target |
+|---|---|---|---|---|
+| No ruling | 10.93, 9.97, 10.68 | | 276, 250, 272 | |
+| Reaching back 4%, with `CADASTRE_COPY_LIMIT=0` | 14.35, 13.32, 14.56 | 3.3, 3.2, 3.3 | 296, 269, 303 | 1.34 |
+| With the copy | 13.48, 12.32, 12.79 | 1.6, 1.5, 1.3 | 352, 326, 347 | 1.20; 1.15, **missed** |
+| Reaching back 90% | 14.29, 13.96, 13.49 | 1.5, 1.6, 1.3 | 388, 375, 376 | 1.31; 1.5 |
+| A step that reaches back 4% | 2.50, 2.70, 2.67 | | | 0.2502; 0.25. The rounds gave 0.23 to 0.27. |
+
+The copy takes 1.9 s off the second reading, and adds 0.3 to 0.8 s to the first pass. It also takes 8 GB of disk, and the command ends 7 to 10 s later, since it hashes the copy once writes have resumed.
+On 4 shared cores with 7 million changes it lost: 3.68, 4.01 and 3.75 s against 3.65, 3.08 and 3.51. It stays because it halves the stop of a long log. Of the 2.1 s that a ruling still adds, about 1 s is the fork, which builds one state, loads it and builds another.
+
+A step now writes its three states around the page cache, its findings and report beside them, and reserves its heap first. These were timed only together, on 8 shared cores with `--changes 10000000 --record-factor 10`:
+2.16, 1.82 and 2.17 s became 1.59, 1.46 and 1.93. At 100 million changes, 1.8 s of a step pass before its replays end, so the goal of 1 s needs a replay that does not load every record.
+
 ## An outside check
 
 A model that had not written this tried it on the real programs, with release 0.7.0 as the oracle. The lists and roots were the same from a fresh start, from progress (also 0.7.0's), in trials, on workers and after a recovery,

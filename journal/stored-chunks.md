@@ -91,6 +91,19 @@ hold. Each further copy is shown once and let go. `recover` of 20 million change
 Asking every source for every chunk would keep the list of damage complete, and stitch no chunk that some source holds whole. But it read
 13.8 GB against 5.2, and `--scan` gives that list.
 
+Release 0.10.0 still decoded each such chunk three times: to find its gaps, to prove the mixture, and to check it for the seed, the last on eight cores at most.
+Now only the blocks on which the copies differ are hashed, and the proof finds any damage that they share. One such failure ends that guessing, or an intruder could have every chunk proven twice. The seed's check goes by a fingerprint, on every core.
+
+| `every-chunk-damaged`, in turn | Processor seconds: 5 million changes on 4 overloaded cores | Seconds: 20 million on 32 quiet cores |
+|---|---|---|
+| 0.7.0 | 21.5, 14.5, 16.9 | 7.65, 6.94, 7.38, in 2.7 to 2.9 GiB |
+| Before | 18.6, 15.4, 13.8 | |
+| Only the differing blocks (e92a2b60) | 14.3, 14.2, 13.0 | |
+| Also the fingerprints (766d2bde) | 12.0, 13.9, 14.4 | |
+| All of d055112e | | 4.38, 4.36, 4.77, in 3.8 to 3.9 GiB |
+
+Each step's own gain is within the noise of the first column. The second is 0.59 of 0.7.0. Why it takes a gigabyte more was not looked for.
+
 Other damage, to 4 million changes, half of the copies in one place and half in another. The first two columns are the replay of an `export`
 from two copies, in user seconds. The others are `recover` from ten, in processor seconds and peak MiB. One run each.
 
