@@ -59,7 +59,12 @@ In turn on one history, on a machine without AVX-512 that ran nothing else of ou
 | 5 million records and 50 million changes on 8 cores, c1afb530: seconds | 40.5, 44.0, 43.2 | 31.5, 27.0, 28.8 | 0.67 | 0.7 |
 | Processor seconds of `recover` | 201, 243, 238 | 181, 149, 162 | 0.68 | |
 | Its peak, in GiB | 8.8 | 3.37, 3.46, 3.41 | | 3.5 |
+| 100 million changes on 32 cores, 266c03d3: seconds | 16.60, 19.15, 21.26, 12.56, 13.90 | 17.33, 12.85, 18.01, 12.33, 10.69 | 0.77 | 0.85 |
+| Processor seconds of `recover` | 321, 342, 346, 294, 321 | 305, 281, 321, 300, 265 | 0.93 | |
+| Seconds for which the virtual cores waited for the host's | 113, 169, 241, 7, 17 | 182, 62, 179, 17, 4 | | |
 
+The host of the 100 million was overloaded. Its pairs give 0.67 to 1.04, and its sums 0.85, so those runs do not show that the target holds, nor what this work gained there.
+The best evidence remains the 0.82 above, from before it. Another host gave 10.9, 10.0 and 10.7 s at d055112e, with no run of 0.7.0 on that history.
 With 5 million records the first pair alone gives 0.78, so the slack is less than the host's noise. The goals of 0.4 and 2 GiB are far off.
 The peak fell by 0.2 GiB, where the heap profiles promised about 0.35. Those were of a quarter of the size, and we took none at full size.
 Earlier, 0.9.0 took 31.3, 27.6 and 28.6 s in 4.0 GiB, in turn with 43.8, 37.0 and 37.5 s for 0.7.0. Timed alone on another host, 0.10.0 took 30.4, 33.0 and 33.5 s in 3.7 GiB.
@@ -101,9 +106,11 @@ These have 4 million changes, from a seed that nothing was tuned to, with AVX2 o
 | A new replica that serves from the seed's file, and builds its packs later | 5% with 5 million records, only because five replicas share the 8 cores. Lookups would be slow meanwhile, and the seed would have to stay. |
 | Columns of numbers stored plain | 1% of the time for 1.4% more bytes, which a trustee on a narrow link pays in full |
 
+Spans of 16 chunks, 8 shards, pages of 1,024 signatures, no reading ahead of the bins, and more room for chunks were to be timed on that machine, and were not.
+
 ## Little memory, kills and damage
 
-Before any of this, the real programs were killed and run again under `GOMEMLIMIT`, and the drill compared the outcome with what was planted. The last three rows are of eaeb3f80. No verdict was wrong.
+The real programs were killed and run again under `GOMEMLIMIT`, and the drill compared the outcome with what was planted. The last three rows are of eaeb3f80. No verdict was wrong.
 
 | History | Limit, MiB | What was done |
 |---|---|---|
