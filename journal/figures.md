@@ -693,3 +693,23 @@ Next, all nodes share 10 cores and a million records, and each request is one up
 
 For 0.11.0's runs of `time-failover.sh`, the drill of 0.7.0 founded that release's cluster, and the new drill drove it. Those runs last 7 to 9 s, so they are mostly of 0.7.0's first rounds, which are not paced.
 The scenes of `time-writes.sh` followed each other on one cluster for each release, so the overload came after 1.3 million changes.
+
+## Last measured on 0.10.0
+
+`audit --scan` of 20 million changes took 8.0, 8.3 and 7.9 s at 7be2c89b, without AVX-512, in turn with 23.8, 23.2 and 23.4 s for 0.7.0.
+
+| Seconds, in turn | 0.10.0 | 0.7.0 |
+|---|---|---|
+| 60 million changes, `--workers 12 --worker-cores 2` | 12.1, 7.6, 7.3 | 15.0, 7.6, 8.4 |
+| With `--ruling-reach 90` | 18.3, 11.4, 12.1 | |
+| Those two on two cores alone | 81.7; 85.0 | |
+| 600 million on 32 [separate machines](../docs/drill.md#on-separate-machines) of 8 cores | 19.3, 19.9, 20.8 | 25.4, 25.2, 24.7 |
+| With one of them killed | 22.9 | 25.7 |
+
+The host stalled in the first round of [60 million](workers-under-a-ruling.md#result). The [separate machines](coordinator.md) differ in speed, and their tunnels use their cores.
+
+| Peak GiB of 0.10.0 on 8 cores, with records from `populate` | 1 million | 4 million | 8 million |
+|---|---|---|---|
+| An idle replica | 0.7 | 2.1 | 4.1 |
+| `import`; `init` | 0.4; 0.4 | 1.3; 0.5 | 1.5; 0.7 |
+| `export` | 0.8 | 1.8 | 2.7 |

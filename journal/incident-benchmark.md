@@ -100,6 +100,8 @@ The disk had 33 GB left, and four parties needed an estimated 180. So states now
 | 3. Prepared, e3b60360 | No wrong verdict, and writes stopped for 8.2 s. **Trustees peaked at 13.9 GiB**, and took 378 s over the ruling. **The operator pulled 299 MB after the fence**, against a target of 271. |
 | 4. Cold, 609692cd with 6229eb7a, e2e60933 and ad149949 | 2,375 s, and every bound on a cold incident held |
 | 5. Prepared, 2836b1e2 | Trustees peaked at 10.4 GiB. The operator's 299 MB stand. |
+| 6. Cold, 64d25a07, on a new history by 0.10.0 | 2,420 s. With [tokens for documents](document-tokens.md), the operator pulled 4.1 MB after the fence. The new replica peaked at 9.3 GiB, and had at 11.8 in run 4. |
+| 7. Prepared, cc8c986b | 248 s, where run 5 took 7.3 minutes. Writes stopped for 8.0 s, and the operator pulled 4.0 MB after the fence. |
 
 In the cold run the operator's audit took 443 s and its ruling 82. The slowest trustee had the log after about 2,220 s, and took 140 more to build its states and replay the ruling.
 Its download stood still for about 20 s while the waypoint was built. The two trustees at 100 Mbit/s pulled 1.2 GB more than the one at 300, evenly over the log, which cost them 100 s. The cause was not found.
