@@ -16,6 +16,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Version 4 of the rules](rules-4.md)
 - [Merges, in version 5 of the rules](merges.md)
 - [Moving a displaced edit or page aside, in version 6 of the rules](moving-aside.md)
+- [Version 7 of the rules: the design](rules-7.md)
 - [Irregular changes](irregular.md)
 - [The state is its own Merkle trie](state-trie.md)
 - [Judging the verdicts with a reference model](reference-model.md)
