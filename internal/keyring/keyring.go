@@ -61,9 +61,9 @@ func Before(index uint64, holder entry.HolderID, epochs []rules.Epoch, steps []S
 	return k
 }
 
-// Open enters the epochs whose records lie below an entry.
+// Open enters the epochs that are in force at an entry.
 func (k *Ring) Open(epochs []rules.Epoch, index uint64) {
-	for ; k.opened < len(epochs) && epochs[k.opened].Index < index; k.opened++ {
+	for ; k.opened < len(epochs) && epochs[k.opened].Index <= index; k.opened++ {
 		rules.OpenEpoch(k.state, epochs[k.opened])
 	}
 }

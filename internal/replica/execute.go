@@ -107,7 +107,7 @@ func execute(txn *state.Txn, chain *trust.Chain, first uint64, entries [][]byte)
 		}
 	}
 	for _, c := range changes {
-		openEpochsBefore(c.index)
+		openEpochsBefore(c.index + 1) // a record takes effect just before the entry at its head
 		if out := rules.Apply(txn, c.act()); !out.Clean() {
 			return nil, invalid(c.index, "%v", out.Err())
 		}
@@ -125,6 +125,9 @@ func follow(from *sealedState, chain *trust.Chain, rd *round) (*sealedState, err
 	}
 	want := [][]byte{entry.Seal(txn.Root())}
 	if len(rd.record) > 0 {
+		if len(changes) > 0 {
+			return nil, invalid(changes[0].index, "it is a change, in the round that opens an epoch")
+		}
 		want = append(entry.EpochParts(rd.record), want...)
 	}
 	if !slices.EqualFunc(rd.entries[len(changes):], want, bytes.Equal) {
