@@ -89,7 +89,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 			words = append(words, "--member-keys")
 		}
 	}
-	g.Done += fmt.Sprintf("\nIt has %d of the %d signatures that it needs. Its digest is %s", w.Have, w.Need, w.Statement().Digest())
+	g.Done += fmt.Sprintf("\nIt has %d of the %d signatures that it needs. Its digest is %s", w.Have, w.Need, ceremony.Digest(w.Statement()))
 	send := fmt.Sprintf("send %s to a trustee, or a copy to each.", w.File)
 	if closed > 1 && words[1] == "sign" {
 		send += fmt.Sprintf(" One whose trust file ends before epoch %d needs %s too.", closed, w.Trust)

@@ -132,6 +132,12 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 	if record != nil {
 		order, err = memberkeys.Gather(f.dir, f.members, record, outcome.Recovered, signatures, awaiting)
 	}
+	// Stopping would void no signature, and would let whoever carries the copies keep writes stopped.
+	var otherOrder error
+	if errors.Is(err, ceremony.ErrOtherOrder) {
+		otherOrder, err = err, nil
+		fmt.Fprintln(cmd.ErrOrStderr(), "WARNING:", otherOrder)
+	}
 	switch {
 	case err != nil && waits:
 		return stop{err: fmt.Errorf("the record is drafted, but not the order on members' keys. Run again once this is put right: %w", err)}
@@ -142,6 +148,9 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 		return stop{outcome, guide, cmp.Or[error](err, guidedWait{waiting})}
 	}
 	guide, err := f.finalGuide(outcome, order)
+	if err == nil && otherOrder != nil {
+		err = fmt.Errorf("epoch %d is open, but %w", record.Epoch, otherOrder)
+	}
 	return stop{outcome, guide, err}
 }
 

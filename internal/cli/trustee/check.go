@@ -247,7 +247,7 @@ func newRecordCheck(review *ceremony.Review, d *recheck.Decision, note string) *
 		Valid:          len(d.Wrong()) == 0,
 		Wrong:          d.Wrong(),
 		Epoch:          record.Epoch,
-		Digest:         record.Digest(),
+		Digest:         ceremony.Digest(record),
 		Quarantined:    f.Quarantined,
 		KeyChanges:     review.Changes,
 		StateRoot:      d.StateRoot,

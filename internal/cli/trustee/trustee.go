@@ -51,7 +51,7 @@ func reviewStatement(cmd *cobra.Command, paths ...string) (*ceremony.Review, err
 func printReview(cmd *cobra.Command, r *ceremony.Review, file, text string) error {
 	signers := r.Signers()
 	return output.Print(cmd, map[string]any{
-		"file": file, "digest": r.Statement.Digest(), "description": r.String(),
+		"file": file, "digest": ceremony.Digest(r.Statement), "description": r.String(),
 		"signers": signers, "needed": r.Config.TrusteeQuorum, "approved": len(signers) >= r.Config.TrusteeQuorum,
 	}, func(w io.Writer) { fmt.Fprint(w, text) })
 }
@@ -103,8 +103,8 @@ func (f *signingFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.ledger, "ledger", "", "the `file` that lists the records this key has signed (default: beside the key)")
 	// --yes is off so that a person reads what is signed. It is for scripts and drills.
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "sign without asking")
-	// --member-keys saves the trustees a second round of signing. It is off because the record's digest
-	// does not cover the order. Turn it on after comparing the order's ID with the other trustees.
+	// --member-keys saves the trustees a second round of signing. It is off because the order is a decision
+	// of its own. Turn it on once the keys are known to be the members'.
 	cmd.Flags().BoolVar(&f.memberKeys, "member-keys", false, "also sign the order on members' new keys that travels with a record")
 }
 

@@ -191,7 +191,7 @@ func (r *Review) describe(text, effect string) string {
 		}
 	}
 	return fmt.Sprintf("%s\nDigest: %s\nCompare it with the other trustees, by a channel that the registry does not run.\n%s\n",
-		text, r.Statement.Digest(), r.Progress())
+		text, Digest(r.Statement), r.Progress())
 }
 
 // registrarChanges lists how a recovery's registrar keys differ from those that

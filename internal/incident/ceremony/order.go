@@ -43,9 +43,23 @@ func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) 
 		}
 		op.Bindings = append(op.Bindings, entry.Binding{Holder: id, Key: k.Key})
 	}
-	// The record's own entry comes first, and whatever it writes has the head's size as its stamp.
-	order.Change = &entry.Change{Context: record.Context(), Stamp: entry.Stamp{Seen: record.Head.Size + 1, Seq: 1}, Op: op}
+	order.Change = &entry.Change{Context: record.Context(), Stamp: orderStamp(record), Op: op}
 	return order, errors.Join(rules.CheckNewKeys(op), order.Check())
+}
+
+// orderStamp is the lowest stamp that follows the record's own entry, whose writes have the head's size as theirs.
+func orderStamp(record *trust.Record) entry.Stamp {
+	return entry.Stamp{Seen: record.Head.Size + 1, Seq: 1}
+}
+
+// Digest is what trustees compare before they sign. It is the statement's own, unless an order travels with it, which it then covers too.
+func Digest(s trust.Statement) entry.Hash {
+	order, own := Enclosed(s), s.Digest()
+	if order == nil {
+		return own
+	}
+	id := order.ID()
+	return entry.Sum("cadastre/record-with-order/v1\n", slices.Concat(own[:], id[:]))
 }
 
 func findHolder(s *state.State, name string) (id entry.HolderID, holder rules.Holder, err error) {
@@ -134,6 +148,9 @@ func describeOrder(s trust.Statement) (string, error) {
 	if order == nil {
 		return "", nil
 	}
+	if order.Stamp != orderStamp(s.(*trust.Record)) {
+		return "", errors.New("its stamp is not that of the epoch's start, so it could outrank later orders")
+	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "An ORDER travels with it, to give members new keys once the epoch is open. Only --member-keys signs that too.\n")
 	for _, binding := range order.Op.(*entry.BindKeys).Bindings {
@@ -147,7 +164,7 @@ func describeOrder(s trust.Statement) (string, error) {
 			fmt.Fprintf(&text, "  %q LOSES ALL the keys that it still has\n", answer.Holder.Handle)
 		}
 	}
-	fmt.Fprintf(&text, "The record's digest does not cover the order, so compare its ID too: %s\n", order.ID())
+	fmt.Fprintf(&text, "The digest below covers the order too, and must be the one that the drafter's `cadastre recover` printed. The order's ID is %s\n", order.ID())
 	return text.String(), nil
 }
 
@@ -181,9 +198,39 @@ func (r *Review) SignOrder(key *sig.PrivateKey) error {
 	return Enclose(r.Statement.(*trust.Record), order, nil)
 }
 
+// ErrOtherOrder means that a trustee has signed an order on members' keys which is not the one that was drafted.
+var ErrOtherOrder = errors.New("a copy of the record has ANOTHER ORDER on members' keys")
+
+// CheckCopy fails if a trustee has signed, on a copy of the record, an order that does more than ours, which may be nil.
+// Whoever has that copy may get the rest of a quorum, and submit it. One that no trustee has signed is only noise.
+func CheckCopy(record *trust.Record, ours *client.Change, other trust.Statement) error {
+	theirs := Enclosed(other)
+	if theirs == nil || theirs.Context != record.Context() || OrderSigners(record, theirs) == 0 {
+		return nil
+	}
+	beyond := slices.DeleteFunc(slices.Clone(theirs.Op.(*entry.BindKeys).Bindings), func(b entry.Binding) bool {
+		if ours == nil || ours.Stamp != theirs.Stamp {
+			return false
+		}
+		op, ok := ours.Op.(*entry.BindKeys)
+		return ok && slices.Contains(op.Bindings, b)
+	})
+	if len(beyond) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, which %d trustee(s) have signed: %s. Unless you drafted that one too, the copy was altered on its way. "+
+		"To void it, have the trustees order `cadastre contact replace` for each of those holders as soon as the new epoch serves",
+		ErrOtherOrder, OrderSigners(record, theirs), &entry.BindKeys{Bindings: beyond})
+}
+
 // MergeOrder adds to the order in s the signatures on the same order in a copy.
 func MergeOrder(s, other trust.Statement) error {
 	order, signed := Enclosed(s), Enclosed(other)
+	if order != nil {
+		if err := CheckCopy(s.(*trust.Record), order, other); err != nil {
+			return err
+		}
+	}
 	if order == nil || signed == nil || order.ID() != signed.ID() {
 		return nil
 	}

@@ -41,7 +41,18 @@ func Parse(pair string) (ceremony.MemberKey, error) {
 // Gather drafts the order on members' keys, adds the signatures that have come
 // with the record's, and saves it. If the record is in a file awaiting signatures, the order
 // goes in that file too. The result is nil if there is no order. recovered, the record's state, may be nil.
+// With an error that wraps ceremony.ErrOtherOrder, all that has still been done.
 func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
+	asRead := *record // a trustee may have signed the directory's own file
+	copies := slices.Concat([]trust.Statement{&asRead}, from.Copies, from.Returned)
+	order, err := gather(dir, members, record, recovered, from, awaiting)
+	for i := 0; i < len(copies) && err == nil; i++ {
+		err = ceremony.CheckCopy(record, order, copies[i])
+	}
+	return order, err
+}
+
+func gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
 	path := filepath.Join(dir, File)
 	order, err := durable.Load(path, client.ParseChange)
 	if err != nil {
