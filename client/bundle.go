@@ -56,7 +56,7 @@ func (b Bundle) Check() error {
 	return nil
 }
 
-// Newest returns the change whose stamp has seen the most. If that is not post-dated, none is.
+// Newest returns the change whose stamp has seen the most. If the log has reached that stamp, it has reached them all.
 func (b Bundle) Newest() *Change {
 	return slices.MaxFunc(b, func(x, y *Change) int { return cmp.Compare(x.Stamp.Seen, y.Stamp.Seen) })
 }

@@ -18,7 +18,7 @@ var (
 // Holder returns the one holder with this handle or id, and its contacts.
 // The name may begin with "holder:", as a numeric handle must in a lookup.
 func (c *Client) Holder(ctx context.Context, name string) (*state.Holder, error) {
-	q, err := state.ParseQuery("holder:" + state.HolderName(name))
+	q, err := state.ParseTyped("holder:" + state.HolderName(name))
 	if err != nil {
 		return nil, err
 	}

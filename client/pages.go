@@ -74,6 +74,7 @@ func (c *Client) joinPages(ctx context.Context, q state.Query, oneState bool) (*
 		}
 		all.Records = append(all.Records, page.Records...)
 		all.Holdings = append(all.Holdings, page.Holdings...)
+		all.Removed = append(all.Removed, page.Removed...)
 		all.Head = page.Head
 		all.Fence = page.Fence
 		all.Next = nil

@@ -52,6 +52,10 @@ func (p Party) String() string {
 		return fmt.Sprintf("%s  the pool", p.ID)
 	case p.Handle == "":
 		return p.ID.String()
+	case p.ID == entry.Pool && !rules.NamesThePool(p.Handle):
+		return fmt.Sprintf("%s  the pool, whose handle is %q", p.ID, p.Handle)
+	case p.ID != entry.Pool && rules.NamesThePool(p.Handle):
+		return fmt.Sprintf("%s  NOT the pool, but a holder that has taken its handle", p.ID)
 	case p.ProvenAt.IsZero():
 		return fmt.Sprintf("%s  %q", p.ID, p.Handle)
 	}

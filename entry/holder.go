@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/internal/codec"
@@ -71,6 +72,17 @@ type BindKeys struct{ Bindings []Binding }
 // Replaces reports whether b has the zero key, which nobody can sign with. From
 // version 3 of the rules that stands for removing the holder's present contacts.
 func (b Binding) Replaces() bool { return b.Key == sig.PublicKey{} }
+
+// Appoints reports whether o says that its key is the custodian's, by ending with its first binding again.
+// Validity ignores the repetition, so every version of the rules takes it. Only admission reads it.
+func (o *BindKeys) Appoints() bool {
+	return len(o.Bindings) > 1 && o.Bindings[0] == o.Bindings[len(o.Bindings)-1]
+}
+
+// Appointing returns an order with these bindings for which Appoints is true.
+func Appointing(bindings []Binding) *BindKeys {
+	return &BindKeys{Bindings: slices.Concat(bindings, bindings[:1])}
+}
 
 // Erase asks every copy to delete the document that the change at Index brought.
 type Erase struct {

@@ -212,6 +212,9 @@ func (m admission) handle(id entry.HolderID, handle string) error {
 	if other, taken := otherHolder(m.d, id, handle); taken {
 		return refuse(RefusedHandle, "handle %q belongs to holder %s", handle, other.Short())
 	}
+	if NamesThePool(handle) && id != entry.Pool {
+		return refuse(RefusedHandle, "handle %q always means the pool: choose another", handle)
+	}
 	if other, taken := importedAs(m.d, id, handle); taken {
 		return refuse(RefusedHandle, "handle %q is the key under which holder %s was imported", handle, other.Short())
 	}

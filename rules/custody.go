@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -124,7 +125,7 @@ func (m admission) custody() error {
 		}
 		return nil
 	case *entry.BindKeys:
-		return m.givesCustody(op.Bindings...)
+		return cmp.Or(m.appointsCustodian(op), m.givesCustody(op.Bindings...))
 	case *entry.RemoveContact:
 		if slices.Contains(Custodians(m.d), op.Key) {
 			return nil
@@ -148,6 +149,18 @@ func hidesCustody(r Reader, op *entry.Enrol) bool {
 	custodians := Custodians(r)
 	isCustodian := func(c entry.Contact) bool { return slices.Contains(custodians, c.Key) }
 	return !fields.IsCustodyMark(mark) && (id != "" || slices.ContainsFunc(op.Setup.Contacts, isCustodian))
+}
+
+// appointsCustodian refuses an appointment's order until its key is named as the custodian. Or else
+// whoever has the signed file could leave out the order that names it, and so get past givesCustody.
+func (m admission) appointsCustodian(op *entry.BindKeys) error {
+	custodians := Custodians(m.d)
+	for _, b := range op.Bindings {
+		if op.Appoints() && !b.Replaces() && !slices.Contains(custodians, b.Key) {
+			return refuse(RefusedCustody, "the order is part of an appointment, and key %s is not named as the custodian: submit all of it with `cadastre custodian submit`", b.Key)
+		}
+	}
+	return nil
 }
 
 // givesCustody keeps a custodian from a holder that has left its custody. That holds for

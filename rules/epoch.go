@@ -11,6 +11,10 @@ import (
 // PoolHandle is the pool's handle at the founding.
 const PoolHandle = "POOL"
 
+// NamesThePool reports whether name is PoolHandle, in any case. A stolen registrar's key can move
+// handles, so commands take this one for the pool without asking who has it.
+func NamesThePool(name string) bool { return FoldHandle(name) == PoolHandle }
+
 // Epoch is what one of the trustees' epoch records does to the state.
 type Epoch struct {
 	// Index is where the record's first part is logged: the size of its head.

@@ -31,6 +31,9 @@ type Answer struct {
 	// those that overlap it. They are in ascending order.
 	Holdings []Holding `json:"holdings,omitempty"`
 
+	// Removed is the keys that a QueryRemoved asks for, in ascending order.
+	Removed []sig.PublicKey `json:"removed,omitempty"`
+
 	Meta *Meta `json:"meta,omitempty"`
 
 	// Next asks for the next page, and is nil on the last. A page can be short,

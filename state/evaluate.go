@@ -41,7 +41,11 @@ func evaluate(w *walker, q Query, holdingBytes int, out *Answer) (cut bool) {
 		e.inside()
 	case QueryHolder:
 		if id, ok := e.subject(); ok {
-			e.contacts(id)
+			e.contacts(spaceContact, id)
+		}
+	case QueryRemoved:
+		if id, ok := e.subject(); ok {
+			e.contacts(spaceTombstone, id)
 		}
 	case QueryHoldings:
 		if id, ok := e.subject(); ok {
@@ -224,12 +228,13 @@ func (e *evaluation) subject() (id entry.HolderID, ok bool) {
 	return id, ok
 }
 
-func (e *evaluation) contacts(id entry.HolderID) {
+// contacts lists a holder's live contacts or its tombstones, by their space.
+func (e *evaluation) contacts(space byte, id entry.HolderID) {
 	var prefix, from keyBuffer
 	var last [32]byte
 	resumed := copy(last[:], e.q.After) > 0
 	e.q.Limit = cmp.Or(e.q.Limit, MaxLimit) // so that a holder's contacts nearly always come whole
-	ids(e.Reader, prefix.join(spaceContact, id[:], nil), from.join(spaceContact, id[:], last[:len(e.q.After)]), func(public [32]byte, value []byte) bool {
+	ids(e.Reader, prefix.join(space, id[:], nil), from.join(space, id[:], last[:len(e.q.After)]), func(public [32]byte, value []byte) bool {
 		if resumed && public == last {
 			return true
 		}
@@ -238,7 +243,9 @@ func (e *evaluation) contacts(id entry.HolderID) {
 			return false
 		}
 		last = public
-		if e.out != nil {
+		if e.out != nil && space == spaceTombstone {
+			e.out.Removed = append(e.out.Removed, public)
+		} else if e.out != nil {
 			c, err := decodeContact(value, true)
 			e.decoded("a contact", err)
 			e.out.Holder.Contacts = append(e.out.Holder.Contacts, showContact(public, c))

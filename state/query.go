@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // QueryKind says what a Query asks.
@@ -28,9 +29,11 @@ const (
 	QueryHoldings
 	// QueryMeta asks for the registry's own facts: meta:
 	QueryMeta
+	// QueryRemoved asks for the keys that were a holder's contacts and are not now: removed:EXAMPLE
+	QueryRemoved
 )
 
-var kindNames = []string{QueryInside: "inside", QueryHolder: "holder", QueryHoldings: "holdings", QueryMeta: "meta"}
+var kindNames = []string{QueryInside: "inside", QueryHolder: "holder", QueryHoldings: "holdings", QueryMeta: "meta", QueryRemoved: "removed"}
 
 // The sizes of a page.
 const (
@@ -95,7 +98,7 @@ func ParseQuery(s string) (Query, error) {
 			q.Kind = QueryHolder
 		}
 	}
-	if q.Kind == QueryHolder || q.Kind == QueryHoldings {
+	if q.Kind == QueryHolder || q.Kind == QueryHoldings || q.Kind == QueryRemoved {
 		if text == "" {
 			return Query{}, fmt.Errorf("query %q names no holder: add a handle or an id", s)
 		}
@@ -109,13 +112,17 @@ func ParseQuery(s string) (Query, error) {
 	return q, q.Check()
 }
 
-// ParseTyped is ParseQuery for what a user gives a client. It takes the pool's id, whose digits are
-// all zeros, for the pool. ParseQuery must go on reading that as AS0, since saved answers quote their queries.
+// ParseTyped is ParseQuery for what a user gives a client. It takes the name "pool", and the pool's id, whose digits are
+// all zeros, for the pool. ParseQuery must go on reading those as a handle and as AS0, since saved answers quote their queries.
 func ParseTyped(s string) (Query, error) {
 	if words := strings.Fields(s); len(words) > 0 && words[0] == entry.Pool.String() {
 		s = "holder:" + s
 	}
-	return ParseQuery(s)
+	q, err := ParseQuery(s)
+	if rules.NamesThePool(q.Handle) {
+		q.Holder, q.Handle = entry.Pool, ""
+	}
+	return q, err
 }
 
 // HolderName returns the handle or id in text, which may have "holder:" before it.
@@ -184,7 +191,7 @@ func (q Query) Check() error {
 			return errors.New("the query has no valid range")
 		}
 		fits = fits && name.Range.Overlaps(q.Range)
-	case QueryHolder:
+	case QueryHolder, QueryRemoved:
 		fits = len(after) == 32
 	case QueryHoldings:
 	case QueryMeta:
@@ -204,7 +211,7 @@ func (q Query) Check() error {
 // String writes what ParseQuery reads.
 func (q Query) String() string {
 	var s string
-	if q.Kind > QueryNumbers && q.Kind <= QueryMeta {
+	if q.Kind > QueryNumbers && q.Kind <= QueryRemoved {
 		s = kindNames[q.Kind] + ":"
 	}
 	switch {

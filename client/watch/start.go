@@ -88,7 +88,7 @@ func (s *starter) findHolder(ctx context.Context, name, was string) (entry.Holde
 	if err != nil {
 		return id, fmt.Errorf("the position's holder %.80q is not a holder's id: give the position as the last watch printed it", was)
 	}
-	asked, err := state.ParseQuery("holder:" + state.HolderName(name))
+	asked, err := state.ParseTyped("holder:" + state.HolderName(name))
 	if err != nil {
 		return id, err
 	}

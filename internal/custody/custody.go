@@ -50,33 +50,45 @@ func Appoint(s rules.Reader, key sig.PublicKey) (orders []entry.Op, err error) {
 		return nil, fmt.Errorf("the trustees ruled that %s was stolen: name a new key", key)
 	}
 	custodians := rules.Custodians(s)
+	var alone []entry.Op
+	var replacing, adding []entry.Binding
+	for id, h := range s.Holders() {
+		isContact := func(key sig.PublicKey) bool { return s.Contact(id, key).Live }
+		bindings := []entry.Binding{{Holder: id}, {Holder: id, Key: key}}
+		if !slices.ContainsFunc(custodians, isContact) {
+			bindings = bindings[1:]
+		}
+		switch {
+		case !h.Custodial() && isContact(key):
+			return nil, fmt.Errorf("%s is a key of %q, which signs for itself: give the custodian one of its own", key, h.Handle())
+		case !h.Custodial() || rules.HasOwnKey(s, id, custodians) || s.Contact(id, key).Roles == entry.AllRoles:
+		case !h.Imported: // an order falls whole if a recovery voids the enrolment of one of its holders
+			alone = append(alone, entry.Appointing(bindings))
+		case bindings[0].Replaces():
+			replacing = append(replacing, bindings...)
+		default:
+			adding = append(adding, bindings...)
+		}
+	}
+	if len(alone)+len(replacing)+len(adding) == 0 && slices.Index(custodians, key) == 0 {
+		return nil, nil
+	}
+	orders = append(orders, &entry.SetFields{Holder: entry.Pool, Fields: naming(key, custodians)})
+	for bindings := range slices.Chunk(append(replacing, adding...), bindingsPerOrder) {
+		orders = append(orders, entry.Appointing(bindings))
+	}
+	return append(orders, alone...), key.CheckUsable()
+}
+
+// naming returns the pool's field that makes key the custodian, and the others former ones.
+func naming(key sig.PublicKey, custodians []sig.PublicKey) entry.Fields {
 	lines := []string{key.String()}
 	for _, former := range custodians {
 		if former != key {
 			lines = append(lines, former.String())
 		}
 	}
-	orders = append(orders, &entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With(fields.CustodianKeys, strings.Join(lines, "\n"))})
-	var replacing, adding []entry.Binding
-	for id, h := range s.Holders() {
-		isContact := func(key sig.PublicKey) bool { return s.Contact(id, key).Live }
-		switch {
-		case !h.Custodial() && isContact(key):
-			return nil, fmt.Errorf("%s is a key of %q, which signs for itself: give the custodian one of its own", key, h.Handle())
-		case !h.Custodial() || rules.HasOwnKey(s, id, custodians) || s.Contact(id, key).Roles == entry.AllRoles:
-		case slices.ContainsFunc(custodians, isContact):
-			replacing = append(replacing, entry.Binding{Holder: id}, entry.Binding{Holder: id, Key: key})
-		default:
-			adding = append(adding, entry.Binding{Holder: id, Key: key})
-		}
-	}
-	if len(replacing)+len(adding) == 0 && slices.Index(custodians, key) == 0 {
-		return nil, nil
-	}
-	for bindings := range slices.Chunk(append(replacing, adding...), bindingsPerOrder) {
-		orders = append(orders, &entry.BindKeys{Bindings: bindings})
-	}
-	return orders, key.CheckUsable()
+	return entry.Fields{}.With(fields.CustodianKeys, strings.Join(lines, "\n"))
 }
 
 // Claim returns the operations that are still needed to give a custodial holder to key. Only an AddContact,

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ type File struct {
 	IsClaim bool
 	Key     sig.PublicKey
 	Holders []entry.HolderID
+
+	proofs []holderProof
 }
 
 var errMixed = errors.New("it is neither one claim nor one appointment of a custodian, so do not sign it")
@@ -35,10 +38,16 @@ func NewFile(changes client.Bundle) (*File, error) {
 		}
 	}
 	f := &File{Changes: changes}
+	var err error
 	if first, ok := changes[0].Op.(*entry.AddContact); ok {
-		return f, f.readClaim(first)
+		err = f.readClaim(first)
+	} else {
+		err = f.readAppointment()
 	}
-	return f, f.readAppointment()
+	if err == nil && slices.Contains(f.Holders, entry.Pool) {
+		err = fmt.Errorf("it would give the pool to %s, and so make that key a registrar's: do not sign it", f.Key)
+	}
+	return f, err
 }
 
 func (f *File) readClaim(first *entry.AddContact) error {
@@ -60,34 +69,36 @@ func (f *File) readClaim(first *entry.AddContact) error {
 }
 
 func (f *File) readAppointment() error {
-	var keys []sig.PublicKey
-	for _, c := range f.Changes {
-		switch op := c.Op.(type) {
-		case *entry.SetFields:
-			written := op.Fields.Map()
-			named := fields.Custodians(written[fields.CustodianKeys])
-			if op.Holder != entry.Pool || len(written) != 1 || len(named) == 0 {
-				return errMixed
-			}
-			keys = append(keys, named[0])
-		case *entry.BindKeys:
-			for i, b := range op.Bindings {
-				if !b.Replaces() {
-					keys, f.Holders = append(keys, b.Key), append(f.Holders, b.Holder)
-				} else if i+1 == len(op.Bindings) || op.Bindings[i+1].Holder != b.Holder {
-					return errMixed
-				}
-			}
-		default:
-			return errMixed
-		}
-	}
-	// Admission keeps a key from holders that sign for themselves only once it is named as the custodian.
-	if keys = slices.Compact(keys); len(keys) != 1 || f.Changes[0].Op.Code() != entry.CodeSetFields {
+	first, ok := f.Changes[0].Op.(*entry.SetFields)
+	if !ok || first.Holder != entry.Pool {
 		return errMixed
 	}
-	f.Key = keys[0]
+	written := first.Fields.Map()
+	named := fields.Custodians(written[fields.CustodianKeys])
+	if len(written) != 1 || len(named) == 0 {
+		return errMixed
+	}
+	f.Key = named[0]
+	for _, c := range f.Changes[1:] {
+		op, ok := c.Op.(*entry.BindKeys)
+		if !ok || !op.Appoints() {
+			return fmt.Errorf("%w. If an earlier release drafted it, run `cadastre custodian bind` again", errMixed)
+		}
+		bindings := op.Bindings[:len(op.Bindings)-1]
+		for i, b := range bindings {
+			if b.Key == f.Key {
+				f.Holders = append(f.Holders, b.Holder)
+			} else if !b.Replaces() || i+1 == len(bindings) || bindings[i+1].Holder != b.Holder {
+				return errMixed
+			}
+		}
+	}
 	return nil
+}
+
+// annex is what a File adds to the JSON of its bundle. Other readers of bundles ignore it.
+type annex struct {
+	Proofs []holderProof `json:"holder_proofs"`
 }
 
 // ParseFile reads a bundle that is a claim or an appointment.
@@ -96,7 +107,30 @@ func ParseFile(file []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewFile(changes)
+	f, err := NewFile(changes)
+	if err != nil {
+		return nil, err
+	}
+	// Millions of empty objects would decode to far more than their size. Each change and each holder has one.
+	if bytes.Count(file, []byte("{")) > 2*(len(changes)+len(f.Holders))+8 {
+		return nil, errMixed
+	}
+	var more annex
+	if err := json.Unmarshal(bytes.TrimPrefix(file, []byte("\ufeff")), &more); err != nil {
+		return nil, fmt.Errorf("its proofs of the holders are damaged, so ask for another copy: %w", err)
+	}
+	f.proofs = more.Proofs
+	return f, nil
+}
+
+// Marshal returns what ParseFile reads.
+func (f *File) Marshal() []byte {
+	more, err := json.MarshalIndent(annex{f.proofs}, "", "  ")
+	if err != nil {
+		panic(err) // bytes and text always encode
+	}
+	// The two objects become one.
+	return slices.Concat(bytes.TrimSuffix(f.Changes.Marshal(), []byte("\n}\n")), []byte(","), more[1:], []byte("\n"))
 }
 
 // Sign signs each order of an appointment. Of a claim it signs only the first change, since the others are the member's own.

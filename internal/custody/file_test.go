@@ -35,7 +35,7 @@ func TestAFileCannotHideOtherChangesFromItsSigners(t *testing.T) {
 	ops, altered := claim(t), signed(claim(t)...)
 	altered[0].Op.(*entry.AddContact).Contact.Key = keeper
 	naming := &entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With(fields.CustodianKeys, keeper.String())}
-	bind := func(b ...entry.Binding) entry.Op { return &entry.BindKeys{Bindings: b} }
+	bind := func(b ...entry.Binding) entry.Op { return entry.Appointing(b) }
 	for name, changes := range map[string]client.Bundle{
 		"nothing":             nil,
 		"another key":         altered,

@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -85,36 +84,8 @@ func FirstKeys(ctx context.Context, c *client.Client, op *entry.BindKeys) error 
 	return nil
 }
 
-// hasHad reports whether a holder's history shows the key as its contact. No lookup shows a removed one.
+// hasHad reports whether the key is proven to have been removed from the holder.
 func hasHad(ctx context.Context, c *client.Client, binding entry.Binding) (bool, error) {
-	// Pages start small, since most such holders have only their imports, which are long entries.
-	for before, limit := uint64(history.Newest), 1; before > 0; limit = min(4*limit, history.MaxLimit) {
-		h, err := c.History(ctx, history.Subject{Holder: binding.Holder}, before, limit)
-		if err != nil {
-			return false, err
-		}
-		for _, item := range h.Items {
-			if item.Change == nil { // imports come before every change
-				return false, nil
-			}
-			if item.Verdict == nil && namesContact(item.Change.Op, binding) {
-				return true, nil
-			}
-		}
-		before = h.Next
-	}
-	return false, nil
-}
-
-// namesContact reports whether op, from the history of a binding's holder, adds or removes its key.
-func namesContact(op entry.Op, binding entry.Binding) bool {
-	switch op := op.(type) {
-	case *entry.BindKeys:
-		return slices.Contains(op.Bindings, binding)
-	case *entry.AddContact:
-		return op.Contact.Key == binding.Key
-	case *entry.RemoveContact:
-		return op.Key == binding.Key
-	}
-	return false
+	answer, err := c.LookupAll(ctx, state.Query{Kind: state.QueryRemoved, Holder: binding.Holder})
+	return err == nil && slices.Contains(answer.Removed, binding.Key), err
 }

@@ -19,7 +19,6 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/precheck"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -110,14 +109,18 @@ func changeSignCommand() *cobra.Command {
 			if err := rules.CheckNewKeys(d.Bundle[0].Op); err != nil { // reading a bundle has checked the rest
 				return err
 			}
+			var c *client.Client
 			var chain *trust.Chain
 			if flags.Trust != "" {
-				if chain, err = input.ReadTrust(flags.Trust); err != nil {
+				var done func()
+				if c, done, err = openToSign(cmd, flags.Client); err != nil {
 					return err
 				}
+				defer done()
+				chain = c.Chain()
 			}
 			d.print(cmd.ErrOrStderr(), d.Reviews(chain))
-			if err := checkOrderStamp(cmd, &flags, d.Newest()); err != nil {
+			if err := checkStamps(cmd, &flags, c, d.Bundle); err != nil {
 				return err
 			}
 			if err := yes.Confirm(cmd); err != nil {
@@ -135,38 +138,6 @@ func changeSignCommand() *cobra.Command {
 	return cmd
 }
 
-// checkOrderStamp keeps a trustee from signing a post-dated order, which no later order
-// could outrank. Only the trust file tells who is a trustee, and which checkpoints are true.
-func checkOrderStamp(cmd *cobra.Command, flags *flagset.Signer, change *client.Change) error {
-	if flags.Trust == "" {
-		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked without --trust. A trustee must not sign one that the log has yet to reach.")
-		return nil
-	}
-	chain, err := input.ReadTrust(flags.Trust)
-	if err != nil {
-		return err
-	}
-	keys, err := flags.ReadKeys()
-	isTrustee := func(key *sig.PrivateKey) bool { return signers.Trustees(&chain.Current().Config, key.Public()) > 0 }
-	if err != nil || !slices.ContainsFunc(keys, isTrustee) {
-		return err
-	}
-	c, err := flags.Open(cmd)
-	if err != nil {
-		return err
-	}
-	err = c.CheckStamp(cmd.Context(), change)
-	known := slices.ContainsFunc(c.Chain().Epochs(), func(e *trust.Epoch) bool { return e.Context == change.Context })
-	if !known && !errors.Is(err, client.ErrPostdated) { // a recovery's order on members' keys is signed before its epoch opens
-		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, since the change is for an epoch that the trust file lacks. Unless a recovery is under way, get a current trust file first.")
-		return nil
-	}
-	if _, offline := errors.AsType[*client.UnavailableError](err); offline {
-		return fmt.Errorf("no checkpoint in the file proves its stamp, so get a current trust file, have it drafted again, or sign where a replica answers: %w", err)
-	}
-	return err
-}
-
 func changeSubmitCommand() *cobra.Command {
 	var flags signerFlags
 	var drop, replace bool
@@ -182,11 +153,15 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err != nil {
 				return err
 			}
-			if err := d.signWith(flags.KeyFiles); err != nil {
-				return err
-			}
 			c, err := flags.Open(cmd)
 			if err != nil {
+				return err
+			}
+			// The leader would refuse it today, but a replica or the file would keep the signatures. Any other fault is the submission's to tell.
+			if err := checkStamps(cmd, &flags.Signer, c, d.Bundle); errors.Is(err, client.ErrPostdated) {
+				return err
+			}
+			if err := d.signWith(flags.KeyFiles); err != nil {
 				return err
 			}
 			for _, change := range d.Bundle {

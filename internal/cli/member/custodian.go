@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -60,6 +61,10 @@ Without KEY it is the present custodian, or the one that the import named. Runni
 			if len(orders) == 0 {
 				return submitInTurn(cmd, c, nil)
 			}
+			if len(orders) > client.MaxBundleChanges {
+				orders = orders[:client.MaxBundleChanges]
+				fmt.Fprintln(cmd.ErrOrStderr(), "One file cannot hold every order. Once these are saved, run this command again for the rest.")
+			}
 			head, err := c.Refresh(cmd.Context())
 			if err != nil {
 				return err
@@ -69,6 +74,9 @@ Without KEY it is the present custodian, or the one that the import named. Runni
 				change.Checkpoint = head.Signed
 			}
 			file, err := custody.NewFile(changes)
+			if err == nil && out != "" {
+				_, err = file.LookUp(cmd.Context(), c)
+			}
 			if err != nil {
 				return err
 			}
@@ -110,6 +118,9 @@ If the key is the holder's already, leave out --out: it finishes the claim alone
 				return errors.New("the key is the holder's already, so nobody else needs to sign: leave out --out")
 			}
 			file, err := custody.NewFile(changes)
+			if err == nil {
+				_, err = file.LookUp(d.ctx, d.client)
+			}
 			if err != nil {
 				return err
 			}
@@ -168,12 +179,7 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 		if err != nil {
 			return err
 		}
-		if file.IsClaim {
-			err = describeClaim(cmd, &flags.Client, file)
-		} else {
-			fmt.Fprintf(cmd.ErrOrStderr(), "%d order(s) make key %s the custodian, with every role for %d holder(s).\n", len(file.Changes), file.Key, len(file.Holders))
-			err = checkOrderStamp(cmd, &flags, file.Changes[0])
-		}
+		err = reviewCustody(cmd, &flags, file)
 		if err == nil && len(flags.KeyFiles) > 0 {
 			err = yes.Confirm(cmd)
 		}
@@ -184,22 +190,29 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 	}
 }
 
-// describeClaim takes the handle from a proven answer, since the claimant wrote the file.
-func describeClaim(cmd *cobra.Command, flags *flagset.Client, file *custody.File) error {
-	name := file.Holders[0].String()
-	if flags.Trust != "" {
-		c, err := flags.Open(cmd)
-		if err != nil {
-			return err
-		}
-		holder, err := c.Holder(cmd.Context(), name)
-		if err != nil {
-			return fmt.Errorf("%w\nTo sign the claim offline, add --trust=", err)
-		}
-		name = fmt.Sprintf("%q", holder.Handle)
+// reviewCustody says what a file does, or refuses it. It goes by proven answers, since anyone may have written the file.
+func reviewCustody(cmd *cobra.Command, flags *flagset.Signer, file *custody.File) error {
+	c, done, err := openToSign(cmd, flags.Client)
+	if err != nil {
+		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "The claim gives holder %s to key %s, for good.\n", name, file.Key)
-	return nil
+	defer done()
+	// An appointment goes by its own proofs, or each claim since its drafting would void all of it. The leader refuses that one order.
+	proven, unproven := file.Enclosed(c.Chain())
+	if unproven != nil || file.IsClaim && isInReach(cmd.Context(), c) {
+		if proven, err = file.LookUp(cmd.Context(), c); err != nil {
+			return fmt.Errorf("its holders cannot be checked, so have it drafted again, or sign where a replica answers: %w", errors.Join(unproven, err))
+		}
+	}
+	if err := file.Check(proven, &c.Chain().Current().Config); err != nil {
+		return fmt.Errorf("nothing was signed or sent: %w", err)
+	}
+	if file.IsClaim {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The claim gives holder %q to key %s, for good.\n", proven[file.Holders[0]].Handle, file.Key)
+	} else {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d order(s) make key %s the custodian, with every role for %d holder(s), each proven to be in custody.\n", len(file.Changes), file.Key, len(file.Holders))
+	}
+	return checkStamps(cmd, flags, c, file.Changes)
 }
 
 // passOnCustody signs a file, and then writes it to out or, if that is empty, submits it.
@@ -218,7 +231,7 @@ func passOnCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File
 		}
 		return submitInTurn(cmd, c, file.Changes)
 	}
-	if err := outfile.Rewrite(out, file.Changes.Marshal(), 0o600); err != nil {
+	if err := outfile.Rewrite(out, file.Marshal(), 0o600); err != nil {
 		return err
 	}
 	signatures := len(file.Changes[0].Signatures)
@@ -228,19 +241,27 @@ func passOnCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File
 	})
 }
 
-// submitInTurn sends the other changes only once the first is saved, since they rely on it.
+// sendInTurn sends the other changes only once the first is saved, since they rely on it.
+func sendInTurn(ctx context.Context, c *client.Client, changes client.Bundle) []client.Result {
+	if len(changes) == 0 {
+		return nil
+	}
+	results := c.SubmitMany(ctx, changes[:1])
+	if results[0].Err != nil {
+		return results
+	}
+	return append(results, c.SubmitPatiently(ctx, changes[1:])...)
+}
+
+// submitInTurn is sendInTurn, and tells the outcome.
 func submitInTurn(cmd *cobra.Command, c *client.Client, changes client.Bundle) error {
 	var failure error
 	saved := 0
-	for i, change := range changes {
-		_, err := c.Submit(cmd.Context(), change)
-		if err == nil {
+	for i, result := range sendInTurn(cmd.Context(), c, changes) {
+		if result.Err == nil {
 			saved++
-			continue
-		}
-		failure = fmt.Errorf("change %d of %d: %w", i+1, len(changes), err)
-		if i == 0 || client.OutcomeOf(err) != api.Refused {
-			break
+		} else if client.OutcomeOf(failure) != api.Unknown {
+			failure = fmt.Errorf("change %d of %d: %w", i+1, len(changes), result.Err)
 		}
 	}
 	result := map[string]any{"outcome": client.OutcomeOf(failure), "changes": len(changes), "saved": saved}

@@ -114,7 +114,7 @@ func (f *disputeFlags) draft(epoch *trust.Epoch) (*dispute.Dispute, error) {
 }
 
 func offlineHolder(name string) (entry.HolderID, error) {
-	if rules.FoldHandle(name) == rules.FoldHandle(rules.PoolHandle) {
+	if rules.NamesThePool(name) {
 		return entry.Pool, nil
 	}
 	id, err := entry.ParseHash(name)

@@ -32,14 +32,17 @@ func (d *drafting) ready() bool {
 }
 
 // holder reads a handle or a holder's id.
-func (d *drafting) holder(name string) entry.HolderID {
+func (d *drafting) holder(name string) entry.HolderID { return d.findHolder(name).ID }
+
+// findHolder returns an empty holder after a failure.
+func (d *drafting) findHolder(name string) *state.Holder {
 	if !d.ready() {
-		return entry.HolderID{}
+		return new(state.Holder)
 	}
 	answer, err := d.client.Holder(d.ctx, name)
 	d.fail(err)
 	if err != nil {
-		return entry.HolderID{}
+		return new(state.Holder)
 	}
 	// Only the name that an identity was made from can be checked offline.
 	if key := answer.Fields[rpsl.FieldOrganisation]; entry.ImportedOrganisation(key) == answer.ID {
@@ -47,7 +50,7 @@ func (d *drafting) holder(name string) entry.HolderID {
 	} else {
 		d.handles = append(d.handles, answer.Handle)
 	}
-	return answer.ID
+	return answer
 }
 
 // holderOf returns the named holder, or else the one who holds r.

@@ -60,3 +60,24 @@ func TestASavedBindingIsStillSavedWhenHistoriesFail(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNoHistoryHidesARemovedKeyFromABinding(t *testing.T) {
+	for name, removals := range map[string][]string{
+		"removed":  {"contact remove ALICE ALICE.key"},
+		"replaced": {"contact replace ALICE second.key", "contact remove ALICE second.key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			if name == "removed" {
+				d.replica = servertest.Serve(t, d.Registry, server.Config{Index: d.Index(uint64(d.View().Tree.N))})
+			}
+			for _, removal := range removals {
+				d.must(removal + byTrustees)
+			}
+			d.refuses("holder bind ALICE="+keyOf("ALICE").String()+" --out bind.change", "was removed")
+			d.write("bind.change", d.drafts(&entry.BindKeys{Bindings: []entry.Binding{{Holder: d.alice, Key: keyOf("ALICE")}}})[0].Marshal())
+			d.refuses("change submit bind.change"+byTrustees, "was removed")
+			d.must("holder bind ALICE=" + keyOf("new").String() + byTrustees)
+		})
+	}
+}

@@ -151,7 +151,7 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 				answer.Head.Number, roundAge(answer.Head.Age(time.Now())), len(answer.Head.Witnesses), len(answer.Head.Mirrors))
 		})
 		// Any mistyped query reads as a handle, so it must not pass for success.
-		byHolder := query.Kind == state.QueryHolder || query.Kind == state.QueryHoldings
+		byHolder := query.Kind == state.QueryHolder || query.Kind == state.QueryHoldings || query.Kind == state.QueryRemoved
 		if byHolder && answer.Holder == nil && len(answer.Ambiguous) == 0 {
 			return errors.Join(err, fmt.Errorf("%q is not an address, a range or an AS number, and no holder has it as its handle or id",
 				strings.Join(args, " ")))

@@ -21,6 +21,9 @@ func printAnswer(w io.Writer, a *state.Answer) {
 	if a.Holder != nil {
 		printHolder(w, a.Holder, a.Query.Kind == state.QueryHolder)
 	}
+	for _, key := range a.Removed {
+		fmt.Fprintf(w, "removed  %s\n", key)
+	}
 	for _, holding := range a.Holdings {
 		printHolding(w, holding)
 	}

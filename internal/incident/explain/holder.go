@@ -52,6 +52,9 @@ const (
 // Named returns the holders that text names, by ID, its first digits, or handle.
 func (c Case) Named(s *state.State, text string) []entry.HolderID {
 	text = strings.TrimPrefix(text, "holder:")
+	if rules.NamesThePool(text) {
+		return []entry.HolderID{entry.Pool}
+	}
 	found := s.HoldersByHandle(text)
 	if id, err := entry.ParseHash(text); err == nil {
 		if _, exists := s.Holder(id); exists {

@@ -130,7 +130,7 @@ func Scope(what string, s *state.State) (api.Hold, error) {
 }
 
 func holderScope(name string, s *state.State) (api.Hold, error) {
-	q, err := state.ParseQuery("holder:" + name)
+	q, err := state.ParseTyped("holder:" + name)
 	if err != nil {
 		return api.Hold{}, err
 	}

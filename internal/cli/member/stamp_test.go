@@ -1,0 +1,37 @@
+package member
+
+import (
+	"testing"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/trust"
+)
+
+func TestATrusteeSignsNoOrderThatIsPostdatedByItsSeq(t *testing.T) {
+	d := newDesk(t)
+	d.must("contact add ALICE new.key --out held.change")
+	d.must("change sign held.change --key trustee-0.key")
+	d.alter("held.change", func(c *client.Change) { c.Stamp.Seq, c.Signatures = 1<<62, nil })
+	d.refuses("change sign held.change --key trustee-0.key", "post-dated")
+
+	d.Pad(2)
+	d.must("holder set BOB descr=later --out later.change")
+	d.must("change bundle held.change later.change --out both.change")
+	d.refuses("change sign both.change --key trustee-0.key", "post-dated")
+	d.refuses("change submit both.change --key trustee-0.key", "post-dated")
+	d.must("change sign held.change --key ALICE.key") // a member's own program may count as it likes
+}
+
+func TestATrusteeWhomTheTrustFileLacksSignsNoPostdatedOrder(t *testing.T) {
+	d := newDesk(t)
+	d.Recover(func(r *trust.Record) { r.Config.Trustees[0].Key = keyOf("newcomer") })
+	for name, postdate := range map[string]func(*client.Change){
+		"seen.change": func(c *client.Change) { c.Stamp.Seen += 40 },
+		"seq.change":  func(c *client.Change) { c.Stamp.Seq = 1 << 62 },
+	} {
+		d.must("contact add ALICE new.key --out " + name)
+		d.must("change sign " + name + " --key newcomer.key")
+		d.alter(name, postdate)
+		d.refuses("change sign "+name+" --key newcomer.key", "post-dated")
+	}
+}
