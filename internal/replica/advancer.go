@@ -48,7 +48,8 @@ type advancer struct {
 	awaited atomic.Pointer[awaited]
 
 	// mu is held through each append and each change of the line.
-	mu sync.Mutex
+	mu    sync.Mutex
+	trail trail // belongs to the goroutine that applies commands and takes snapshots
 }
 
 func (a *advancer) apply(ctx context.Context, command []byte) error {
@@ -77,7 +78,8 @@ func (a *advancer) apply(ctx context.Context, command []byte) error {
 // applyRound makes a round the tip of the line, in place of any open round
 // that starts where it does.
 func (a *advancer) applyRound(ctx context.Context, rd *round) error {
-	if l := *a.line.Load(); l.find(rd.from) < 0 && rd.from.Size > l.base().size() {
+	a.trail = a.trail.withRound(rd)
+	if l := *a.line.Load(); l.find(rd.from) < 0 && rd.from.Size > l.base().size() && !a.trail.leftBehind(rd.from, l) {
 		if err := a.advance(ctx, a.surveyor.newest(ctx, nil)); err != nil {
 			return err
 		}
@@ -85,7 +87,7 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	l := *a.line.Load()
 	i := l.find(rd.from)
 	switch {
-	case rd.from.Size < l.base().size() || l.find(rd.to) >= 0:
+	case a.trail.leftBehind(rd.from, l) || l.find(rd.to) >= 0:
 		return nil
 	case i < 0 && rd.from.Size == l.base().size():
 		return invalid(rd.from.Size, "the round does not extend the saved checkpoint")
@@ -94,9 +96,9 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	}
 	p := a.proposed.Load()
 	if p == nil || p.tree != rd.to {
-		chain, err := l.chainOf(i, rd)
+		chain, err := a.chainOf(ctx, l, i, rd)
 		if err != nil {
-			return invalid(rd.from.Size, "%v", err)
+			return err
 		}
 		if p, err = follow(l[i], chain, rd); err != nil {
 			return err
@@ -128,24 +130,22 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 }
 
 // chainOf returns the chain that ends with the epoch of a round that starts at place i.
-// The tip may be in a later epoch, since a new incarnation applies dropped rounds again.
-func (l line) chainOf(i int, rd *round) (*trust.Chain, error) {
+func (a *advancer) chainOf(ctx context.Context, l line, i int, rd *round) (*trust.Chain, error) {
 	if len(rd.record) == 0 {
 		return l[i].chain, nil
 	}
 	record, err := trust.ParseRecord(rd.record)
 	if err != nil {
-		return nil, err
+		return nil, invalid(rd.from.Size, "%v", err)
 	}
-	if record.Kind != trust.Upkeep || record.Head != rd.from {
-		return nil, fmt.Errorf("the record of epoch %d is not upkeep that continues from size %d", record.Epoch, rd.from.Size)
-	}
-	// The record may take the place of an earlier record's round, and only the tip has that one.
-	chain, err := l.tip().chain.Extend(record)
+	chain, err := a.chainBefore(ctx, l, record)
 	if err != nil {
 		return nil, err
 	}
-	return chain.UpTo(record.Epoch), nil
+	if chain, err = withUpkeep(chain, record, rd.from); err != nil {
+		return nil, invalid(rd.from.Size, "%v", err)
+	}
+	return chain, nil
 }
 
 // store puts a round in the archive, which may have it from before a restart.
@@ -192,6 +192,7 @@ func startsWith(log *logstore.Log, tree checkpoint.Tree) bool {
 }
 
 func (a *advancer) applyCosigned(ctx context.Context, note *checkpoint.Signed) error {
+	a.trail = a.trail.withSaved(note.Tree)
 	l := *a.line.Load()
 	if trust.NumberOf(note.Checkpoint).Less(l.base().number()) {
 		return nil

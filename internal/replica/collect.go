@@ -79,14 +79,10 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 // refuses writes. It returns none if an upkeep record arrives, or if it has sealed the next round.
 func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, error) {
 	a, err := l.askerFor(tip.chain)
-	if err != nil {
-		l.refuse(err)
-		if moved, _ := l.reclaim(l.ctx); moved { // the key may be missing because its epoch is over
-			return nil, nil, errLineMoved
+	for ; err != nil; a, err = l.askerFor(tip.chain) {
+		if u, err := l.waitWithoutKey(tip, err); u != nil || err != nil {
+			return nil, u, err
 		}
-		l.raft.Resign()
-		sleep.For(l.ctx, time.Second)
-		return nil, nil, err
 	}
 	round, err := a.Begin(a.signer.Sign(tip.tree))
 	if err != nil {
@@ -144,6 +140,27 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 			return nil, &u, nil
 		default:
 		}
+	}
+}
+
+// waitWithoutKey is one turn of a leader that cannot sign tip. It hands over to a replica that can. If there
+// is none it stays, since the record of an upkeep needs only the next epoch's key, and a leader to take it.
+func (l *leader) waitWithoutKey(tip *sealedState, why error) (*upkeepRequest, error) {
+	l.refuse(why)
+	if moved, _ := l.reclaim(l.ctx); moved || l.line.Load().tip().tree != tip.tree { // the key's epoch may be over
+		return nil, errLineMoved
+	}
+	if l.keeper.Load() == nil {
+		l.keepHoldsIn(tip.chain, nil)
+	}
+	l.replica.handover.toAnyFit(l.ctx, "it has the log key")
+	select {
+	case u := <-l.upkeeps:
+		return &u, nil
+	case <-time.After(time.Second):
+		return nil, nil
+	case <-l.ctx.Done():
+		return nil, l.ctx.Err()
 	}
 }
 

@@ -1,17 +1,22 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/trust"
 )
 
 // A round that replicas drop for a new leader's may still reach the witnesses,
@@ -78,6 +83,36 @@ func (d *droppedRounds) list() []byte {
 		}
 	}
 	return appendList(nil, commands)
+}
+
+// parseDropped returns the sound rounds in what list gave, here or at a peer.
+func parseDropped(list []byte) (rounds []*round) {
+	for _, command := range readList(new(codec.NewReader(list))) {
+		if len(command) == 0 || command[0] != commandRound {
+			continue
+		}
+		if rd, err := parseRound(command[1:]); err == nil {
+			rounds = append(rounds, rd)
+		}
+	}
+	return rounds
+}
+
+// records returns the epoch records that the kept rounds log, oldest first and unchecked.
+func (d *droppedRounds) records() []*trust.Record {
+	var files [][]byte
+	for _, rd := range parseDropped(d.list()) {
+		var file []byte
+		for _, b := range rd.entries {
+			slice, more, isPart := entry.ParseEpochPart(b)
+			if file = append(file, slice...); isPart && !more {
+				files, file = append(files, file), nil
+			}
+		}
+	}
+	records := archive.ParseRecords(files)
+	slices.SortFunc(records, func(a, b *trust.Record) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	return records
 }
 
 func (d *droppedRounds) serve(w http.ResponseWriter, _ *http.Request) {

@@ -79,6 +79,15 @@ func (h *handover) watchDisk(ctx context.Context, node *consensus.Node) {
 	}
 }
 
+// toAnyFit hands over to a replica that could take the lead, if one answers.
+func (h *handover) toAnyFit(ctx context.Context, why string) {
+	ctx, cancel := context.WithTimeout(ctx, h.group.Patience(newestTimeout))
+	defer cancel()
+	if heir := askOthers(ctx, h.group, diskPath, func(lead.Disk) bool { return true }); heir != 0 {
+		h.to(heir, why)
+	}
+}
+
 func (h *handover) to(heir uint64, why string) {
 	h.log.Warn("handing over the lead", "to", heir, "cause", why)
 	h.node.Load().HandTo(heir)

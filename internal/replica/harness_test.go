@@ -56,6 +56,8 @@ type registry struct {
 	onLog atomic.Pointer[func(message string)]
 	// ahead, if set, has how far each witness's clock is ahead of the replicas'.
 	ahead atomic.Pointer[map[string]time.Duration]
+	// compactEvery is for the replicas that start from now on.
+	compactEvery time.Duration
 
 	mu      sync.Mutex
 	running []*running
@@ -230,7 +232,7 @@ func (g *registry) startFrom(i int, seed string) { g.startAmong(i, seed, g.peers
 // startAmong starts a replica that reaches the others at the addresses in peers.
 func (g *registry) startAmong(i int, seed string, peers []peer.Member) {
 	cfg := Config{
-		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: peers, Logger: g.logger(),
+		Trust: g.chain, Dir: g.data(i), Seed: seed, Key: g.keys[i], Peers: peers, Logger: g.logger(), compactEvery: g.compactEvery,
 		Operators: []operators.Grant{{Key: operatorKey.Public()}},
 		LogKeys:   func() ([]*sig.PrivateKey, error) { return g.readLogKeys(i) },
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// holdsPatience is how long rounds and upkeeps wait for witnesses to answer about the holds.
-const holdsPatience = 2 * time.Second
+// These are how long a round, and an upkeep, wait for witnesses to answer about the holds.
+const holdsPatience, handOnPatience = 2 * time.Second, 6 * time.Second
 
 // heldBack is where the pause and the holds are enforced: it returns the refusal
 // of a change that they cover. The caller holds m.mu.
@@ -60,7 +61,7 @@ func (a *advancer) applyHolds(body []byte) error {
 func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey) {
 	l.keeper.Load().Close()
 	l.keeper.Store(holds.Start(holds.Config{
-		Chain: chain, LogKey: logKey, Ask: l.replica.cosigners.Holds, Leads: l.raft.Confirm, Copy: l.holdsCopy.Load,
+		Chain: chain, LogKey: logKey, Ask: l.replica.cosigners.Holds, Teach: l.replica.cosigners.OpenEpoch, Leads: l.raft.Confirm, Copy: l.holdsCopy.Load,
 		Commit: func(c *holds.Copy) error { return l.raft.Propose(0, holdsCommand(c)) },
 		// Holds came with the release that reads records of version 2.
 		Upgraded: func(ctx context.Context) error { return l.replica.operatorCalls.checkAllKnow(ctx, 2, linesOf) },
@@ -74,14 +75,33 @@ func (l *leader) awaitHolds(patience time.Duration) error {
 	return l.keeper.Load().AwaitHeard(ctx)
 }
 
-// handHoldsOn comes before an upkeep, which may change the witnesses.
-func (l *leader) handHoldsOn(ctx context.Context, next *trust.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, holdsPatience)
-	defer cancel()
-	if k := l.keeper.Load(); k != nil {
-		return k.HandOn(ctx, next.Config.Witnesses)
+// handHoldsOn comes before an upkeep, which may change the witnesses. No replica can tell that its own copy
+// of the list is current, so only the operator can say that the upkeep is to go on withoutOld witnesses.
+func (l *leader) handHoldsOn(ctx context.Context, next *trust.Record, withoutOld bool) error {
+	// Until the record is verified, its URLs are anybody's. The chain also has the trust file's addresses.
+	chain, err := withUpkeep(l.line.Load().tip().chain, next, next.Head)
+	if err != nil {
+		return err
 	}
-	return errNotLeading
+	k := l.keeper.Load()
+	switch {
+	case k == nil || k.Chain.Current().Number+1 < next.Epoch: // the tip's keeper is about to start
+		return errNotLeading
+	case k.Chain.Current().Number >= next.Epoch:
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.replica.group.Patience(handOnPatience))
+	defer cancel()
+	err = k.HandOn(ctx, chain.Current().Config.Witnesses)
+	if !errors.Is(err, holds.ErrUnheard) {
+		return err
+	}
+	if withoutOld {
+		l.log.Warn("going on without the old witnesses, as an operator asked: a pause or hold that only they keep is lost")
+		return nil
+	}
+	return fmt.Errorf("%w, so the upkeep could drop a pause or a hold: start the witnesses of epoch %d. If they are gone for good, "+
+		"add --without-old-witnesses, and then check the pause and the holds in cadastre status", err, next.Epoch-1)
 }
 
 func (l *leader) pause(ctx context.Context, request operator.Pausing) (*operator.Held, error) {
@@ -150,7 +170,7 @@ func (l *leader) release(ctx context.Context, request operator.Holding) (*operat
 
 func (l *leader) editHolds(ctx context.Context, edit holds.Edit) (*operator.Held, error) {
 	k := l.keeper.Load()
-	if k == nil { // it is about to start, or the log key is missing and this leader about to resign
+	if k == nil { // it is about to start
 		return nil, errNotLeading
 	}
 	ctx, cancel := context.WithTimeout(ctx, drainFor)

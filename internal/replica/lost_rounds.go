@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/retry"
@@ -133,12 +132,8 @@ func (l *lostRounds) findDropped(ctx context.Context, saved uint64, tree checkpo
 
 // pickDropped is findDropped in one replica's list.
 func (l *lostRounds) pickDropped(list []byte, saved uint64, tree checkpoint.Tree) *lostRound {
-	for _, command := range readList(new(codec.NewReader(list))) {
-		if len(command) == 0 || command[0] != commandRound {
-			continue
-		}
-		rd, err := parseRound(command[1:])
-		if err != nil || rd.from.Size > saved || rd.to.Size < tree.Size {
+	for _, rd := range parseDropped(list) {
+		if rd.from.Size > saved || rd.to.Size < tree.Size {
 			continue
 		}
 		if entries := rd.entries[saved-rd.from.Size : tree.Size-rd.from.Size]; l.growsTo(saved, entries, tree) {

@@ -53,13 +53,19 @@ func (r *Replica) momentOf(term uint64) lead.Moment {
 // The saved entries themselves are the archive's to keep from here on.
 func (m machine) Snapshot() ([]byte, error) {
 	l := *m.line.Load()
+	if m.advancer.trail.isNeeded(l) {
+		return nil, errors.New("this replica has yet to pass the rounds that an upkeep dropped, and will try again")
+	}
 	var commands [][]byte
-	for _, p := range l {
-		if p.note != nil {
-			commands = append(commands, cosignedCommand(p.note))
-		} else if p.round != nil {
-			commands = append(commands, p.round.command())
+	if note := l.base().note; note != nil {
+		commands = append(commands, cosignedCommand(note))
+	}
+	for i, open := range l[1:] {
+		rounds, err := roundCommands(m.archive.Log, l[i], open)
+		if err != nil {
+			return nil, err
 		}
+		commands = append(commands, rounds...)
 	}
 	if c := m.holdsCopy.Load(); c != nil {
 		commands = append(commands, holdsCommand(c))

@@ -78,6 +78,8 @@ type Config struct {
 	Frontends []server.Frontend
 
 	Logger *slog.Logger
+
+	compactEvery time.Duration // for tests, in place of package consensus's own
 }
 
 // A Replica implements server.Backend.
@@ -282,7 +284,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	}
 	node := consensus.New(consensus.Config{
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
-		Group: r.group, Machine: machine{r}, Logger: r.log,
+		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Overloaded: r.outbox.isOverloaded,
 		Pressed:    func() bool { return r.roundTimes.Load().Pressed() },
 	})

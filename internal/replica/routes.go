@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/trust"
 )
 
 func (r *Replica) privateRoutes() *http.ServeMux {
@@ -45,13 +44,8 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).pause))))
 	mux.Handle("POST "+operator.PathHold, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).hold))))
 	mux.Handle("POST "+operator.PathRelease, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).release))))
-	mux.Handle("POST "+operator.PathUpkeep, g.ForOperators(r.operatorCalls.atLeader(func(ctx context.Context, l *leader, body []byte) ([]byte, error) {
-		record, err := trust.ParseRecord(body)
-		if err != nil {
-			return nil, err
-		}
-		return nil, l.submitUpkeep(ctx, record)
-	})))
+	mux.Handle("POST "+operator.PathUpkeep, g.ForOperators(r.operatorCalls.atLeader(upkeepCall(false))))
+	mux.Handle("POST "+operator.PathUpkeepUnheard, g.ForOperators(r.operatorCalls.atLeader(upkeepCall(true))))
 	return mux
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/trust"
 )
 
@@ -15,9 +14,19 @@ type upkeepRequest struct {
 	done   chan error
 }
 
+func upkeepCall(withoutOldWitnesses bool) leaderCall {
+	return func(ctx context.Context, l *leader, body []byte) ([]byte, error) {
+		record, err := trust.ParseRecord(body)
+		if err != nil {
+			return nil, err
+		}
+		return nil, l.submitUpkeep(ctx, record, withoutOldWitnesses)
+	}
+}
+
 // submitUpkeep returns once the epoch that record opens has a saved checkpoint.
-func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record) error {
-	if err := l.handHoldsOn(ctx, record); err != nil {
+func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record, withoutOldWitnesses bool) error {
+	if err := l.handHoldsOn(ctx, record, withoutOldWitnesses); err != nil {
 		return err
 	}
 	u := upkeepRequest{record, make(chan error, 1)}
@@ -90,19 +99,9 @@ func (l *leader) stateAfterUpkeep(record *trust.Record) (*sealedState, error) {
 		return nil, fmt.Errorf("the record continues from a tree of size %d, which is not where this log ends (%d): if the log key was misused, run cadastre recover",
 			record.Head.Size, now.tip().size())
 	}
-	rd := &round{from: record.Head, record: record.Marshal()}
-	chain, err := now.chainOf(i, rd)
+	chain, err := withUpkeep(now.tip().chain, record, record.Head)
 	if err != nil {
 		return nil, err
 	}
-	txn := now[i].state.Begin()
-	parts := entry.EpochParts(rd.record)
-	if _, err := execute(txn, chain, rd.from.Size, parts); err != nil {
-		return nil, err
-	}
-	rd.entries = append(parts, entry.Seal(txn.Root()))
-	if rd.to, err = grow(l.replica.archive.Log, rd.from.Size, rd.entries); err != nil {
-		return nil, err
-	}
-	return &sealedState{chain: chain, tree: rd.to, state: txn.Commit(), round: rd}, nil
+	return sealUpkeep(l.replica.archive.Log, now[i], chain)
 }

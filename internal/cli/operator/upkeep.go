@@ -46,13 +46,16 @@ signatures are awaited.`,
 	// so that a key can be rotated in the middle of an upgrade. Turn it on for an upkeep that is only for the rules.
 	flags.BoolVar(&job.NewestRules, "newest-rules", false, "adopt the newest version of the rules, or do nothing")
 	flags.StringArrayVar(&job.Sources, "source", nil, "a copy of the log, by `directory or URL`, if the replicas' and mirrors' URLs do not do (repeatable)")
+	// --without-old-witnesses finishes an upkeep whose old witnesses left after the fence. It is off because a pause that only they keep
+	// is then lost. Turn it on when the upkeep asks for it and they cannot return. See journal/bugs/ops-upkeep-after-restore-drops-the-pause.md.
+	withoutOld := flags.Bool("without-old-witnesses", false, "go on if the old witnesses are gone for good, and lose any pause or hold that only they keep")
 	trustees.Add(cmd)
 	flags.StringVar(&job.Reason, "reason", "", "why, for the fence order")
 	command.Require(cmd, "dir")
 	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules")
 	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
 	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) (err error) {
-		job.Replica = c
+		job.Replica, c.WithoutOldWitnesses = c, *withoutOld
 		job.Log = progress.New(cmd.ErrOrStderr())
 		if job.Chain, err = input.ReadTrust(trustFile); err != nil {
 			return err

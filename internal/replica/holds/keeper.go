@@ -39,11 +39,13 @@ var (
 	ErrUnheard = errors.New("too few witnesses have said what the operators hold")
 
 	errUnconfirmed = errors.New("the replicas follow this for now, but could lose it, since too few witnesses have stored it: repeat it when cadastre status shows their quorum")
+	errKeyless     = errors.New("the replicas follow this for now, but could lose it, since the leader lacks the log key: repeat it when writes have resumed")
 )
 
 // Config is what a Keeper needs of its leader.
 type Config struct {
-	Chain  *trust.Chain
+	Chain *trust.Chain
+	// LogKey is nil if the leader lacks it. The keeper can then hear the list and hand it on, but confirms no edit.
 	LogKey *sig.PrivateKey
 	// Copy returns this replica's copy. Commit returns once a majority has another, and so has this replica.
 	Copy   func() *Copy
@@ -54,6 +56,8 @@ type Config struct {
 	Upgraded func(context.Context) error
 	// Ask is cosign.Client.Holds.
 	Ask func(context.Context, trust.Cosigner, *trust.Chain, gate.HoldsRequest) (*gate.HoldList, error)
+	// Teach is cosign.Client.OpenEpoch.
+	Teach func(context.Context, trust.Cosigner, *trust.Chain) error
 }
 
 // A Keeper keeps the list with the witnesses, for one leader in one epoch.
@@ -66,6 +70,9 @@ type Keeper struct {
 	heard    chan struct{} // closed once Copy has what the witnesses keep
 	wake     chan struct{} // an edit is waiting
 	upgraded atomic.Bool   // every replica has said so
+	// witnessed is the signed list of this epoch that the witnesses showed, if any. It is set before heard closes.
+	witnessed *gate.HoldList
+	next      atomic.Pointer[trust.Group] // the witnesses of the epoch that is about to open
 
 	editing sync.Mutex // held from reading the copy to committing the next
 
@@ -78,7 +85,7 @@ func Start(c Config) *Keeper {
 	k := &Keeper{Config: c, epoch: c.Chain.Current(), heard: make(chan struct{}), wake: make(chan struct{}, 1)}
 	k.ctx, k.stop = context.WithCancelCause(context.Background())
 	k.running.Go(func() {
-		if k.hear() && k.awaitNeed() {
+		if k.hear() && k.LogKey != nil && k.awaitNeed() {
 			k.keep()
 		}
 	})
@@ -134,6 +141,9 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 	if _, err := k.commit(edit, gate.Edition{}); err != nil { // again, if the witnesses' list has replaced the copy
 		return "", err
 	}
+	if k.LogKey == nil {
+		return "", errKeyless
+	}
 	if err := k.CheckUpgraded(ctx); k.ctx.Err() != nil {
 		return "", ErrEnded
 	} else if err != nil {
@@ -178,20 +188,6 @@ func (k *Keeper) CheckUpgraded(ctx context.Context) error {
 	return nil
 }
 
-// HandOn offers the list to the witnesses of an epoch that an upkeep is about to open, until ctx ends.
-// If they are not up yet, they get it from that epoch's keeper.
-func (k *Keeper) HandOn(ctx context.Context, next trust.Group) error {
-	_ = k.AwaitHeard(ctx) // the fence may have been the old witnesses' last call
-	if k.Copy() == nil {
-		return nil
-	}
-	c, err := k.commit(Unchanged, gate.Edition{}) // which makes a pause of release 0.7.0 last
-	if err == nil && c.Edition.Epoch == k.epoch.Number {
-		_, _ = k.offer(ctx, next, k.sign(c))
-	}
-	return err
-}
-
 // commit edits the copy, and gives it an edition unless that is zero.
 func (k *Keeper) commit(edit Edit, edition gate.Edition) (*Copy, error) {
 	k.editing.Lock()
@@ -228,9 +224,19 @@ func (k *Keeper) insist(edit Edit, edition gate.Edition) *Copy {
 
 // hear takes the witnesses' list in place of the copy, if the replicas have lost an edition.
 func (k *Keeper) hear() bool {
-	later, err := k.read(k.Copy().edition())
+	have := k.Copy().edition()
+	if k.LogKey == nil { // it cannot sign its copy, and so needs the witnesses' own to hand on
+		have = gate.Edition{}
+	}
+	later, err := k.read(have)
 	if err != nil {
 		return false
+	}
+	if later != nil && later.Epoch == k.epoch.Number {
+		k.witnessed = later
+	}
+	if later != nil && !k.Copy().edition().Less(later.Edition) {
+		later = nil
 	}
 	var list List
 	// Only a thief of the log key signs a body that does not parse or fit, and that must stop no write.
@@ -285,12 +291,13 @@ func (k *Keeper) keep() {
 		if c == nil {
 			return
 		}
-		switch t, err := k.offer(offering, k.epoch.Config.Witnesses, k.sign(c)); {
+		list := k.sign(c)
+		switch t, err := k.offer(offering, list); {
 		case err != nil:
 			return
 		case t.latest != nil && t.latest.Epoch == k.epoch.Number: // from a witness that the read did not wait for
 			heard, number = t.latest.Number, t.latest.Number-1
-		case number >= heard+2 && !k.confirm(covered, t):
+		case number >= heard+2 && (k.offerToNext(offering, list) != nil || !k.confirm(covered, t)):
 			return
 		}
 	}

@@ -29,28 +29,42 @@ func (k *Keeper) read(have gate.Edition) (*gate.HoldList, error) {
 	ctx, stop := context.WithCancel(k.ctx)
 	defer stop()
 	group := k.epoch.Config.Witnesses
-	need := group.Quorum
-	for _, w := range group.Members {
-		if w.Stock {
-			need--
-		}
-	}
-	t, err := k.poll(ctx, group, need, gate.HoldsRequest{Have: have})
+	t, err := k.poll(ctx, group, inAnyRound(group), k.asking(gate.HoldsRequest{Have: have}))
 	return t.latest, err
 }
 
-// offer returns once a quorum of group keeps list. The rest are asked until ctx ends.
-func (k *Keeper) offer(ctx context.Context, group trust.Group, list *gate.HoldList) (tally, error) {
-	return k.poll(ctx, group, group.Quorum, gate.HoldsRequest{Offer: list, Have: list.Edition})
+// inAnyRound returns how many witnesses that are not stock every quorum has.
+func inAnyRound(group trust.Group) int {
+	n := group.Quorum
+	for _, w := range group.Members {
+		if w.Stock {
+			n--
+		}
+	}
+	return n
 }
 
-// poll puts req to the witnesses that are not stock until ctx ends, and returns once need have answered.
-func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, req gate.HoldsRequest) (t tally, _ error) {
+// offer returns once a quorum of the epoch's witnesses keeps list. The rest are asked until ctx ends.
+func (k *Keeper) offer(ctx context.Context, list *gate.HoldList) (tally, error) {
+	group := k.epoch.Config.Witnesses
+	return k.poll(ctx, group, group.Quorum, k.asking(gate.HoldsRequest{Offer: list, Have: list.Edition}))
+}
+
+// A question is one call to a witness, which may answer with a later list.
+type question func(trust.Cosigner) (*gate.HoldList, error)
+
+// asking returns the question that puts req. A call outlasts its poll, since ending it would close a connection that the rounds use.
+func (k *Keeper) asking(req gate.HoldsRequest) question {
+	return func(w trust.Cosigner) (*gate.HoldList, error) { return k.Ask(k.ctx, w, k.Chain, req) }
+}
+
+// poll asks the witnesses that are not stock until ctx ends, and returns once need have answered.
+func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask question) (t tally, _ error) {
 	answers, enough := make(chan tally, len(group.Members)), make(chan struct{})
 	defer close(enough)
 	for _, w := range group.Members {
 		if !w.Stock {
-			go k.keepAsking(ctx, w, req, answers, enough)
+			go k.keepAsking(ctx, w, ask, answers, enough)
 		}
 	}
 	for range need {
@@ -68,10 +82,9 @@ func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, req gate
 }
 
 // keepAsking sends one witness's first answer. It is in no hurry once enough have answered.
-func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, req gate.HoldsRequest, answers chan<- tally, enough <-chan struct{}) {
+func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, ask question, answers chan<- tally, enough <-chan struct{}) {
 	for pauses, answered := retry.Doubling(2*firstRetry, offerEvery), false; ; {
-		// A call outlasts ctx, since ending it would close a connection that the rounds use.
-		list, err := k.Ask(k.ctx, w, k.Chain, req)
+		list, err := ask(w)
 		a := tally{latest: list}
 		// Under a record of version 2 a quorum has this call, so a refusal, which nobody signed, need not be believed.
 		if lacksCall(err) && !k.epoch.Record.V2 {

@@ -29,6 +29,8 @@ const (
 	PathMetrics = "/operator/metrics" // returns Prometheus text
 	PathProfile = "/operator/profile" // returns a CPU profile, of ?seconds=
 	PathHeap    = "/operator/heap"    // returns a heap profile
+
+	PathUpkeepUnheard = "/operator/upkeep-unheard" // PathUpkeep, for Client.WithoutOldWitnesses
 )
 
 // A Report is what a replica tells its operators.
@@ -81,12 +83,14 @@ type Client struct {
 	*peer.Client
 	// OperatorKey also lets its holder read documents at the replicas' URLs.
 	OperatorKey *sig.PrivateKey
+	// WithoutOldWitnesses lets an upkeep go on although the closed epoch's witnesses have not said what is held.
+	WithoutOldWitnesses bool
 }
 
 // Dial returns a client that calls a replica as the holder of key.
 func Dial(key *sig.PrivateKey, replica peer.Member) (*Client, error) {
 	c, err := peer.NewClient(key, replica)
-	return &Client{c, key}, err
+	return &Client{Client: c, OperatorKey: key}, err
 }
 
 // Report returns the replica's own account of itself.
@@ -144,6 +148,10 @@ func (c *Client) send(ctx context.Context, path string, request any) (held Held,
 
 // Upkeep returns once the record's epoch has a saved checkpoint. Repeating it is harmless.
 func (c *Client) Upkeep(ctx context.Context, record *trust.Record) error {
-	_, err := c.Call(ctx, PathUpkeep, record.Marshal())
+	path := PathUpkeep
+	if c.WithoutOldWitnesses {
+		path = PathUpkeepUnheard
+	}
+	_, err := c.Call(ctx, path, record.Marshal())
 	return err
 }
