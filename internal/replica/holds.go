@@ -104,12 +104,30 @@ func (l *leader) handHoldsOn(ctx context.Context, next *trust.Record, withoutOld
 		"add --without-old-witnesses, and then check the pause and the holds in cadastre status", err, next.Epoch-1)
 }
 
-func (l *leader) pause(ctx context.Context, request operator.Pausing) (*operator.Held, error) {
-	edit := holds.Resume
-	if request.Paused {
-		edit = holds.Pause(request.Reason, l.witnessedNow())
+func (l *leader) ticket(context.Context, struct{}) (operator.Ticket, error) {
+	if k := l.keeper.Load(); k != nil {
+		return k.Tickets.Next(), nil
 	}
-	reply, err := l.editHolds(ctx, edit)
+	return operator.Ticket{}, errNotLeading
+}
+
+// editCall is inJSON for an edit of the holds. An expired ticket is no failure, since the command may take another.
+func editCall[Request any](do func(*leader, context.Context, Request) (*operator.Held, error)) leaderCall {
+	return inJSON(func(l *leader, ctx context.Context, request Request) (*operator.Held, error) {
+		reply, err := do(l, ctx, request)
+		if errors.Is(err, holds.ErrExpired) {
+			return &operator.Held{Expired: true}, nil
+		}
+		return reply, err
+	})
+}
+
+func (l *leader) pause(ctx context.Context, request operator.Pausing) (*operator.Held, error) {
+	asked, edit := holds.Request{Ticket: request.Ticket, Subject: "transfers", Wish: "resume"}, holds.Resume
+	if request.Paused {
+		asked.Wish, edit = "pause: "+request.Reason, holds.Pause(request.Reason, l.witnessedNow())
+	}
+	reply, err := l.editHolds(ctx, asked, edit)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +149,8 @@ func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.
 		return nil, errors.Join(errors.New("nothing was held: a hold needs every replica upgraded and seen once, and a pause does not"), err)
 	}
 	var placed *api.Hold
-	reply, err := l.editHolds(ctx, func(list holds.List) (holds.List, error) {
+	asked := holds.Request{Ticket: request.Ticket, Subject: scope.What(), Wish: fmt.Sprintf("hold for %v: %s", request.For, request.Reason)}
+	reply, err := l.editHolds(ctx, asked, func(list holds.List) (holds.List, error) {
 		list, err := holds.Hold(scope, request.Reason, l.witnessedNow(), request.For)(list)
 		placed = list.Find(scope)
 		return list, err
@@ -151,7 +170,8 @@ func (l *leader) release(ctx context.Context, request operator.Holding) (*operat
 	}
 	var ended *api.Hold
 	var others []api.Hold
-	reply, err := l.editHolds(ctx, func(list holds.List) (holds.List, error) {
+	asked := holds.Request{Ticket: request.Ticket, Subject: scope.What(), Wish: "release"}
+	reply, err := l.editHolds(ctx, asked, func(list holds.List) (holds.List, error) {
 		now := l.witnessedNow()
 		if h := list.At(now).Find(scope); h != nil {
 			ended = h
@@ -168,14 +188,22 @@ func (l *leader) release(ctx context.Context, request operator.Holding) (*operat
 	return reply, nil
 }
 
-func (l *leader) editHolds(ctx context.Context, edit holds.Edit) (*operator.Held, error) {
+func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.Edit) (*operator.Held, error) {
 	k := l.keeper.Load()
 	if k == nil { // it is about to start
 		return nil, errNotLeading
 	}
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
-	warning, err := k.Apply(ctx, edit)
+	inOrder, made := k.Tickets.InOrder(asked, edit), false
+	warning, err := k.Apply(ctx, func(list holds.List) (holds.List, error) {
+		list, err := inOrder(list)
+		made = made || err == nil
+		return list, err
+	})
+	if made && err != nil {
+		l.log.Warn("an operator's request is not confirmed, but may be in force", "what", asked.Subject, "request", asked.Wish, "cause", err)
+	}
 	return &operator.Held{Warning: warning}, err
 }
 

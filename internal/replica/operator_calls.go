@@ -121,6 +121,10 @@ func inJSON[Request, Reply any](do func(*leader, context.Context, Request) (Repl
 func (o *operatorCalls) atLeader(do leaderCall) http.HandlerFunc {
 	return o.uploads.Charge(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		reply, err := o.runAtLeader(w, req, do)
+		if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
+			http.NotFound(w, req)
+			return
+		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
@@ -156,8 +160,8 @@ func (o *operatorCalls) runAtLeader(w http.ResponseWriter, req *http.Request, do
 	if errors.Is(err, errNotLeading) {
 		err = errNoLeader
 	}
-	if err != nil && ctx.Err() != nil { // as while witnesses are away, and leaders take turns
-		err = fmt.Errorf("no leader finished this in time, but it may have taken effect: see cadastre status, and repeat it once that shows a leader and a quorum (%w)", err)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w (%w)", operator.ErrUnfinished, err)
 	}
 	return reply, err
 }

@@ -41,9 +41,10 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("POST "+operator.PathReplace, g.ForOperators(r.operatorCalls.atLeader(inJSON(func(l *leader, _ context.Context, change operator.Replacement) (any, error) {
 		return nil, l.raft.Replace(change.Old, change.New)
 	}))))
-	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).pause))))
-	mux.Handle("POST "+operator.PathHold, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).hold))))
-	mux.Handle("POST "+operator.PathRelease, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).release))))
+	mux.Handle("POST "+operator.PathTicket, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).ticket))))
+	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.operatorCalls.atLeader(editCall((*leader).pause))))
+	mux.Handle("POST "+operator.PathHold, g.ForOperators(r.operatorCalls.atLeader(editCall((*leader).hold))))
+	mux.Handle("POST "+operator.PathRelease, g.ForOperators(r.operatorCalls.atLeader(editCall((*leader).release))))
 	mux.Handle("POST "+operator.PathUpkeep, g.ForOperators(r.operatorCalls.atLeader(upkeepCall(false))))
 	mux.Handle("POST "+operator.PathUpkeepUnheard, g.ForOperators(r.operatorCalls.atLeader(upkeepCall(true))))
 	return mux

@@ -97,6 +97,11 @@ func TestReplicasWithLongOldLogsRejoin(t *testing.T) {
 	drill(t, small(t), 17, "old-raft-logs")
 }
 
+func TestLateRequestUndoesNoHold(t *testing.T) {
+	besideOthers(t)
+	drill(t, small(t), 41, "late-request")
+}
+
 func TestFailingDisksAcknowledgeNothing(t *testing.T) {
 	besideOthers(t)
 	drill(t, small(t), 5, "full-disk", "failed-fsync")

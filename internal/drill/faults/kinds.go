@@ -83,6 +83,7 @@ var kinds = append([]kind{
 	{name: "upkeep-split-votes", strike: withEscrow((*run).upkeepSplitVotes), alone: true},
 	{name: "recovery-lying-mirror", strike: withEscrow((*run).recoveryLyingMirror), alone: true},
 	{name: "site-loss", strike: (*run).siteLoss, alone: true},
+	{name: "late-request", strike: (*run).lateRequest, alone: true},
 }, followerKinds...)
 
 // Kinds lists the kinds of fault.

@@ -8,9 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/sig"
 )
 
 // oldLogCommands is enough for each replica to compact its Raft log, and more than
@@ -61,15 +59,7 @@ func (r *run) ageRaftLogs() error {
 	if leader == nil {
 		return noVictim
 	}
-	replicaKey, err := sig.ReadKeyFile(leader[0].Key)
-	if err != nil {
-		return err
-	}
-	operatorKey, err := sig.ReadKeyFile(r.cluster.Keys.Operator)
-	if err != nil {
-		return err
-	}
-	replica, err := operator.Dial(operatorKey, peer.Member{Key: replicaKey.Public(), Addr: leader[0].Peer})
+	replica, err := r.dialAsOperator(leader[0])
 	if err != nil {
 		return err
 	}

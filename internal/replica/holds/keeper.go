@@ -63,6 +63,8 @@ type Config struct {
 // A Keeper keeps the list with the witnesses, for one leader in one epoch.
 type Keeper struct {
 	Config
+	Tickets Tickets
+
 	epoch    *trust.Epoch
 	ctx      context.Context
 	stop     context.CancelCauseFunc

@@ -5,6 +5,7 @@ package operator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	PathPause   = "/operator/pause"   // takes a Pausing, and returns a Held
 	PathHold    = "/operator/hold"    // takes a Holding, and returns a Held
 	PathRelease = "/operator/release" // the same
+	PathTicket  = "/operator/ticket"  // returns a Ticket
 	PathRules   = "/operator/rules"   // takes a version of the rules, and fails unless every replica knows it
 	PathLines   = "/operator/lines"   // the same, for a number of trust.Lines
 	PathMetrics = "/operator/metrics" // returns Prometheus text
@@ -32,6 +34,9 @@ const (
 
 	PathUpkeepUnheard = "/operator/upkeep-unheard" // PathUpkeep, for Client.WithoutOldWitnesses
 )
+
+// ErrUnfinished is the outcome of a call while witnesses are away, and leaders take turns.
+var ErrUnfinished = errors.New("no leader finished this in time, but it may have taken effect: see cadastre status, and repeat it once that shows a leader and a quorum")
 
 // A Report is what a replica tells its operators.
 type Report struct {
@@ -55,10 +60,18 @@ type Replacement struct {
 	New peer.Member   `json:"new"`
 }
 
+// A Ticket is the place of a Pausing or a Holding among a leader's edits. The command takes one
+// before it sends its request, so a request that is held up cannot undo a command that began later.
+type Ticket struct {
+	Issuer uint64 `json:"issuer"` // random, and new with each leader and epoch
+	Number uint64 `json:"number"`
+}
+
 // A Pausing pauses or resumes transfers.
 type Pausing struct {
 	Paused bool   `json:"paused"`
 	Reason string `json:"reason,omitempty"`
+	Ticket Ticket `json:"ticket,omitzero"` // set by the Client
 }
 
 // A Holding places or releases a hold. A release needs only What.
@@ -66,6 +79,7 @@ type Holding struct {
 	What   string        `json:"what"` // a range, holder:HANDLE, holder:ID or key:HEX
 	Reason string        `json:"reason,omitempty"`
 	For    time.Duration `json:"for,omitempty"`
+	Ticket Ticket        `json:"ticket,omitzero"` // set by the Client
 }
 
 // Held is the reply to a Pausing or a Holding.
@@ -76,6 +90,8 @@ type Held struct {
 	Overlapping []api.Hold `json:"overlapping,omitempty"`
 	// Warning says why the witnesses do not keep it yet, during an upgrade.
 	Warning string `json:"warning,omitempty"`
+	// Expired means only that the ticket is of another leader. A Client then takes a new one.
+	Expired bool `json:"expired,omitempty"`
 }
 
 // A Client makes the calls on one replica.
@@ -123,15 +139,46 @@ func (c *Client) Replace(ctx context.Context, r Replacement) error {
 
 // Pause returns once a quorum of witnesses keeps the result. Repeating it is harmless.
 func (c *Client) Pause(ctx context.Context, p Pausing) (Held, error) {
-	return c.send(ctx, PathPause, p)
+	return c.edit(ctx, PathPause, &p, &p.Ticket)
 }
 
 // Hold is Pause with a scope.
-func (c *Client) Hold(ctx context.Context, h Holding) (Held, error) { return c.send(ctx, PathHold, h) }
+func (c *Client) Hold(ctx context.Context, h Holding) (Held, error) {
+	return c.edit(ctx, PathHold, &h, &h.Ticket)
+}
 
 // Release ends the hold on exactly that thing.
 func (c *Client) Release(ctx context.Context, what string) (Held, error) {
-	return c.send(ctx, PathRelease, Holding{What: what})
+	h := Holding{What: what}
+	return c.edit(ctx, PathRelease, &h, &h.Ticket)
+}
+
+// Ticket returns the leader's next ticket. It is zero if that or this replica is of release 0.11.0, which has none.
+func (c *Client) Ticket(ctx context.Context) (t Ticket, _ error) {
+	reply, err := c.Call(ctx, PathTicket, []byte("{}"))
+	if errors.Is(err, peer.ErrNoSuchCall) {
+		return t, nil
+	}
+	if err == nil {
+		err = bounded.JSON(reply, &t, nil)
+	}
+	return t, err
+}
+
+// editPatience is how long an edit goes on trying while leaders take turns.
+const editPatience = 20 * time.Second
+
+// edit sends a request, of which ticket is a field.
+func (c *Client) edit(ctx context.Context, path string, request any, ticket *Ticket) (_ Held, err error) {
+	for began := time.Now(); time.Since(began) < editPatience; {
+		if *ticket, err = c.Ticket(ctx); err != nil {
+			return Held{}, err
+		}
+		if held, err := c.send(ctx, path, request); err != nil || !held.Expired {
+			return held, err
+		}
+	}
+	return Held{}, ErrUnfinished
 }
 
 func (c *Client) send(ctx context.Context, path string, request any) (held Held, err error) {
