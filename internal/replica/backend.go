@@ -134,6 +134,9 @@ func (r *Replica) briefStatus() api.Status {
 			s.Problem = problem.Error()
 		}
 	}
+	if r.readiness.superseded.Load() {
+		s.Problem = errSuperseded.Error()
+	}
 	return s
 }
 

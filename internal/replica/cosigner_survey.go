@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -38,6 +39,8 @@ type surveyor struct {
 	copies    *copyList
 	operators *operatorKeys
 	log       *slog.Logger
+
+	sawRecovery atomic.Bool
 }
 
 // shown is what the cosigners have been shown, by this replica or any other.
@@ -133,6 +136,7 @@ func (v *surveyor) completeSurvey(ctx context.Context, found witnessSurvey, also
 	}
 	v.poll(ctx, s.chain, slices.Concat(epoch.Config.Mirrors.Members, also), heard, min(found.took, longestLimit/2))
 	s.count(heard)
+	v.noteRecovery(found.Chain, heard)
 	asking, cancel := context.WithTimeout(ctx, max(2*found.took, v.group.Patience(surveyTimeout)))
 	defer cancel()
 	s.saved = heard.Saved(epoch)

@@ -31,8 +31,9 @@ type readiness struct {
 	started  time.Time
 	log      *slog.Logger
 
-	serving atomic.Bool
-	unsure  atomic.Bool // it began to serve with no quorum of witnesses to say that it was current
+	serving    atomic.Bool
+	unsure     atomic.Bool // it began to serve with no quorum of witnesses to say that it was current
+	superseded atomic.Bool // it never serves, since its log is from before a recovery
 }
 
 // serveOnceCurrent begins to answer reads. The offer is the newest that a peer showed at the start, or nil.
@@ -51,7 +52,7 @@ func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 		r.reach(ctx, ctx, newest.note.Size)
 	}
 	if ctx.Err() == nil {
-		r.beginServing()
+		r.serveUnlessSuperseded(ctx)
 	}
 }
 
