@@ -121,8 +121,7 @@ func Open(config Config) (*Mirror, error) {
 	}
 	m.tiled = &tiledLogs{store: m.store, log: m.archive.Log}
 	m.learnRecords()
-	// A mirror outlives recoveries, and so do its flags. With no memory of a key, it takes it for the founding's.
-	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), 1, config.Logger)
+	m.operators = operators.Open(config.Dir, config.Operators, m.store.Chain(), config.Logger)
 	if err := m.followEpoch(); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}

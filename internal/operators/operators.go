@@ -3,7 +3,7 @@
 // A recovery assumes that the operators' keys were stolen, and nobody may have to visit a node to
 // take them away. So each key belongs to an epoch, and counts from then until the next recovery.
 // KEY@EPOCH names that epoch, and so does a recovery's record for the keys that were made for it.
-// For any other bare KEY the node notes the epoch in its directory, at first sight.
+// For any other bare KEY the node notes the epoch in its directory, at first sight: that of its last start without the key.
 package operators
 
 import (
@@ -24,10 +24,14 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// File, in a node's directory, has a line KEY@EPOCH for each key that the node was ever given.
+// File, in a node's directory, has the epoch of the node's last start, and a line KEY@EPOCH for each key that it was ever given.
 const File = "operators"
 
-var stamp = durable.Stamp("cadastre operators v1")
+var (
+	stamp = durable.Stamp("cadastre operators v2")
+	// firstStamp is that of a file without the last start.
+	firstStamp = durable.Stamp("cadastre operators v1")
+)
 
 // A Grant gives a key an operator's powers.
 type Grant struct {
@@ -79,35 +83,28 @@ func lastRecovery(chain *trust.Chain) *trust.Record {
 	return chain.Epoch(n).Record
 }
 
-// Open dates the grants of a node that starts in dir and knows chain. A bare key keeps the epoch that
-// dir has for it, and one that is new there takes chain's. If dir has no such memory, as on an empty
-// disk, a bare key may be from any time. It is then taken for the founding's, unless the last recovery
-// names no operator to tell it from: then it takes the epoch unremembered.
-func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, log *slog.Logger) Set {
+// Open dates the grants of a node that starts in dir and knows chain. A bare key keeps the epoch that dir has
+// for it. One that is new there may have been added at any time since the last start that dir remembers,
+// and so takes that start's epoch. On an empty disk it is taken for the founding's.
+func Open(dir string, grants []Grant, chain *trust.Chain, log *slog.Logger) Set {
 	path, now := filepath.Join(dir, File), chain.Current().Number
-	before, err := read(path)
+	before, started, err := read(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("cannot read when the operators' keys were given", "file", path, "error", err)
 	}
-	known, newcomers := Set{}, now
+	known := Set{}
 	maps.Copy(known, before)
-	if before == nil {
-		newcomers = unremembered
-		if len(lastRecovery(chain).Operators) > 0 {
-			newcomers = 1
-		}
-	}
 	for _, g := range grants {
 		if g.Epoch != 0 {
 			// A mistyped later epoch must not stay noted, to bring the bare key back after a recovery.
 			known[g.Key] = min(g.Epoch, now)
 		} else if known[g.Key] == 0 {
-			known[g.Key] = newcomers
+			known[g.Key] = max(1, min(started, now))
 		}
 	}
 	var unwritten error
-	if before == nil || !maps.Equal(before, known) {
-		unwritten = durable.WriteFile(path, known.marshal(), 0o644)
+	if started != now || !maps.Equal(before, known) {
+		unwritten = durable.WriteFile(path, known.marshal(now), 0o644)
 	}
 	if unwritten != nil {
 		log.Warn("cannot note when the operators' keys were given", "file", path, "error", unwritten)
@@ -124,29 +121,39 @@ func Open(dir string, grants []Grant, chain *trust.Chain, unremembered uint64, l
 	return s
 }
 
-func (s Set) marshal() []byte {
+// marshal ends the file with a checksum, since a key whose line was lost would pass for a new one.
+func (s Set) marshal(started uint64) []byte {
+	return []byte(stamp + durable.Stamp(fmt.Sprintf("started %d\n%send", started, s.lines())))
+}
+
+func (s Set) lines() string {
 	var lines []string
 	for key, epoch := range s {
 		lines = append(lines, Grant{key, epoch}.String()+"\n")
 	}
 	slices.Sort(lines)
-	// A key whose line was lost would pass for a new one, so the file ends with a checksum.
-	return []byte(stamp + durable.Stamp(strings.Join(lines, "")+"end"))
+	return strings.Join(lines, "")
 }
 
-func read(path string) (Set, error) {
+func read(path string) (_ Set, started uint64, _ error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	s := Set{}
+	s, newest := Set{}, uint64(0)
 	for line := range strings.Lines(string(file)) {
-		if g, err := Parse(strings.TrimSpace(line)); err == nil {
-			s[g.Key] = g.Epoch
+		line = strings.TrimSpace(line)
+		if epoch, ok := strings.CutPrefix(line, "started "); ok {
+			started, _ = checkpoint.ParseSize(epoch) // The comparison below finds any damage.
+		} else if g, err := Parse(line); err == nil {
+			s[g.Key], newest = g.Epoch, max(newest, g.Epoch)
 		}
 	}
-	if string(s.marshal()) != string(file) {
-		return nil, errors.New("it is damaged, or of a later release")
+	switch string(file) {
+	case string(s.marshal(started)):
+		return s, started, nil
+	case firstStamp + durable.Stamp(s.lines()+"end"):
+		return s, newest, nil // No key was noted with a later epoch than the node knew.
 	}
-	return s, nil
+	return nil, 0, errors.New("it is damaged, or of a later release")
 }

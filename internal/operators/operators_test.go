@@ -39,7 +39,7 @@ func TestKeyCountsFromItsEpochUntilTheNextRecovery(t *testing.T) {
 	t.Parallel()
 	chains := history(t)
 	for epoch, want := range map[uint64]string{1: "yy--", 2: "-y--", 3: "--yy", 4: "---y", 99: "----"} {
-		s := Open(t.TempDir(), []Grant{{fresh, epoch}}, chains[0], 1, quiet)
+		s := Open(t.TempDir(), []Grant{{fresh, epoch}}, chains[0], quiet)
 		for i, chain := range chains {
 			if s.Has(chain, fresh) != (want[i] == 'y') || s.Has(chain, stolen) {
 				t.Errorf("a key of epoch %d, in epoch %d: want %c", epoch, i+1, want[i])
@@ -52,9 +52,9 @@ func TestRetiredKeyDoesNotPassForANewOne(t *testing.T) {
 	t.Parallel()
 	chains, dir := history(t), t.TempDir()
 	both, now := []Grant{{Key: stolen}, {Key: fresh}}, chains[2]
-	Open(dir, both[:1], chains[0], 1, quiet)
-	Open(dir, nil, now, 1, quiet) // It is left out for one start.
-	if s := Open(dir, both, now, 1, quiet); s.Has(now, stolen) || !s.Has(now, fresh) {
+	Open(dir, both[:1], chains[0], quiet)
+	Open(dir, nil, now, quiet) // It is left out for one start.
+	if s := Open(dir, both, now, quiet); s.Has(now, stolen) || !s.Has(now, fresh) {
 		t.Fatalf("the keys have the epochs %v", s)
 	}
 	path := filepath.Join(dir, File)
@@ -64,7 +64,7 @@ func TestRetiredKeyDoesNotPassForANewOne(t *testing.T) {
 		if err := os.WriteFile(path, []byte(damaged), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if Open(dir, both, now, 1, quiet).Has(now, stolen) {
+		if Open(dir, both, now, quiet).Has(now, stolen) {
 			t.Errorf("it counts again after %q", damaged)
 		}
 	}
@@ -74,11 +74,11 @@ func TestMistypedEpochIsReportedAndNotRemembered(t *testing.T) {
 	t.Parallel()
 	chains, dir := history(t), t.TempDir()
 	var log strings.Builder
-	Open(dir, []Grant{{stolen, 3}}, chains[0], 1, slog.New(slog.NewTextHandler(&log, nil)))
+	Open(dir, []Grant{{stolen, 3}}, chains[0], slog.New(slog.NewTextHandler(&log, nil)))
 	if !strings.Contains(log.String(), "only from epoch 3") {
 		t.Errorf("the node logs %q", log.String())
 	}
-	s := Open(dir, []Grant{{Key: stolen}}, chains[0], 1, quiet)
+	s := Open(dir, []Grant{{Key: stolen}}, chains[0], quiet)
 	if !s.Has(chains[0], stolen) || s.Has(chains[2], stolen) {
 		t.Errorf("with the typing error removed, the key has epoch %d", s[stolen])
 	}
@@ -88,7 +88,7 @@ func TestRecordTellsANewNodeWhichBareKeyIsNew(t *testing.T) {
 	t.Parallel()
 	chains, both := history(t, fresh), []Grant{{Key: stolen}, {Key: fresh}}
 	for _, known := range chains {
-		s := Open(t.TempDir(), both, known, known.Current().Number, quiet)
+		s := Open(t.TempDir(), both, known, quiet)
 		for _, now := range chains[2:] {
 			if s.Has(now, stolen) || !s.Has(now, fresh) {
 				t.Errorf("started in epoch %d, the keys have the epochs %v", known.Current().Number, s)
@@ -96,7 +96,7 @@ func TestRecordTellsANewNodeWhichBareKeyIsNew(t *testing.T) {
 		}
 	}
 	now := chains[3]
-	if Open(t.TempDir(), nil, now, 4, quiet).Has(now, fresh) {
+	if Open(t.TempDir(), nil, now, quiet).Has(now, fresh) {
 		t.Error("the record gave powers to a key that the node was not given")
 	}
 	next := trusttest.Extend(t, now, func() *trust.Record {
@@ -104,7 +104,7 @@ func TestRecordTellsANewNodeWhichBareKeyIsNew(t *testing.T) {
 		r.Pool = now.Registrars()
 		return r
 	}())
-	if Open(t.TempDir(), both, now, 4, quiet).Has(next, fresh) {
+	if Open(t.TempDir(), both, now, quiet).Has(next, fresh) {
 		t.Error("a named key outlives the next recovery")
 	}
 }

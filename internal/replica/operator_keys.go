@@ -20,13 +20,7 @@ type operatorKeys struct {
 func (r *Replica) openOperators(stored *trust.Chain) {
 	newest := r.surveyor.withTrustFile(stored)
 	r.operators.newestChain.Store(newest)
-	// A replica needs a seed or the new log key to get anything of a recovered registry, so somebody
-	// has set it up since the recovery of which it holds the log. Keys that it does not remember are from then.
-	given := stored
-	if r.archive.Log.Size() == 0 {
-		given = newest
-	}
-	r.operators.given = operators.Open(r.cfg.Dir, r.cfg.Operators, newest, given.Current().Number, r.log)
+	r.operators.given = operators.Open(r.cfg.Dir, r.cfg.Operators, newest, r.log)
 }
 
 // hearOfEpochs notes records that the cosigners showed. They may hold a recovery, which this replica never follows.

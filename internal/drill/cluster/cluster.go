@@ -257,7 +257,7 @@ func (c *Cluster) replaceReplicas(ctx context.Context, seed, logKeyFile string, 
 		return err
 	}
 	if paths[1] != c.Keys.Log {
-		if err := c.replaceOperator(filepath.Dir(paths[1])); err != nil {
+		if err := c.replaceOperator(filepath.Dir(paths[1]), paths[0]); err != nil {
 			return err
 		}
 	}

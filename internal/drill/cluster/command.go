@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/sig"
 )
 
@@ -39,7 +40,8 @@ func (c *Cluster) arguments(n *Node) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	args = append(args, "--log-key", c.Keys.Log, "--log-key", c.NextLogKey(), "--peer-listen", n.Peer, "--operator", operator.Public().String(),
+	grant := operators.Grant{Key: operator.Public(), Epoch: c.Keys.OperatorEpoch}
+	args = append(args, "--log-key", c.Keys.Log, "--log-key", c.NextLogKey(), "--peer-listen", n.Peer, "--operator", grant.String(),
 		"--rdap", hostPort(n.RDAP), "--whois", n.WHOIS)
 	for _, peer := range c.Replicas {
 		key, err := sig.ReadKeyFile(peer.Key)

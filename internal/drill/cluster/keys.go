@@ -15,7 +15,9 @@ type KeyFiles struct {
 	Registrars []string `json:"registrars"` // the pool's contacts at the founding
 	Log        string   `json:"log"`        // what the replicas are started with
 	Operator   string   `json:"operator"`   // may make the replicas' operator calls
-	Custodian  string   `json:"custodian,omitempty"`
+	// OperatorEpoch dates an operator's key that no record names, or is 0.
+	OperatorEpoch uint64 `json:"operator_epoch,omitempty"`
+	Custodian     string `json:"custodian,omitempty"`
 }
 
 // ReadKeys reads key files, such as those in Cluster.Keys.

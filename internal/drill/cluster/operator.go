@@ -7,19 +7,22 @@ import (
 	"os"
 	"path/filepath"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/sig"
 )
 
 // replaceOperator retires the operator's key, as a recovery does, and keeps it as operator.N.key. Its file
-// gets the key that "recover --new-keys" made in dir, or else a new one.
-func (c *Cluster) replaceOperator(dir string) error {
+// gets the key that "recover --new-keys" made in dir, or else a new one, of the seed's epoch.
+func (c *Cluster) replaceOperator(dir, seed string) error {
 	old, err := sig.ReadKeyFile(c.Keys.Operator)
 	if err != nil {
 		return err
 	}
+	c.Keys.OperatorEpoch = 0
 	next, err := sig.ReadKeyFile(filepath.Join(dir, "operator.key"))
 	if errors.Is(err, fs.ErrNotExist) || err == nil && next.Public() == old.Public() {
 		next, err = sig.GenerateKey(), nil
+		c.Keys.OperatorEpoch = uint64(len(archive.ReadRecords(seed)))
 	}
 	if err != nil {
 		return err
