@@ -38,6 +38,8 @@ type Options struct {
 	// Key signs requests for documents, to Peers and to nobody else.
 	Key    *sig.PrivateKey
 	Client *http.Client
+	// Dial says at which other URLs the Peers have some of the trust file's nodes.
+	Dial map[string]string
 	// Saved says how much of the log is saved, which decides what is erased. With
 	// none, as in a tool, the archive erases nothing and keeps its list as it is.
 	Saved func() erasure.Saved
@@ -67,6 +69,8 @@ type Archive struct {
 	erasures   *erasure.Reconciler // nil without Options.Saved
 	epochs     atomic.Pointer[storedEpochs]
 	following  sync.Mutex // orders followRecords
+	// fillingUnnoted stands in for the file fillingName, if that could not be written.
+	fillingUnnoted atomic.Bool
 
 	others        *otherCopies
 	documentTurns fetch.Turns

@@ -26,8 +26,8 @@ func (a *Archive) FetchAbsent(ctx context.Context) (err error) {
 }
 
 // Check checks the entries and documents in the range of segment n, and
-// fetches those that are absent or damaged. It returns the documents that no
-// copy has and the log does not excuse, and an error if no copy has an entry.
+// fetches those that are absent or damaged. It returns the documents that it still lacks, but for
+// any that the log excuses and no copy has, and an error if no copy has an entry.
 func (a *Archive) Check(ctx context.Context, n uint64) (missing []document.Key, err error) {
 	return a.CheckShowing(ctx, n, nil)
 }
@@ -120,11 +120,21 @@ func (a *Archive) fetchDocuments(ctx context.Context, n uint64, needed []documen
 	if err != nil || !slices.Contains(found, false) {
 		return nil, err
 	}
-	err = a.Documents.Fill(n, func(add func(document.Key, []byte)) { a.findDocuments(ctx, needed, found, add) })
+	heardOut, awaited := false, 0
+	err = a.Documents.Fill(n, func(add func(document.Key, []byte)) { heardOut = a.findDocuments(ctx, needed, found, add) })
 	for i, k := range needed {
-		if !found[i] && !a.excused(k) {
+		switch {
+		case found[i]:
+		case !a.excused(k):
 			missing = append(missing, k)
+		case !heardOut:
+			missing = append(missing, k)
+			awaited++
 		}
+	}
+	if awaited > 0 && ctx.Err() == nil && a.isFilling() {
+		a.opts.Logger.Warn("copies that did not answer may have documents that a recovery would need: if those are dropped mirrors and gone for good, delete the file",
+			"file", a.fillingPath(), "documents", awaited)
 	}
 	return missing, err
 }

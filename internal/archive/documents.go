@@ -105,9 +105,11 @@ func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []
 	})
 }
 
-// findDocuments looks in the other copies for those that are not found.
-func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found []bool, visit func(document.Key, []byte)) {
-	for _, answer := range a.others.documents().Find(ctx, keys, found, visit) {
+// findDocuments looks in the other copies for those that are not found. It reports whether the copies are heard out on the rest.
+func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found []bool, visit func(document.Key, []byte)) (heardOut bool) {
+	copies := a.others.documents()
+	answers := copies.Find(ctx, keys, found, visit)
+	for _, answer := range answers {
 		if answer.Err != nil && ctx.Err() == nil {
 			a.opts.Logger.Warn("a copy did not give its documents", "segment", keys[0].Index/segment.Size, "error", answer.Err)
 			if a.opts.Unread != nil {
@@ -115,4 +117,10 @@ func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found 
 			}
 		}
 	}
+	for i, k := range slices.Backward(keys) {
+		if !found[i] {
+			return a.heardOut(copies, answers, k.Index)
+		}
+	}
+	return true
 }

@@ -105,9 +105,8 @@ func (a *Archive) serveDocument(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	key := document.Key{Index: index, Hash: hash}
-	filter := erasureFilter{archive: a}
 	data, err := a.ownDocument(key)
-	if err != nil || !filter.allows(key) {
+	if err != nil || a.hasState() && !a.servable(index, index+1).allows(key) {
 		http.Error(w, "that document is not held here", http.StatusNotFound)
 		return
 	}
@@ -128,16 +127,12 @@ func spanOf(w http.ResponseWriter, r *http.Request) (first, end uint64, ok bool)
 
 // scanServable visits the documents of some entries that may be served, and has any damage mended.
 func (a *Archive) scanServable(first, end uint64, visit func(document.Key, []byte)) error {
-	filter := erasureFilter{archive: a}
-	damaged, err := a.Documents.ScanNoting(first, end, func(k document.Key, data []byte) {
-		if filter.allows(k) {
-			visit(k, data)
-		}
-	})
+	filter := a.servable(first, end)
+	damaged, err := a.Documents.ScanWanted(first, end, filter.allows, visit)
 	for _, n := range damaged {
 		a.reportDamage(n)
 	}
-	return err
+	return errors.Join(err, filter.unread)
 }
 
 func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
@@ -145,6 +140,7 @@ func (a *Archive) serveDocuments(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
+	w.Header().Set(vouchesHeader, strconv.FormatUint(a.vouchesFor(), 10))
 	pack := document.NewWriter(stream(w))
 	err := a.scanServable(first, end, func(k document.Key, data []byte) { pack.Add(document.Document{Key: k, Data: data}) })
 	if err = errors.Join(err, pack.Flush()); err != nil {

@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +27,7 @@ type otherCopies struct {
 	ownDir    string
 	client    *http.Client
 	unlisted  bool
+	dial      map[string]string
 	chain     func() *trust.Chain
 	chunkHash func(chunk uint64) (merkle.Hash, bool)
 
@@ -35,12 +38,12 @@ type otherCopies struct {
 	directories func() []*Copy
 	peers       []*Remote
 	fetcher     func() *stored.Fetcher
-	finder      func() *document.Finder
+	finder      func() *search
 }
 
 func newOtherCopies(a *Archive) *otherCopies {
 	return &otherCopies{
-		ctx: a.ctx, ownDir: a.Dir, client: a.opts.Client, unlisted: a.opts.Unlisted, peerURLs: a.opts.Peers, key: a.opts.Key, chain: a.Chain,
+		ctx: a.ctx, ownDir: a.Dir, client: a.opts.Client, unlisted: a.opts.Unlisted, dial: a.opts.Dial, peerURLs: a.opts.Peers, key: a.opts.Key, chain: a.Chain,
 		chunkHash: func(chunk uint64) (merkle.Hash, bool) { return a.Log.StoredHash(chunk) }, // the log opens later
 	}
 }
@@ -91,15 +94,9 @@ func (o *otherCopies) setPeers(urls []string, key *sig.PrivateKey) {
 	}
 	directories := slices.DeleteFunc(slices.Concat([]string{o.ownDir}, o.locations), IsURL)
 	peers, signer := o.peers, o.key
-	o.finder = sync.OnceValue(func() *document.Finder {
-		var sources []document.Source
-		for _, dir := range directories[1:] { // the first is the archive's own
-			sources = append(sources, localSource(document.NewDir(DocumentDir(dir))))
-		}
-		for _, peer := range slices.Concat(peers, o.replacedMirrors(signer)) {
-			sources = append(sources, peer.documentSource())
-		}
-		return document.NewFinder(sources)
+	o.finder = sync.OnceValue(func() *search {
+		signedFor := slices.DeleteFunc(slices.Clone(peers), func(p *Remote) bool { return p.key != signer })
+		return o.newSearch(directories[1:], signedFor, signer) // the first is the archive's own
 	})
 	o.fetcher = sync.OnceValue(func() *stored.Fetcher {
 		var sources []*stored.Source
@@ -113,10 +110,39 @@ func (o *otherCopies) setPeers(urls []string, key *sig.PrivateKey) {
 	})
 }
 
+func (o *otherCopies) newSearch(directories []string, peers []*Remote, key *sig.PrivateKey) *search {
+	s := &search{sources: make([]searched, len(directories))}
+	for _, peer := range peers {
+		s.sources = append(s.sources, searched{remote: peer, mirror: o.mirrorAt(peer.URL)})
+	}
+	s.sources = append(s.sources, o.replacedMirrors(key)...)
+	var sources []document.Source
+	for _, dir := range directories {
+		sources = append(sources, localSource(document.NewDir(DocumentDir(dir))))
+	}
+	for _, node := range s.sources[len(directories):] {
+		sources = append(sources, node.remote.documentSource())
+	}
+	s.Finder = document.NewFinder(sources)
+	return s
+}
+
+// mirrorAt returns the key of the newest epoch's mirror that is called at url, or else zero.
+func (o *otherCopies) mirrorAt(url string) (key sig.PublicKey) {
+	if chain := o.chain(); chain != nil {
+		for _, m := range chain.Current().Config.Mirrors.Members {
+			if strings.TrimSuffix(cmp.Or(o.dial[m.URL], m.URL), "/") == url {
+				return m.Key
+			}
+		}
+	}
+	return key
+}
+
 // replacedMirrors returns the mirrors of earlier epochs that the newest has dropped. After
 // a recovery they may have the only copy of a document. They may not read later ones, so
 // each request names its mirror, which then cannot pass it on.
-func (o *otherCopies) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
+func (o *otherCopies) replacedMirrors(key *sig.PrivateKey) (remotes []searched) {
 	chain := o.chain()
 	if chain == nil || key == nil {
 		return nil
@@ -125,7 +151,7 @@ func (o *otherCopies) replacedMirrors(key *sig.PrivateKey) (remotes []*Remote) {
 	for _, e := range slices.Backward(chain.Epochs()) {
 		for _, m := range e.Config.Mirrors.Members {
 			if !seen[m.Key] && e != chain.Current() && m.URL != "" {
-				remotes = append(remotes, NewRemote(m.URL, key, o.client).OnlyFor(m.Key))
+				remotes = append(remotes, searched{NewRemote(cmp.Or(o.dial[m.URL], m.URL), key, o.client).OnlyFor(m.Key), m.Key, true})
 			}
 			seen[m.Key] = true
 		}
@@ -168,7 +194,7 @@ func (o *otherCopies) peerLogs() (logs []logstore.Peer) {
 	return logs
 }
 
-func (o *otherCopies) documents() *document.Finder {
+func (o *otherCopies) documents() *search {
 	o.mu.Lock()
 	finder := o.finder
 	o.mu.Unlock()
@@ -206,7 +232,7 @@ func (a *Archive) CatchUp(ctx context.Context, size uint64, root merkle.Hash, ho
 // fetches the documents and whatever entries were jumped over.
 func (a *Archive) CatchUpTo(ctx context.Context, goal logstore.Goal) error {
 	if a.Log.Size() < goal.Size {
-		defer a.Recheck()
+		defer a.ExpectEntries()()
 	}
 	from := logstore.Copies{Peers: a.others.peerLogs()}
 	for _, c := range a.others.directoryLogs() {

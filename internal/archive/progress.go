@@ -74,6 +74,7 @@ func (a *Archive) reportDamage(n uint64) {
 // Complete until done is called, and Maintain has checked everything after that.
 func (a *Archive) ExpectEntries() (done func()) {
 	a.request(func(p *progress) { p.expected++ })
+	a.beginFilling()
 	return func() {
 		a.request(func(p *progress) {
 			p.expected--
@@ -98,6 +99,7 @@ func (a *Archive) reviewProgress() {
 	defer p.mu.Unlock()
 	if p.checked && !p.all && len(p.some) == 0 && p.expected == 0 && !inDoubt && !p.complete {
 		p.complete = true
+		a.endFilling()
 		a.opts.Logger.Info("the archive is complete", "dir", a.Dir)
 	}
 }

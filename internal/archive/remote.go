@@ -47,6 +47,8 @@ type Remote struct {
 	insists bool
 	// tileLimit is the time for each request for a part of its log.
 	tileLimit retry.Limit
+	// vouchesFor is what it said with its last pack of documents.
+	vouchesFor atomic.Uint64
 }
 
 // NewRemote returns a Remote for a base URL. The key and client may be nil.
@@ -242,6 +244,7 @@ func (r remoteDocuments) scan(first, end uint64, visit func(document.Key, []byte
 		return err
 	}
 	defer resp.Body.Close()
+	r.vouchesFor.Store(vouchedIn(resp))
 	return document.ReadPack(document.Arriving(ctx, resp.Body), func(k document.Key, data []byte) {
 		if k.Index >= first && k.Index < end {
 			visit(k, data)

@@ -213,25 +213,6 @@ func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage, holes merk
 	return nil
 }
 
-// checkDocuments refuses entries whose documents have not come. It spares those
-// that are saved already: a holder may have erased theirs since, and other
-// mirrors have them.
-func (m *Mirror) checkDocuments(keys []document.Key) error {
-	for _, k := range keys {
-		_, err := m.archive.Documents.Get(k)
-		switch {
-		case err == nil || m.archive.Documents.Erased(k):
-		case !errors.Is(err, document.ErrNotHeld):
-			return err
-		case m.notes.Spare(k.Index):
-			m.lacking = true
-		default:
-			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
-		}
-	}
-	return nil
-}
-
 // cosign makes a pending checkpoint the mirror's own.
 func (m *Mirror) cosign(target *gate.Approval) (checkpoint.Signature, error) {
 	var none checkpoint.Signature
@@ -258,12 +239,15 @@ func (m *Mirror) cosignHeld(target *gate.Approval) (checkpoint.Signature, error)
 	// The cosignature promises that the entries survive a crash. A round that gets none
 	// needs that too: if the replicas lose it, it may have too many votes to be replaced.
 	m.archive.Log.Sync()
+	if err := m.checkInherited(target.Signed.Size); err != nil {
+		return none, err
+	}
 	if err := m.checkProof(m.store.State().Last, target.Signed.Tree); err != nil {
 		return none, err
 	}
-	if m.lacking {
-		m.lacking = false
-		m.archive.Recheck()
+	if m.fetchSpared != nil {
+		m.fetchSpared()
+		m.fetchSpared = nil
 	}
 	m.noteRefilled()
 	m.markSaved()

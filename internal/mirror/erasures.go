@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/witness"
@@ -60,7 +59,7 @@ func (k *erasureKeeper) load() {
 			k.log.Warn("cannot use erasures that the trustees passed on", "file", path, "error", err)
 			continue
 		}
-		k.archive.Erasures().PassOn(s.List)
+		k.archive.Erasures().PassOn(s)
 	}
 }
 
@@ -117,23 +116,20 @@ func (k *erasureKeeper) serveAdd(w http.ResponseWriter, r *http.Request) ([]byte
 	if err := checkErasures(chain, s); err != nil {
 		return nil, gate.Refuse(http.StatusForbidden, "%v", err)
 	}
+	// A line names its erasure by index alone, so one beyond the saved log would fit whatever the log key puts there.
+	saved := k.saved()
+	for _, e := range s.List {
+		if e.By >= saved {
+			return nil, gate.Refuse(http.StatusServiceUnavailable,
+				"the mirror's saved log has %d entries, and the statement names entry %d: nothing was erased, so send it again once the mirror has caught up", saved, e.By)
+		}
+	}
 	if err := durable.MkdirAll(k.dir, 0o755); err != nil {
 		return nil, err
 	}
 	if err := durable.WriteFile(filepath.Join(k.dir, s.Digest().String()+erasuresSuffix), s.Marshal(), 0o644); err != nil {
 		return nil, err
 	}
-	saved := k.saved()
-	k.archive.Erasures().PassOn(s.List)
-	// The list of those that wait comes from the saved log, and would pass over an erasure beyond it.
-	for _, e := range s.List {
-		if e.By < saved {
-			continue
-		}
-		if _, err := k.archive.Documents.Get(document.Key{Index: e.Index, Hash: e.Document}); !errors.Is(err, document.ErrNotHeld) {
-			return nil, gate.Refuse(http.StatusServiceUnavailable,
-				"the mirror's saved log has %d entries, and entry %d erases a document that it holds: it will do that once it has caught up", saved, e.By)
-		}
-	}
+	k.archive.Erasures().PassOn(s)
 	return k.waiting()
 }

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/fetch"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -33,4 +36,29 @@ func AskErasures(ctx context.Context, url string, signed *trust.Erasures) (*trus
 		return nil, &fetch.StatusError{URL: url, Code: resp.StatusCode, Body: reply}
 	}
 	return trust.ParseErasures(reply)
+}
+
+// catchUpPatience is many times the round by which a healthy mirror trails another.
+const catchUpPatience = 5 * time.Second
+
+// AwaitSaved fails unless the mirror at url soon shows a checkpoint of size entries. It knows of no erasure beyond its own.
+func AwaitSaved(ctx context.Context, url string, size uint64) error {
+	remote := archive.NewRemote(url, nil, patientClient)
+	for began := time.Now(); size > 0; sleep.For(ctx, 100*time.Millisecond) {
+		note, err := remote.Get(ctx, "/archive/checkpoint", checkpoint.MaxNoteBytes)
+		if err != nil && !fetch.IsAbsent(err) {
+			return err
+		}
+		var saved uint64
+		if s, err := checkpoint.Parse(note); err == nil {
+			saved = s.Size
+		}
+		if saved >= size {
+			break
+		}
+		if time.Since(began) > catchUpPatience {
+			return fmt.Errorf("it has only %d of the %d saved entries, and knows of no erasure in the rest", saved, size)
+		}
+	}
+	return nil
 }

@@ -197,5 +197,7 @@ func TestMirrorThatIsBehindDoesNotSayThatNoErasureWaits(t *testing.T) {
 	wantStatus(t, refusal(err), http.StatusServiceUnavailable)
 	f.erase(ann, key)
 	f.save()
-	f.eventually("it has caught up and erased", func() bool { return f.copiesOnDisk(data) == 0 })
+	if must(t, f.passOn(ahead)); f.copiesOnDisk(data) > 0 {
+		t.Error("it has caught up, and does not erase")
+	}
 }

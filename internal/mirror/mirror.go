@@ -88,7 +88,10 @@ type Mirror struct {
 	notes      proof.Notes
 	unnamed    unnamed
 	rewindFrom *uint64 // from where an upload may replace entries, or nil
-	lacking    bool    // documents of saved entries did not come with them
+	// inherited is the log's size at the start.
+	inherited uint64
+	// fetchSpared is set if documents of saved entries did not come with them, and has the archive look for those.
+	fetchSpared func()
 	// refilled, if set, lets the archive be complete again once the log has all that was cosigned.
 	refilled func()
 }
@@ -97,7 +100,7 @@ type Mirror struct {
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}, unnamed: unnamed{room: unnamedRoom}}
-	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Logger: config.Logger}
+	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Dial: config.Dial, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && archive.IsNew(config.Dir) {
 		opts.Seed = config.Seed
@@ -113,6 +116,7 @@ func Open(config Config) (*Mirror, error) {
 	if m.store, err = witness.Open(filepath.Join(config.Dir, "cosigner"), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
+	m.inherited = m.archive.Log.Size()
 	m.index = logindex.New(config.Dir, m.archive.Log.Local())
 	m.verdicts = &verdictKeeper{dir: config.Dir, chain: m.store.Chain, peers: m.currentPeers, log: config.Logger}
 	m.erasures = &erasureKeeper{

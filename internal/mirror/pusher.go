@@ -195,7 +195,7 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 			return err
 		})
 	}
-	for {
+	for resent := false; ; {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}
 		body, end, keys, err := p.pack(r.Log, u)
 		var unsent []document.Key
@@ -222,6 +222,13 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 			continue
 		}
 		err = refusal(err)
+		if gate.StatusOf(err) == statusNeedsDocument && !resent {
+			if err := p.addEarlierDocuments(ctx, r, u.start); err != nil {
+				return nil, err
+			}
+			resent = true
+			continue
+		}
 		if gate.StatusOf(err) == statusNeedsVerdicts && r.Verdicts != "" {
 			if err := p.addVerdicts(ctx, r); err != nil {
 				return nil, err

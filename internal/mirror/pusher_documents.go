@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/document"
 )
 
@@ -44,6 +45,20 @@ func (p *Pusher) addSomeDocuments(ctx context.Context, r Round, keys []document.
 		}
 		return keys[n:], p.addDocuments(ctx, docs)
 	}
+}
+
+// addEarlierDocuments sends those of the unsaved entries before end. A mirror may have the entries from its seed.
+func (p *Pusher) addEarlierDocuments(ctx context.Context, r Round, end uint64) error {
+	first := end - min(end, maxExcess)
+	if saved, err := checkpoint.Parse(r.Previous); err == nil {
+		first = saved.Size
+	}
+	return eachNamed(r.Log, first, end, func(keys []document.Key) (err error) {
+		for len(keys) > 0 && err == nil {
+			keys, err = p.addSomeDocuments(ctx, r, keys)
+		}
+		return err
+	})
 }
 
 var errLongStep = errors.New("the documents do not fit in one step")

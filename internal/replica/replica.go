@@ -205,6 +205,7 @@ func (r *Replica) openArchive() (err error) {
 		Trust:       r.cfg.Trust,
 		Seed:        r.cfg.Seed,
 		Client:      r.web,
+		Dial:        r.cfg.Dial,
 		StateLoaded: r.cfg.SeedState != nil,
 		Saved:       r.savedLog,
 		Logger:      r.log,

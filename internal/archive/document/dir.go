@@ -165,12 +165,14 @@ func (d *Dir) Get(k Key) ([]byte, error) {
 // Scan visits the documents of the entries [first, end), in no set order and
 // perhaps twice. The data is valid only during its visit. Scans may run in parallel.
 func (d *Dir) Scan(first, end uint64, visit func(Key, []byte)) error {
-	_, err := d.scanRange(first, end, visit)
+	_, err := d.scanRange(first, end, anyKey, visit)
 	return err
 }
 
-// scanRange is Scan, and also returns the packs in which it met damage.
-func (d *Dir) scanRange(first, end uint64, visit func(Key, []byte)) (damaged []uint64, err error) {
+func anyKey(Key) bool { return true }
+
+// scanRange is Scan for the wanted documents, and also returns the packs in which it met damage.
+func (d *Dir) scanRange(first, end uint64, wanted func(Key) bool, visit func(Key, []byte)) (damaged []uint64, err error) {
 	packs, err := d.packs()
 	for _, n := range packs {
 		if n < first/segment.Size || n*segment.Size >= end {
@@ -179,7 +181,7 @@ func (d *Dir) scanRange(first, end uint64, visit func(Key, []byte)) (damaged []u
 		var mismatch, gaps bool
 		check := func(k Key, _ int64, data []byte) {
 			switch {
-			case k.Index < first || k.Index >= end || k == blank:
+			case k.Index < first || k.Index >= end || k == blank || !wanted(k):
 			case k.Matches(data):
 				visit(k, data)
 			default:

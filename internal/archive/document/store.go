@@ -56,13 +56,14 @@ func (s *Store) Get(k Key) ([]byte, error) {
 
 // Scan is Dir.Scan, less the erased documents.
 func (s *Store) Scan(first, end uint64, visit func(Key, []byte)) error {
-	_, err := s.ScanNoting(first, end, visit)
+	_, err := s.ScanWanted(first, end, anyKey, visit)
 	return err
 }
 
-// ScanNoting is Scan, and also returns the segments in whose packs it met damage. Tidy removes that.
-func (s *Store) ScanNoting(first, end uint64, visit func(Key, []byte)) (damaged []uint64, err error) {
-	return s.dir.scanRange(first, end, func(k Key, data []byte) {
+// ScanWanted is Scan, but neither hashes nor visits a document that is not wanted. It also
+// returns the segments in whose packs it met damage. Tidy removes that.
+func (s *Store) ScanWanted(first, end uint64, wanted func(Key) bool, visit func(Key, []byte)) (damaged []uint64, err error) {
+	return s.dir.scanRange(first, end, wanted, func(k Key, data []byte) {
 		if !s.Erased(k) {
 			visit(k, data)
 		}

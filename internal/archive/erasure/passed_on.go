@@ -13,28 +13,44 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// ErrUnread means that the node cannot yet tell which erasures its log holds.
-var ErrUnread = errors.New("the log has not all been read since the start or the last recovery")
+// ErrUnread means that the node cannot yet tell which erasures in its log stand.
+var ErrUnread = errors.New("the log and the last recovery's verdicts have not all been read since the start or that recovery")
 
-// passed holds the members' erasures that the trustees have passed on, as keys of type trust.Erasure.
-type passed struct{ sync.Map }
+// passed maps each trust.Erasure that the trustees have passed on to the latest epoch in which they did.
+type passed struct {
+	mu     sync.Mutex
+	epochs map[trust.Erasure]uint64
+}
 
-func (p *passed) has(k document.Key, r request) bool {
+func (p *passed) add(s *trust.Erasures) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.epochs == nil {
+		p.epochs = map[trust.Erasure]uint64{}
+	}
+	for _, e := range s.List {
+		p.epochs[e] = max(p.epochs[e], s.Epoch)
+	}
+}
+
+// has reports whether the trustees passed on r itself. A statement names only its
+// index, where another entry can be once a recovery has cut the log short of it.
+func (p *passed) has(chain *trust.Chain, k document.Key, r request) bool {
 	if p == nil {
 		return false
 	}
-	_, ok := p.Load(trust.Erasure{By: r.index, Index: k.Index, Document: k.Hash})
-	return ok
+	p.mu.Lock()
+	epoch, ok := p.epochs[trust.Erasure{By: r.index, Index: k.Index, Document: k.Hash}]
+	p.mu.Unlock()
+	return ok && !slices.ContainsFunc(chain.Epochs(), func(e *trust.Epoch) bool { return e.Number > epoch && e.Record.Head.Size <= r.index })
 }
 
-// PassOn has a node with no state act on these erasures as on orders, if its saved log holds them.
+// PassOn has a node with no state act on a statement's erasures as on orders, if its saved log holds them.
 // The caller has checked the trustees' signatures, and tells it again after each start.
-func (r *Reconciler) PassOn(list []trust.Erasure) {
-	for _, e := range list {
-		r.passed.Store(e, nil)
-	}
+func (r *Reconciler) PassOn(s *trust.Erasures) {
+	r.passed.add(s)
 	g, saved := r.begin()
-	for _, e := range list {
+	for _, e := range s.List {
 		if e.Index < saved.Size { // Otherwise the erasure opens the question, once it is read.
 			g.ask(document.Key{Index: e.Index, Hash: e.Document})
 		}
@@ -50,7 +66,7 @@ func (r *Reconciler) Waiting() ([]trust.Erasure, error) {
 	g.mu.Lock()
 	unread := len(g.unread) > 0
 	g.mu.Unlock()
-	if unread {
+	if unread || r.InDoubt() { // A withheld document is still on the disk.
 		return nil, ErrUnread
 	}
 	g.ledger.mu.Lock()
@@ -68,8 +84,15 @@ func (r *Reconciler) Waiting() ([]trust.Erasure, error) {
 		}
 		marks := Marks(saved.Chain, k, document.ParseUnlessRecord(entries[0]))
 		g.ledger.mu.Lock()
-		i := slices.IndexFunc(asked, func(r request) bool { return r.mark.Kind == rules.MarkErased && g.ledger.stands(r, marks) })
+		var first standing
+		i := slices.IndexFunc(asked, func(r request) bool {
+			first = g.ledger.standingOf(r, marks)
+			return r.mark.Kind == rules.MarkErased && first != falls
+		})
 		g.ledger.mu.Unlock()
+		if i >= 0 && first == mayStand {
+			return nil, ErrUnread
+		}
 		if i >= 0 {
 			waiting = append(waiting, trust.Erasure{By: asked[i].index, Index: k.Index, Document: k.Hash})
 		}

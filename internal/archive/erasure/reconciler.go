@@ -152,7 +152,7 @@ func (g *reading) observe(saved Saved, first uint64, entries [][]byte) {
 		for _, d := range c.Documents() {
 			k := document.Key{Index: index, Hash: d.Hash}
 			marks := Marks(saved.Chain, k, c)
-			asked := g.listed(k) || g.marked(saved, k, marks, saved.Size)
+			asked := g.listed(k) || g.standingOf(saved, k, marks, saved.Size) != falls
 			g.mu.Lock()
 			if _, open := g.open[k]; (open || asked) && !g.erased[k] {
 				g.open[k] = question{read: true, marks: marks}
@@ -170,12 +170,15 @@ func (g *reading) ask(k document.Key) {
 	}
 }
 
-// marked reports whether the state, or else an order among the first size entries, has one of the Marks of k.
-func (g *reading) marked(saved Saved, k document.Key, marks []rules.Mark, size uint64) bool {
-	if saved.Marked != nil {
-		return slices.ContainsFunc(marks, saved.Marked)
+// standingOf says whether the state, or else an order among the first size entries, has one of the Marks of k.
+func (g *reading) standingOf(saved Saved, k document.Key, marks []rules.Mark, size uint64) standing {
+	switch {
+	case saved.Marked == nil:
+		return g.ledger.ordered(k, marks, size)
+	case slices.ContainsFunc(marks, saved.Marked):
+		return stands
 	}
-	return g.ledger.ordered(k, marks, size)
+	return falls
 }
 
 // askAboutCopies opens a question on each frame of pack n that has a listed document's hash.

@@ -62,12 +62,12 @@ func (r *Reconciler) decide(g *reading, saved Saved) (d decisions) {
 		if !q.read {
 			q = r.readEntry(g, saved, k, q, listed)
 		}
-		marked := q.read && g.marked(saved, k, q.marks, cursor)
+		erasure := g.standingOf(saved, k, q.marks, cursor)
 		switch {
 		case !q.read:
-		case marked && informed:
+		case erasure == stands && informed:
 			d.erase = append(d.erase, k)
-		case marked:
+		case erasure != falls:
 			d.withhold = append(d.withhold, k)
 		case listed && informed && current:
 			d.release = append(d.release, k)
@@ -200,7 +200,7 @@ func (r *Reconciler) close(g *reading, keys []document.Key) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, k := range keys {
-		if !g.marked(saved, k, g.open[k].marks, saved.Size) {
+		if g.standingOf(saved, k, g.open[k].marks, saved.Size) == falls {
 			delete(g.open, k)
 		}
 	}

@@ -1,11 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/signers"
@@ -56,23 +59,52 @@ type mirrorsErasures struct {
 	list    []trust.Erasure
 }
 
-// askMirrors calls mirror.AskErasures on each of an epoch's mirrors. The error names those that failed.
-func askMirrors(ctx context.Context, e *trust.Epoch, signed *trust.Erasures) ([]mirrorsErasures, error) {
+// askMirrors calls mirror.AskErasures on each mirror of the newest epoch, once that has all that is saved now.
+func askMirrors(ctx context.Context, chain *trust.Chain, signed *trust.Erasures) []mirrorsErasures {
 	ctx, cancel := context.WithTimeout(ctx, erasuresPatience)
 	defer cancel()
-	answers := make([]mirrorsErasures, len(e.Config.Mirrors.Members))
+	mirrors, saved := chain.Current().Config.Mirrors.Members, documents.OpenSavedLog(ctx, chain).Size()
+	answers := make([]mirrorsErasures, len(mirrors))
 	var wg sync.WaitGroup
-	for i, m := range e.Config.Mirrors.Members {
+	for i, m := range mirrors {
 		answers[i].Mirror = m.Name
 		wg.Go(func() {
-			if s, err := mirror.AskErasures(ctx, m.URL, signed); err != nil {
-				answers[i].Error = err.Error()
-			} else {
+			behind := mirror.AwaitSaved(ctx, m.URL, saved)
+			s, err := mirror.AskErasures(ctx, m.URL, signed)
+			if err == nil {
 				answers[i].list, answers[i].Waiting = s.List, len(s.List)
+			}
+			if err = cmp.Or(err, behind); err != nil {
+				answers[i].Error = err.Error()
 			}
 		})
 	}
 	wg.Wait()
+	return answers
+}
+
+// draftErasures joins the mirrors' lists, as far as the saved log bears them out. It marks the answers that go further.
+func draftErasures(ctx context.Context, chain *trust.Chain, answers []mirrorsErasures) *trust.Erasures {
+	draft, listed := chain.Current().Erasures(nil), map[trust.Erasure]bool{}
+	log := documents.OpenSavedLog(ctx, chain) // after the answers, so that it holds all that an honest one lists
+	for i, a := range answers {
+		// Each mirror has its share, so that one cannot crowd out the others'.
+		share := slices.DeleteFunc(a.list[:min(len(a.list), trust.MaxErasures/len(answers))], func(e trust.Erasure) bool { return listed[e] })
+		proven := log.Erasures(share)
+		if len(proven) < len(share) {
+			answers[i].Error = fmt.Sprintf("it lists %d erasures that the saved log is not shown to hold, and the draft leaves them out", len(share)-len(proven))
+		}
+		for _, e := range proven {
+			if !listed[e] {
+				draft.List, listed[e] = append(draft.List, e), true
+			}
+		}
+	}
+	return draft
+}
+
+// failedMirrors names the mirrors that failed.
+func failedMirrors(answers []mirrorsErasures) error {
 	var failed []string
 	for _, a := range answers {
 		if a.Error != "" {
@@ -80,9 +112,9 @@ func askMirrors(ctx context.Context, e *trust.Epoch, signed *trust.Erasures) ([]
 		}
 	}
 	if len(failed) > 0 {
-		return answers, command.Unfinished(fmt.Sprintf("erased data may remain at %s: mend that, and run this again", strings.Join(failed, ", ")))
+		return command.Unfinished(fmt.Sprintf("erased data may remain at %s: mend that, and run this again", strings.Join(failed, ", ")))
 	}
-	return answers, nil
+	return nil
 }
 
 func printWaiting(w io.Writer, answers []mirrorsErasures) {
@@ -113,16 +145,8 @@ func erasuresDraftCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			answers, unheard := askMirrors(cmd.Context(), chain.Current(), nil)
-			draft, listed := chain.Current().Erasures(nil), map[trust.Erasure]bool{}
-			for _, a := range answers {
-				// Each mirror has its share, so that one which makes erasures up cannot crowd out the others'.
-				for _, e := range a.list[:min(len(a.list), trust.MaxErasures/len(answers))] {
-					if !listed[e] {
-						draft.List, listed[e] = append(draft.List, e), true
-					}
-				}
-			}
+			answers := askMirrors(cmd.Context(), chain, nil)
+			draft := draftErasures(cmd.Context(), chain, answers)
 			if len(draft.List) > 0 {
 				if err := writeErasuresDraft(out, draft); err != nil {
 					return err
@@ -133,7 +157,7 @@ func erasuresDraftCommand() *cobra.Command {
 					fmt.Fprintf(w, "Wrote %s, with %d erasures. %d trustees must each run:\n  %s\n", out, len(draft.List),
 						chain.Current().Config.TrusteeQuorum, output.CommandLine("erasures", "sign", out, "--trust", "trust", "--key", "mine.key"))
 				}
-			}), unheard)
+			}), failedMirrors(answers))
 		},
 	}
 	flagset.AddTrust(cmd, &trustFile)
@@ -235,8 +259,8 @@ func erasuresSendCommand() *cobra.Command {
 			if err := e.Config.Approved(s); err != nil {
 				return fmt.Errorf("%s is %w", args[0], err)
 			}
-			answers, unheard := askMirrors(cmd.Context(), e, s)
-			return errors.Join(output.Print(cmd, map[string]any{"erasures": len(s.List), "mirrors": answers}, func(w io.Writer) { printWaiting(w, answers) }), unheard)
+			answers := askMirrors(cmd.Context(), chain, s)
+			return errors.Join(output.Print(cmd, map[string]any{"erasures": len(s.List), "mirrors": answers}, func(w io.Writer) { printWaiting(w, answers) }), failedMirrors(answers))
 		},
 	}
 	flagset.AddTrust(cmd, &trustFile)
