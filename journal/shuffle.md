@@ -92,7 +92,7 @@ Those runs were confounded by borrowing. So each lever was then undone by itself
 | Scanners keep their priority | | 3.8, 3.7 | | |
 
 **Placeholders gain less than the roofline promised:** a tenth with 5 workers, and nothing clear with 16 or 32, where no link was as slow that hour as in the table above.
-They are kept for the 5 that an operator is likeliest to have, and because half the bytes leave more room on a bad day. Borrowing was the larger fault.
+They were [removed](bugs/engine-workers-certify-a-wrong-state.md) after release 0.11.0, as the cause of wrong states. Until then they were kept for the 5 that an operator is likeliest to have, and because half the bytes leave more room on a bad day. Borrowing was the larger fault.
 The build without the limit on socket buffers was made wrongly and never began its replay, so that limit's own gain rests on the plain TCP figures.
 
 ## What is left

@@ -64,9 +64,9 @@ func TestProgressWithUnjudgedClaimsHidesNoFalseOne(t *testing.T) {
 		remark.FalseClaim = false
 		unmarked.Add(remark.Index, append(remark.Append(nil), remark.action...))
 	}
-	old.remarks, old.lacksRemarks = unmarked, true
+	old.remarks = unmarked
 	job := s.job(s.size())
-	job.From = must(Load(bytes.NewReader(s.saved(old))))
+	job.From = s.ofRelease11(old)
 	resumed := s.run(job)
 	if got := s.remarksOf(resumed); !maps.Equal(got, falseClaims) {
 		t.Errorf("the remarks are %v", got)

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"bytes"
 	"testing"
 
 	"meridian.example/cadastre/rules"
@@ -24,9 +23,9 @@ func TestEveryReplayFindsALateOrder(t *testing.T) {
 
 			// Releases up to 0.10.0 saved no remark on the later order.
 			old := s.run(s.job(s.labels["late"]))
-			old.remarks, old.lacksRemarks = nil, true
+			old.remarks = nil
 			job := s.job(s.size())
-			job.From = must(Load(bytes.NewReader(s.saved(old))))
+			job.From = s.ofRelease11(old)
 			if got := s.remarksOf(s.run(job)); got["late"] != "late-order" {
 				t.Errorf("after an earlier release's progress, the remarks are %v", got)
 			}

@@ -180,13 +180,6 @@ type Result struct {
 	bulky buckets
 	// weighed says that no such record has been written since the state of the result that this one went on from.
 	weighed bool
-	// ignoresSwelling says that a release up to 0.5.0 saved it, which made no remarks on that.
-	ignoresSwelling bool
-	// skippedPaths says that release 0.6.0 left some swollen paths unexamined, in it or a result that it went on from.
-	skippedPaths bool
-	// lacksRemarks says that a release up to 0.10.0 saved it, or a result that it went on from.
-	// Those noted no false claims, orders on records, or displaced edits of AS sets.
-	lacksRemarks bool
 	// exposed is for ExposedClaim. It is not saved, since the audit that saves a result lists all its false claims.
 	exposed claims.Exposure
 	// review is as in Review.
@@ -211,8 +204,7 @@ type Result struct {
 	scans       *keptScans
 }
 
-// Outdated reports whether a release up to 0.4.0 saved r. Those could take an unchecked
-// signature for a good one, and did not record their gaps, so no replay builds on r.
+// Outdated reports whether r was saved under another Logic. Any of it may be wrong, so no replay builds on r.
 func (r *Result) Outdated() bool { return r.outdated }
 
 // maxBad is the most bad signatures that a result remembers.

@@ -28,22 +28,7 @@ func (r *run) refuseFilled(c *stage.Chunk) error {
 
 // fits reports whether the run can go on from an earlier result.
 func (r *run) fits(from *Result) bool {
-	// Releases up to 0.5.0 saved only the newest changes to review.
-	if from.review.count() < from.Reviewable {
-		return false
-	}
 	if from.State == nil || from.outdated || from.Opened > len(r.Epochs) || !r.shapedLike(from) {
-		return false
-	}
-	if from.ignoresSwelling && from.isSwollen() {
-		return false
-	}
-	// The paths that it examined may be gone, and the changes that swelled the others lie behind it.
-	// A follower, which checks seals, goes on all the same: it could not keep up otherwise.
-	if from.skippedPaths && !r.IgnoreExpiries && !r.CheckSeals {
-		return false
-	}
-	if from.lacksRemarks && !r.IgnoreExpiries {
 		return false
 	}
 	// The new entries may need to know what an overruled recovery quarantined.

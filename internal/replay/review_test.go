@@ -33,8 +33,8 @@ func TestProgressThatDroppedActionsToReviewIsNotBuiltOn(t *testing.T) {
 	for dropped := range 3 {
 		job := s.job(s.size())
 		job.From = must(Load(bytes.NewReader(s.savedV4(old, slices.Collect(old.Review())[dropped:]))))
-		if fits := must(newRun(job)).fits(job.From); fits != (dropped == 0) {
-			t.Errorf("progress that dropped %d is built on: %t", dropped, fits)
+		if must(newRun(job)).fits(job.From) {
+			t.Errorf("progress that dropped %d is built on", dropped)
 		}
 		if !bytes.Equal(s.saved(s.run(job)), want) {
 			t.Errorf("progress that dropped %d leads to another result", dropped)

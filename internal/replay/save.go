@@ -28,7 +28,7 @@ import (
 // Version 4 had only the newest changes to review, in its summary,
 // and no remarks on swollen answers.
 // Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists, and held the
-// other lists in its summary. Those three are read only to explain old findings.
+// other lists in its summary. A result of another Logic is read only to explain old findings.
 const (
 	sharingHeader = "cadastre replay 7\n"
 	indexedHeader = "cadastre replay 6\n"
@@ -44,11 +44,11 @@ func (r *Result) Save(w io.Writer) error { return r.save(w, savedHeader, "", r.S
 
 func (r *Result) save(w io.Writer, header, reference string, writeState func(io.Writer) error) error {
 	if r.outdated {
-		return errors.New("a replay that an earlier release saved can be read, but not saved again")
+		return errors.New("a replay that another release saved can be read, but not saved again")
 	}
 	root := r.State.Root()
 	b := append(root[:], r.digest[:]...)
-	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, r.flags(), uint64(r.Opened), uint64(len(r.bad))} {
+	for _, n := range []uint64{r.Size, r.Changes, r.Reviewable, logicMark, uint64(r.Opened), uint64(len(r.bad))} {
 		b = binary.AppendUvarint(b, n)
 	}
 	for _, bad := range r.bad {
@@ -78,19 +78,12 @@ func (r *Result) save(w io.Writer, header, reference string, writeState func(io.
 	return writeState(w)
 }
 
-// allRemarksFlag is added to the count of skipped paths in a summary, and no release has counted
-// so many. Releases up to 0.10.0 take it for a count, and so replay the log again.
-const allRemarksFlag = 1 << 62
+// Logic is the version of all that an audit works out from a log. Raise it whenever a saved state, verdict,
+// remark or check of seals may differ from what this program would find. Work of another version is done again.
+const Logic = 1
 
-func (r *Result) flags() (flags uint64) {
-	if r.skippedPaths {
-		flags = 1
-	}
-	if !r.lacksRemarks {
-		flags |= allRemarksFlag
-	}
-	return flags
-}
+// logicMark stands for Logic in a summary. Releases up to 0.11.0 had flags there, none above 1<<62.
+const logicMark = 1<<62 + Logic
 
 func (b buckets) appendTo(summary []byte) []byte {
 	summary = binary.AppendUvarint(codec.AppendBool(summary, b != nil), uint64(len(b)))
@@ -165,8 +158,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	root := r.Hash()
 	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
 	result.Reviewable = r.Uint()
-	flags := r.Uint() // always 0 up to version 4
-	result.skippedPaths = flags&^allRemarksFlag != 0
+	result.outdated = r.Uint() != logicMark || header < savedHeader
 	result.Opened = int(r.Uint())
 	for range r.Count(2) {
 		result.bad = append(result.bad, BadSignature{Index: r.Uint(), N: int(r.Byte())})
@@ -179,9 +171,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	} else {
 		err = result.loadLists(&r, in, scratch)
 	}
-	result.outdated = header < savedHeaderV4
-	result.ignoresSwelling = header < savedHeader
-	if !result.outdated {
+	if header >= savedHeaderV4 {
 		result.Gaps = stage.ReadGaps(&r)
 	}
 	if header >= indexedHeader {
@@ -194,7 +184,7 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	if header >= savedHeader {
 		result.readCount(&r)
 	}
-	if err == nil && (!result.outdated || header == savedHeaderV3) {
+	if err == nil && header >= savedHeaderV3 {
 		result.remarks, err = spill.Load(in, scratch)
 	}
 	if err == nil && header >= savedHeader {
@@ -203,7 +193,6 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	if err = cmp.Or(r.Finish(), err); err != nil {
 		return nil, err
 	}
-	result.lacksRemarks = flags&allRemarksFlag == 0
 	if !withState {
 		return result, nil
 	}

@@ -49,7 +49,6 @@ func (r *Result) isSwollen() bool {
 
 // remarkOnSwelling gives a result the remarks on the changes after base that swell its answers.
 func (r *run) remarkOnSwelling(ctx context.Context, base, result *Result) error {
-	result.skippedPaths = base.skippedPaths
 	if r.IgnoreExpiries || result.weighed {
 		return nil
 	}

@@ -92,7 +92,7 @@ func TestOneSaleThatCutsManyRecordsIsWeighedAsAWhole(t *testing.T) {
 }
 
 func TestProgressOfAnEarlierReleaseHidesNoSwelling(t *testing.T) {
-	for records, fits := range map[int]bool{10: true, 90: false} {
+	for _, records := range []int{10, 90} {
 		s := parseScript(t, heavyPath(records))
 		job := s.job(s.size())
 		job.IgnoreExpiries = true // so that it has no remark on swelling
@@ -106,8 +106,8 @@ func TestProgressOfAnEarlierReleaseHidesNoSwelling(t *testing.T) {
 		if got := s.remarksOf(s.run(job)); !maps.Equal(got, swelling("new", 81, records)) {
 			t.Errorf("of %d records, the remarks are %v", records, got)
 		}
-		if must(newRun(job)).fits(job.From) != fits {
-			t.Errorf("of %d records, whether the progress is used is not %t", records, fits)
+		if must(newRun(job)).fits(job.From) {
+			t.Errorf("of %d records, the progress is used", records)
 		}
 	}
 }
@@ -208,26 +208,16 @@ func TestProgressThatSkippedAPathHidesNoSwellingFromAResumedReplay(t *testing.T)
 	fresh := s.remarksOf(s.run(s.job(s.size())))
 	// This is what release 0.6.0 saved if a decoy kept it from examining the path.
 	masked := s.run(s.job(s.size() - 1))
-	masked.remarks, masked.skippedPaths = nil, true
-	// A follower must keep up, so it goes on. What it saves must not hide the path either.
-	follow := s.job(s.size())
-	follow.From, follow.CheckSeals = masked, true
-	if !must(newRun(follow)).fits(masked) {
-		t.Error("a follower starts again")
-	}
-	for _, from := range []*Result{masked, s.run(follow)} {
-		var saved bytes.Buffer
-		if err := from.Save(&saved); err != nil {
-			t.Fatal(err)
-		}
+	masked.remarks = nil
+	for _, checksSeals := range []bool{false, true} {
 		job := s.job(s.size())
-		job.From = must(Load(&saved))
+		job.From, job.CheckSeals = s.ofRelease11(masked), checksSeals
 		resumed := s.run(job)
 		if got := s.remarksOf(resumed); !maps.Equal(got, fresh) {
-			t.Errorf("from %d entries there are %d remarks, and %q on the last record", from.Size, len(got), got["new89"])
+			t.Errorf("there are %d remarks, and %q on the last record", len(got), got["new89"])
 		}
 		if !must(newRun(job)).fits(resumed) {
-			t.Errorf("from %d entries, the next replay starts again too", from.Size)
+			t.Error("the next replay starts again too")
 		}
 	}
 }

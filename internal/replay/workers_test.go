@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// Workers' shards have placeholders for values, and so see two equal values as different.
 func TestWorkersJoinPiecesThatTwoChangesWroteAlike(t *testing.T) {
 	h := newHistory(1)
 	fields := entry.Fields{}.With("descr", strings.Repeat("x", 40))

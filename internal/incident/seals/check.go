@@ -65,11 +65,10 @@ type savedSeals struct {
 	findings.Seals
 }
 
-// sealsVersion is absent from the files of releases up to 0.4.0, whose check could apply forgeries.
-// Version 2 has the same form, and lists no stretches that were passed over.
-const sealsVersion = 3
+// sealsVersion was lower up to release 0.11.0, whose check could start from a wrong state.
+const sealsVersion = 4
 
-func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion || s.Version == 2 }
+func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion }
 
 // Unchecked returns the stretches whose seals the audit's own replay can check: those that no earlier
 // run did, and in which it has the states that the replicas had. It does not need Replay.

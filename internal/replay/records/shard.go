@@ -23,10 +23,6 @@ const groupSize = 64
 
 // A Shard replays the records whose names fall to it, on one goroutine.
 type Shard struct {
-	// Join is for a shard that has placeholders for values, in which the rules cannot see which pieces are alike.
-	// It is given each record that they write, unless that is plainly in one piece.
-	Join func(entry.Name, rules.Record) rules.Record
-
 	plan   *stage.Plan
 	number int
 	upper  upper

@@ -65,9 +65,6 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		}
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
-	if s.Join != nil && out.Effect {
-		is = s.Join(op.Name, is)
-	}
 	s.outcome = out // so that out stays off the heap
 	if counts {
 		s.plan.Brake.Spend(s.costOf(&op.Name, r, is, &s.outcome))
@@ -101,7 +98,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 		return
 	}
 	kept := *a
-	kept.ID, kept.Op, kept.Signers = Identify(a), stage.Detach(op), slices.Clone(s.keys)
+	kept.ID, kept.Op, kept.Signers = identify(a), stage.Detach(op), slices.Clone(s.keys)
 	if skipped {
 		skip := stage.Skip{Act: &kept, Outcome: out}
 		if out.Fault == rules.Voided && !why.Voided {
@@ -134,8 +131,8 @@ func (s *Shard) tryUnruled(a *rules.Act, op *entry.RecordOp, r *record) rules.Ou
 	return out
 }
 
-// Identify computes a change's ID again. So few need it that this is cheaper than passing it along.
-func Identify(a *rules.Act) entry.ID {
+// identify computes a change's ID again. So few need it that this is cheaper than passing it along.
+func identify(a *rules.Act) entry.ID {
 	var stack [256]byte
 	return entry.BodyID((&entry.Change{Context: a.Context, Stamp: a.Stamp, Op: a.Op}).AppendBody(stack[:0]))
 }

@@ -30,7 +30,7 @@ func (s *session) newSpanEffects(span int) spanEffects {
 		if holder < 0 || holder == s.Self {
 			return direct()
 		}
-		b, err := s.tryFetch(s.ctx, holder, time.Now(), fmt.Sprint("effects/", span), nil, nil)
+		b, err := s.tryFetch(s.ctx, holder, time.Now(), fmt.Sprint("effects/", span), nil)
 		if err != nil {
 			return direct()
 		}

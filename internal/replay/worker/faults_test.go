@@ -22,7 +22,7 @@ import (
 const spans = 9
 
 // moments are the calls at which a fault can begin. A shard's "apply" comes before any span is scanned.
-var moments = []string{"open", "scan", "batches", "apply", "effects", "mid-apply", "values", "finish", "mid-finish"}
+var moments = []string{"open", "scan", "batches", "apply", "effects", "mid-apply", "finish", "mid-finish"}
 
 func TestAnyNumberOfWorkersGivesTheSameRoots(t *testing.T) {
 	for _, count := range []int{1, 3, 16, 64} {

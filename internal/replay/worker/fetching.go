@@ -73,14 +73,14 @@ func (s *session) fetchFrom(ctx context.Context, f *fetch, span, shard, holder i
 	defer s.awaitTurn(ctx, f)()
 	buf := spareBuffers.Get().(*[]byte)
 	for began := time.Now(); ; {
-		*buf, err = s.tryFetch(ctx, holder, began, fmt.Sprintf("batches/%d/%d", span, shard), nil, *buf)
+		*buf, err = s.tryFetch(ctx, holder, began, fmt.Sprintf("batches/%d/%d", span, shard), *buf)
 		if err == nil {
 			f.batches, f.buf = *buf, buf
 			s.fetchedAhead.Add(int64(len(*buf)))
 			s.fetched.Add(uint64(len(*buf)))
 			return nil
 		}
-		if fatal(err) != nil {
+		if statusOf(err) == statusTooLarge { // no further try can succeed
 			return err
 		}
 		if !sleep.For(ctx, retryTime) {
@@ -88,14 +88,6 @@ func (s *session) fetchFrom(ctx context.Context, f *fetch, span, shard, holder i
 		}
 		s.board.noteFailure(holder, began)
 	}
-}
-
-// fatal returns the error of a call to another worker if no further try can succeed.
-func fatal(err error) error {
-	if status := statusOf(err); status == statusTooLarge || status == errOtherValues.code {
-		return err
-	}
-	return nil
 }
 
 // awaitTurn holds back a fetch that no shard is waiting for, while the network or the memory is busy.
@@ -123,13 +115,13 @@ func (s *session) discard(f *fetch) {
 
 // tryFetch makes one call to another worker. It is the more patient the longer ago the first
 // try began, so a slow worker is heard in the end. It uses buf if that is large enough.
-func (s *session) tryFetch(ctx context.Context, worker int, began time.Time, path string, body, buf []byte) ([]byte, error) {
+func (s *session) tryFetch(ctx context.Context, worker int, began time.Time, path string, buf []byte) ([]byte, error) {
 	patience := max(stallTime, time.Since(began)/2)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(patience, func() { cancel(fmt.Errorf("nothing came for %v", patience)) })
 	defer stall.Stop()
-	resp, err := s.workers[worker].open(ctx, s.path+path, body)
+	resp, err := s.workers[worker].open(ctx, s.path+path, nil)
 	if err != nil {
 		return buf, err
 	}
@@ -149,7 +141,7 @@ func (r watchedReader) Read(b []byte) (int, error) {
 	return r.Reader.Read(b)
 }
 
-func (s *session) partOf(span, shard int) (*shardPart, error) {
+func (s *session) partOf(span, shard int) (*kept, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.scanned[span] == nil {
@@ -163,7 +155,7 @@ func (s *session) batchesOf(span, shard int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	b, err := part.batches.read()
+	b, err := part.read()
 	if err != nil {
 		return nil, s.failed(err)
 	}

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"math"
 	"net/http"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -45,12 +44,11 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	var orders []byte
 	shard.records.EachOrder(func(subject rules.Subject, stamp entry.Stamp) { orders = wire.AppendOrder(orders, subject, stamp) })
 	send(orders)
-	// Each part takes a call to every worker, for its values.
 	const recordsEach, mostAtOnce = 24 << 10, 4
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(mostAtOnce)
 	for _, part := range shard.records.Ordered(recordsEach, uint64(last)) {
-		group.Go(func() error { return shard.sendPart(ctx, part, send) })
+		group.Go(func() error { return sendPart(ctx, part, send) })
 	}
 	shard.abortOn(r, group.Wait())
 	_, _ = w.Write(codec.AppendBytes(closingMark(s.Spans), shard.finalCount())) // as above
@@ -64,23 +62,13 @@ const frameSize = 256 << 10
 func closingMark(spans int) []byte { return binary.AppendUvarint([]byte{0}, uint64(spans)) }
 
 // sendPart sends one part of the shard.
-func (h *hostedShard) sendPart(ctx context.Context, part iter.Seq2[entry.Name, rules.Record], send func(records []byte)) error {
-	type record struct {
-		name  entry.Name
-		value rules.Record
-	}
-	var all []record
-	var blanks []wire.Blank
-	for name, value := range part {
-		value = slices.Clone(value)
-		all, blanks = append(all, record{name, value}), wire.AppendRecordBlanks(blanks, name, value)
-	}
-	if err := h.fill(ctx, blanks); err != nil {
+func sendPart(ctx context.Context, part iter.Seq2[entry.Name, rules.Record], send func(records []byte)) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	var frame []byte
-	for _, r := range all {
-		frame = wire.AppendRecord(frame, r.name, r.value)
+	for name, value := range part {
+		frame = wire.AppendRecord(frame, name, value)
 		if len(frame) >= frameSize {
 			send(frame)
 			frame = frame[:0]

@@ -1,9 +1,7 @@
 package worker
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"net/http"
@@ -12,12 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
-	"meridian.example/cadastre/rules"
 )
 
 // A hostedShard is a shard of records on a worker. One call takes it through the whole
@@ -31,11 +27,6 @@ type hostedShard struct {
 	finished atomic.Bool
 	// sealLimit is shared by the session's shards.
 	sealLimit *stage.SealLimit
-	// joins counts the records that join has fetched values for. After joinErr, nothing of the shard is right.
-	joins   atomic.Int64
-	joinErr error
-	// digests has, for each span that is applied, that of the values which its placeholders stand for.
-	digests [][sha256.Size]byte
 	// ahead are the fetches of the next spans, in order.
 	ahead   []*fetch
 	batches wire.Batches
@@ -48,7 +39,7 @@ type chunkOutcome struct {
 }
 
 // apply sends a frame for each span in turn, after its length. A frame has the bytes that
-// were fetched from other workers, whether the shard has passed mostJoins, any count of its cost, and then each chunk's outcome.
+// were fetched from other workers, any count of its cost, and then each chunk's outcome.
 func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	n, err := number(r, "shard", s.Plan.Shards)
 	if err != nil {
@@ -60,12 +51,12 @@ func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 	}
 	own := *plan
 	own.Brake = s.Plan.newBrake()
-	h := &hostedShard{session: s, number: n, records: records.NewHosted(&own, n), brake: own.Brake, sealLimit: own.SealLimit(), digests: make([][sha256.Size]byte, s.Spans)}
-	// The skips of a few spans may wait for their values, while the shard goes on.
+	h := &hostedShard{session: s, number: n, records: records.NewHosted(&own, n), brake: own.Brake, sealLimit: own.SealLimit()}
+	// The frames of a few spans may wait for the network, while the shard goes on.
 	const mostWaiting = 16
-	frames := make(chan chan []byte, mostWaiting)
+	frames := make(chan []byte, mostWaiting)
 	group, ctx := errgroup.WithContext(r.Context())
-	group.Go(func() error { return h.applyAll(ctx, group, frames) })
+	group.Go(func() error { return h.applyAll(ctx, frames) })
 	group.Go(func() error { return sendFrames(ctx, w, frames) })
 	h.abortOn(r, group.Wait())
 	return nil
@@ -84,24 +75,17 @@ func (h *hostedShard) abortOn(r *http.Request, err error) {
 
 // sendFrames lets each wait a little for the next. Only the judge needs them, and the
 // coordinator's machine pays for every packet.
-func sendFrames(ctx context.Context, w http.ResponseWriter, frames <-chan chan []byte) error {
+func sendFrames(ctx context.Context, w http.ResponseWriter, frames <-chan []byte) error {
 	const holdTime = 100 * time.Millisecond
 	flush := time.NewTicker(holdTime)
 	defer flush.Stop()
-	var next chan []byte
 	for {
-		upcoming := frames
-		if next != nil {
-			upcoming = nil
-		}
 		select {
-		case next = <-upcoming:
-			if next == nil {
+		case frame, more := <-frames:
+			if !more {
 				return nil
 			}
-		case frame := <-next:
 			_, _ = w.Write(codec.AppendBytes(nil, frame)) // Flush fails too
-			next = nil
 		case <-flush.C:
 			if err := http.NewResponseController(w).Flush(); err != nil {
 				return err
@@ -112,10 +96,9 @@ func sendFrames(ctx context.Context, w http.ResponseWriter, frames <-chan chan [
 	}
 }
 
-// applyAll gives frames a channel for each span's, which group's goroutines complete.
-func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frames chan<- chan []byte) error {
+// applyAll gives frames one for each span.
+func (h *hostedShard) applyAll(ctx context.Context, frames chan<- []byte) error {
 	defer close(frames)
-	h.records.Join = func(name entry.Name, value rules.Record) rules.Record { return h.join(ctx, name, value) }
 	fetching, cancel := context.WithCancel(ctx)
 	defer h.discardAhead()
 	defer cancel()
@@ -125,7 +108,7 @@ func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frame
 		for next := span + len(h.ahead); next < min(span+window, h.Spans); next++ {
 			h.ahead = append(h.ahead, h.startFetch(fetching, next, h.number))
 		}
-		outcomes, count, err := h.applyNext(ctx, span)
+		outcomes, err := h.applyNext(ctx, span)
 		if err != nil {
 			return err
 		}
@@ -134,81 +117,53 @@ func (h *hostedShard) applyAll(ctx context.Context, group *errgroup.Group, frame
 			h.applied[h.number] = h
 			h.mu.Unlock()
 		}
-		frame := make(chan []byte, 1)
 		select {
-		case frames <- frame:
+		case frames <- h.frameOf(outcomes):
 		case <-ctx.Done():
 			return ctx.Err()
-		}
-		const flood = 1 << 12 // of which only one span is kept in memory
-		if count > 0 && count < flood {
-			group.Go(func() error { return h.report(ctx, outcomes, frame) })
-		} else if err := h.report(ctx, outcomes, frame); err != nil {
-			return err
 		}
 	}
 	return nil
 }
 
-// applyNext applies the span whose fetch is first. It returns each chunk's outcome, and the count of their skips.
-func (h *hostedShard) applyNext(ctx context.Context, span int) (outcomes []chunkOutcome, count int, err error) {
+// applyNext applies the span whose fetch is first. It returns each chunk's outcome.
+func (h *hostedShard) applyNext(ctx context.Context, span int) (outcomes []chunkOutcome, err error) {
 	f := h.ahead[0]
 	h.ahead = h.ahead[1:]
 	close(f.wanted)
 	<-f.done
 	defer h.discard(f)
 	if f.err != nil {
-		return nil, 0, f.err
+		return nil, f.err
 	}
-	if err := h.batches.Read(f.batches, span); err != nil {
-		return nil, 0, err
+	if err := h.batches.Read(f.batches); err != nil {
+		return nil, err
 	}
-	h.digests[span] = h.batches.Digest
 	all, err := h.effectsOf(ctx, span)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	effects := codec.NewReader(all)
 	if span == 0 && h.HasBase {
 		if err := h.load(ctx, h.readEffects(&effects, 0)); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
 	for i := range h.batches.Chunks {
 		c := &h.batches.Chunks[i]
 		skips := h.records.Apply(c, &h.batches.Batches[i], h.readEffects(&effects, c.End))
-		outcomes, count = append(outcomes, chunkOutcome{skips, h.encodeWrites(c)}), count+len(skips)
+		outcomes = append(outcomes, chunkOutcome{skips, h.encodeWrites(c)})
 	}
-	return outcomes, count, cmp.Or(h.joinErr, effects.Finish())
+	return outcomes, effects.Finish()
 }
 
-// report gives a span's skips their true values and IDs, and sends its frame.
-func (h *hostedShard) report(ctx context.Context, outcomes []chunkOutcome, done chan<- []byte) error {
-	var blanks []wire.Blank
-	var incomplete []*stage.Skip
+func (h *hostedShard) frameOf(outcomes []chunkOutcome) []byte {
 	size := 0
 	for _, o := range outcomes {
 		size += len(o.writes) + 2*binary.MaxVarintLen32
-		some := o.skips
-		for i := range some {
-			if some[i].Notes != nil { // facts have no placeholders
-				continue
-			}
-			before := len(blanks)
-			blanks = wire.AppendFieldBlanks(blanks, some[i].Act.Op.(*entry.RecordOp).Fields)
-			if len(blanks) > before {
-				incomplete = append(incomplete, &some[i])
-			}
-		}
-	}
-	if err := h.fill(ctx, blanks); err != nil {
-		return err
-	}
-	for _, skip := range incomplete {
-		skip.Act.ID = records.Identify(skip.Act)
 	}
 	frame := binary.AppendUvarint(make([]byte, 0, size), h.fetched.Swap(0))
-	frame = h.appendCount(codec.AppendBool(frame, h.joins.Load() > mostJoins))
+	frame = h.appendCount(frame)
 	var chunk []byte
 	for _, o := range outcomes {
 		chunk = wire.AppendSkips(chunk[:0], o.skips)
@@ -216,8 +171,7 @@ func (h *hostedShard) report(ctx context.Context, outcomes []chunkOutcome, done 
 			frame = codec.AppendBytes(frame, o.writes)
 		}
 	}
-	done <- frame
-	return nil
+	return frame
 }
 
 func (h *hostedShard) discardAhead() {

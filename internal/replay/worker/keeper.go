@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 )
 
@@ -92,32 +91,4 @@ func (b kept) read() ([]byte, error) {
 	bytes := make([]byte, b.length)
 	_, err := b.file.ReadAt(bytes, b.at)
 	return bytes, err
-}
-
-// A keptReader reads pieces of some kept bytes, mostly in rising order.
-type keptReader struct {
-	kept
-	// window has the bytes from start on, of those on disk.
-	window []byte
-	start  int
-}
-
-// appendAt appends so many bytes from an offset.
-func (r *keptReader) appendAt(b []byte, offset, length int) ([]byte, error) {
-	size := max(len(r.bytes), r.length)
-	if offset < 0 || length < 0 || offset+length > size {
-		return nil, fmt.Errorf("%d bytes at %d are not among the %d that are kept", length, offset, size)
-	}
-	if r.file == nil {
-		return append(b, r.bytes[offset:][:length]...), nil
-	}
-	if offset < r.start || offset+length > r.start+len(r.window) {
-		const usual = 16 << 10
-		wanted := min(max(length, usual), size-offset)
-		r.window, r.start = slices.Grow(r.window[:0], wanted)[:wanted], offset
-		if _, err := r.file.ReadAt(r.window, r.at+int64(offset)); err != nil {
-			return nil, err
-		}
-	}
-	return append(b, r.window[offset-r.start:][:length]...), nil
 }

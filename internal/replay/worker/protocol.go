@@ -9,8 +9,7 @@
 //	                            └─ each shard's worker ─ skips and final records
 //
 // A worker keeps a span's batches until the replay ends. Shards learn from the news where
-// each is (news.go), and fetch it without its long values, few of which are ever needed
-// (values.go). A step that is lost or slow is simply run again elsewhere (assign.go,
+// each is (news.go), and fetch it. A step that is lost or slow is simply run again elsewhere (assign.go,
 // shards.go), and the first result counts. For a check of seals, shards also send their writes (sealing.go).
 //
 // pool.go and coordinator.go are the coordinator's side, and server.go and session.go a worker's.
@@ -40,7 +39,7 @@ import (
 
 // The version in the paths covers the formats of entries and of package wire too.
 const (
-	prefix    = "/worker/v8/"
+	prefix    = "/worker/v9/"
 	helloPath = prefix + "hello" // answered with a greeting
 	pingPath  = prefix + "ping"
 	provePath = prefix + "prove" // takes a proofOrder

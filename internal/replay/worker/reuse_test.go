@@ -8,7 +8,7 @@ import (
 // Whole replays cannot show this, since a span that is not inherited is scanned again, as one of a slow worker is.
 func TestASessionHoldsTheSpansOfTheOneBeforeUnlessThatHasEnded(t *testing.T) {
 	for _, ended := range []bool{false, true} {
-		earlier := &session{keeper: new(keeper), scanned: map[int][]shardPart{0: nil, 2: nil}, end: func() {}, spareKeeper: func() bool { return !ended }}
+		earlier := &session{keeper: new(keeper), scanned: map[int][]kept{0: nil, 2: nil}, end: func() {}, spareKeeper: func() bool { return !ended }}
 		next := new(session)
 		c, n := &coordinator{spans: []*span{{}, {}, {}}}, &node{inherited: next.inherit(earlier)}
 		c.noteInherited(n)

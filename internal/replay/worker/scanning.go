@@ -53,12 +53,9 @@ type packer struct {
 	buf []byte
 }
 
-func (p *packer) pack(k *keeper, job *scanJob, shard int) (shardPart, error) {
+func (p *packer) pack(k *keeper, job *scanJob, shard int) (kept, error) {
 	p.buf = p.Append(p.buf[:0], job.plan, job.chunks, shard)
-	b, digest := p.Values()
-	batches, badBatches := k.keep(bytes.Clone(p.buf))
-	values, badValues := k.keep(bytes.Clone(b))
-	return shardPart{batches, values, digest}, errors.Join(badBatches, badValues)
+	return k.keep(bytes.Clone(p.buf))
 }
 
 func (s *session) scan(w http.ResponseWriter, r *http.Request) (err error) {
@@ -177,7 +174,7 @@ func (s *session) readEntries(ctx context.Context, job *scanJob, first uint64) (
 }
 
 func (s *session) keepBatches(job *scanJob) error {
-	batches := make([]shardPart, job.plan.Shards)
+	batches := make([]kept, job.plan.Shards)
 	errs := make([]error, len(batches))
 	var packing sync.WaitGroup
 	cores := min(len(batches), s.server.Cores)

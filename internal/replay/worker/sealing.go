@@ -6,7 +6,7 @@ import (
 	"meridian.example/cadastre/internal/replay/stage"
 )
 
-// In a replay that checks seals, shards get whole values, and send their writes to the trie after each chunk's skips.
+// In a replay that checks seals, shards send their writes to the trie after each chunk's skips.
 // The coordinator works out every seal's root from those. Each machine has a stage.SealLimit of its own:
 // the coordinator says with each chunk's effects whether its limit is passed, and a shard that has passed its own sends no writes.
 

@@ -82,7 +82,6 @@ func (s *Server) routes(ctx context.Context) http.Handler {
 	}
 	mux.Handle("POST "+replayPath+"{id}/batches/{span}/{shard}", s.inSession((*session).serveBatches))
 	mux.Handle("POST "+replayPath+"{id}/effects/{span}", s.inSession((*session).serveEffects))
-	mux.Handle("POST "+replayPath+"{id}/values/{shard}", s.inSession((*session).serveValues))
 	s.serveDisks(mux)
 	return mux
 }

@@ -56,7 +56,7 @@ type session struct {
 	hashes   map[uint64]merkle.Hash
 	fetchers map[string]*stored.Fetcher
 	// scanned has each shard's part of the spans that were scanned here.
-	scanned map[int][]shardPart
+	scanned map[int][]kept
 	// applied has the shards that have been through the whole log.
 	applied map[int]*hostedShard
 }
@@ -65,7 +65,7 @@ func (s *Server) newSession(id string, b briefing) (*session, error) {
 	n := &session{
 		briefing: b, server: s, path: replayPath + id + "/", callbacks: make(chan net.Conn), parts: make(chan part), fetchTurns: make(chan struct{}, mostAhead),
 		keeper: &keeper{dir: s.Scratch, room: s.Memory}, hashes: map[uint64]merkle.Hash{},
-		fetchers: map[string]*stored.Fetcher{}, scanned: map[int][]shardPart{}, applied: map[int]*hostedShard{}, board: newBoard(b.Spans),
+		fetchers: map[string]*stored.Fetcher{}, scanned: map[int][]kept{}, applied: map[int]*hostedShard{}, board: newBoard(b.Spans),
 	}
 	links, err := newLinks(s.Key, b.Workers)
 	if err != nil {
@@ -130,7 +130,7 @@ func (s *session) preparePlan() (*stage.Plan, error) {
 	return s.Plan.prepare(earlier), err
 }
 
-// prepareScanPlan has a second scan of a span lay out its values as the first did.
+// prepareScanPlan has a second scan of a span give the same batches as the first did.
 func (s *session) prepareScanPlan() (*stage.Plan, error) {
 	own, err := s.plan()
 	if err != nil || s.ScanPlan == nil {

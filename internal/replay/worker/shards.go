@@ -129,10 +129,6 @@ func (c *coordinator) run(ctx context.Context, r *runner) error {
 		}
 		head := codec.NewReader(frame)
 		c.traffic.batches.Add(head.Uint())
-		if head.Bool() {
-			c.giveUp(errManyJoins)
-			return errManyJoins
-		}
 		if err := c.readCount(&head, r.shard); err != nil {
 			return err
 		}

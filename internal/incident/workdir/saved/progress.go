@@ -173,7 +173,7 @@ func (s *Progress) Fits(registry entry.Hash, tree *stitch.Tree) error {
 		return errors.New("too many documents were missing to remember them, and they must be looked for again")
 	}
 	if s.Replay.Outdated() {
-		return errors.New("a release up to 0.4.0 saved it, and may have missed a forgery")
+		return errors.New("another release saved it, whose replay may differ")
 	}
 	if s.Registry != registry || !tree.Contains(s.Tree.Size, s.Tree.Root) {
 		return errors.New("it is of a history that the head does not contain")

@@ -4,7 +4,6 @@ package wire
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -20,16 +19,11 @@ type Packer struct {
 	numbers []uint32
 	words   []byte
 	tuples  []byte
-	// These are for outlines of fields (values.go).
-	names            names
-	outlined, values []byte
-	digest           [sha256.Size]byte
 }
 
 // Append appends one shard's batches in some chunks, with only the words that they use.
-// It leaves out the long values, which Values then returns, unless the plan checks seals: those show every value.
+// Fields go whole, since a rule may read any value: see journal/shuffle.md.
 func (p *Packer) Append(b []byte, plan *stage.Plan, chunks []*stage.Chunk, shard int) []byte {
-	p.names, p.values = names{}, p.values[:0]
 	b = binary.AppendUvarint(codec.AppendBool(b, plan.Seals), uint64(len(chunks)))
 	p.words = p.words[:0]
 	var numbered *byte
@@ -43,18 +37,12 @@ func (p *Packer) Append(b []byte, plan *stage.Plan, chunks []*stage.Chunk, shard
 		b = binary.AppendUvarint(b, uint64(len(batch.Tuples)))
 		b = codec.AppendBytes(b, p.pack(c, batch.Tuples))
 		if plan.Seals {
-			b = codec.AppendBytes(appendForSealer(b, c), batch.Fields)
-		} else {
-			b = codec.AppendBytes(b, p.outline(batch.Fields))
+			b = appendForSealer(b, c)
 		}
-		b = codec.AppendBytes(b, batch.Whole)
+		b = codec.AppendBytes(codec.AppendBytes(b, batch.Fields), batch.Whole)
 	}
-	p.digest = sha256.Sum256(p.values)
-	return append(codec.AppendBytes(b, p.words), p.digest[:]...)
+	return codec.AppendBytes(b, p.words)
 }
-
-// Values returns those that the last Append left out, which last until the next, and their digest.
-func (p *Packer) Values() ([]byte, [sha256.Size]byte) { return p.values, p.digest }
 
 // number returns the place in p.words of one of c's words, which it adds if need be.
 func (p *Packer) number(c *stage.Chunk, word uint32) uint32 {
@@ -69,19 +57,13 @@ func (p *Packer) number(c *stage.Chunk, word uint32) uint32 {
 type Batches struct {
 	Chunks  []stage.Chunk
 	Batches []stage.Batch
-	// Digest is that of the values for which the batches' fields have placeholders.
-	Digest [sha256.Size]byte
 
 	tuples []stage.Tuple
 	seals  []stage.Seal
-	fields []byte
-	names  names
-	next   Location
 }
 
-// Read reads what a Packer appended of the span with this number. It reuses its memory, and aliases b.
-func (s *Batches) Read(b []byte, span int) error {
-	s.fields, s.next = s.fields[:0], locationOf(span, 0)
+// Read reads what a Packer appended. It reuses its memory, and aliases b.
+func (s *Batches) Read(b []byte) error {
 	r := codec.NewReader(b)
 	s.Chunks, s.Batches, s.tuples, s.seals = s.Chunks[:0], s.Batches[:0], s.tuples[:0], s.seals[:0]
 	checksSeals := r.Bool()
@@ -91,23 +73,16 @@ func (s *Batches) Read(b []byte, span int) error {
 		start, count := len(s.tuples), r.Count(1)
 		s.tuples = slices.Grow(s.tuples, count)[:start+count]
 		r.Fail(unpack(s.tuples[start:], r.Bytes()))
-		var fields []byte
-		var err error
 		if checksSeals {
 			s.readForSealer(&r, &c)
-			fields = r.Bytes()
-		} else {
-			fields, err = s.expand(r.Bytes())
 		}
-		r.Fail(err)
 		s.Chunks = append(s.Chunks, c)
-		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: fields, Whole: r.Bytes()})
+		s.Batches = append(s.Batches, stage.Batch{Tuples: s.tuples[start:], Fields: r.Bytes(), Whole: r.Bytes()})
 	}
 	words := bytes.Clone(r.Bytes()) // a shard takes words at one address to be the same
 	for i := range s.Chunks {
 		s.Chunks[i].Words = words
 	}
-	s.Digest = r.Hash()
 	return r.Finish()
 }
 

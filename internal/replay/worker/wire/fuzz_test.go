@@ -15,7 +15,7 @@ func FuzzAMessageHasNoMoreItemsThanBytes(f *testing.F) {
 		var c stage.Chunk
 		_ = ReadOrdered(message, names, &c)
 		var batches Batches
-		_ = batches.Read(message, 0)
+		_ = batches.Read(message)
 		skips, _ := ReadSkips(nil, message)
 		notes := 0
 		for range stage.Notes(message).All {

@@ -45,7 +45,7 @@ func TestTuplesOfEveryLengthSurvivePacking(t *testing.T) {
 	}
 	chunks[0].Records[0].Tuples = chunks[1].Records[0].Tuples[:9]
 	var got Batches
-	if err := got.Read(new(Packer).Append(nil, new(stage.Plan), chunks, 0), 0); err != nil {
+	if err := got.Read(new(Packer).Append(nil, new(stage.Plan), chunks, 0)); err != nil {
 		t.Fatal(err)
 	}
 	word := func(c *stage.Chunk, t *stage.Tuple) []byte {
