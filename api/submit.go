@@ -27,6 +27,8 @@ type SubmitRequest struct {
 type Submission struct {
 	Entry     []byte   `json:"entry"`
 	Documents [][]byte `json:"documents,omitempty"`
+	// AsSeen has the leader refuse a transfer that would drop an assignment or routing which was written after its stamp.
+	AsSeen bool `json:"as_seen,omitempty"`
 }
 
 // A SubmitReply has one result for each change. Their proofs all lead to

@@ -95,10 +95,16 @@ func (c *Client) Assignments(ctx context.Context, held ...number.Range) ([]state
 
 // CountAssignments returns how many assignments a transfer of r would drop or take along, wholly or in part.
 func (c *Client) CountAssignments(ctx context.Context, r number.Range) (int, error) {
-	pieces, err := c.Assignments(ctx, r)
+	pieces, err := c.Records(ctx, r)
+	return countAssignments(pieces), err
+}
+
+func countAssignments(pieces []state.Record) int {
 	names := map[entry.Name]bool{}
 	for _, piece := range pieces {
-		names[piece.Name] = true
+		if piece.Name.Kind == entry.KindAssignment {
+			names[piece.Name] = true
+		}
 	}
-	return len(names), err
+	return len(names)
 }

@@ -28,6 +28,11 @@ type Change struct {
 	InDoubt bool
 	// Assignments is how many the drafter counted in a transfer's range. It is not signed.
 	Assignments *int
+	// Harms is the Routing of the Loss that the drafter saw, for signers who are offline. It is not signed.
+	Harms []string
+	// AsSeen has the leader refuse a transfer that would drop an assignment or routing which was
+	// written after its stamp, unless it is an order. It is the submitter's choice, and no file has it.
+	AsSeen bool
 	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists, and
 	// Replaces that it may. Neither is signed, and a program that signs a file may drop them: see MayReplace.
 	Keeps, Replaces bool
@@ -189,6 +194,7 @@ type changeFile struct {
 	Documents   []entry.Document   `json:"documents,omitempty"`
 	InDoubt     bool               `json:"in_doubt,omitempty"`
 	Assignments *int               `json:"assignments,omitempty"`
+	Harms       []string           `json:"harms,omitempty"`
 	Keeps       bool               `json:"keeps,omitempty"`
 	Replaces    bool               `json:"replaces,omitempty"`
 	Handles     []string           `json:"handles,omitempty"`
@@ -198,7 +204,7 @@ type changeFile struct {
 
 func (c *Change) file() changeFile {
 	return changeFile{
-		Format: changeFormat, Entry: c.Bytes(), Documents: c.Documents, InDoubt: c.InDoubt, Assignments: c.Assignments,
+		Format: changeFormat, Entry: c.Bytes(), Documents: c.Documents, InDoubt: c.InDoubt, Assignments: c.Assignments, Harms: c.Harms,
 		Keeps: c.Keeps, Replaces: c.Replaces, Handles: c.Handles, PartyProofs: c.PartyProofs, Checkpoint: c.Checkpoint,
 	}
 }
@@ -209,7 +215,7 @@ func (f *changeFile) change() (*Change, error) {
 		return nil, err
 	}
 	return &Change{
-		Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments,
+		Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments, Harms: f.Harms,
 		Keeps: f.Keeps, Replaces: f.Replaces, Handles: f.Handles, PartyProofs: f.PartyProofs, Checkpoint: f.Checkpoint,
 	}, nil
 }

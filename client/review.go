@@ -149,8 +149,49 @@ func (r *Review) listBindings(op *entry.BindKeys) {
 	}
 }
 
-// Review describes a change, with who its parties and signers are today.
+// Review describes a change, with who its parties and signers are today, and what it would destroy.
 func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
+	reviews, err := c.Reviews(ctx, Bundle{change})
+	if err != nil {
+		return nil, err
+	}
+	return reviews[0], nil
+}
+
+// Reviews is Review for each change of a bundle, with the losses that it causes after those before it.
+func (c *Client) Reviews(ctx context.Context, b Bundle) ([]*Review, error) {
+	losses, err := c.Losses(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	reviews := make([]*Review, len(b))
+	return reviews, b.eachAtOnce(ctx, func(i int) (err error) {
+		if reviews[i], err = c.reviewParties(ctx, b[i]); err == nil {
+			reviews[i].AddLoss(losses[i])
+		}
+		return err
+	})
+}
+
+// AddLoss adds what the registry proves that the change would destroy.
+func (r *Review) AddLoss(loss Loss) {
+	if r.Assignments != nil {
+		r.Assignments.Count, r.Assignments.Proven = &loss.Assignments, true
+	}
+	r.Warnings = append(r.Warnings, loss.Warnings()...)
+}
+
+// AddNotedLoss is AddLoss for a signer who cannot ask the registry, and has only the drafter's word.
+func (r *Review) AddNotedLoss(change *Change) {
+	if op, ok := change.Op.(*entry.Transfer); ok && op.From != entry.Pool {
+		r.warn("any route or delegation that overlaps the numbers ends, also for those that the seller keeps; \"change show\" with a replica proves which")
+	}
+	for _, harm := range change.Harms {
+		r.warn("by the drafter's unsigned note, %.300q", harm)
+	}
+}
+
+func (c *Client) reviewParties(ctx context.Context, change *Change) (*Review, error) {
 	r := change.Review()
 	pool, err := c.Holder(ctx, entry.Pool.String())
 	if err != nil {
@@ -204,17 +245,7 @@ func (c *Client) Review(ctx context.Context, change *Change) (*Review, error) {
 		if err != nil || id != transfer.From {
 			r.warn("%q does not hold all of %s", r.Parties[0].Handle, transfer.Range)
 		}
-		count, err := c.CountAssignments(ctx, transfer.Range)
-		if err != nil {
-			return nil, err
-		}
-		r.Assignments.Count, r.Assignments.Proven = &count, true
 	}
-	harms, err := c.RoutingHarms(ctx, change.Op)
-	if err != nil {
-		return nil, err
-	}
-	r.Warnings = append(r.Warnings, harms...)
 	return r, nil
 }
 

@@ -44,7 +44,7 @@ type write struct {
 
 func newWrite(change *Change, result *Result) *write {
 	w := &write{change: change, id: change.ID(), doubt: change.InDoubt, result: result}
-	w.wire.Entry = change.Bytes()
+	w.wire.Entry, w.wire.AsSeen = change.Bytes(), change.AsSeen
 	for _, d := range change.Documents {
 		w.wire.Documents = append(w.wire.Documents, d)
 	}

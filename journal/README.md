@@ -125,6 +125,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Judging a claim by the facts of its time](false-claims.md)
 - [Routes and reverse DNS](routes.md)
 - [Moving in](moving-in.md)
+- [One function for what a change destroys](losses.md)
 - [Exports replay the log](export.md)
 
 ## Drills

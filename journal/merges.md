@@ -27,6 +27,6 @@ It now avoids every address that a set lists, and starts from its own hash. With
 
 ## Left as they are
 
-- `reconcile`, `record delete`, `--replace` and `sync --prune` mean the whole record, whatever it has.
+- `reconcile`, `record delete`, `--replace` and `sync --prune` mean the whole record, whatever it has. With `--holding`, `record delete` and `--replace` [no longer do](bugs/suspect-q05-delete-wipes-hidden-routes.md).
 - An edit of an assignment that a forgery created still falls as dependent, and its notice has a draft to sign again.
 - `route add` on a record that a sale had cut no longer copies its description to the part that was bought back, since that signed values which it had only read.

@@ -285,5 +285,8 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 	if err := m.cuts(op); err != nil {
 		return err
 	}
-	return m.approved("a transfer")
+	if err := m.approved("a transfer"); err != nil {
+		return err
+	}
+	return m.dropsOnlySeen(op)
 }

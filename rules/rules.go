@@ -55,6 +55,9 @@ type Act struct {
 	// RanksSharedFrom is the function of that name for the log's epochs. Only the admission of an order reads it.
 	RanksSharedFrom uint64
 
+	// AsSeen is the submitter's unsigned wish that a transfer be refused if it DropsUnseen. Only admission reads it.
+	AsSeen bool
+
 	// Only a replay sets the rest. Voided says that a ruling voids the change,
 	// and Discounted are the keys that one took from Signers. Barred are the
 	// sorted addresses at which an earlier recovery skipped it.

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -19,7 +20,7 @@ import (
 // every edit that was drafted at an earlier head.
 
 // markerField is the field that a step removes when it must leave a stamp and change nothing.
-const markerField = "sync-marker"
+const markerField = fields.Marker
 
 // marker returns the removal of a field that the piece lacks.
 func marker(piece state.Record) map[string]string {

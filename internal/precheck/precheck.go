@@ -7,63 +7,63 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/signers"
 )
 
-// StillWanted repeats the drafter's checks, since a draft can travel for days.
-func StillWanted(ctx context.Context, notes io.Writer, c *client.Client, change *client.Change, drop bool) error {
-	switch op := change.Op.(type) {
-	case *entry.Transfer:
-		return checkDropped(ctx, notes, c, change, op, drop)
-	case *entry.BindKeys:
-		return FirstKeys(ctx, c, op)
-	case *entry.RecordOp:
-		if op.Action == entry.CodeCreateRecord && !change.MayReplace() {
-			return FieldsKept(ctx, c, op)
-		}
-	case *entry.AddContact:
-		if !change.MayReplace() {
-			return ContactKept(ctx, c, op.Holder, op.Contact)
-		}
+// Objection returns why a change with this loss should not be sent, or nil. If a transfer
+// is not AsSeen, its submitter has accepted whatever it drops.
+func Objection(c *client.Client, change *client.Change, loss client.Loss) error {
+	switch {
+	case loss.Rebinding != "":
+		return fmt.Errorf("%s: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"", loss.Rebinding)
+	case loss.Overwrite != "" && !change.MayReplace() && change.Op.Code() == entry.CodeAddContact:
+		return fmt.Errorf("%s: use \"contact grant\" or \"contact details\", or add --replace", loss.Overwrite)
+	case loss.Overwrite != "" && !change.MayReplace():
+		return fmt.Errorf("%s: use \"record edit\", or add --replace", loss.Overwrite)
+	case loss.Lockout != "":
+		return fmt.Errorf("%s: have the managers who stay sign this change too, with another --key or by way of --out", loss.Lockout)
+	}
+	op, ok := change.Op.(*entry.Transfer)
+	if !ok || !change.AsSeen {
+		return nil
+	}
+	const advice = "add --drop-assignments to \"change submit\", or withdraw it and draft it again"
+	if chosen := *cmp.Or(change.Assignments, new(0)); !op.KeepAssignments && loss.Assignments > chosen {
+		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: %s", loss.Assignments, chosen, advice)
+	}
+	// A holder's keys could keep an order out by writing again and again.
+	if len(loss.Unseen) > 0 && !signers.Quorum(c.Chain().Current(), signers.Of(change.Change)) {
+		return fmt.Errorf("%s: %s", loss.DescribeUnseen(), advice)
 	}
 	return nil
 }
 
-// checkDropped stops a transfer that would drop more assignments than its drafter
-// chose to, since its signers saw that count. Accepted lifts the limit. It does not
-// ask who holds the numbers, since the seller may get them before the transfer arrives.
-func checkDropped(ctx context.Context, notes io.Writer, c *client.Client, change *client.Change, op *entry.Transfer, accepted bool) error {
-	count, err := c.CountAssignments(ctx, op.Range)
-	if err != nil || count == 0 {
-		return err
+// StillWanted repeats the drafter's checks, since a draft can travel for days. It returns each
+// change's objection, and writes to notes what those that have none would destroy.
+func StillWanted(ctx context.Context, notes io.Writer, c *client.Client, b client.Bundle, drop bool) []error {
+	for _, change := range b {
+		change.AsSeen = !drop
 	}
-	chosen := *cmp.Or(change.Assignments, new(0))
-	if !op.KeepAssignments && !accepted && count > chosen {
-		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: add --drop-assignments, or withdraw it and draft it again", count, chosen)
-	}
-	fmt.Fprintln(notes, &client.Assignments{Count: &count, Kept: op.KeepAssignments, Proven: true})
-	return nil
-}
-
-// FieldsKept fails if creating a record would wipe fields of one that exists.
-func FieldsKept(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
-	given := op.Fields.Map()
-	records, err := c.Records(ctx, op.Addresses)
-	if err != nil {
-		return err
-	}
-	for _, record := range records {
-		if record.Name != op.Name {
+	losses, err := c.Losses(ctx, b)
+	objections := slices.Repeat([]error{err}, len(b))
+	told := map[string]bool{}
+	for i := 0; i < len(b) && err == nil; i++ {
+		if objections[i] = Objection(c, b[i], losses[i]); objections[i] != nil {
 			continue
 		}
-		lost := slices.DeleteFunc(slices.Sorted(maps.Keys(record.Fields)), func(name string) bool { return given[name] != "" })
-		if len(lost) > 0 {
-			return fmt.Errorf("%s exists, and would lose its fields %q: use \"record edit\", or add --replace", op.Name, lost)
+		if op, ok := b[i].Op.(*entry.Transfer); ok && len(b) == 1 && losses[i].Assignments > 0 {
+			fmt.Fprintln(notes, &client.Assignments{Count: &losses[i].Assignments, Kept: op.KeepAssignments, Proven: true})
+		}
+		for _, harm := range losses[i].Routing {
+			if !told[harm] {
+				told[harm] = true
+				fmt.Fprintln(notes, "Warning:", harm)
+			}
 		}
 	}
-	return nil
+	return objections
 }

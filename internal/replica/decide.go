@@ -61,10 +61,11 @@ type submission struct {
 	documents map[entry.Hash][]byte
 	fault     error
 	target    erasureTarget
+	asSeen    bool
 }
 
 func prepare(s server.Submission) submission {
-	out := submission{entry: s.Change.Bytes()}
+	out := submission{entry: s.Change.Bytes(), asSeen: s.AsSeen}
 	needed := s.Change.Documents()
 	if len(needed)+len(s.Documents) == 0 {
 		return out

@@ -50,7 +50,7 @@ func (c *forwarder) deliver(requests []*request, admitted func()) {
 	})()
 	leader := c.group.Client(to.Leader)
 	if c.unjoinedTerm.Load() != to.Term {
-		reply, err := leader.Open(ctx, parcelPath, appendRequests(a, requests...))
+		reply, err := leader.Open(ctx, parcelPath+asSeenQuery(requests), appendRequests(a, requests...))
 		if err == nil {
 			defer reply.Close()
 			admitted()

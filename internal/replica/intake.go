@@ -28,6 +28,7 @@ const parcelRoom = 8 * api.MaxRequest
 func (in *intake) receive(w http.ResponseWriter, req *http.Request, most int) (p parcel, err error) {
 	in.arriving.Charge(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		p, err = readParcel(http.MaxBytesReader(w, req.Body, api.MaxRequest), most)
+		p.markAsSeen(req.URL.Query().Get(asSeenArgument))
 	})).ServeHTTP(w, req)
 	return p, err
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -91,4 +92,33 @@ func readParcel(from io.Reader, most int) (p parcel, _ error) {
 		p.batches = append(p.batches, batch)
 	}
 	return p, in.Finish()
+}
+
+// asSeenArgument has a digit for each of a parcel's submissions, 1 if it is AsSeen. It is
+// in the URL because a leader of release 0.11.0 would refuse a body that had anything more.
+const asSeenArgument = "as-seen"
+
+func asSeenQuery(requests []*request) string {
+	var digits []byte
+	for _, q := range requests {
+		for _, s := range q.batch {
+			if digits = append(digits, '0'); s.AsSeen {
+				digits[len(digits)-1] = '1'
+			}
+		}
+	}
+	if !slices.Contains(digits, '1') {
+		return ""
+	}
+	return "?" + asSeenArgument + "=" + string(digits)
+}
+
+func (p parcel) markAsSeen(digits string) {
+	n := 0
+	for _, batch := range p.batches {
+		for i := range batch {
+			batch[i].AsSeen = n < len(digits) && digits[n] == '1'
+			n++
+		}
+	}
 }

@@ -44,6 +44,8 @@ type Submission struct {
 	Documents [][]byte
 	// From is the address that sent it, by which an overload is shared out.
 	From netip.Prefix
+	// AsSeen is as in api.Submission.
+	AsSeen bool
 }
 
 // A Result is how one submission ended.

@@ -22,7 +22,6 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
-	"meridian.example/cadastre/trust"
 )
 
 func changeGroup() *cobra.Command {
@@ -43,17 +42,13 @@ func changeShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			reviews := d.Reviews(nil)
+			reviews := reviewToSign(cmd, nil, d.Bundle)
 			if flags.Trust != "" {
 				c, err := flags.Open(cmd)
 				if err != nil {
 					return err
 				}
-				err = eachAtOnce(cmd, d.Bundle, func(i int, change *client.Change) (err error) {
-					reviews[i], err = c.Review(cmd.Context(), change)
-					return err
-				})
-				if err != nil {
+				if reviews, err = c.Reviews(cmd.Context(), d.Bundle); err != nil {
 					return fmt.Errorf("%w\nTo read the change offline, add --trust=", err)
 				}
 			}
@@ -99,7 +94,7 @@ func changeSignCommand() *cobra.Command {
 		Use:   "sign FILE [COPY]... --key FILE",
 		Short: "Add a signature to a change, offline",
 		Long: "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing. " +
-			"With a trust file, a trustee's key signs only a change whose stamp the log is proven to have reached.",
+			"With a trust file, it asks a replica, if one is in reach, what the change would end, and a trustee's key signs only a change whose stamp the log is proven to have reached.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := readDraft(args...)
@@ -110,16 +105,14 @@ func changeSignCommand() *cobra.Command {
 				return err
 			}
 			var c *client.Client
-			var chain *trust.Chain
 			if flags.Trust != "" {
 				var done func()
 				if c, done, err = openToSign(cmd, flags.Client); err != nil {
 					return err
 				}
 				defer done()
-				chain = c.Chain()
 			}
-			d.print(cmd.ErrOrStderr(), d.Reviews(chain))
+			d.print(cmd.ErrOrStderr(), reviewToSign(cmd, c, d.Bundle))
 			if err := checkStamps(cmd, &flags, c, d.Bundle); err != nil {
 				return err
 			}
@@ -179,12 +172,12 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			}
 			change := d.Bundle[0]
 			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}
-			return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, drop))
+			return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, d.Bundle, drop)[0])
 		},
 	}
 	flags.Add(cmd)
-	// --drop-assignments is off because the signers saw a lower count. Turn it on once they agree to the new one.
-	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop more assignments than its drafter counted")
+	// --drop-assignments is off because the signers saw less. Turn it on once they agree to the rest.
+	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop assignments and routes that its drafter did not see")
 	// --replace is off because the signers may not have seen what exists. Turn it on for a draft that was made with it and lacks the note.
 	cmd.Flags().BoolVar(&replace, "replace", false, "let a new record or contact take fields, roles or details from one that exists")
 	return cmd

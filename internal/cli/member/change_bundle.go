@@ -119,9 +119,9 @@ func eachAtOnce(cmd *cobra.Command, b client.Bundle, do func(int, *client.Change
 func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, receipts string, drop bool) error {
 	sentBefore := slices.ContainsFunc(b, func(change *client.Change) bool { return change.InDoubt })
 	results := make([]client.Result, len(b))
+	objections := precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, b, drop)
 	err := eachAtOnce(cmd, b, func(i int, change *client.Change) error {
-		objection := precheck.StillWanted(cmd.Context(), io.Discard, c, change, drop)
-		objection = precheck.UnlessDecided(cmd.Context(), c, change, objection)
+		objection := precheck.UnlessDecided(cmd.Context(), c, change, objections[i])
 		_, offline := errors.AsType[*client.UnavailableError](objection)
 		switch {
 		case objection == nil:

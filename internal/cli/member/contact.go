@@ -2,14 +2,11 @@ package member
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/precheck"
-	"meridian.example/cadastre/sig"
 )
 
 func contactGroup() *cobra.Command {
@@ -29,13 +26,8 @@ func contactAddCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles and details not given here")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
-		holder := d.holder(d.args[0])
-		d.replaces = replace
-		if d.err == nil && !replace {
-			d.keeps = true
-			d.fail(precheck.ContactKept(d.ctx, d.client, holder, contact))
-		}
-		return &entry.AddContact{Holder: holder, Contact: contact}
+		d.keeps, d.replaces = !replace, replace
+		return &entry.AddContact{Holder: d.holder(d.args[0]), Contact: contact}
 	})
 }
 
@@ -46,7 +38,6 @@ func contactRemoveCommand() *cobra.Command {
 		// The rules accept the removal of a stranger, so a mistyped key would
 		// look like success and leave the real one in place.
 		holder, contact := d.contact(d.args[0], d.args[1])
-		d.checkManagersLeft(holder, contact.Key)
 		if details := contact.Details; !details.Hash.IsZero() {
 			// Removing a stolen key must not wait for this, so it is no refusal.
 			fmt.Fprintf(d.stderr, "Notice: this contact's personal data stays on file. To erase it: cadastre document erase %s %d %s\n",
@@ -78,9 +69,6 @@ func contactRoleCommand(verb, short string) *cobra.Command {
 		Use: verb + " HOLDER KEY edit|transfer|manage", Short: short, Args: cobra.ExactArgs(3),
 	}, func(d *drafting) entry.Op {
 		holder, contact := d.contact(d.args[0], d.args[1])
-		if verb == "revoke" && d.roles(d.args[2]) == entry.RoleManage {
-			d.checkManagersLeft(holder, contact.Key)
-		}
 		return &entry.SetRole{Holder: holder, Key: contact.Key, Role: d.roles(d.args[2]), Grant: verb == "grant"}
 	})
 }
@@ -112,17 +100,4 @@ func contactEraseCommand() *cobra.Command {
 		}
 		return &entry.Erase{Holder: holder, Index: contact.Details.Index, Document: contact.Details.Hash}
 	})
-}
-
-// checkManagersLeft fails if the holder's own change would leave it depending on
-// a key that cannot sign. The leader counts such keys, which 0.3.0 let in.
-func (d *drafting) checkManagersLeft(id entry.HolderID, leaving sig.PublicKey) {
-	if d.err != nil || len(d.keys) == 0 || slices.ContainsFunc(d.keys, d.isTrustee) {
-		return
-	}
-	holder, err := d.client.Holder(d.ctx, id.String())
-	if err == nil {
-		err = precheck.UsableManagers(holder, leaving)
-	}
-	d.fail(err)
 }

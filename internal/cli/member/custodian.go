@@ -199,7 +199,7 @@ func reviewCustody(cmd *cobra.Command, flags *flagset.Signer, file *custody.File
 	defer done()
 	// An appointment goes by its own proofs, or each claim since its drafting would void all of it. The leader refuses that one order.
 	proven, unproven := file.Enclosed(c.Chain())
-	if unproven != nil || file.IsClaim && isInReach(cmd.Context(), c) {
+	if unproven != nil || file.IsClaim && isInReach(cmd, c) {
 		if proven, err = file.LookUp(cmd.Context(), c); err != nil {
 			return fmt.Errorf("its holders cannot be checked, so have it drafted again, or sign where a replica answers: %w", errors.Join(unproven, err))
 		}

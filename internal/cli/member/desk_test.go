@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -34,12 +35,13 @@ var trustees = []string{"trustee-0", "trustee-1", "trustee-2", "trustee-3"}
 type desk struct {
 	*servertest.Registry
 	t                  *testing.T
+	ctx                context.Context
 	dir, replica, down string
 	alice, bob         entry.HolderID
 }
 
 func newDesk(t *testing.T) *desk {
-	d := &desk{Registry: servertest.New(t), t: t, dir: t.TempDir()}
+	d := &desk{Registry: servertest.New(t), t: t, ctx: t.Context(), dir: t.TempDir()}
 	d.alice, d.bob = d.Member("ALICE", "10.1.0.0/16"), d.Member("BOB", "10.2.0.0/16")
 	d.replica = servertest.Serve(t, d.Registry, server.Config{Index: d.Index()})
 	down := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
@@ -82,7 +84,7 @@ func (d *desk) try(line string) (said string, _ error) {
 	root.SetArgs(args)
 	root.SetOut(&out)
 	root.SetErr(&out)
-	err := root.ExecuteContext(d.t.Context())
+	err := root.ExecuteContext(d.ctx)
 	return out.String(), err
 }
 

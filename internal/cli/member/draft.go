@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -27,10 +28,13 @@ type drafting struct {
 	args      []string
 	keys      []*sig.PrivateKey
 	documents []entry.Document
-	// handles, assignments, keeps and replaces are notes for those who sign later.
+	// handles, keeps and replaces are notes for those who sign later.
 	handles         []string
-	assignments     *int
 	keeps, replaces bool
+	// drops is set if a transfer may drop the assignments that it finds.
+	drops bool
+	// travels is set if the change goes into a file, and so may get more signatures.
+	travels bool
 	// earlier is what the same command sent before, if its outcome is unknown.
 	earlier *client.Change
 	// differs is set once a file or a key is found not to be that of earlier.
@@ -82,12 +86,14 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 	op := build(d)
 	// Only the command's files tell a new request. The operation also differs
 	// once the registry has moved on, as when the numbers have a new holder.
-	if d.earlier != nil && (d.err != nil || !d.differs) {
+	if d.earlier == nil || d.differs {
+		s.change, d.err = d.sign(op)
+	}
+	if d.earlier != nil && s.change == nil {
 		return d.sendAgain(s)
 	}
-	s.change, err = d.sign(op)
-	if err != nil {
-		return err
+	if d.err != nil {
+		return d.err
 	}
 	if f.out != "" {
 		if err := d.client.ProveParties(d.ctx, client.Bundle{s.change}); err != nil {
@@ -119,7 +125,7 @@ func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error)
 	if err != nil {
 		return nil, err
 	}
-	return &drafting{ctx: cmd.Context(), stderr: cmd.ErrOrStderr(), client: c, args: args, keys: keys}, nil
+	return &drafting{ctx: cmd.Context(), stderr: cmd.ErrOrStderr(), client: c, args: args, keys: keys, travels: f.out != ""}, nil
 }
 
 func checkNoDraft(path string) error {
@@ -144,18 +150,51 @@ func (d *drafting) sign(op entry.Op) (*client.Change, error) {
 	if err := change.Check(); err != nil {
 		return nil, err
 	}
-	change.Handles, change.Assignments, change.Keeps, change.Replaces = d.handles, d.assignments, d.keeps, d.replaces
-	harms, err := d.client.RoutingHarms(d.ctx, op)
+	losses, err := d.weigh(client.Bundle{change})
 	if err != nil {
 		return nil, err
 	}
-	for _, warning := range append(change.Review().Warnings, harms...) {
+	for _, warning := range append(change.Review().Warnings, losses[0].Warnings()...) {
 		fmt.Fprintln(d.stderr, "Warning:", warning)
 	}
 	if err := sig.UseEach(d.keys, change.Sign); err != nil {
 		return nil, err
 	}
+	// Whether a holder could be locked out depends on who has signed.
+	if _, ofNumbers := entry.Addresses(op); !ofNumbers && !d.travels {
+		if err := precheck.StillWanted(d.ctx, io.Discard, d.client, client.Bundle{change}, false)[0]; err != nil {
+			return nil, err
+		}
+	}
 	return change, nil
+}
+
+// weigh returns what new changes would destroy, and notes it in them. It fails if the command's flags do not allow that.
+func (d *drafting) weigh(b client.Bundle) ([]client.Loss, error) {
+	for _, change := range b {
+		change.Handles, change.Keeps, change.Replaces = d.handles, d.keeps, d.replaces
+	}
+	losses, err := d.client.Losses(d.ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	for i, change := range b {
+		if !d.keeps { // the command has --replace, or makes a record whole for the sake of a route
+			losses[i].Overwrite = ""
+		}
+		loss := losses[i]
+		change.Harms = loss.Routing
+		if err := precheck.Objection(d.client, change, loss); err != nil {
+			return nil, err
+		}
+		if op, ok := change.Op.(*entry.Transfer); ok {
+			if loss.Assignments > 0 && !op.KeepAssignments && !d.drops {
+				return nil, fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", op.Range, loss.Assignments)
+			}
+			change.Assignments, change.AsSeen = &loss.Assignments, true
+		}
+	}
+	return losses, nil
 }
 
 func saveDraft(cmd *cobra.Command, change *client.Change, path string) error {

@@ -8,8 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/sig"
 )
 
@@ -32,7 +34,7 @@ func requestOf(cmd *cobra.Command, args []string, keys []*sig.PrivateKey) entry.
 }
 
 // sendAgain settles the change that the same command sent before. Unless it is in the
-// log, it must pass the checks that drafting has just made: they may have failed for
+// log, it must pass the checks of drafting and of submitting: they may fail for
 // the very reason that it was saved, or because it would wipe something newer.
 func (d *drafting) sendAgain(s *sending) error {
 	id := d.earlier.ID().Short()
@@ -41,7 +43,12 @@ func (d *drafting) sendAgain(s *sending) error {
 			d.err, id, output.CommandLine("change", "submit", d.client.Pending().Path(s.request)))
 	}
 	fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n", id)
-	s.change = d.earlier
+	if s.change = d.earlier; d.err == nil {
+		_, d.err = d.weigh(client.Bundle{new(*d.earlier)}) // a copy, since the notes must stay those of its own drafting
+	}
+	if d.err == nil {
+		d.err = precheck.StillWanted(d.ctx, d.stderr, d.client, client.Bundle{d.earlier}, false)[0]
+	}
 	return s.run(d.err)
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/precheck"
 )
 
 func holderBindCommand() *cobra.Command {
@@ -39,9 +38,6 @@ func holderBindCommand() *cobra.Command {
 			}
 			listed[binding.Holder] = true
 			op.Bindings = append(op.Bindings, binding)
-		}
-		if d.err == nil {
-			d.fail(precheck.FirstKeys(d.ctx, d.client, &op))
 		}
 		return &op
 	})

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -39,7 +40,7 @@ func TestBindingAKeyAgainUndoesNothing(t *testing.T) {
 			r.Do(&entry.SetFields{Holder: alice, Fields: entry.Fields{}.With("name", name)}, "trustee-0", "trustee-1", "trustee-2", "trustee-3")
 		}
 		op := &entry.BindKeys{Bindings: []entry.Binding{{Holder: alice, Key: trusttest.Key(c.binds).Public()}}}
-		err := precheck.FirstKeys(t.Context(), clientOf(t, r, servertest.Serve(t, r, server.Config{Index: r.Index()})), op)
+		err := precheck.StillWanted(t.Context(), io.Discard, clientOf(t, r, r.URL()), client.Bundle{{Change: r.Change(op)}}, false)[0]
 		if (err == nil) != (c.stop == "") || err != nil && !strings.Contains(err.Error(), c.stop) {
 			t.Errorf("%s: %v", name, err)
 		}

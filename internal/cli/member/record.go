@@ -1,12 +1,15 @@
 package member
 
 import (
+	"fmt"
+	"maps"
+
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/precheck"
+	"meridian.example/cadastre/number"
 )
 
 func recordGroup() *cobra.Command {
@@ -46,13 +49,49 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 			op.Addresses = d.numbers(at)
 		}
 		op.Holder = d.holderOf(op.Addresses, holder)
-		d.replaces = replace
-		if d.err == nil && action == entry.CodeCreateRecord && !replace {
-			d.keeps = true
-			if d.fail(precheck.FieldsKept(d.ctx, d.client, op)); d.err == nil {
-				op.Fields = d.client.Head().Keeping(op.Fields.Map())
-			}
+		d.keeps, d.replaces = action == entry.CodeCreateRecord && !replace, replace
+		switch {
+		case !d.ready():
+		case d.keeps:
+			op.Fields = d.client.Head().Keeping(op.Fields.Map())
+		case d.client.Head().Merges() && holding && action != entry.CodeEditRecord:
+			d.fail(d.wipeOnlySeen(op))
 		}
 		return op
 	})
+}
+
+// wipeOnlySeen turns the replacement or deletion of a holding's record into a write that removes by name each field which it has.
+// That does the same today. But if a recovery brings back fields that a forgery had hidden from the signer, they stay.
+func (d *drafting) wipeOnlySeen(op *entry.RecordOp) error {
+	pieces, err := d.client.Records(d.ctx, op.Addresses)
+	if err != nil {
+		return err
+	}
+	values := map[string]string{}
+	var live []number.Range
+	for _, piece := range pieces {
+		if piece.Name == op.Name {
+			live = append(live, piece.Range)
+			for name := range piece.Fields {
+				values[name] = ""
+			}
+		}
+	}
+	if op.Action == entry.CodeCreateRecord {
+		maps.Insert(values, op.Fields.All())
+		op.Fields = d.client.Head().Keeping(values)
+		return nil
+	}
+	// The leader takes an edit only where the record is live, and only of at least one field.
+	if live = number.Union(live...); len(live) > 1 {
+		return fmt.Errorf("%s is in %d separate parts: delete each with --at, such as --at %s", op.Name, len(live), live[0])
+	} else if len(live) == 1 {
+		op.Addresses = live[0]
+	}
+	if len(values) == 0 {
+		values[fields.Marker] = ""
+	}
+	op.Action, op.Fields = entry.CodeEditRecord, entry.NewFields(values)
+	return nil
 }

@@ -100,10 +100,23 @@ func (d *routeDrafting) listOrNone() []string {
 		return nil
 	}
 	list, err := input.ReadList(d.args[1:])
-	if d.fail(err); len(list) == 0 {
-		d.fail(fmt.Errorf("the list for %s is empty; if that is meant, write none", d.args[0]))
+	if err == nil && len(list) == 0 {
+		err = fmt.Errorf("the list for %s is empty; if that is meant, write none", d.args[0])
 	}
+	d.failToRead(err)
 	return list
+}
+
+// givenValues notes routing fields that the command has read, perhaps from a file that has changed.
+func (d *routeDrafting) givenValues(values map[string]string) map[string]string {
+	if d.earlier == nil {
+		return values
+	}
+	earlier, ok := d.earlier.Op.(*entry.RecordOp)
+	for name, value := range values {
+		d.differs = d.differs || !ok || earlier.Fields.Map()[name] != value
+	}
+	return values
 }
 
 // unlessNothing returns values, but fails if they would only remove fields of which the main one is not there.
@@ -118,9 +131,9 @@ func providersCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "providers ASN {PROVIDER... | none}", Short: "Name all the providers of an AS; AS0 says that it has none", Args: cobra.MinimumNArgs(2)}
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
 		wanted := routes.Data{Numbers: d.asn(d.args[0]).Range()}
-		d.fail(wanted.Read(routes.FieldProviders, strings.Join(d.listOrNone(), " ")))
+		d.failToRead(wanted.Read(routes.FieldProviders, strings.Join(d.listOrNone(), " ")))
 		d.open(wanted.Numbers)
-		return d.unlessNothing(routes.FieldProviders, map[string]string{routes.FieldProviders: routes.JoinASNs(wanted.Providers)})
+		return d.unlessNothing(routes.FieldProviders, d.givenValues(map[string]string{routes.FieldProviders: routes.JoinASNs(wanted.Providers)}))
 	})
 }
 
@@ -137,6 +150,6 @@ func reverseCommand() *cobra.Command {
 			d.fail(fmt.Errorf("--ds needs name servers for %s", prefix))
 		}
 		d.open(prefix)
-		return d.unlessNothing(routes.FieldNameServers, map[string]string{routes.FieldNameServers: strings.Join(hosts, "\n"), routes.FieldDS: strings.Join(*ds, "\n")})
+		return d.unlessNothing(routes.FieldNameServers, d.givenValues(map[string]string{routes.FieldNameServers: strings.Join(hosts, "\n"), routes.FieldDS: strings.Join(*ds, "\n")}))
 	})
 }

@@ -32,7 +32,7 @@ func setMembersCommand(use, short string, verb draft.Verb) *cobra.Command {
 		name, owner, err := routes.ParseSetName(d.args[0])
 		d.fail(err)
 		members, err := routes.ParseMembers(strings.Join(d.listOrNone(), " "))
-		if d.fail(err); len(members) == 0 && verb != draft.Replace {
+		if d.failToRead(err); len(members) == 0 && verb != draft.Replace {
 			d.fail(errors.New("name at least one member"))
 		}
 		if _, found := d.open(owner.Range()).Set(name); !found && (verb == draft.Remove || len(members) == 0) {

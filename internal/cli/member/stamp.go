@@ -38,7 +38,7 @@ func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b 
 	byTrustee := func() bool {
 		return slices.ContainsFunc(keys, func(key *sig.PrivateKey) bool { return signers.Trustees(&c.Chain().Current().Config, key.Public()) > 0 })
 	}
-	if ahead := aheadOfClock(b); ahead > 0 && (byTrustee() || isInReach(cmd.Context(), c) && byTrustee()) {
+	if ahead := aheadOfClock(b); ahead > 0 && (byTrustee() || isInReach(cmd, c) && byTrustee()) {
 		if ahead > clockSlack || !sleep.For(cmd.Context(), ahead) {
 			return fmt.Errorf("%w: its stamp is at least %s ahead of this machine's clock, so it could outrank later orders; have it drafted again, or set the clock", client.ErrPostdated, ahead.Round(time.Second))
 		}

@@ -104,7 +104,7 @@ func submitDraft(t *testing.T, c *client.Client, change *client.Change) error {
 	cmd.SetContext(t.Context())
 	cmd.SetOut(io.Discard)
 	s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: filepath.Join(t.TempDir(), "draft")}
-	return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, change, false))
+	return s.run(precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, client.Bundle{change}, false)[0])
 }
 
 func TestASavedDraftIsNotCalledAWipeWhenHistoriesFail(t *testing.T) {

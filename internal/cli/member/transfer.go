@@ -10,7 +10,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/number"
 )
 
 func poolGroup() *cobra.Command {
@@ -66,14 +65,13 @@ Several ranges, or --all, make a bundle that is signed in one act.`,
 func (t *transferFlags) draftOne(d *drafting) entry.Op {
 	numbers := d.numbers(d.args[0])
 	op := t.terms(d, d.holderOf(numbers, t.from))
-	if op.Range = numbers; d.err == nil {
-		d.assignments, d.err = t.countAssignments(d, numbers)
-	}
+	op.Range = numbers
 	return &op
 }
 
 // terms returns a transfer that lacks only its numbers.
 func (t *transferFlags) terms(d *drafting, from entry.HolderID) entry.Transfer {
+	d.drops = t.drop
 	op := entry.Transfer{From: from, To: d.holder(t.to), KeepAssignments: t.keep}
 	if d.err == nil && op.From == op.To {
 		d.fail(fmt.Errorf("%s already holds %s", t.to, cmp.Or(strings.Join(d.args, " "), "them")))
@@ -85,13 +83,4 @@ func (t *transferFlags) terms(d *drafting, from entry.HolderID) entry.Transfer {
 		op.Expires = uint64(time.Now().AddDate(0, 0, int(t.days)).Unix())
 	}
 	return op
-}
-
-// countAssignments fails if there are some, and the flags do not say what becomes of them.
-func (t *transferFlags) countAssignments(d *drafting, numbers number.Range) (*int, error) {
-	count, err := d.client.CountAssignments(d.ctx, numbers)
-	if err == nil && count > 0 && !t.keep && !t.drop {
-		err = fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", numbers, count)
-	}
-	return &count, err
 }

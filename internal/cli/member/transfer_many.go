@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -35,48 +34,35 @@ func (t *transferFlags) draftMany(cmd *cobra.Command, args []string) error {
 	}
 	b := draftFile{isBundle: true}
 	for _, terms.Range = range ranges {
-		change := d.client.DraftAt(d.head, new(terms), d.documents...)
-		change.Handles = d.handles
-		b.Bundle = append(b.Bundle, change)
+		b.Bundle = append(b.Bundle, d.client.DraftAt(d.head, new(terms), d.documents...))
 	}
 	if err := b.Check(); err != nil {
 		return err
 	}
-	reviews := make([]*client.Review, len(ranges))
-	err = eachAtOnce(cmd, b.Bundle, func(i int, change *client.Change) (err error) {
-		reviews[i], err = t.checkOne(d, change)
+	err = eachAtOnce(cmd, b.Bundle, func(i int, _ *client.Change) error {
+		holder, err := d.client.HolderOf(d.ctx, ranges[i])
+		if err == nil && holder != terms.From {
+			err = fmt.Errorf("%s does not hold %s", t.from, ranges[i])
+		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	losses, err := d.weigh(b.Bundle)
 	if err == nil {
 		err = d.client.ProveParties(d.ctx, b.Bundle)
 	}
 	if err != nil {
 		return err
 	}
-	for i, named := range b.Reviews(d.client.Chain()) {
-		reviews[i].Parties = named.Parties
+	reviews := b.Reviews(d.client.Chain())
+	for i, review := range reviews {
+		review.AddLoss(losses[i])
 	}
 	b.print(d.stderr, reviews)
 	if err := sig.UseEach(d.keys, b.Sign); err != nil {
 		return err
 	}
 	return b.save(cmd, t.out)
-}
-
-// checkOne checks a bundle's transfer against the registry, and notes its assignments.
-func (t *transferFlags) checkOne(d *drafting, change *client.Change) (*client.Review, error) {
-	op := change.Op.(*entry.Transfer)
-	holder, err := d.client.HolderOf(d.ctx, op.Range)
-	if err != nil {
-		return nil, err
-	}
-	if holder != op.From {
-		return nil, fmt.Errorf("%s does not hold %s", t.from, op.Range)
-	}
-	if change.Assignments, err = t.countAssignments(d, op.Range); err != nil {
-		return nil, err
-	}
-	review := change.Review()
-	review.Warnings, err = d.client.RoutingHarms(d.ctx, op)
-	return review, err
 }

@@ -90,6 +90,7 @@ func TestMembersDoTheirDailyWork(t *testing.T) {
 		t.Run("killed", func(t *testing.T) { t.Parallel(); testKilledCommandMakesItsChangeOnce(t, c, binary) })
 		t.Run("killed submit", func(t *testing.T) { t.Parallel(); testKilledSubmitIsNeverCalledRefused(t, c, binary) })
 		t.Run("race", func(t *testing.T) { t.Parallel(); testCreationWipesNothingSavedAfterItsChecks(t, c, binary) })
+		t.Run("as seen", func(t *testing.T) { t.Parallel(); testEveryReplicaPassesOnThatASaleIsAsSeen(t, c, binary) })
 		t.Run("post-dated", func(t *testing.T) { t.Parallel(); testTrusteeSignsNoPostdatedOrder(t, c, binary) })
 		testscript.Run(t, scripts(c, binary, "testdata"))
 	})

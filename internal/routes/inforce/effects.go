@@ -103,3 +103,29 @@ func harmTo(route routes.Route, standing []routes.Route) string {
 	}
 	return fmt.Sprintf("it ends %s, and announcements that relied on it become INVALID, since %s still covers them", route, standing[cover])
 }
+
+// EndedWithParts returns the routes of d that op would end or shorten, and that allow parts of their prefix too.
+func EndedWithParts(d routes.Data, op entry.Op) []routes.Route {
+	left := After(d, op).Routes
+	return slices.DeleteFunc(slices.Clone(d.Routes), func(route routes.Route) bool {
+		return route.Origin == 0 || int(route.MaxLength) == route.Prefix.Bits() || harmTo(route, left) == ""
+	})
+}
+
+// InvalidParts says which announcements that the ended routes allow become invalid, because
+// a more specific route stands. Before must include all the data that overlaps those routes.
+func InvalidParts(ended []routes.Route, before []routes.Data, op entry.Op) (harms []string) {
+	var standing []routes.Route
+	for _, was := range before {
+		standing = append(standing, After(was, op).Routes...)
+	}
+	for _, route := range ended {
+		for _, inner := range standing {
+			part := routes.Route{Prefix: inner.Prefix, Origin: route.Origin, MaxLength: route.MaxLength}
+			if inner.Prefix != route.Prefix && route.Covers(inner) && inner.Prefix.Bits() <= int(route.MaxLength) && harmTo(part, standing) != "" {
+				harms = append(harms, fmt.Sprintf("announcements within %s that relied on %s become INVALID, since %s still covers them", inner.Prefix, route, inner))
+			}
+		}
+	}
+	return harms
+}
