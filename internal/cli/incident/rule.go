@@ -64,6 +64,7 @@ type rulingStep struct {
 	Step           *explain.Step       `json:"step"`
 	Disputes       disputes.Statements `json:"disputes,omitempty"`
 	Leads          *leads.Leads        `json:"leads"`
+	Claimed        []*claimedLoss      `json:"claimed_since,omitempty"`
 }
 
 func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
@@ -181,6 +182,7 @@ func (f *ruleFlags) followLeads(cmd *cobra.Command, step *rulingStep) (*leads.Le
 	if err != nil {
 		return nil, err
 	}
+	step.Claimed = findClaimedLosses(in)
 	found, err := leads.Follow(cmd.Context(), in.Case, in.state, in.log, leads.Options{Confirmed: step.Disputes.Confirmed()})
 	if err != nil {
 		return nil, err
@@ -204,6 +206,7 @@ func (f *ruleFlags) writeStep(w io.Writer, step *rulingStep) {
 	step.Disputes.WriteText(w, printer.Most)
 	fmt.Fprintln(w, "\nThe whole ruling's effect:")
 	step.writeEffect(printer)
+	f.writeClaimedLosses(w, step.Claimed)
 	step.Leads.WriteLists(w, printer.Most)
 	fmt.Fprintln(w)
 	f.writeWhomToAsk(w, step.Leads)

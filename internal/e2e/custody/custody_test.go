@@ -221,3 +221,28 @@ func TestTheRegistryRecoversFromAStolenCustodianKey(t *testing.T) {
 	s.run(2, "holder set BETA remarks=mine --key second.key")
 	s.run(0, "holder set BETA remarks=mine --key third.key")
 }
+
+func TestAMemberThatClaimedDuringTheTheftKeepsItsRecords(t *testing.T) {
+	s := newScene(t)
+	first := regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(s.run(0, "route add 10.2.0.0/22 AS64666"+custodian))[1]
+	s.dump("ZZ", "KE", "|available|", "20230101|assigned|DELTA")
+	s.write("db", "inetnum: 10.4.1.0 - 10.4.1.255\nnetname: CUSTOMER\nstatus: ASSIGNED PA\nsource: AFRINIC\n\nroute: 10.4.0.0/22\norigin: AS64502\nsource: AFRINIC\n\n")
+	s.run(0, "reconcile later db"+custodian+registrar)
+	s.run(0, "holder claim DELTA --key member.key"+custodian+registrar)
+
+	s.StopReplicas()
+	stolen := site.Must(cluster.ReadKeys(s.Keys.Custodian))[0].Public().String()
+	s.run(0, "audit --dir audit")
+	rule := "rule --dir audit --ruling ruling.json --stolen " + stolen + "@" + first
+	for _, genuine := range regexp.MustCompile(`(?m)^entry (\d+),.*stands: (enrol|transfer|add contact) `).FindAllStringSubmatch(s.run(0, "explain --dir audit --all key:"+stolen), -1) {
+		rule += " --except " + stolen + "@" + genuine[1]
+	}
+	told := s.run(0, rule, `CLAIMED SINCE: "DELTA" loses 2 changes`, `!"BETA" loses \d+ changes? that`)
+	s.run(0, regexp.MustCompile(`explain .* --holder \w+`).FindString(told)+" --ruling ruling.json --rule except")
+	s.run(0, rule, "!CLAIMED SINCE")
+	s.Recover(0, "--ruling", filepath.Join(s.Dir, "ruling.json"))
+	s.Serve()
+	s.run(0, "lookup 10.4.1.1", "CUSTOMER", "AS64502", "!custodial: ")
+	s.run(0, "export", `KE\|ipv4\|10.4.0.0\|1024\|20230101\|assigned`)
+	s.run(0, "lookup 10.2.0.1", "!AS64666")
+}
