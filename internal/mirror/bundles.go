@@ -19,15 +19,14 @@ const (
 // then not read it, so it is finished first, which frees its compressor, and what
 // remains is charged as an upload is.
 func boundBundles(next http.Handler) http.Handler {
-	turns, replies := make(chan struct{}, maxBundling), witness.NewUploads(replyRoom)
+	turns, replies := witness.NewTurns(maxBundling), witness.NewUploads(replyRoom)
 	finish := func(w http.ResponseWriter, r *http.Request) []byte {
-		select {
-		case turns <- struct{}{}:
-			defer func() { <-turns }()
-		case <-r.Context().Done():
+		done, err := turns.Await(r)
+		if err != nil {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return nil
 		}
+		defer done()
 		held := &heldReply{ResponseWriter: w}
 		next.ServeHTTP(held, r)
 		return held.body.Bytes()

@@ -92,8 +92,12 @@ func continues(open *trust.Epoch, chain *trust.Chain, e *trust.Epoch, t checkpoi
 // an upkeep, one of an earlier epoch tells how much of the head is saved.
 func (m *Mirror) addCosigned(s *checkpoint.Signed) error {
 	e, err := m.epochOfNews(s)
-	if e == nil {
+	if err != nil {
 		return err
+	}
+	if e == nil {
+		m.freshen(s)
+		return nil
 	}
 	n, err := checkWitnessed(e, s) // The next round's votes and entries must not wait for this.
 	if err != nil {
@@ -132,11 +136,7 @@ func (m *Mirror) epochOfNews(s *checkpoint.Signed) (*trust.Epoch, error) {
 	if err != nil {
 		return nil, gate.Refuse(http.StatusNotFound, "%v", err)
 	}
-	if !continues(m.epoch, chain, e, s.Tree) || s.Size < m.notes.Full.Size {
-		return nil, nil
-	}
-	if s.Size == m.notes.Full.Size {
-		m.freshen(e, s)
+	if !continues(m.epoch, chain, e, s.Tree) || s.Size <= m.notes.Full.Size {
 		return nil, nil
 	}
 	return e, nil
@@ -163,15 +163,26 @@ func (m *Mirror) checkProof(last, next checkpoint.Tree) error {
 }
 
 // freshen shows s if it is the stored checkpoint, fully cosigned at a later time.
-// Anyone can send it, so only its good lines are kept.
-func (m *Mirror) freshen(e *trust.Epoch, s *checkpoint.Signed) {
-	held, err := checkpoint.Parse(m.archive.Checkpoint())
-	if err != nil || held.Checkpoint != s.Checkpoint || !e.ClaimedTime(s).After(e.ClaimedTime(held)) {
+// Anyone can send it, so it is verified without the lock, and only its good lines are kept.
+func (m *Mirror) freshen(s *checkpoint.Signed) {
+	e, err := m.store.Chain().EpochOf(s.Origin)
+	if err != nil || !m.isFresher(e, s) {
 		return
 	}
-	if tally, err := e.Tally(s); err == nil && tally.Full && len(tally.Bad) == 0 {
+	tally, err := e.Tally(s)
+	if err != nil || !tally.Full || len(tally.Bad) > 0 {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.isFresher(e, tally.Note) { // The next checkpoint may have come meanwhile.
 		m.archive.Freshen(tally.Note.Bytes())
 	}
+}
+
+func (m *Mirror) isFresher(e *trust.Epoch, s *checkpoint.Signed) bool {
+	held, err := checkpoint.Parse(m.archive.Checkpoint())
+	return err == nil && held.Checkpoint == s.Checkpoint && e.ClaimedTime(s).After(e.ClaimedTime(held))
 }
 
 // markSaved raises m.saved to the newest fully cosigned checkpoint, once the log holds that.

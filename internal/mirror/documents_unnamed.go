@@ -1,11 +1,13 @@
 package mirror
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
 
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -37,13 +39,62 @@ func (u *unnamed) release(keys []document.Key) {
 	}
 }
 
-// admitDocuments finds room for all of docs, or refuses them all.
-func (m *Mirror) admitDocuments(docs []document.Document) error {
-	// Many reads, so without the lock.
-	fresh := slices.DeleteFunc(slices.Clone(docs), func(d document.Document) bool { return m.holdsOrNames(d.Key) })
+// addDocuments stores an upload that began in an epoch. The log key chooses how much
+// work that is, so a fence ends it at once, and leaves the disk to the recovery.
+func (m *Mirror) addDocuments(epoch uint64, docs []document.Document) error {
+	// A lookup in another pack may read that whole, so each pack is visited once, and each document.
+	packs, seen := map[uint64][]document.Document{}, map[document.Key]bool{}
+	for _, d := range docs {
+		if n := d.Index / segment.Size; !seen[d.Key] {
+			packs[n], seen[d.Key] = append(packs[n], d), true
+		}
+	}
+	var fresh []document.Document
+	for _, d := range slices.Concat(slices.Collect(maps.Values(packs))...) { // Many reads, so without the lock.
+		err := m.atPack(epoch, func() error {
+			if !m.holdsOrNames(d.Key) {
+				fresh = append(fresh, d)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := m.admitDocuments(epoch, fresh); err != nil {
+		return err
+	}
+	for _, pack := range packs {
+		if err := m.atPack(epoch, func() error { return m.store.NoteWrite(m.archive.Documents.Put(pack...)) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// atPack takes one step of an upload, unless its epoch is closed. Uploads
+// queue here and not at a pack's lock, where no fence could reach them.
+func (m *Mirror) atPack(epoch uint64, step func() error) error {
+	m.uploading.Lock()
+	defer m.uploading.Unlock()
+	if err := m.checkOpen(epoch); err != nil {
+		return err
+	}
+	return step()
+}
+
+func (m *Mirror) checkOpen(epoch uint64) error {
+	if g := m.store.State(); g.Fence != nil || g.Chain.Current().Number != epoch {
+		return gate.Refuse(http.StatusGone, "epoch %d is fenced", epoch)
+	}
+	return nil
+}
+
+// admitDocuments finds room in an epoch for all the documents that no entry names yet, or refuses them all.
+func (m *Mirror) admitDocuments(epoch uint64, fresh []document.Document) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.followEpoch(); err != nil {
+	if err := cmp.Or(m.followEpoch(), m.checkOpen(epoch)); err != nil {
 		return err
 	}
 	u, cost := &m.unnamed, int64(0)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -34,26 +33,53 @@ const (
 
 // addCheckpoint makes a checkpoint the pending one.
 func (m *Mirror) addCheckpoint(req gate.Request) error {
+	for {
+		binding, err := m.bindingOf(req)
+		if err != nil {
+			return err
+		}
+		a, err := m.approve(req, binding) // Anyone can send signatures to verify, so without the lock.
+		if err != nil {
+			return err
+		}
+		if added, err := m.addPending(req, binding, a); added || err != nil {
+			return err
+		}
+	}
+}
+
+// bindingOf returns the pending checkpoint that req must extend, or nil.
+func (m *Mirror) bindingOf(req gate.Request) (*gate.Approval, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err := m.followEpoch(); err != nil {
-		return err
-	}
-	earlier := m.pending.of(req)
-	binding := earlier.binding()
+	err := m.followEpoch()
+	return m.pending.of(req).binding(), err
+}
+
+func (m *Mirror) approve(req gate.Request, binding *gate.Approval) (*gate.Approval, error) {
 	// A new leader cannot know whether the last one had its tip cosigned here, and a 409 would cost it a trip.
 	if g := m.store.State(); req.Term.Number != 0 && req.Signed.Tree == g.Last && !g.HasFloor() {
 		req.Old, req.Proof, binding = g.Last.Size, nil, nil
 	}
-	a, err := m.store.Check(req, binding)
-	if err != nil {
-		return err
+	return m.store.Check(req, binding)
+}
+
+// addPending adds the approval of req, unless another checkpoint than binding has become pending meanwhile.
+func (m *Mirror) addPending(req gate.Request, binding, a *gate.Approval) (added bool, _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.writable(req.Signed.Origin); err != nil {
+		return false, err
 	}
 	if _, role := m.epoch.CosignerByKey(m.config.Key.Public()); role != trust.Mirror {
-		return gate.Refuse(http.StatusForbidden, "key %s is not a mirror's in epoch %d", m.config.Key.Public(), m.epoch.Number)
+		return false, gate.Refuse(http.StatusForbidden, "key %s is not a mirror's in epoch %d", m.config.Key.Public(), m.epoch.Number)
+	}
+	earlier := m.pending.of(req)
+	if now := earlier.binding(); now != nil && (binding == nil || now.Signed.Tree != binding.Signed.Tree) {
+		return false, nil
 	}
 	earlier.add(a)
-	return nil
+	return true, nil
 }
 
 // addEntries takes an add-entries body. It returns the cosignature, or a
@@ -104,6 +130,7 @@ func (m *Mirror) awaitSealing() {
 
 // target returns the pending checkpoint that an upload aims at.
 func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
+	own := m.approveOwn(u)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.writable(u.origin); err != nil {
@@ -111,13 +138,10 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 	}
 	g := m.store.State()
 	approved := m.pending.preferred()
-	// tlog-mirror lets an upload aim at the mirror's own checkpoint too, which is all that a restart leaves.
-	if hasCosigned(g) && !slices.ContainsFunc(approved, func(a *gate.Approval) bool { return a.Signed.Size == u.end }) {
-		if a, err := m.store.Check(gate.Request{Old: g.Last.Size, Signed: m.epoch.Signed(g.Last, g.LogSignature)}, nil); err == nil {
-			approved = append(approved, a)
-		}
+	if own != nil {
+		approved = append(approved, own)
 	}
-	if len(approved) == 0 {
+	if len(approved) == 0 && !hasCosigned(g) {
 		return nil, nil, gate.Refuse(http.StatusUnprocessableEntity, "there is no pending checkpoint; send add-checkpoint first")
 	}
 	next := m.archive.Log.Size()
@@ -125,13 +149,25 @@ func (m *Mirror) target(u upload) (*gate.Approval, merkle.Holes, error) {
 		if a.Signed.Size != u.end || u.end < g.Last.Size {
 			continue
 		}
-		rewinding := m.rewindFrom != nil && *m.rewindFrom == u.start
+		rewinding := m.rewinding != nil && m.rewinding.from == u.start
 		if u.start > next || min(u.end, next)-u.start > maxExcess && !rewinding {
 			return nil, nil, &progress{http.StatusConflict, u.end, next}
 		}
 		return a, m.holes, nil
 	}
 	return nil, nil, m.conflict()
+}
+
+// approveOwn returns the approval of the mirror's own checkpoint if u aims at that, or else nil.
+// tlog-mirror lets an upload do so, and it is all that a restart leaves.
+func (m *Mirror) approveOwn(u upload) *gate.Approval {
+	g := m.store.State()
+	e := g.Chain.Current()
+	if !hasCosigned(g) || u.end != g.Last.Size || u.origin != e.Origin {
+		return nil
+	}
+	a, _ := m.store.Check(gate.Request{Old: g.Last.Size, Signed: e.Signed(g.Last, g.LogSignature)}, nil) // nil if it is refused
+	return a
 }
 
 func (m *Mirror) conflict() error {
@@ -251,7 +287,9 @@ func (m *Mirror) cosignHeld(target *gate.Approval) (checkpoint.Signature, error)
 	}
 	m.noteRefilled()
 	m.markSaved()
-	m.rewindFrom = nil
+	if m.rewinding != nil && target.Signed.Size > m.rewinding.from { // Anyone can have the last checkpoint cosigned again.
+		m.rewinding = nil
+	}
 	line, err := m.store.Commit(target, time.Now())
 	if gate.StatusOf(err) == http.StatusConflict {
 		return none, m.conflict()

@@ -39,10 +39,8 @@ type erasureKeeper struct {
 	chain   func() *trust.Chain
 	saved   func() uint64 // the size of the saved log
 	log     *slog.Logger
-	// listing is full while the erasures that wait are listed.
-	listing chan struct{}
-	// parsing is full while a statement is parsed. Anyone may send one, and short lines take many times their size.
-	parsing chan struct{}
+	// Anyone may ask for the list, which takes a read for each erasure, or send a statement, whose short lines take many times their size.
+	listing, parsing *witness.Turns
 }
 
 // load takes the statements that the mirror was sent before it started. If one is lost,
@@ -72,13 +70,12 @@ func checkErasures(chain *trust.Chain, s *trust.Erasures) error {
 }
 
 // serveWaiting returns the unsigned statement of the erasures that wait for the trustees.
-func (k *erasureKeeper) serveWaiting(http.ResponseWriter, *http.Request) ([]byte, error) {
-	select {
-	case k.listing <- struct{}{}: // Anyone may ask, and the answer takes a read for each erasure.
-		defer func() { <-k.listing }()
-	default:
-		return nil, gate.Refuse(http.StatusTooManyRequests, "the erasures are being listed for another: try again")
+func (k *erasureKeeper) serveWaiting(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	done, err := k.listing.Take(r)
+	if err != nil {
+		return nil, err
 	}
+	defer done()
 	return k.waiting()
 }
 
@@ -99,7 +96,7 @@ func (k *erasureKeeper) serveAdd(w http.ResponseWriter, r *http.Request) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	done, err := witness.TakeTurn(r, k.parsing)
+	done, err := k.parsing.Take(r)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 
 func TestStatementsOfErasuresAreParsedOneAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := &erasureKeeper{parsing: make(chan struct{}, 1)}
+		k := &erasureKeeper{parsing: witness.NewTurns(1)}
 		wantStatus := func(lines, want int) {
 			t.Helper()
 			reply, junk := httptest.NewRecorder(), "cadastre erasures v1\n"+strings.Repeat("a\n", lines)
@@ -22,7 +22,8 @@ func TestStatementsOfErasuresAreParsedOneAtATime(t *testing.T) {
 			}
 		}
 		wantStatus(100_000, http.StatusBadRequest)
-		k.parsing <- struct{}{}
+		_, err := k.parsing.Take(httptest.NewRequest(http.MethodPost, erasuresPath, nil))
+		must(t, err)
 		wantStatus(100_000, http.StatusTooManyRequests)
 		wantStatus(10, http.StatusTooManyRequests)
 	})

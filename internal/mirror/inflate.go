@@ -20,13 +20,13 @@ const (
 )
 
 // inflate calls use with r's body, unpacked, once one of the turns is free.
-func inflate(r *http.Request, turns chan struct{}, use func(io.Reader) error) error {
+func inflate(r *http.Request, turns *witness.Turns, use func(io.Reader) error) error {
 	compressed, err := io.ReadAll(io.LimitReader(r.Body, maxCompressed))
 	if errors.Is(err, witness.ErrCrowdedOut) { // After any other failure, use makes what it can of a part.
 		return err
 	}
 	// The turn is taken only now, so that no sender decides how long it lasts.
-	done, err := witness.TakeTurn(r, turns)
+	done, err := turns.Take(r)
 	if err != nil {
 		return err
 	}

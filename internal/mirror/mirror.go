@@ -80,14 +80,16 @@ type Mirror struct {
 	// saved is the size up to which the log is known to be fully cosigned, in any
 	// epoch, or is a recovery's head. An upkeep's head does not count.
 	saved atomic.Uint64
+	// uploading is held for each step of storing documents.
+	uploading sync.Mutex
 
-	mu         sync.Mutex
-	epoch      *trust.Epoch // that the fields below are for
-	holes      merkle.Holes
-	pending    pending
-	notes      proof.Notes
-	unnamed    unnamed
-	rewindFrom *uint64 // from where an upload may replace entries, or nil
+	mu        sync.Mutex
+	epoch     *trust.Epoch // that the fields below are for
+	holes     merkle.Holes
+	pending   pending
+	notes     proof.Notes
+	unnamed   unnamed
+	rewinding *rewinding // or nil
 	// inherited is the log's size at the start.
 	inherited uint64
 	// fetchSpared is set if documents of saved entries did not come with them, and has the archive look for those.
@@ -121,7 +123,7 @@ func Open(config Config) (*Mirror, error) {
 	m.verdicts = &verdictKeeper{dir: config.Dir, chain: m.store.Chain, peers: m.currentPeers, log: config.Logger}
 	m.erasures = &erasureKeeper{
 		dir: filepath.Join(config.Dir, erasuresDir), archive: m.archive, chain: m.store.Chain,
-		saved: m.saved.Load, log: config.Logger, listing: make(chan struct{}, 1), parsing: make(chan struct{}, 1),
+		saved: m.saved.Load, log: config.Logger, listing: witness.NewTurns(1), parsing: witness.NewTurns(1),
 	}
 	m.tiled = &tiledLogs{store: m.store, log: m.archive.Log}
 	m.learnRecords()
@@ -165,7 +167,7 @@ func (m *Mirror) followEpoch() error {
 		return err
 	}
 	m.epoch, m.holes = e, holes
-	m.pending, m.rewindFrom = pending{}, nil
+	m.pending, m.rewinding = pending{}, nil
 	m.unnamed.reset()
 	m.loadNotes(chain)
 	m.archive.SetPeers(m.peers(), m.config.Key)

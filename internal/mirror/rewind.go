@@ -20,6 +20,14 @@ import (
 // log is cut where that upload first differs from it. Each package is proven to be
 // in a checkpoint that extends the head, so no entry of the head can be cut.
 
+// A rewinding is the log key's leave for one cut. Uploads are unsigned, so
+// the cut must be the whole one, whoever sends the package that brings it about.
+type rewinding struct {
+	from uint64 // where an upload may start to replace entries
+	// agreed is how far past from the log has been seen to match each pending checkpoint.
+	agreed map[checkpoint.Tree]uint64
+}
+
 // rewind lets an upload replace the entries from size on, and returns where that
 // upload must start.
 func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
@@ -49,7 +57,7 @@ func (m *Mirror) rewind(origin string, size uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	m.rewindFrom = &size
+	m.rewinding = &rewinding{from: size, agreed: map[checkpoint.Tree]uint64{}}
 	return size, nil
 }
 
@@ -83,12 +91,20 @@ func (m *Mirror) mayDropDamaged(chunkStart uint64) bool {
 
 // leaveDeadBranch cuts the log where a proven package of rival differs from it, if a rewind allows that.
 func (m *Mirror) leaveDeadBranch(rival checkpoint.Tree, p *entryPackage) error {
-	if m.rewindFrom == nil || p.end <= *m.rewindFrom {
+	if m.rewinding == nil {
+		return nil
+	}
+	// A package that starts later may lie far beyond the first difference.
+	if agreed := max(m.rewinding.from, m.rewinding.agreed[rival]); p.start > agreed || p.end <= agreed {
 		return nil
 	}
 	at, differs, err := m.firstDifference(p)
-	if err != nil || !differs {
+	if err != nil {
 		return err
+	}
+	if !differs {
+		m.rewinding.agreed[rival] = min(p.end, m.archive.Log.Size())
+		return nil
 	}
 	if err := m.checkCut(at); err != nil {
 		return err
@@ -153,7 +169,7 @@ func (m *Mirror) cut(size uint64, outvoted bool) error {
 		return errors.Join(err, discardBranch(branch))
 	}
 	m.config.Logger.Warn("left a dead branch", "from", before, "to", log.Size(), "kept_in", branch)
-	m.rewindFrom = nil
+	m.rewinding = nil
 	m.notes.Cut(log.Size())
 	m.saved.Store(min(m.saved.Load(), log.Size()))
 	return err

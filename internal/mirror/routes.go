@@ -41,7 +41,7 @@ const uploadRoom = witness.UploadRoom + 32<<20
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
-	inflating := make(chan struct{}, maxInflating)
+	inflating := witness.NewTurns(maxInflating)
 	addEntries := func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) }
 	addDocuments, addVerdicts := m.loggingFaults(m.serveAddDocuments).ServeHTTP, m.loggingFaults(m.verdicts.serveAdd).ServeHTTP
 	shared := http.NewServeMux()
@@ -49,10 +49,10 @@ func (m *Mirror) Handler() http.Handler {
 	held := m.archive.Handler(m.mayRead)
 
 	mux := http.NewServeMux()
-	mux.Handle("POST "+addCheckpointPath, witness.Handler(m.serveAddCheckpoint))
-	mux.Handle("POST "+addCosignedPath, m.loggingFaults(m.serveAddCosigned))
-	mux.Handle("POST "+addVotesPath, m.loggingFaults(m.serveAddVotes))
-	mux.HandleFunc("POST "+addEntriesPath, addEntries)
+	mux.Handle("POST "+addCheckpointPath, witness.Paced(witness.Handler(m.serveAddCheckpoint)))
+	mux.Handle("POST "+addCosignedPath, witness.Paced(m.loggingFaults(m.serveAddCosigned)))
+	mux.Handle("POST "+addVotesPath, witness.Paced(m.loggingFaults(m.serveAddVotes)))
+	mux.Handle("POST "+addEntriesPath, witness.Paced(http.HandlerFunc(addEntries)))
 	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
 	mux.Handle("GET "+erasuresPath, witness.Handler(m.erasures.serveWaiting))
 	mux.Handle("POST "+erasuresPath, witness.Handler(m.erasures.serveAdd))
@@ -159,9 +159,7 @@ func readNoteBody(w http.ResponseWriter, r *http.Request) (*checkpoint.Signed, e
 // serveAddDocuments stores documents before anything shows that an entry names them.
 // They may be the last copies of saved ones, which no sender is asked for again.
 func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
-	if g := m.store.State(); g.Fence != nil {
-		return nil, gate.Refuse(http.StatusGone, "epoch %d is fenced", g.Fence.Epoch)
-	}
+	epoch := m.store.Chain().Current().Number
 	var docs []document.Document // the guard or the assembler bounds the body
 	add := func(k document.Key, data []byte) {
 		docs = append(docs, document.Document{Key: k, Data: slices.Clone(data)})
@@ -169,10 +167,7 @@ func (m *Mirror) serveAddDocuments(_ http.ResponseWriter, r *http.Request) ([]by
 	if err := document.ReadPack(r.Body, add); err != nil {
 		return nil, gate.Refuse(http.StatusBadRequest, "%v", err)
 	}
-	if err := m.admitDocuments(docs); err != nil {
-		return nil, err
-	}
-	return nil, m.store.NoteWrite(m.archive.Documents.Put(docs...))
+	return nil, m.addDocuments(epoch, docs)
 }
 
 func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
@@ -185,7 +180,7 @@ func (m *Mirror) serveRewind(_ http.ResponseWriter, r *http.Request) ([]byte, er
 	return fmt.Appendf(nil, "%d\n", size), err
 }
 
-func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating chan struct{}) {
+func (m *Mirror) serveAddEntries(w http.ResponseWriter, r *http.Request, inflating *witness.Turns) {
 	w.Header().Set("Accept-Encoding", "gzip")
 	line, err := m.readEntries(r, inflating)
 	if p, ok := errors.AsType[*progress](err); ok {
@@ -212,7 +207,7 @@ func (m *Mirror) loggingFaults(serve witness.Handler) witness.Handler {
 	}
 }
 
-func (m *Mirror) readEntries(r *http.Request, inflating chan struct{}) (line checkpoint.Signature, err error) {
+func (m *Mirror) readEntries(r *http.Request, inflating *witness.Turns) (line checkpoint.Signature, err error) {
 	until := uint64(math.MaxUint64)
 	if query := r.URL.Query(); query.Has(untilParameter) {
 		if until, err = checkpoint.ParseSize(query.Get(untilParameter)); err != nil {

@@ -35,7 +35,7 @@ type operatorCalls struct {
 	raftStatus func() consensus.Status
 	// These bound the memory of requests, since an operator's key may be stolen.
 	uploads *witness.Uploads
-	parsing chan struct{}
+	parsing *witness.Turns
 }
 
 func (o *operatorCalls) serveReport(w http.ResponseWriter, _ *http.Request) {
@@ -140,7 +140,7 @@ func (o *operatorCalls) runAtLeader(w http.ResponseWriter, req *http.Request, do
 	if err != nil {
 		return nil, err
 	}
-	done, err := witness.TakeTurnToParse(req, body, o.parsing)
+	done, err := o.parsing.TakeToParse(req, body)
 	if err != nil {
 		return nil, err
 	}

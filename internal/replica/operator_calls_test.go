@@ -20,7 +20,7 @@ func TestLargeOperatorsRequestsShareBoundedRoomAndKeepNoPauseOut(t *testing.T) {
 		const large = 1 << 20
 		o := &operatorCalls{
 			leader: new(atomic.Pointer[leader]), raftStatus: func() consensus.Status { return consensus.Status{} },
-			uploads: witness.NewUploads(3 * large), parsing: make(chan struct{}, 1),
+			uploads: witness.NewUploads(3 * large), parsing: witness.NewTurns(1),
 		}
 		o.leader.Store(new(leader))
 		var running, ended atomic.Int32

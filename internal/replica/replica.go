@@ -250,7 +250,7 @@ func (r *Replica) assemble() {
 	}
 	r.operatorCalls = &operatorCalls{
 		progress: progress, group: group, logKeys: &r.logKeys, leader: &r.leader, status: r.Status, raftStatus: r.raftStatus,
-		uploads: witness.NewUploads(witness.UploadRoom), parsing: make(chan struct{}, 1),
+		uploads: witness.NewUploads(witness.UploadRoom), parsing: witness.NewTurns(1),
 	}
 	r.verdicts = &verdictRepair{progress: progress, archive: r.archive, index: r.index, seed: cfg.Seed, group: group, mirrorURLs: r.copies.mirrorURLs, log: r.log}
 	r.snapshots = &snapshotter{

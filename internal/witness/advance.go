@@ -11,16 +11,16 @@ import (
 // Advance is a witness's call in an epoch that escrows. It stores what the call changes,
 // and then signs. See gate.Gate.Apply.
 func (s *Store) Advance(req gate.AdvanceRequest, now time.Time) (gate.AdvanceReply, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	next := s.gate
-	out, err := next.Apply(req)
-	if err != nil || out.Refused != nil {
-		s.refused.Store(true)
-	}
-	if err == nil {
-		err = s.keep(next, now)
-	}
+	var out gate.Outcome
+	var err error
+	next := s.decide(func(g *gate.Gate) { out, err = g.Apply(req) }, func(next gate.Gate) {
+		if err != nil || out.Refused != nil {
+			s.refused.Store(true)
+		}
+		if err == nil {
+			err = s.keep(next, now)
+		}
+	})
 	if err != nil {
 		return gate.AdvanceReply{}, err
 	}

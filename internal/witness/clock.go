@@ -23,7 +23,7 @@ func (h *routes) clock(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, badRequest(err)
 	}
-	done, err := TakeTurn(r, h.scans)
+	done, err := h.scans.Take(r)
 	if err != nil {
 		return nil, err
 	}

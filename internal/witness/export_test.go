@@ -1,6 +1,13 @@
 package witness
 
-import "meridian.example/cadastre/internal/witness/cosign"
+import (
+	"sync"
+
+	"meridian.example/cadastre/internal/witness/cosign"
+)
+
+// Locks returns a store's two locks.
+func Locks(s *Store) (votes, holds *sync.Mutex) { return &s.mu, &s.holds.mu }
 
 // OpenGate lets a store with no peers cosign, and leaves its writes as they are.
 func OpenGate(s *Store) { s.openGate(cosign.Surveyed{Chain: s.Chain()}) }

@@ -31,6 +31,43 @@ type keptHolds struct {
 // Holds stores the list that req offers, if that is the latest, and says which edition the witness keeps.
 // A fence does not stop it, since an upkeep may follow, and neither does the survey at a start.
 func (s *Store) Holds(req gate.HoldsRequest) (gate.HoldsReply, error) {
+	chain := s.Chain()
+	kept, err := s.keepHolds(nil)
+	// Anyone can send an offer, so it is verified between two turns at the lock.
+	if err == nil && outranks(req.Offer, kept) {
+		if err = checkOffer(chain, req.Offer); err == nil {
+			kept, err = s.keepHolds(req.Offer)
+		}
+	}
+	if err != nil {
+		return gate.HoldsReply{}, err
+	}
+	return req.Reply(chain, kept, s.key), nil
+}
+
+func outranks(offer, kept *gate.HoldList) bool {
+	return offer != nil && (kept == nil || kept.Less(offer.Edition))
+}
+
+func checkOffer(chain *trust.Chain, list *gate.HoldList) error {
+	if err := checkEpochOf(chain, list); err != nil {
+		return err
+	}
+	if err := list.Check(chain); err != nil {
+		return gate.Refuse(http.StatusForbidden, "%v", err)
+	}
+	return nil
+}
+
+func checkEpochOf(chain *trust.Chain, list *gate.HoldList) error {
+	if now := chain.Current().Number; list.Epoch != now { // an earlier epoch's log key may have been retired for a reason
+		return &gate.Refusal{Status: http.StatusConflict, Reason: fmt.Sprintf("this witness is in epoch %d", now), At: now}
+	}
+	return nil
+}
+
+// keepHolds returns the witness's list. It first stores a verified offer, if there is one and it is the latest.
+func (s *Store) keepHolds(offer *gate.HoldList) (*gate.HoldList, error) {
 	h := &s.holds
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -38,17 +75,17 @@ func (s *Store) Holds(req gate.HoldsRequest) (gate.HoldsReply, error) {
 	if h.chain != chain {
 		list, err := s.readHolds(chain)
 		if err != nil {
-			return gate.HoldsReply{}, err
+			return nil, err
 		}
 		h.chain, h.list = chain, list
 	}
-	if offer := req.Offer; offer != nil && (h.list == nil || h.list.Less(offer.Edition)) {
+	if outranks(offer, h.list) {
 		if err := s.writeHolds(chain, offer); err != nil {
-			return gate.HoldsReply{}, err
+			return nil, err
 		}
 		h.list = offer
 	}
-	return req.Reply(chain, h.list, s.key), nil
+	return h.list, nil
 }
 
 // readHolds treats a damaged file as an old disk: the leader offers the list again.
@@ -66,11 +103,8 @@ func (s *Store) readHolds(chain *trust.Chain) (*gate.HoldList, error) {
 
 // writeHolds needs s.holds.mu.
 func (s *Store) writeHolds(chain *trust.Chain, list *gate.HoldList) error {
-	if now := chain.Current().Number; list.Epoch != now { // an earlier epoch's log key may have been retired for a reason
-		return &gate.Refusal{Status: http.StatusConflict, Reason: fmt.Sprintf("this witness is in epoch %d", now), At: now}
-	}
-	if err := list.Check(chain); err != nil {
-		return gate.Refuse(http.StatusForbidden, "%v", err)
+	if err := checkEpochOf(chain, list); err != nil { // a record may have come since it was verified
+		return err
 	}
 	if s.holds.closed { // a request that outlived the server; the directory may have a new owner
 		return fs.ErrClosed

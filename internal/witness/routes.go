@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
@@ -27,7 +26,7 @@ const UploadRoom = 3 * trust.MaxFileBytes
 // Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
 // retained, clock and healthz. Serve them through Uploads.Charge.
 func Routes(mux *http.ServeMux, s *Store) {
-	h := &routes{store: s, parses: make(chan struct{}, 2), scans: make(chan struct{}, 1)}
+	h := &routes{store: s, parses: NewTurns(2), scans: NewTurns(1)}
 	mux.Handle("POST /fence", Handler(h.fence))
 	mux.Handle("POST /epochs", Handler(h.openEpoch))
 	mux.Handle("GET /epochs", Handler(h.epochs))
@@ -108,28 +107,8 @@ func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
 
 type routes struct {
 	store         *Store
-	parses, scans chan struct{} // turns at the work that takes memory
+	parses, scans *Turns // at the work that takes memory
 	records       recordFiles
-}
-
-// TakeTurn waits a few seconds for one of the turns at some costly work.
-func TakeTurn(r *http.Request, turns chan struct{}) (done func(), err error) {
-	select {
-	case turns <- struct{}{}:
-		return func() { <-turns }, nil
-	case <-r.Context().Done():
-	case <-time.After(4 * time.Second):
-	}
-	return nil, &gate.Refusal{Status: http.StatusTooManyRequests, Reason: "too many such requests at once: try again"}
-}
-
-// TakeTurnToParse is TakeTurn for a body that may take many times its size once parsed. A small one needs
-// no turn, so junk cannot keep it out. Read the body first, so that no sender decides how long a turn lasts.
-func TakeTurnToParse(r *http.Request, body []byte, turns chan struct{}) (done func(), _ error) {
-	if len(body) <= smallBundle {
-		return func() {}, nil
-	}
-	return TakeTurn(r, turns)
 }
 
 func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, error) {
@@ -137,7 +116,7 @@ func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, e
 	if err != nil {
 		return trust.Bundle{}, err
 	}
-	done, err := TakeTurnToParse(r, body, h.parses)
+	done, err := h.parses.TakeToParse(r, body)
 	if err != nil {
 		return trust.Bundle{}, err
 	}
@@ -249,7 +228,7 @@ func (h *routes) retained(w http.ResponseWriter, r *http.Request) ([]byte, error
 	if q.err != nil {
 		return nil, q.err
 	}
-	done, err := TakeTurn(r, h.scans)
+	done, err := h.scans.Take(r)
 	if err != nil {
 		return nil, err
 	}

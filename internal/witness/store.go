@@ -130,30 +130,55 @@ func (s *Store) Add(req gate.Request, now time.Time) (checkpoint.Signature, erro
 }
 
 // Check judges a request and stores nothing. See gate.Gate.Check.
-func (s *Store) Check(req gate.Request, pending *gate.Approval) (*gate.Approval, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a, err := s.gate.Check(req, pending)
+func (s *Store) Check(req gate.Request, pending *gate.Approval) (a *gate.Approval, err error) {
+	// Even a request that is refused may have brought a term, or the first of two proofs.
+	s.decide(func(g *gate.Gate) { a, err = g.Check(req, pending) }, func(next gate.Gate) { s.gate = next })
 	if err != nil {
 		s.refused.Store(true)
 	}
 	return a, err
 }
 
-// Commit stores an approved checkpoint and cosigns it, in one step with respect
-// to fences and other checkpoints.
+// decide has judge work on a copy of the gate without the lock, since anyone can send signatures to
+// verify. It then calls adopt under the lock, and starts again if the gate has changed meanwhile.
+func (s *Store) decide(judge func(*gate.Gate), adopt func(next gate.Gate)) gate.Gate {
+	adoptIfStill := func(judged, next gate.Gate) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.gate != judged {
+			return false
+		}
+		adopt(next)
+		return true
+	}
+	for {
+		judged := s.State()
+		next := judged
+		if judge(&next); adoptIfStill(judged, next) {
+			return next
+		}
+	}
+}
+
+// Commit stores an approved checkpoint, in one step with respect to fences
+// and other checkpoints, and then cosigns it.
 func (s *Store) Commit(a *gate.Approval, now time.Time) (checkpoint.Signature, error) {
+	signer, err := s.store(a, now)
+	if err != nil {
+		return checkpoint.Signature{}, err
+	}
+	return signer.Cosign(a.Signed.Checkpoint, now), nil
+}
+
+func (s *Store) store(a *gate.Approval, now time.Time) (*checkpoint.Signer, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.gate
 	name, err := next.Advance(a)
-	if err == nil {
-		err = s.keep(next, now)
-	}
 	if err != nil {
-		return checkpoint.Signature{}, err
+		return nil, err
 	}
-	return s.signer(name).Cosign(a.Signed.Checkpoint, now), nil
+	return s.signer(name), s.keep(next, now)
 }
 
 // keep makes a decision of the gate durable, and then takes it as the store's. It needs s.mu.

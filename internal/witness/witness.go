@@ -46,7 +46,7 @@ type Witness struct {
 	foreign map[string]*foreignLog // by origin hash
 	locks   []io.Closer
 	metrics *metrics
-	scans   chan struct{} // one turn at searching the history for a monitor
+	scans   *Turns // at searching the history for a monitor
 }
 
 // New opens the witness's directory. Close it.
@@ -60,7 +60,7 @@ func New(config Config) (*Witness, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	w := &Witness{config: config, foreign: map[string]*foreignLog{}, scans: make(chan struct{}, 1)}
+	w := &Witness{config: config, foreign: map[string]*foreignLog{}, scans: NewTurns(1)}
 	if err := w.open(); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
@@ -147,12 +147,12 @@ func (w *Witness) Store() *Store { return w.store }
 // Handler returns all of the witness's calls.
 func (w *Witness) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST /add-checkpoint", Handler(w.addCheckpoint))
+	mux.Handle("POST /add-checkpoint", Paced(Handler(w.addCheckpoint)))
 	mux.Handle("GET /{origin}/checkpoint", Handler(w.latest))
 	mux.Handle("GET /metrics", w.metrics.handler())
 	if w.store != nil {
-		mux.Handle("POST /advance", Handler(w.advance))
-		mux.Handle("POST /holds", Handler(w.holds))
+		mux.Handle("POST /advance", Paced(Handler(w.advance)))
+		mux.Handle("POST /holds", Paced(Handler(w.holds)))
 		Routes(mux, w.store)
 	} else {
 		mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
@@ -239,7 +239,7 @@ func (w *Witness) lastOfEarlierEpoch(r *http.Request, hash string) (*checkpoint.
 	if i < 0 {
 		return nil, nil
 	}
-	done, err := TakeTurn(r, w.scans)
+	done, err := w.scans.Take(r)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -84,6 +85,20 @@ func (c *Client) do(ctx context.Context, to trust.Cosigner, k call) ([]byte, err
 		defer cancel()
 	}
 	return retry.Beside(ctx, timeout, func(ctx context.Context) ([]byte, error) { return c.exchange(ctx, to, k) })
+}
+
+// searchTries bounds the time that a witness can take up by saying that it is busy.
+const searchTries = 8
+
+// search is do for a call that takes a turn at a witness's history. Behind a proxy all
+// callers share one place in the rotation, so a 429 does not mean that the witness has failed.
+func (c *Client) search(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {
+	for try := 1; ; try++ {
+		reply, err := c.do(ctx, to, k)
+		if gate.StatusOf(err) != http.StatusTooManyRequests || try == searchTries || !sleep.For(ctx, 100*time.Millisecond) {
+			return reply, err
+		}
+	}
 }
 
 func (c *Client) exchange(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {

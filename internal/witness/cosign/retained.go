@@ -54,7 +54,7 @@ func (c *Client) kept(ctx context.Context, from trust.Cosigner, chain *trust.Cha
 func (c *Client) retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int, more string) ([]Retained, error) {
 	limit = min(limit, MaxRetained)
 	path := fmt.Sprintf("/retained?low=%d&high=%d&limit=%d&epoch=%d", low, min(high, checkpoint.MaxSize), limit, chain.Current().Number)
-	reply, err := c.do(ctx, from, call{path: path + more, limit: MaxRetained << 11})
+	reply, err := c.search(ctx, from, call{path: path + more, limit: MaxRetained << 11})
 	if err != nil {
 		return nil, err
 	}

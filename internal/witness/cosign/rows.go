@@ -21,7 +21,7 @@ var errTooManyRows = errors.New("it lists more checkpoints than a witness retain
 
 // Clock returns one verified page of a witness's rows.
 func (c *Client) Clock(ctx context.Context, from trust.Cosigner, chain *trust.Chain, q clock.Query) ([]clock.Row, error) {
-	page, err := c.do(ctx, from, call{path: "/clock?" + q.String(), limit: int64(clock.MaxPageBytes), timeout: transferTimeout})
+	page, err := c.search(ctx, from, call{path: "/clock?" + q.String(), limit: int64(clock.MaxPageBytes), timeout: transferTimeout})
 	if err != nil {
 		return nil, err
 	}
