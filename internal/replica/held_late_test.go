@@ -1,11 +1,17 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestLateRequestUndoesNoLaterCommand(t *testing.T) {
@@ -37,5 +43,46 @@ func TestLateRequestUndoesNoLaterCommand(t *testing.T) {
 		}
 		g.restart(0, 1, 2)
 		g.leading()
+	}
+}
+
+func TestPauseWaitsForASaleInALostRound(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	sale := g.sale("AS7")
+	g.stop(0)
+	old := t.TempDir()
+	check(t, os.CopyFS(old, os.DirFS(g.data(0))))
+	g.start(0)
+	saved := g.at(g.leading()).savedSize()
+	sending, escrowed := context.WithCancel(t.Context())
+	defer escrowed()
+	g.intercept.Store(new(func(_ string, req *http.Request) bool {
+		if !escrowsBeyond(saved, req) {
+			return true
+		}
+		escrowed()
+		return false
+	}))
+	g.eventually("the sale's round is escrowed", func() bool {
+		g.at(0).Submit(sending, []server.Submission{sale})
+		return sending.Err() != nil
+	})
+	g.kill(0)
+	g.wipe(0)
+	check(t, os.Rename(old, g.data(0)))
+	g.silence("mirror") // which has the only copy
+	g.start(0)
+	c := g.operator(0, operatorKey)
+	g.eventually("the operator is told to wait", func() bool {
+		_, err := c.Pause(t.Context(), operator.Pausing{Paused: true})
+		if err == nil {
+			t.Fatal("the pause has succeeded, and the sale is yet to be saved")
+		}
+		return strings.Contains(err.Error(), "may still be saved")
+	})
+	g.silence()
+	if g.pause(0, true); g.copies(sale) != 1 {
+		t.Fatal("the pause did not wait for the sale")
 	}
 }

@@ -110,7 +110,6 @@ func TestPauseOutlastsTheThreeReplicasThatHeldIt(t *testing.T) {
 	testenv.Slow(t)
 	inBothKinds(t, 5, func(_ *testing.T, g *registry) {
 		sale := g.sale("AS7")
-		g.pause(0, false) // In the old kind, the leader must have seen every replica once.
 		g.loseWithThreeReplicas(func(i int) { g.pause(i, true) })
 		g.wantRefused(sale, "an alarm")
 		g.start(3)

@@ -63,8 +63,6 @@ func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey) {
 	l.keeper.Store(holds.Start(holds.Config{
 		Chain: chain, LogKey: logKey, Ask: l.replica.cosigners.Holds, Teach: l.replica.cosigners.OpenEpoch, Leads: l.raft.Confirm, Copy: l.holdsCopy.Load,
 		Commit: func(c *holds.Copy) error { return l.raft.Propose(0, holdsCommand(c)) },
-		// Holds came with the release that reads records of version 2.
-		Upgraded: func(ctx context.Context) error { return l.replica.operatorCalls.checkAllKnow(ctx, 2, linesOf) },
 	}))
 }
 
@@ -143,11 +141,6 @@ func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.
 	if err != nil {
 		return nil, err
 	}
-	if k := l.keeper.Load(); k == nil {
-		return nil, errNotLeading
-	} else if err := k.CheckUpgraded(ctx); err != nil {
-		return nil, errors.Join(errors.New("nothing was held: a hold needs every replica upgraded and seen once, and a pause does not"), err)
-	}
 	var placed *api.Hold
 	asked := holds.Request{Ticket: request.Ticket, Subject: scope.What(), Wish: fmt.Sprintf("hold for %v: %s", request.For, request.Reason)}
 	reply, err := l.editHolds(ctx, asked, func(list holds.List) (holds.List, error) {
@@ -208,14 +201,18 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 }
 
 // awaitCovered returns once the changes that list covers, and that were admitted before it, are saved or dropped.
-func (m *admitter) awaitCovered(ctx context.Context, list holds.List) error {
+func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
 	covered := func(b []byte) bool {
 		c, err := entry.ParseChange(b)
 		return err == nil && list.Refusal(c, time.Time{}) != nil
 	}
-	for slices.ContainsFunc(m.unsaved(), covered) {
+	// A round that is taken back goes from the cosigners to the line, so they are looked at in that order.
+	for l.mayLackRound(ctx) || slices.ContainsFunc(l.unsaved(), covered) {
+		if l.ctx.Err() != nil {
+			return errNotLeading
+		}
 		if !sleep.For(ctx, 50*time.Millisecond) {
 			return errors.New("that is in force, but a change that was admitted earlier has no quorum yet, and may still be saved: repeat the command to wait for it")
 		}

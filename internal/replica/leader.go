@@ -37,6 +37,7 @@ type leader struct {
 	asking         atomic.Pointer[asker]
 	keeper         atomic.Pointer[holds.Keeper]
 	began          time.Time
+	firstEpoch     uint64      // of the tip that it inherited
 	watch          *lead.Watch // belongs to the goroutine that runs the rounds
 }
 
@@ -45,7 +46,7 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
 		admitter: newAdmitter(ctx, r, raft, senders), replica: r, pace: rate.NewLimiter(paceOf(r.line.Load().tip()), roundBurst),
-		upkeeps: make(chan upkeepRequest), began: time.Now(),
+		upkeeps: make(chan upkeepRequest), began: time.Now(), firstEpoch: r.line.Load().tip().epoch().Number,
 	}
 	l.watch = lead.NewWatch(r.quiet())
 	if l.watch.StartsStalled() {

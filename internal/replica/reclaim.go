@@ -60,6 +60,17 @@ func (l *leader) reclaim(ctx context.Context, ahead ...trust.Cosigner) (moved bo
 	return l.line.Load().tip().tree != before, err
 }
 
+// mayLackRound reports whether a round that is not on the line may yet be taken back, and saved.
+func (l *leader) mayLackRound(ctx context.Context) bool {
+	racing := l.outlook.Racing(l.savedSize()) && l.line.Load().base().epoch().Number <= l.firstEpoch
+	if l.proven.Load() && !racing {
+		return false
+	}
+	s, err := l.replica.surveyor.surveyCosigners(ctx)
+	// Until a fence, the requests of a lost round may still be on their way.
+	return err != nil || len(l.missingTrees(s)) > 0 || racing && !s.fenced
+}
+
 // missingTrees returns the shown trees that the line lacks.
 func (l *leader) missingTrees(s *shown) (trees []checkpoint.Tree) {
 	now := l.line.Load()

@@ -25,12 +25,8 @@ import (
 //  2. A new leader that hears of m and no more thus knows that nothing beyond m+1 exists.
 //     It offers m, m+1 and m+2, and confirms nothing before m+2.
 
-const (
-	// unhurried keeps a new leader's offers out of the way of its first rounds.
-	unhurried = 3 * time.Second
-	// upgradePatience bounds one question to the other replicas, and upgradeEvery separates two.
-	upgradePatience, upgradeEvery = 3 * time.Second, 5 * time.Second
-)
+// unhurried keeps a new leader's offers out of the way of its first rounds.
+const unhurried = 3 * time.Second
 
 var (
 	// ErrEnded means that the leadership or its epoch has ended. Ask the next keeper.
@@ -52,8 +48,6 @@ type Config struct {
 	Commit func(*Copy) error
 	// Leads reports whether a majority has followed this leader since the call began.
 	Leads func() bool
-	// Upgraded fails unless every replica says that it is of a release with holds.
-	Upgraded func(context.Context) error
 	// Ask is cosign.Client.Holds.
 	Ask func(context.Context, trust.Cosigner, *trust.Chain, gate.HoldsRequest) (*gate.HoldList, error)
 	// Teach is cosign.Client.OpenEpoch.
@@ -65,13 +59,12 @@ type Keeper struct {
 	Config
 	Tickets Tickets
 
-	epoch    *trust.Epoch
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	running  sync.WaitGroup
-	heard    chan struct{} // closed once Copy has what the witnesses keep
-	wake     chan struct{} // an edit is waiting
-	upgraded atomic.Bool   // every replica has said so
+	epoch   *trust.Epoch
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	heard   chan struct{} // closed once Copy has what the witnesses keep
+	wake    chan struct{} // an edit is waiting
 	// witnessed is the signed list of this epoch that the witnesses showed, if any. It is set before heard closes.
 	witnessed *gate.HoldList
 	next      atomic.Pointer[trust.Group] // the witnesses of the epoch that is about to open
@@ -130,7 +123,6 @@ func (k *Keeper) hasHeard() bool {
 }
 
 // Apply puts an edit in force at once, and returns when a quorum of witnesses keeps the result.
-// During an upgrade it returns a warning instead.
 func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err error) {
 	if !k.hasHeard() {
 		if _, err := k.commit(edit, gate.Edition{}); err != nil {
@@ -145,11 +137,6 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 	}
 	if k.LogKey == nil {
 		return "", errKeyless
-	}
-	if err := k.CheckUpgraded(ctx); k.ctx.Err() != nil {
-		return "", ErrEnded
-	} else if err != nil {
-		return fmt.Sprintf("Only the replicas keep this, as in release 0.7.0, until all of them are upgraded and have answered: %v", err), nil
 	}
 	stored := make(chan tally, 1)
 	k.mu.Lock()
@@ -170,24 +157,6 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 	case <-ctx.Done():
 		return "", errUnconfirmed
 	}
-}
-
-// CheckUpgraded fails while a replica may be of release 0.7.0. As the leader it would admit what is
-// held, and would resume without telling the witnesses. So there is no list until none is left.
-func (k *Keeper) CheckUpgraded(ctx context.Context) error {
-	if k.epoch.Record.V2 || k.upgraded.Load() {
-		return nil
-	}
-	if err := k.AwaitHeard(ctx); err != nil || k.Copy().edition().Number > 0 {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, upgradePatience)
-	defer cancel()
-	if err := k.Upgraded(ctx); err != nil {
-		return err
-	}
-	k.upgraded.Store(true)
-	return nil
 }
 
 // commit edits the copy, and gives it an edition unless that is zero.
@@ -252,29 +221,21 @@ func (k *Keeper) hear() bool {
 	return true
 }
 
-// awaitNeed waits until there is a reason to offer a list, and no replica would ignore it.
+// awaitNeed waits until there is a reason to offer a list.
 func (k *Keeper) awaitNeed() bool {
 	var due <-chan time.Time
 	switch c, r := k.Copy(), k.epoch.Record; {
 	case c.edition().Number > 0 && c.Edition.Epoch != k.epoch.Number: // the witnesses may be new
 		return true
-	// Even an empty list shows that all replicas are upgraded, and outranks any by an earlier epoch's log key.
-	case c != nil || !r.V2 || r.Kind == trust.Upkeep:
+	case c != nil || r.Kind == trust.Upkeep: // Even an empty list outranks any by an earlier epoch's log key.
 		due = time.After(unhurried)
 	}
-	for {
-		select {
-		case <-k.wake:
-			return true
-		case <-due:
-			if k.CheckUpgraded(k.ctx) == nil {
-				return true
-			}
-			due = time.After(upgradeEvery)
-		case <-k.ctx.Done():
-			return false
-		}
+	select {
+	case <-k.wake:
+	case <-due:
+	case <-k.ctx.Done():
 	}
+	return k.ctx.Err() == nil
 }
 
 // keep offers one edition after another, by the two rules above.

@@ -30,7 +30,6 @@ type world struct {
 	liars    []string // they acknowledge every offer, and show nothing
 	outdated []string
 	status   int // with which the outdated refuse
-	oldPeer  bool
 }
 
 func newWorld(t *testing.T, v2 bool) *world {
@@ -68,14 +67,6 @@ func (w *world) lead(from *Copy) *replica {
 		Chain: w.chain, LogKey: tt.Key("log-1"), Copy: r.copy.Load,
 		Commit: func(c *Copy) error { r.copy.Store(c); return nil },
 		Leads:  func() bool { return !r.deposed.Load() },
-		Upgraded: func(context.Context) (err error) {
-			w.change(func() {
-				if w.oldPeer {
-					err = errors.New("a replica is old")
-				}
-			})
-			return err
-		},
 		Ask: func(_ context.Context, to trust.Cosigner, _ *trust.Chain, req gate.HoldsRequest) (*gate.HoldList, error) {
 			if f := r.reaches.Load(); f != nil && req.Offer != nil && !(*f)(to.Name, req.Offer) {
 				return nil, errors.New("lost")
@@ -255,29 +246,6 @@ func TestUnsignedNotFoundIsNoAnswerUnderARecordOfVersion2(t *testing.T) {
 		w.outdated = w.names(0, 1, 2)
 		if w.lead(nil).hears() {
 			t.Fatal("four witnesses were enough")
-		}
-	})
-}
-
-// A leader of 0.7.0 would resume in Raft alone, and the witnesses' list would then bring the pause back.
-func TestWitnessesGetNoListWhileAReplicaIsOfTheLastRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, false)
-		w.oldPeer = true
-		r := w.lead(nil)
-		if warning, err := r.apply(Pause("an alarm", time.Now())); err != nil || warning == "" || r.reason() != "an alarm" {
-			t.Fatalf("the pause is %q, with the warning %q and the error %v", r.reason(), warning, err)
-		}
-		time.Sleep(time.Minute)
-		w.change(func() {
-			if w.oldPeer = false; len(w.kept) > 0 {
-				t.Error("a witness has a list")
-			}
-		})
-		time.Sleep(time.Minute)
-		r.Close()
-		if next := w.lead(nil); !next.hears() || next.reason() != "an alarm" {
-			t.Fatalf("after the upgrade and the loss of Raft's log, the pause is %q", next.reason())
 		}
 	})
 }
