@@ -74,17 +74,39 @@ func (s *sender) checkSigners(ctx context.Context, head *Head, index uint64, w *
 		earlier := slices.DeleteFunc(slices.Clone(steps[id]), func(s keyring.Step) bool { return s.Index >= before })
 		return keyring.Before(before, id, head.chain.Effects(), earlier).Holder()
 	}
+	past, isOrder := pastKeys{map[entry.HolderID]*state.Holder{entry.Pool: holderThen(entry.Pool)}, steps}, false
 	for _, id := range logged.Parties() {
 		holder := holderThen(id)
-		isOrder := byTrustees && holder.LastResort
-		if !isOrder && !isEnough(holder, logged.Op, have) {
+		past.holders[id] = holder
+		if byTrustees && holder.LastResort && logged.Op.Code() != entry.CodeEnrol {
+			isOrder = true
+		} else if !isEnough(holder, logged.Op, have) {
 			return undersigned
 		}
 	}
-	if !byTrustees && rules.NeedsApproval(logged.Op) && countSigned(holderThen(entry.Pool), entry.RoleTransfer, have) == 0 {
+	version := uint64(signers.EpochAt(head.chain, index).Config.Rules)
+	if !isOrder && (rules.Copy{Op: logged.Op, Have: have, Missing: missing}).MayLackKeys(version, past, past.holders[entry.Pool].TransferThreshold) {
 		return undersigned
 	}
 	return nil
+}
+
+// pastKeys is the rules.Keyring of a change's parties and the pool, at its place in the log.
+type pastKeys struct {
+	holders map[entry.HolderID]*state.Holder
+	steps   map[entry.HolderID][]keyring.Step
+}
+
+func (p pastKeys) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool {
+	return countSigned(p.holders[id], roles, []sig.PublicKey{key}) > 0
+}
+
+// Demand is the highest that was ever logged, since only all of a holder's edits would show whether a lower one took effect.
+func (p pastKeys) Demand(id entry.HolderID) (most int) {
+	for _, step := range p.steps[id] {
+		most = max(most, rules.DemandIn(step.Change.Op))
+	}
+	return most
 }
 
 // isEnough reports whether keys may sign op for a holder.
