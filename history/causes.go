@@ -46,7 +46,7 @@ func FindCauses(v *verdict.Verdict, find func(index uint64) (*Item, error)) (cau
 
 // AsCause is a line for an item that FindCauses returned.
 func (item Item) AsCause() string {
-	return fmt.Sprintf("root cause: entry %d, %s (%s: %s)", item.Index, item.Says, item.Verdict.Class, item.Verdict.Fault.Meaning())
+	return fmt.Sprintf("root cause: entry %d, %s (%s: %s)", item.Index, item.Says, item.Verdict.Class, item.Verdict.Fault.Meaning()+item.Verdict.Caveat())
 }
 
 // KeysGiven returns the keys that a change would make a holder's contacts.

@@ -50,6 +50,9 @@ var faults = [...]struct{ name, meaning string }{
 // Known reports whether f is one of the faults above.
 func (f Fault) Known() bool { return int(f) < len(faults) }
 
+// LacksState reports whether a change with this fault had authority, and failed only for want of something that a seal can show.
+func (f Fault) LacksState() bool { return f == NotHeld || f == NoRecord || f == NoContact }
+
 func (f Fault) String() string {
 	if !f.Known() {
 		return fmt.Sprintf("fault %d", uint8(f))

@@ -192,10 +192,19 @@ func (v *Verdict) Causes(of func(index uint64) []uint64) (all []uint64) {
 	return all
 }
 
-// Grounds names the verdict's class, and its fault if that says more.
+// Caveat is what to add wherever the verdict is shown without the findings of its audit. It is empty, or begins with a semicolon.
+// A verdict depends on no seal, so the class alone would accuse a member whom the replicas showed a false state.
+func (v *Verdict) Caveat() string {
+	if v.Class == Unauthorized && v.Fault.LacksState() {
+		return "; in doubt, and no forgery, if a false seal came before it"
+	}
+	return ""
+}
+
+// Grounds names the verdict's class, its fault if that says more, and any Caveat.
 func (v *Verdict) Grounds() string {
 	if v.Class.String() == v.Fault.String() {
 		return v.Class.String()
 	}
-	return v.Class.String() + ", " + v.Fault.String()
+	return v.Class.String() + ", " + v.Fault.String() + v.Caveat()
 }

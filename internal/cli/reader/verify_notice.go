@@ -113,7 +113,7 @@ func whyUndone(v *verdict.Verdict) string {
 	if v.Class == verdict.Dependent {
 		return "it relied on a change that is set aside, and without that, " + v.Class.Reason(v.Fault)
 	}
-	return v.Class.Reason(v.Fault)
+	return v.Class.Reason(v.Fault) + v.Caveat()
 }
 
 func noDraft(u notice.Undone) string {

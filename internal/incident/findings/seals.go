@@ -87,7 +87,7 @@ func EntriesIn(stretches []rules.Stretch) (count uint64) {
 // failed only for want of something that a false seal before it may have shown. It returns the
 // first such seal, or 0 if the seals there were not checked. chain is what Chain returns.
 func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault rules.Fault) (seal uint64, may bool) {
-	if !lacksState(fault) {
+	if !fault.LacksState() {
 		return 0, false
 	}
 	// A recovery puts the legitimate state back, so only the seals since then count.
@@ -116,11 +116,6 @@ func (f *Findings) MayRestOnFalseSeal(chain *trust.Chain, index uint64, fault ru
 func (f *Findings) SealsTooLargeAt(index uint64) bool {
 	return f.Seals.Stopped == SealsTooLarge && index > f.Seals.Checked.Size ||
 		slices.ContainsFunc(f.Seals.TooCostly, func(s rules.Stretch) bool { return s.Contains(index) })
-}
-
-// lacksState reports whether a fault is the want of something that a seal can show.
-func lacksState(fault rules.Fault) bool {
-	return fault == rules.NotHeld || fault == rules.NoRecord || fault == rules.NoContact
 }
 
 func (f *Findings) writeSeals(w io.Writer) {
