@@ -45,6 +45,11 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 			return PartOfName
 		}
 	}
+	return w.Besides()
+}
+
+// Besides is the function of that name for a record change.
+func (w RecordWrite) Besides() Irregularity {
 	if recordOutgrows(w.Op, w.Was, w.Is) {
 		return TooLarge
 	}
@@ -54,12 +59,22 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 	return w.irregularKeys()
 }
 
+// Besides says how a change that is PartOfName would be irregular if that were no fault. An honest change
+// that a forgery left without some of its numbers is of that kind too, and only this tells the two apart.
+func Besides(r Reader, a *Act) Irregularity { return judgeWrite(r, a, RecordWrite.Besides) }
+
 func irregularInState(r Reader, a *Act, op *entry.RecordOp) Irregularity {
+	return judgeWrite(r, a, func(w RecordWrite) Irregularity { return w.Irregular(crowdOf(r, op.Name)) })
+}
+
+// judgeWrite shows judge what a record change would make of its record.
+func judgeWrite(r Reader, a *Act, judge func(RecordWrite) Irregularity) Irregularity {
+	op := a.Op.(*entry.RecordOp)
 	was := r.Record(op.Name)
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
 	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
-	return RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out, Meta: r.Meta(), Keys: keyringOf(r)}.Irregular(crowdOf(r, op.Name))
+	return judge(RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out, Meta: r.Meta(), Keys: keyringOf(r)})
 }
 
 // isLive reports whether rec exists at any of op's addresses.

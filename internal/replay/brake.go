@@ -14,7 +14,7 @@ type Cost = stage.Cost
 
 // RunWithin is Run for a caller who can do without the result. n changes across n holdings take
 // n × n time and memory, so it fails with ErrTooWide once they have cost more than the allowance.
-// If only the state would pass that, the result has the verdicts and no State. It has no remarks to rely on.
+// If only the state would pass that, the result has the verdicts and no State. Its remarks are as with IgnoreExpiries.
 //
 // Whether it gives up depends on the log, the epochs, the allowance and CountFrom, and on nothing else, unless it
 // goes on from a From that ends later. A shard that loads a state has other spans of holdings than one that followed the

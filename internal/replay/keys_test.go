@@ -127,7 +127,7 @@ func TestAKeyThatIsRuledStolenLaterStillCountsAsASecond(t *testing.T) {
 			route: a+other create alpha own:10.0.0/24 route-as1=x
 			sale: other+a+b+registrar transfer alpha beta 10.0.1/24
 			stolen other route`, spaced)
-		s.checkEveryWay(s.ruling, map[string]string{"sale": "regular stolen"})
+		s.checkEveryWay(s.ruling, map[string]string{"route": "regular stolen", "sale": "regular stolen"})
 	}
 }
 

@@ -111,6 +111,9 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 	if why.Irregular == rules.TakenHandle {
 		why.Rival = p.soleRival(act)
 	}
+	if why.Irregular == rules.PartOfName {
+		why.Besides = rules.Besides(p.txn, act)
+	}
 	why.Voided = why.Irregular != rules.Regular && p.job.Pending.VoidIrregular.Contains(index)
 	act.Voided = act.Voided || why.Voided
 
@@ -148,6 +151,7 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 }
 
 func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Reasons) {
+	why.Stolen = len(act.Discounted) > 0
 	switch op := act.Op.(type) {
 	case *entry.RecordOp:
 		return
@@ -159,7 +163,6 @@ func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Re
 	if parties := act.Op.Parties(); len(parties) > 0 && parties[0] == entry.Pool && !out.Order {
 		p.review = append(p.review, act.Index)
 	}
-	why.Stolen = len(act.Discounted) > 0
 	applied := telling{op: act.Op, act: act, ranked: p.txn.Meta().Version >= 3}
 	applied.lapse(p.judge)
 	p.told = append(p.told, applied)

@@ -21,6 +21,9 @@ func examine(plan *stage.Plan, d rules.Directory, a *rules.Act) (why stage.Reaso
 	if why.Irregular == rules.TakenHandle {
 		why.Rival, _ = rivalOf(d, a)
 	}
+	if why.Irregular == rules.PartOfName {
+		why.Besides = rules.Besides(d, a)
+	}
 	why.Voided = plan.VoidsIrregular(a.Index)
 	a.Voided = why.Voided
 	return why
@@ -57,10 +60,7 @@ func rivalOf(d interface{ HoldersByHandle(string) []entry.HolderID }, a *rules.A
 
 // applied adds the reasons that hold only for a change that had an effect.
 func applied(plan *stage.Plan, why *stage.Reasons, a *rules.Act) {
-	switch op := a.Op.(type) {
-	case *entry.RecordOp:
-		return
-	case *entry.Transfer:
+	if op, ok := a.Op.(*entry.Transfer); ok {
 		why.Expires = plan.MayHaveLapsed(op.Expires, a.Index)
 	}
 	why.Stolen = len(a.Discounted) > 0

@@ -73,12 +73,16 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	write := rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta, Keys: &s.upper}
 	if rules.MayBeIrregular(op, is) && (!s.plan.IgnoreIrregular || s.plan.VoidsIrregular(a.Index)) {
 		why.Irregular = write.Irregular(s.crowd(&op.Name))
+		if why.Irregular == rules.PartOfName {
+			why.Besides = write.Besides()
+		}
 		why.Voided = why.Irregular != rules.Regular && s.plan.VoidsIrregular(a.Index)
 	}
 	if why.Voided {
 		out = rules.Outcome{Fault: rules.Voided}
 	}
 	if out.Effect {
+		why.Stolen = len(a.Discounted) > 0
 		if !s.plan.IgnoreIrregular {
 			why.NoteStated(write.Stated(), &s.outcome)
 			why.NoteRecordWrite(a, write.Meta, write.Displaced(), &s.outcome)

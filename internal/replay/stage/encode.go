@@ -21,6 +21,8 @@ const (
 	// displacedFlag says that some fields come last.
 	displacedFlag
 	falseClaimFlag
+	// besidesFlag says that a second kind follows any statement.
+	besidesFlag
 )
 
 // Append appends the reasons.
@@ -46,6 +48,10 @@ func (why *Reasons) Append(b []byte) []byte {
 		b[flagsAt] |= statedFlag
 		b = codec.AppendBool(append(b, byte(why.Stated.Changed), byte(why.Stated.Claimed)), why.Stated.Legacy)
 	}
+	if why.Besides != rules.Regular {
+		b[flagsAt] |= besidesFlag
+		b = append(b, byte(why.Besides))
+	}
 	if why.Displaced != "" {
 		b[flagsAt] |= displacedFlag
 		b = codec.AppendBytes(b, []byte(why.Displaced))
@@ -61,6 +67,9 @@ func ReadReasons(r *codec.Reader) Reasons {
 	why.FalseClaim = flags&falseClaimFlag != 0
 	if flags&statedFlag != 0 {
 		why.Stated = rules.Statement{Changed: fields.Facts(r.Byte()), Claimed: fields.Facts(r.Byte()), Legacy: r.Bool()}
+	}
+	if flags&besidesFlag != 0 {
+		why.Besides = rules.Irregularity(r.Byte())
 	}
 	why.RecordOrder = flags&recordOrderFlag != 0
 	if flags&displacedFlag != 0 {

@@ -35,12 +35,13 @@ func AppendNotes(skips []Skip, first uint64, notes Notes) []Skip {
 type Reasons struct {
 	// Irregular is a kind that the rules define. For the others, see Expires and Swells.
 	Irregular rules.Irregularity
+	// Besides is what rules.Besides gives, if that kind is PartOfName.
+	Besides rules.Irregularity
 	// Voided says that a ruling's VoidIrregular took the change. Otherwise it was applied.
 	Voided bool
 	// Rival is the holder that had a taken handle, or zero if several had it.
 	Rival entry.HolderID
-	// Stolen says that a key which a ruling discounts signed it, and was not needed.
-	// It is never set for a record change, which takes nobody's approval.
+	// Stolen says that a key which a ruling discounts signed it, and that it is valid without.
 	Stolen bool
 	// Expires says that it is a transfer with an expiry, which a replay cannot check, and
 	// which Plan.SeenBy does not clear.
