@@ -18,6 +18,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Moving a displaced edit or page aside, in version 6 of the rules](moving-aside.md)
 - [Version 7 of the rules: the design](rules-7.md)
 - [Irregular changes](irregular.md)
+- [Which irregular changes are in doubt](doubt.md)
 - [The state is its own Merkle trie](state-trie.md)
 - [Judging the verdicts with a reference model](reference-model.md)
 

@@ -49,6 +49,8 @@ const (
 	FalseClaim Irregularity = 16
 	// LateOrder is found after a replay, and is the only kind that an order can be (late_orders.go).
 	LateOrder Irregularity = 17
+	// Undated is a transfer that may be Lapsed, for all that the witnesses show.
+	Undated Irregularity = 18
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -70,12 +72,13 @@ var irregularities = [...]struct{ name, meaning string }{
 	BreaksPolicy:    {"breaks-policy", "too few of the registrar's keys approved it, or it enrols a holder without the last resort that the registry requires"},
 	FalseClaim:      {"false-claim", "it gives numbers a country, status or date that is not the registry's, and no key of the registrar approved it"},
 	LateOrder:       {"late-order", "it is an order that undoes one which the trustees drafted later"},
+	Undated:         {"undated", "its expiry has passed, and too few witnesses show when it was logged"},
 }
 
 // IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.
 // It cannot take those that are found only once the replay is over.
 func (i Irregularity) IsVoidedByStretch() bool {
-	return i != Lapsed && i != SwellsAnswers && i != FalseClaim && i != LateOrder
+	return i != Lapsed && i != Undated && i != SwellsAnswers && i != FalseClaim && i != LateOrder
 }
 
 func (i Irregularity) String() string {

@@ -45,7 +45,6 @@ func TestMoreForgeriesTakeNoMoreMemoryAndStillExplain(t *testing.T) {
 		},
 	} {
 		var j Judge
-		var doubts Doubts
 		var half int
 		for n := range uint64(forgeries) {
 			if n == forgeries/2 {
@@ -53,12 +52,10 @@ func TestMoreForgeriesTakeNoMoreMemoryAndStillExplain(t *testing.T) {
 			}
 			op, _ := pair(n)
 			j.Next(&Skip{Index: n, Op: op, Outcome: rules.Outcome{Fault: rules.NoAuthority}}, nil)
-			doubts.Skipped(op)
 		}
 		if each := (liveBytes() - half) / (forgeries / 2); each > allowed {
 			t.Errorf("each further forged %s keeps %d bytes in memory", kind, each)
 		}
-		runtime.KeepAlive(&doubts)
 		for n := uint64(0); n < forgeries; n += 997 {
 			_, later := pair(n)
 			later.Index = forgeries + n

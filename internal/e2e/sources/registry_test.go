@@ -59,6 +59,8 @@ type registry struct {
 	ledgers string
 	dir     string     // for the next audit or recovery, or "" for a new one
 	honest  *state.Txn // the state without forgeries, in the first epoch
+	// approvers also sign each enrolment.
+	approvers []string
 }
 
 func found(t *testing.T) *registry {
@@ -71,7 +73,7 @@ func found(t *testing.T) *registry {
 	witnesstest.Start(witnesses...)
 	witnesstest.Wait(witnesses...)
 	rules.OpenEpoch(r.honest, r.chain.Current().Effect())
-	r.log = certificate.Entries(r.chain.Current().Record)
+	r.log = append(entry.EpochParts(r.chain.Current().Record.Marshal()), entry.Seal(r.honest.Root())) // the record's own root is made up
 	return r
 }
 
@@ -93,7 +95,7 @@ func (r *registry) sealUpTo(size int) {
 }
 
 func (r *registry) enrol(handle string) entry.HolderID {
-	return r.do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, handle), Setup: setup(handle)}, handle)
+	return r.do(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, handle), Setup: setup(handle)}, append([]string{handle}, r.approvers...)...)
 }
 
 // copy stores the log as a mirror holds it, and has the witnesses cosign it.

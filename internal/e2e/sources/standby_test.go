@@ -49,6 +49,7 @@ func standBy(t *testing.T) *standby {
 	s := &standby{atFence: func() {}, atRecord: func() {}, seedBegun: make(chan struct{}, 8)}
 	s.registry, s.node, s.first = fourTiles(t, 2*segment.ChunkSize+10)
 	s.node.behave(true, never)
+	s.approvers = []string{"registrar-1"} // Keep covers no change that is logged after an audit
 	s.options = recovery.Options{Setup: s.auditor(from(s.node.url)).Setup, LogKey: key("log-2"), Pool: setup("registrar-2"), Await: s.sign}
 	s.options.Log = progress.New(s)
 	return s

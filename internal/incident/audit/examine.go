@@ -140,7 +140,11 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
+	sealed := a.sealsOf(r)
+	sealed.Recall()
+	a.sealsOverdue = sealed.Overdue
 	hearing := &ruling.Hearing{
+		ForRecord: a.Purpose == BeforeFence || a.Purpose == ForRecovery, TrueUntil: sealed.TrueUntil,
 		Chain: a.Chain, Draft: a.Draft, Irregular: a.Irregular, Findings: f, Witnesses: r.witnesses,
 		Job: r.job, Entries: read, Replay: r.Replay, Allowance: a.Allowance, Dir: a.Dir, Pool: a.Pool, Log: a.Log,
 	}
@@ -160,10 +164,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		return nil, err
 	}
 	r.keepHearing(hearing, earlier)
-	sealed := a.sealsOf(r)
-	sealed.Recall()
-	a.sealsOverdue = sealed.Overdue
-	sealed.CompareLast(hearing)
+	a.sealsOf(r).CompareLast(hearing)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)

@@ -90,7 +90,7 @@ func (c Case) Why(change *findings.Change) string {
 func whyIrregular(change *findings.Change) string {
 	why := "it is irregular, since " + change.Irregular.Meaning()
 	if change.Doubtful {
-		why += ", but an honest leader may have logged it"
+		why += ", but " + change.Doubt.Meaning()
 	}
 	switch change.Decision {
 	case findings.Keep:

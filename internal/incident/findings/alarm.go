@@ -142,8 +142,8 @@ func (f *Findings) alarmAmong(dealtWith, end uint64) *Alarm {
 	if i := slices.IndexFunc(f.Quarantine, func(c Change) bool { return c.Index >= dealtWith && c.Index < end }); i >= 0 {
 		return ForgeryAlarm(f.Quarantine[i])
 	}
-	if len(f.Irregular) > 0 && f.Irregular[0].Index < end {
-		return IrregularAlarm(f.Irregular[0])
+	if i := slices.IndexFunc(f.Irregular, func(c Change) bool { return !c.NoAlarm && c.Index < end }); i >= 0 {
+		return IrregularAlarm(f.Irregular[i])
 	}
 	if index := f.FirstFalseSeal(dealtWith); index != 0 {
 		return WrongSealAlarm(index)

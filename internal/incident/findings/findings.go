@@ -264,10 +264,12 @@ type Change struct {
 	Causes []uint64 `json:"causes,omitempty"`
 	// Forged is the fault that a voided change has even without any ruling.
 	Forged rules.Fault `json:"forged,omitzero"`
-	// Irregular, Doubtful and Decision are set in Findings.Irregular. Doubtful says
-	// that an honest leader may have logged it.
+	// These are set in Findings.Irregular. Doubtful says that voiding it may undo what an honest leader
+	// saved, and Doubt why. NoAlarm says that an ordinary fault explains it, with no intruder.
 	Irregular rules.Irregularity `json:"irregular,omitzero"`
 	Doubtful  bool               `json:"doubtful,omitempty"`
+	Doubt     Doubt              `json:"doubt,omitempty"`
+	NoAlarm   bool               `json:"no_alarm,omitempty"`
 	Decision  Decision           `json:"decision,omitempty"`
 	// StolenApproval says that a change under review was signed by a key ruled stolen.
 	StolenApproval bool `json:"stolen_approval,omitempty"`

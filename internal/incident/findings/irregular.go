@@ -1,9 +1,11 @@
 package findings
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -27,6 +29,33 @@ func (d Decision) Check() error {
 		return fmt.Errorf("%.40q is no decision on irregular changes: say keep or void", string(d))
 	}
 	return nil
+}
+
+// A Doubt is why Void leaves an irregular change to the trustees. The empty one is none.
+type Doubt string
+
+// The doubts.
+const (
+	DoubtCopy   Doubt = "later-copy"
+	DoubtKind   Doubt = "kind"
+	DoubtLoss   Doubt = "lost-entry"
+	DoubtRuling Doubt = "ruling"
+	DoubtSeal   Doubt = "seal"
+)
+
+// Meaning says it in plain words.
+func (d Doubt) Meaning() string {
+	switch d {
+	case DoubtCopy:
+		return "a later entry is the same change, perhaps with every signature that it needs, and voiding this one voids that too"
+	case DoubtLoss:
+		return "an honest leader may have logged it, since an entry before it is lost"
+	case DoubtRuling:
+		return "an honest leader may have logged it, since it is not shown to be irregular without the ruling"
+	case DoubtSeal:
+		return "an honest leader may have logged it on a false state, since a seal before it is false or unchecked"
+	}
+	return "an honest leader may have logged it"
 }
 
 // Irregulars counts the irregular changes since the latest recovery.
@@ -59,7 +88,7 @@ func (c *Change) describeIrregular() string {
 func (f *Findings) writeIrregular(w io.Writer) {
 	n := f.Irregulars
 	if n.Undated > 0 {
-		fmt.Fprintf(w, "WARNING:     too few witnesses answered to tell whether %d transfers had lapsed\n", n.Undated)
+		fmt.Fprintf(w, "WARNING:     too few witnesses show whether %d transfers had lapsed\n", n.Undated)
 	}
 	if n.Found == 0 {
 		return
@@ -80,13 +109,32 @@ func (f *Findings) writeIrregular(w io.Writer) {
 
 type lastIrregular struct {
 	Index uint64 `json:"index"`
+	// Listed is the size of the log that the latest findings were about. Releases up to 0.11.0 noted none.
+	Listed uint64 `json:"listed,omitempty"`
 }
 
 func (f *Findings) noteIrregular(dir string) error {
-	if len(f.Irregular) == 0 {
+	if !f.Replayed {
 		return nil
 	}
-	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) { last.Index = f.Irregular[len(f.Irregular)-1].Index })
+	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) {
+		if last.Listed = f.Head.Size; len(f.Irregular) > 0 {
+			last.Index = f.Irregular[len(f.Irregular)-1].Index
+		}
+	})
+}
+
+// FirstUnlisted returns the first entry that the findings in dir know nothing of. If they know of none since the
+// latest recovery, the trustees have read some other list, and it returns an index beyond any.
+func FirstUnlisted(dir string, chain *trust.Chain) uint64 {
+	var last lastIrregular
+	if workdir.ReadJSON(dir, workdir.IrregularFile, &last) != nil {
+		return 0
+	}
+	if since := LatestRecoverySize(chain); last.Listed > since || last.Index >= max(since, 1) {
+		return cmp.Or(last.Listed, last.Index+1)
+	}
+	return math.MaxUint64
 }
 
 // KnowsOfIrregular reports whether an audit or a monitor in dir has met an irregular

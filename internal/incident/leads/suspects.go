@@ -34,7 +34,8 @@ func Start(c explain.Case) uint64 {
 }
 
 func isIntruders(irregular *findings.Change) bool {
-	return !irregular.Doubtful && irregular.Decision != findings.Keep
+	// Nearly every seal after a forgery is false, and a lead undoes nothing.
+	return (!irregular.Doubtful || irregular.Doubt == findings.DoubtSeal) && irregular.Decision != findings.Keep
 }
 
 // suspects are the holders and keys that something points at.

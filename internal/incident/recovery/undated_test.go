@@ -38,23 +38,31 @@ func TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate(t *testing.T) {
 	}
 }
 
-// Liars deny the last round, and with some honest witnesses down, too few are left that show it.
-func TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint(t *testing.T) {
-	s, in, _ := breakIn(t)
-	// The witnesses' earlier checkpoints are all from before the expiry.
-	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
-	for !rules.HasLapsed(sale, time.Now()) {
-		time.Sleep(50 * time.Millisecond)
+// Every witness answers, so waiting would not help.
+func TestASaleThatNoAnswerCanDateIsListedAndCanBeVoided(t *testing.T) {
+	for name, showsLater := range map[string]bool{"too few cosigned its round": false, "most joined since": true} {
+		t.Run(name, func(t *testing.T) {
+			s, in, _ := breakIn(t)
+			// The witnesses' earlier checkpoints are all from before the expiry.
+			sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
+			for !rules.HasLapsed(sale, time.Now()) {
+				time.Sleep(50 * time.Millisecond)
+			}
+			index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
+			s.save(in)
+			s.showOnly(func(r clock.Row) bool { return r.Tree.Size > index == showsLater }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
+			s.options = s.attempt("second")
+			s.options.Irregular = findings.Void
+			_, f := s.refused(findings.UndecidedIrregular)
+			if f.Irregulars.Undated != 1 || f.Irregular[0].Index != index || f.FirstAlarm(f.Chain()) != nil {
+				t.Errorf("the irregular changes are %+v, and the alarm is %v", f.Irregulars, f.FirstAlarm(f.Chain()))
+			}
+			s.options.Ruling = new(voiding(index))
+			if s.recover().Findings.Skipped(index) == nil {
+				t.Error("the voided sale stands")
+			}
+		})
 	}
-	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
-	s.save(in)
-	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
-	s.options = s.attempt("second")
-	if _, f := s.refused(findings.NoQuorum); f.Irregulars.Undated != 1 {
-		t.Errorf("the irregular changes are %+v", f.Irregulars)
-	}
-	s.options.Irregular = findings.Keep
-	s.recover()
 }
 
 func TestASaleIsDatedByWitnessesThatAreSlowerThanThoseWhoCannot(t *testing.T) {

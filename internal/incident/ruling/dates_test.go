@@ -28,6 +28,7 @@ import (
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -35,6 +36,18 @@ import (
 // stillWaitsFor returns how many witnesses a set has not given up on.
 func stillWaitsFor(ctx context.Context, witnesses *snapshots.Set) int {
 	return witnesses.Enough(ctx).Outstanding
+}
+
+// lapsedIn returns the indexes of the lapsed transfers, and how many are undated.
+func lapsedIn(t *testing.T, witnesses *snapshots.Set, r *replay.Result) (lapsed map[uint64]bool, undated int) {
+	timings, _ := findLapsed(t.Context(), witnesses, r, 0, t.TempDir())
+	lapsed = map[uint64]bool{}
+	for c := range findIrregular(r, 0, timings) {
+		if lapsed[c.index] = c.kind == rules.Lapsed; c.kind == rules.Undated {
+			undated++
+		}
+	}
+	return lapsed, undated
 }
 
 // salesExpiring replays a sale for each of these seconds after dawn. They follow one another, from index first on.
@@ -66,8 +79,8 @@ func TestABranchThatWasGivenUpDatesNoLaterSale(t *testing.T) {
 	chain = trusttest.Extend(t, chain, trusttest.Recovery(chain.Current(), checkpoint.Tree{Size: 1, Root: checkpoint.Hash{1}}))
 	seen = []incidenttest.Sighting{{Epoch: 1, Size: 1, Second: 0}, {Epoch: 2, Size: first, Second: 1000}, {Epoch: 2, Size: first + 1, Second: 1990}, {Epoch: 2, Size: first + 2, Second: 2010}, {Epoch: 2, Size: first + 3, Second: 3000}}
 	witnesses := incidenttest.Retaining(t, chain, incidenttest.Alike(seen), func(int, *http.Request) {}).SnapshotsIn(dir, first+3)
-	if lapsed, left := findLapsed(t.Context(), witnesses, r, 0, t.TempDir()); lapsed.Get(first) || !lapsed.Get(first+1) || left.all > 0 {
-		t.Errorf("the timely sale has lapsed: %t; the late one: %t; %d are undated", lapsed.Get(first), lapsed.Get(first+1), left.all)
+	if lapsed, undated := lapsedIn(t, witnesses, r); lapsed[first] || !lapsed[first+1] || undated > 0 {
+		t.Errorf("the timely sale has lapsed: %t; the late one: %t; %d are undated", lapsed[first], lapsed[first+1], undated)
 	}
 	if got := witnesses.Most(t.Context()).Around(first).Enclosing(); got.After.Sub(incidenttest.Dawn) != 1000*time.Second || got.Before.Sub(incidenttest.Dawn) != 1990*time.Second {
 		t.Errorf("the timely sale was logged %v", got)
@@ -78,8 +91,8 @@ func TestNoLapsedSaleWaitsForAWitnessThatCannotClearIt(t *testing.T) {
 	r, first := salesExpiring(t, 5, 5, 5)
 	seen := []incidenttest.Sighting{{Epoch: 1, Size: first, Second: 0}, {Epoch: 1, Size: first + 1, Second: 10}, {Epoch: 1, Size: first + 2, Second: 20}, {Epoch: 1, Size: first + 3, Second: 30}}
 	witnesses := incidenttest.Retaining(t, incidenttest.Forty(t), incidenttest.Alike(seen), incidenttest.Hang(1, new(atomic.Int32))).SnapshotsFrom(0)
-	lapsed, _ := findLapsed(t.Context(), witnesses, r, 0, t.TempDir())
-	if !lapsed.Get(first) || !lapsed.Get(first+1) || !lapsed.Get(first+2) || stillWaitsFor(t.Context(), witnesses) == 0 {
+	lapsed, _ := lapsedIn(t, witnesses, r)
+	if !lapsed[first] || !lapsed[first+1] || !lapsed[first+2] || stillWaitsFor(t.Context(), witnesses) == 0 {
 		t.Error("a late sale passed, or the silent witness was waited out")
 	}
 }
@@ -100,8 +113,8 @@ func TestQuickWitnessesThatMissedASaleDoNotMakeItLapse(t *testing.T) {
 				time.Sleep(1500 * time.Millisecond)
 			}
 		})
-		if lapsed, left := findLapsed(t.Context(), a.SnapshotsFrom(0), r, 0, t.TempDir()); lapsed.Get(first) || left.all > 0 {
-			t.Errorf("%s, it has lapsed: %t; %d are undated", name, lapsed.Get(first), left.all)
+		if lapsed, undated := lapsedIn(t, a.SnapshotsFrom(0), r); lapsed[first] || undated > 0 {
+			t.Errorf("%s, it has lapsed: %t; %d are undated", name, lapsed[first], undated)
 		}
 	}
 }
@@ -117,9 +130,9 @@ func TestWitnessesThatHangAreAskedOnceAboutAFloodOfSales(t *testing.T) {
 	}
 	var calls atomic.Int32
 	witnesses := incidenttest.Retaining(t, trusttest.Found(t, trusttest.Founding(10, 6, 0)), incidenttest.Alike(seen), incidenttest.Hang(hung, &calls)).SnapshotsFrom(0)
-	lapsed, _ := findLapsed(t.Context(), witnesses, r, 0, t.TempDir())
+	lapsed, _ := lapsedIn(t, witnesses, r)
 	// A call that takes a minute is made a second time beside itself.
-	if !lapsed.Get(first) || !lapsed.Get(first+sales-1) || calls.Load() > 2*hung || stillWaitsFor(t.Context(), witnesses) > 0 {
+	if !lapsed[first] || !lapsed[first+sales-1] || calls.Load() > 2*hung || stillWaitsFor(t.Context(), witnesses) > 0 {
 		t.Errorf("a late sale passed, or they are still waited for after %d calls", calls.Load())
 	}
 }

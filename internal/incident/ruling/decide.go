@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/internal/incident/findings"
@@ -13,16 +14,6 @@ import (
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
-)
-
-const (
-	// maxNamed is the most changes that Void names one by one, in lines that every
-	// release reads. Trustees read a record, and every client fetches it.
-	maxNamed = 1000
-	// maxExcepted bounds the line that takes their place.
-	maxExcepted = 100_000
-	// maxPasses bounds the replays spent on finding that line's exceptions.
-	maxPasses = 8
 )
 
 // Decide lists the irregular changes in h.Replay, and carries out the decision on
@@ -35,15 +26,24 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 	if drafted {
 		decision = findings.Keep
 	}
-	var left undated
-	find := func() iter.Seq[irregular] {
-		var lapsed *spill.Array[bool]
-		lapsed, left = findLapsed(ctx, h.Witnesses, h.Replay, since, h.Dir)
-		f.Irregulars.Undated = left.all
-		return findIrregular(h.Replay, since, findings.FirstNewGap(h.Replay.Gaps, f.Lost), lapsed, h.Dir)
-	}
 	h.Undecided = h.Replay
-	all, named := find(), map[uint64]bool{}
+	asLogged, known, err := h.asLogged(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var unanswered bool
+	list := func() iter.Seq[irregular] {
+		var timings *spill.Array[timing]
+		timings, unanswered = findLapsed(ctx, h.Witnesses, h.Replay, since, h.Dir)
+		return withUnruled(findIrregular(h.Replay, since, timings), before(findIrregular(asLogged, since, timings), known), h.Replay)
+	}
+	all := list()
+	doubts, err := h.findDoubts(ctx, all, decision != findings.Keep)
+	if err != nil {
+		return nil, err
+	}
+	all = doubts.mark(all)
+	named := map[uint64]bool{}
 	for _, index := range h.Draft.Keep {
 		named[index] = true
 	}
@@ -54,126 +54,50 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 			kept[index] = true
 		}
 	}
-	if decision == findings.Void {
-		var err error
-		all, err = h.void(ctx, all, kept, find)
-		if err != nil {
+	var keptUntil uint64
+	switch decision {
+	case findings.Keep:
+		if keptUntil = math.MaxUint64; h.ForRecord && !drafted {
+			keptUntil = findings.FirstUnlisted(h.Dir, h.Chain)
+		}
+	case findings.Void:
+		v := voiding{h: h, find: func() iter.Seq[irregular] { return doubts.mark(list()) }}
+		if all, err = v.run(ctx, all, kept); err != nil {
 			return nil, err
 		}
 	}
-	listIrregular(f, all, decisionOn(kept, decision), h.Replay, h.Undecided)
-	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision), refuseUndated(left, decision)), nil
+	listIrregular(f, all, decisionOn(kept, keptUntil), h.Replay, h.Undecided, asLogged)
+	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision, unanswered)), nil
 }
 
-// refuseUndated keeps a lapsed transfer from being certified unseen, only because witnesses did not answer.
-func refuseUndated(left undated, decision findings.Decision) *findings.Refusal {
-	if left.unanswered == 0 || decision == findings.Keep {
-		return nil
+// asLogged returns a replay that has the remarks of the log without the ruling, on the entries up to end.
+// Any later change that the ruling may have made regular is among the untried ones of FindRevived.
+func (h *Hearing) asLogged(ctx context.Context) (_ *replay.Result, end uint64, err error) {
+	if whole := h.withLostEntries(ctx); whole != nil {
+		return whole.remarks, whole.complete, nil
 	}
-	return &findings.Refusal{
-		Cause:  findings.NoQuorum,
-		Reason: fmt.Sprintf("too few witnesses showed their checkpoints to tell whether %d transfers had lapsed when they were logged", left.unanswered),
-		WayOn:  "Bring more witnesses online, and run again. Or let those transfers stand, with every irregular change that the ruling does not void: --irregular keep.",
+	reach := h.Findings.Ruling.Reach()
+	if reach >= h.Findings.Head.Size {
+		return h.Replay, reach, nil
 	}
+	u, err := h.withoutRuling(ctx)
+	if err != nil || u.remarks == nil {
+		return h.Replay, reach, err
+	}
+	return u.remarks, math.MaxUint64, nil
 }
 
 // decisionOn gives what became of each change, once Void has taken what it may.
-func decisionOn(kept map[uint64]bool, all findings.Decision) func(irregular) findings.Decision {
+func decisionOn(kept map[uint64]bool, keptUntil uint64) func(irregular) findings.Decision {
 	return func(c irregular) findings.Decision {
 		switch {
 		case c.voided:
 			return findings.Void
-		case kept[c.index] || all == findings.Keep:
+		case kept[c.index] || c.index < keptUntil:
 			return findings.Keep
 		}
 		return ""
 	}
-}
-
-// void adds to the ruling those of all that no honest leader could have logged, and
-// returns the irregular changes as they are then. Which to take is settled here, once:
-// a change that looks irregular only when they are gone may be an honest one.
-func (h *Hearing) void(ctx context.Context, all iter.Seq[irregular], kept map[uint64]bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
-	ruling := &h.Findings.Ruling
-	isCertain := func(c irregular) bool { return !c.voided && !c.doubtful && !kept[c.index] }
-	var certain []irregular
-	var last uint64
-	for c := range all {
-		if !isCertain(c) {
-			continue
-		}
-		last = c.index
-		if len(certain) <= maxNamed {
-			certain = append(certain, c)
-		}
-	}
-	if len(certain) == 0 {
-		return all, nil
-	}
-	if len(certain) > maxNamed || ruling.VoidIrregular != nil {
-		return h.voidStretch(ctx, rules.Stretch{First: certain[0].index, End: last + 1}, all, isCertain, find)
-	}
-	for i, c := range certain {
-		ruling.Void = append(ruling.Void, rules.Void{Index: c.index, ID: c.id})
-		certain[i].voided = true
-	}
-	if err := h.replayAgain(ctx); err != nil {
-		return nil, err
-	}
-	left := find()
-	return func(yield func(irregular) bool) {
-		for _, c := range certain {
-			if !yield(c) {
-				return
-			}
-		}
-		left(yield)
-	}, nil
-}
-
-// voidStretch is void for a flood. The ruling names the stretch of the log that holds
-// it, and excepts every other change there that is irregular, or becomes so.
-func (h *Hearing) voidStretch(ctx context.Context, stretch rules.Stretch, all iter.Seq[irregular], isCertain func(irregular) bool, find func() iter.Seq[irregular]) (iter.Seq[irregular], error) {
-	ruling := &h.Findings.Ruling
-	taken, excepted := spill.NewArray[bool](h.Dir), map[uint64]bool{}
-	except := func(index uint64) {
-		if len(excepted) <= maxExcepted {
-			excepted[index] = true
-		}
-	}
-	if given := ruling.VoidIrregular; given != nil {
-		stretch.First = min(stretch.First, given.First)
-		stretch.End = max(stretch.End, given.End)
-		for _, index := range given.Except {
-			except(index)
-		}
-	}
-	for c := range all {
-		if c.voided || isCertain(c) {
-			taken.Set(c.index, true)
-		} else if c.kind.IsVoidedByStretch() && stretch.Contains(c.index) {
-			except(c.index)
-		}
-	}
-	// Voiding some changes can make others in the stretch irregular, so it replays until none is new.
-	for pass := 0; pass < maxPasses && len(excepted) <= maxExcepted; pass++ {
-		ruling.VoidIrregular = &rules.Stretch{First: stretch.First, End: stretch.End, Except: slices.Sorted(maps.Keys(excepted))}
-		if err := h.replayAgain(ctx); err != nil {
-			return nil, err
-		}
-		all = find()
-		known := len(excepted)
-		for c := range all {
-			if c.voided && !taken.Get(c.index) {
-				except(c.index)
-			}
-		}
-		if len(excepted) == known {
-			return all, nil
-		}
-	}
-	return nil, fmt.Errorf(`the irregular changes from entry %d up to %d are too entangled with ones that may be honest for --irregular void: `+
-		`rule on them with "void_irregular", which docs/irregular.md describes, or keep them`, stretch.First, stretch.End)
 }
 
 // jobAgain is the job of a second replay, which reuses the signature checks.
@@ -223,16 +147,23 @@ func unmatchedKeep(kept map[uint64]bool, all iter.Seq[irregular]) *findings.Refu
 	}
 }
 
-func refuseUndecided(f *findings.Findings, decision findings.Decision) *findings.Refusal {
+// refuseUndecided is told whether more answers from the witnesses could date a transfer.
+func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswered bool) *findings.Refusal {
 	n := f.Irregulars
 	if n.Undecided == 0 {
 		return nil
 	}
 	const each = `name each in the ruling, under "void" or "keep"`
-	var first []string
+	var first, copied []string
+	onlyUndated := true
 	for i := range f.Irregular {
-		if c := &f.Irregular[i]; c.Decision == "" {
-			first = append(first, fmt.Sprintf("%d (%s)", c.Index, c.Irregular))
+		c := &f.Irregular[i]
+		if c.Decision != "" {
+			continue
+		}
+		first, onlyUndated = append(first, fmt.Sprintf("%d (%s)", c.Index, c.Irregular)), onlyUndated && c.Irregular == rules.Undated
+		if c.Doubt == findings.DoubtCopy {
+			copied = append(copied, fmt.Sprint(c.Index))
 		}
 	}
 	r := &findings.Refusal{
@@ -240,8 +171,19 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision) *findings
 		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, findings.FirstFew(first)),
 		WayOn:  fmt.Sprintf(`Read "irregular" in %s. Then run again with --irregular keep or --irregular void, or %s.`, workdir.FindingsFile, each),
 	}
-	if decision == findings.Void {
-		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, and %s.`, workdir.FindingsFile, each)
+	switch {
+	case decision == findings.Keep:
+		r.WayOn = fmt.Sprintf(`These were logged after the last audit here, so --irregular keep did not cover them. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
+	case onlyUndated && unanswered:
+		r.Cause = findings.NoQuorum
+		r.Reason = fmt.Sprintf("too few witnesses showed their checkpoints to tell whether %d transfers had lapsed when they were logged: entries %s", n.Undecided, findings.FirstFew(first))
+		r.WayOn = fmt.Sprintf("Bring more witnesses online, and run again. Or %s, or let them all stand with --irregular keep.", each)
+	case decision == findings.Void:
+		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, where "doubt" says why, and %s. `+
+			`For many, "void_irregular" voids a stretch of the log.`, workdir.FindingsFile, each)
+	}
+	if len(copied) > 0 {
+		r.WayOn += fmt.Sprintf(" Take care with entries %s: %s.", findings.FirstFew(copied), findings.DoubtCopy.Meaning())
 	}
 	return r
 }

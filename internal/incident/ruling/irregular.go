@@ -1,6 +1,7 @@
 package ruling
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -16,77 +17,69 @@ import (
 
 // An irregular change is valid, so a replay applies it, but the leader should have
 // refused it (rules/irregular.go). This file lists those since the latest recovery,
-// and decide.go carries out what the trustees decide about them.
+// doubt.go finds those that may be honest, and decide.go carries out what the trustees decide about them.
 
 // An irregular is one irregular change, as one replay saw it.
 type irregular struct {
 	index uint64
 	id    entry.ID
 	kind  rules.Irregularity
-	// doubtful says that an honest leader may have logged it.
-	doubtful bool
-	// voided says that the ruling's VoidIrregular took it. Otherwise it stands.
-	voided bool
+	// doubt is set only by doubts.mark.
+	doubt findings.Doubt
+	// noAlarm is as in findings.Change.
+	noAlarm bool
+	// byStretch says that a ruling's VoidIrregular can take it, and voided that one did. Otherwise it stands.
+	byStretch, voided bool
+	// refusable says that it was irregular in the state which the log had led to, with no draft ruling.
+	refusable bool
 	// excused says that it is an ordinary new record, which a forgery left without some
 	// of its numbers. Its verdict says so already, and it needs no decision.
 	excused bool
 }
 
 // findIrregular yields, in order, the irregular changes from index first on. An intruder
-// chooses their number, so they are worked out again on each use. The entry at index
-// lost is the first that the replay lacked.
-func findIrregular(r *replay.Result, first, lost uint64, lapsed *spill.Array[bool], scratch string) iter.Seq[irregular] {
+// chooses their number, so they are worked out again on each use.
+func findIrregular(r *replay.Result, first uint64, timings *spill.Array[timing]) iter.Seq[irregular] {
 	return func(yield func(irregular) bool) {
-		doubts := verdict.Doubts{Scratch: scratch}
-		nextLine, stop := iter.Pull(r.Ledger.Lines(0))
-		defer stop()
-		line, _ := nextLine()
-		isLateOrder := r.LateOrders()
+		verdicts, isLateOrder := r.Ledger.Finder(), r.LateOrders()
 		for remark := range r.Remarks(first) {
-			kind := kindOf(remark, lapsed, isLateOrder)
-			if kind == rules.Regular {
+			var when timing
+			if remark.Expires {
+				when = timings.Get(remark.Index)
+			}
+			later := foundLater(remark, when, isLateOrder)
+			if remark.Irregular == rules.Regular && later == rules.Regular {
 				continue
 			}
-			// What was skipped before a change can make an honest one look irregular.
-			for line != nil && line.Index < remark.Index {
-				if line.Code() != 0 {
-					doubts.Skipped(line.Action().Change.Op)
-				}
-				line, _ = nextLine()
+			change := remark.Action().Change
+			c := irregular{index: remark.Index, id: change.ID(), kind: cmp.Or(remark.Irregular, later), byStretch: remark.Irregular != rules.Regular, voided: remark.Voided}
+			// An intruder can make any change dependent with a decoy, so that excuses no other fault.
+			if c.kind == rules.PartOfName && isCutShort(change.Op.(*entry.RecordOp), verdicts.Find(c.index)) {
+				c.kind = cmp.Or(remark.Besides, later, rules.PartOfName)
+				c.excused = c.kind == rules.PartOfName
 			}
-			if lost < remark.Index {
-				doubts.Lost()
-			}
-			a := remark.Action()
-			c := verdict.Irregular{Kind: kind, Op: a.Change.Op, Signers: a.Signers, Rival: remark.Rival}
-			if line != nil && line.Index == remark.Index {
-				c.Class = line.Class
-			}
-			op, _ := c.Op.(*entry.RecordOp)
-			found := irregular{
-				index:    remark.Index,
-				id:       a.Change.ID(),
-				kind:     kind,
-				doubtful: doubts.MayBeHonest(c),
-				voided:   remark.Voided,
-				excused:  kind == rules.PartOfName && c.Class == verdict.Dependent && op.Addresses == op.Name.Range,
-			}
-			if !yield(found) {
+			c.noAlarm = c.kind == rules.Undated
+			if !yield(c) {
 				return
 			}
 		}
 	}
 }
 
-// kindOf adds to the kinds that the rules define those that only an audit finds.
-func kindOf(remark *replay.Remark, lapsed *spill.Array[bool], isLateOrder func(*replay.Remark) bool) rules.Irregularity {
+// isCutShort reports whether op is for all of its record's name, and lacks some of those numbers only since a skipped change gave them.
+func isCutShort(op *entry.RecordOp, v *verdict.Verdict) bool {
+	return v != nil && v.Class == verdict.Dependent && op.Addresses == op.Name.Range
+}
+
+// foundLater gives the kinds that are known only once a replay is over.
+func foundLater(remark *replay.Remark, when timing, isLateOrder func(*replay.Remark) bool) rules.Irregularity {
 	switch {
-	case remark.Irregular != rules.Regular:
-		return remark.Irregular
-	case remark.Expires && lapsed.Get(remark.Index):
-		return rules.Lapsed
 	case remark.Swells:
 		return rules.SwellsAnswers
+	case when == notDated:
+		return rules.Undated
+	case when != inTime:
+		return rules.Lapsed
 	case remark.FalseClaim:
 		return rules.FalseClaim
 	case isLateOrder(remark):
@@ -95,18 +88,63 @@ func kindOf(remark *replay.Remark, lapsed *spill.Array[bool], isLateOrder func(*
 	return rules.Regular
 }
 
+// withUnruled adds, to the changes that are irregular under a ruling, those that were when they were logged, and that stand.
+// A ruling can void the demand that a change did not meet, or the removal of the key that approved it.
+func withUnruled(ruled, unruled iter.Seq[irregular], r *replay.Result) iter.Seq[irregular] {
+	return func(yield func(irregular) bool) {
+		verdicts := r.Ledger.Finder()
+		next, stop := iter.Pull(ruled)
+		defer stop()
+		now, more := next()
+		for c := range unruled {
+			for ; more && now.index < c.index; now, more = next() {
+				if !yield(now) {
+					return
+				}
+			}
+			switch fell := verdicts.Find(c.index); {
+			case c.excused:
+			case more && now.index == c.index && !now.excused:
+				now.refusable = c.kind.IsVoidedByStretch()
+			case more && now.index == c.index:
+				now.kind, now.excused, now.refusable = c.kind, false, true
+			case (fell == nil || fell.Partly()) && !r.Gaps.Cover(replay.Gap{First: c.index, End: c.index + 1}):
+				if c.byStretch, c.refusable = false, true; !yield(c) {
+					return
+				}
+			}
+		}
+		for more && yield(now) {
+			now, more = next()
+		}
+	}
+}
+
+// before leaves out the changes from index end on.
+func before(all iter.Seq[irregular], end uint64) iter.Seq[irregular] {
+	return func(yield func(irregular) bool) {
+		for c := range all {
+			if c.index >= end || !yield(c) {
+				return
+			}
+		}
+	}
+}
+
 // listIrregular counts the changes, and describes as many as the findings hold.
 // decision gives each one's, and one of the replays must have a remark on each.
 func listIrregular(f *findings.Findings, all iter.Seq[irregular], decision func(irregular) findings.Decision, replays ...*replay.Result) {
-	// Those that need a ruling each come first, so that no flood crowds them out.
-	var urgent, rest []irregular
+	// Those that need a ruling each come first, so that no flood crowds them out. Nor may any crowd out an alarm.
+	var urgent, rest, quiet []irregular
 	for c := range all {
 		if c.excused {
 			continue
 		}
 		countIrregular(&f.Irregulars, c, decision(c))
 		list := &rest
-		if c.doubtful && decision(c) == "" {
+		if c.noAlarm {
+			list = &quiet
+		} else if c.doubt != "" && decision(c) == "" {
 			list = &urgent
 		}
 		if len(*list) < verdict.MaxListed {
@@ -114,14 +152,13 @@ func listIrregular(f *findings.Findings, all iter.Seq[irregular], decision func(
 		}
 	}
 	listed := map[uint64]irregular{}
-	for _, c := range slices.Concat(urgent, rest)[:min(f.Irregulars.Found, verdict.MaxListed)] {
+	for _, c := range slices.Concat(urgent, rest, quiet)[:min(f.Irregulars.Found, verdict.MaxListed)] {
 		listed[c.index] = c
 	}
 	for _, r := range replays {
 		for remark := range r.Remarks(0) {
 			if c, ok := listed[remark.Index]; ok {
-				change := findings.DescribeRemark(remark)
-				change.Irregular, change.Doubtful = c.kind, c.doubtful
+				change := c.describe(remark)
 				change.Decision = decision(c)
 				f.Irregular = append(f.Irregular, change)
 				delete(listed, c.index)
@@ -137,6 +174,7 @@ func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decis
 	}
 	n.Found++
 	n.Kinds[c.kind]++
+	n.Undated = n.Kinds[rules.Undated]
 	switch decision {
 	case findings.Keep:
 		n.Kept++
@@ -144,30 +182,40 @@ func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decis
 		n.Voided++
 	default:
 		n.Undecided++
-		if c.doubtful {
+		if c.doubt != "" {
 			n.Doubtful++
 		}
 	}
 }
 
-// FirstIrregular returns the first irregular change of a replay from index first on, or an earlier one that only those entries show, or nil.
-// It also counts the transfers there that may have lapsed, and that too few witnesses date.
-func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (_ *findings.Change, undated int) {
-	lapsed, left := findLapsed(ctx, witnesses, r, first, scratch)
-	for found := range findIrregular(r, first, findings.FirstNewGap(r.Gaps, nil), lapsed, scratch) {
-		return describeIrregular(r, found), left.all
+// FirstIrregular returns the first irregular change of a replay, from index first on, that is cause for alarm, or an earlier one that only
+// those entries show, or nil. It also counts the transfers before it that may have lapsed, and are no such cause. It takes every seal for true.
+func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (_ *findings.Change, quiet int) {
+	timings, _ := findLapsed(ctx, witnesses, r, first, scratch)
+	for found := range findIrregular(r, first, timings) {
+		if !found.noAlarm {
+			return describeIrregular(r, found), quiet
+		}
+		quiet++
 	}
 	if claim, found := r.ExposedClaim(first); found {
-		return describeIrregular(r, irregular{index: claim, kind: rules.FalseClaim, doubtful: true}), left.all
+		return describeIrregular(r, irregular{index: claim, kind: rules.FalseClaim}), quiet
 	}
-	return nil, left.all
+	return nil, quiet
 }
 
 func describeIrregular(r *replay.Result, found irregular) *findings.Change {
+	if !found.kind.IsVoidedByStretch() {
+		found.doubt = findings.DoubtKind
+	}
 	for remark := range r.Remarks(found.index) {
-		c := findings.DescribeRemark(remark)
-		c.Irregular, c.Doubtful = found.kind, found.doubtful
-		return &c
+		return new(found.describe(remark))
 	}
 	return nil
+}
+
+func (c irregular) describe(remark *replay.Remark) findings.Change {
+	change := findings.DescribeRemark(remark)
+	change.Irregular, change.Doubtful, change.Doubt, change.NoAlarm = c.kind, c.doubt != "", c.doubt, c.noAlarm
+	return change
 }

@@ -1,7 +1,6 @@
 package ruling
 
 import (
-	"math"
 	"runtime"
 	"testing"
 
@@ -30,9 +29,9 @@ func TestMoreIrregularChangesTakeNoMoreMemoryToGoThrough(t *testing.T) {
 	for range changes {
 		l.Add(&entry.SetFields{Holder: holder, Fields: entry.Fields{}.With(entry.FieldHandle, "THIEF")}, key)
 	}
-	result, lapsed := l.Replay(t), spill.NewArray[bool](t.TempDir())
+	result, timings := l.Replay(t), spill.NewArray[timing](t.TempDir())
 	before, seen := live(), 0
-	for range findIrregular(result, 0, math.MaxUint64, lapsed, t.TempDir()) {
+	for range withUnruled(findIrregular(result, 0, timings), findIrregular(result, 0, timings), result) {
 		seen++
 		if seen%(changes/2) == 0 && live()-before > 24*changes {
 			t.Errorf("at irregular change %d, %d more bytes are in use", seen, live()-before)

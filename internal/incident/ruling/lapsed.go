@@ -12,15 +12,10 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// undated counts the transfers that too few witnesses date, and among them those
-// that more answers could date.
-type undated struct{ all, unanswered int }
-
-// findLapsed marks the indexes, from first on, of the applied transfers that no honest witness
-// is shown to have seen before they lapsed. It counts those that too few witnesses date.
-// It asks the witnesses nothing unless some transfer has lapsed by now.
-func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (lapsed *spill.Array[bool], left undated) {
-	lapsed = spill.NewArray[bool](scratch)
+// findLapsed gives, by index, the timing of the applied transfers from entry first on. It also reports whether
+// more answers could date one that is notDated. It asks the witnesses nothing unless some transfer has lapsed by now.
+func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (timings *spill.Array[timing], unanswered bool) {
+	timings = spill.NewArray[timing](scratch)
 	var heard snapshots.Heard
 	var b *dating.Brackets
 	var when dating.Period
@@ -49,20 +44,12 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 				return isSettled(h, b, b.Enclosing(), op)
 			}), remark.Index)
 		}
-		switch timingOf(op, when) {
-		case inTime:
-		case perhapsLate:
-			lapsed.Set(remark.Index, true)
-		case notDated:
-			left.all++
-			// Witnesses that saw the log before the transfer did not join since. If too few show
-			// it after, some are silent or lie, however many have answered.
-			if wentUnanswered(heard) || !when.After.IsZero() {
-				left.unanswered++
-			}
+		if found := timingOf(op, when); found != inTime {
+			timings.Set(remark.Index, found)
+			unanswered = unanswered || found == notDated && wentUnanswered(heard)
 		}
 	}
-	return lapsed, left
+	return timings, unanswered
 }
 
 // wentUnanswered reports whether asking again, with more witnesses up, may tell more.
@@ -85,11 +72,12 @@ func isSettled(h snapshots.Heard, b *dating.Brackets, when dating.Period, op *en
 }
 
 // A timing is what the witnesses' checkpoints show of a transfer and its expiry.
-type timing int
+type timing uint8
 
 const (
-	notDated timing = iota
-	inTime
+	inTime timing = iota
+	// notDated includes a transfer in a round that few witnesses cosigned, or from before most of them joined.
+	notDated
 	// perhapsLate includes a transfer around whose expiry the witnesses have thinned their
 	// checkpoints. Only the trustees can tell, which is why a lapsed change is always doubtful.
 	perhapsLate

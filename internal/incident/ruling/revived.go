@@ -2,7 +2,6 @@ package ruling
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/internal/incident/findings"
@@ -22,21 +21,21 @@ import (
 func (h *Hearing) FindRevived(ctx context.Context) error {
 	f := h.Findings
 	var unruled *replay.Ledger
-	lost := f.Head.Size
-	if h.Draft.GiveUp.Covers(f.Missing) { // otherwise no recovery goes on without them
-		var complete uint64
-		unruled, complete = h.withLostEntries(ctx)
-		lost = min(lost, max(complete, h.untriedFrom(f, h.Replay.Gaps)))
-	}
 	var doubts *replay.Doubts
-	if unruled != nil {
+	lost := f.Head.Size
+	if h.givesUpHoles() {
+		lost = min(lost, h.untriedFrom(f, h.Replay.Gaps))
+	}
+	if whole := h.withLostEntries(ctx); whole != nil {
 		// What fails only with both the ruling and the lost entries stands in both of these replays.
-		lost = min(lost, max(h.untriedFrom(f, h.Replay.Gaps), firstEffect(f.Ruling, unruled)))
+		unruled, lost = whole.verdicts, max(lost, min(f.Head.Size, whole.complete, firstEffect(f.Ruling, whole.verdicts)))
 	} else if f.Ruling.Reach() < f.Head.Size {
-		var err error
-		unruled, doubts, err = h.withoutRuling(ctx)
+		u, err := h.withoutRuling(ctx)
 		if err != nil {
-			return fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
+			return err
+		}
+		if unruled = u.verdicts; u.givenUp {
+			doubts = replay.NewDoubts(h.Job.Epochs, f.Ruling, h.Replay, u.verdicts)
 		}
 	}
 	from := lost
@@ -130,24 +129,6 @@ func takesMoreEffect(was, now *verdict.Verdict) bool {
 		return true
 	}
 	return slices.ContainsFunc(was.Skipped, func(r number.Range) bool { return len(r.Without(now.Skipped)) > 0 })
-}
-
-// withoutRuling returns the verdicts that the head has without the draft ruling. If those cost too much,
-// it returns the verdicts on authority, or none, and the doubts that stand in for the rest.
-func (h *Hearing) withoutRuling(ctx context.Context) (*replay.Ledger, *replay.Doubts, error) {
-	h.Unruled = h.Earlier
-	if !h.Unruled.isOf(h) {
-		var err error
-		if h.Unruled, err = h.findUnruled(ctx); err != nil {
-			return nil, nil, err
-		}
-	}
-	u := h.Unruled
-	h.UnruledRoot = u.root
-	if u.givenUp {
-		return u.verdicts, replay.NewDoubts(h.Job.Epochs, h.Findings.Ruling, h.Replay, u.verdicts), nil
-	}
-	return u.verdicts, nil, nil
 }
 
 // RefuseRevived returns the refusal of revived forgeries that nobody has agreed to, or nil.

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -36,13 +37,32 @@ func firstEffect(ruling rules.Ruling, unruled *replay.Ledger) uint64 {
 	return ruling.Reach()
 }
 
-// withLostEntries returns the verdicts that the head has without the ruling, from progress that had entries which the
-// sources lack, or nil if there is none that a replay can go on from. From the entry at complete on, verdicts may be missing.
-func (h *Hearing) withLostEntries(ctx context.Context) (verdicts *replay.Ledger, complete uint64) {
+// givesUpHoles reports whether the draft gives up every entry that is in no source. Otherwise no recovery goes on without them.
+func (h *Hearing) givesUpHoles() bool {
+	return h.Draft.GiveUp.Covers(provenlog.SpansOf(h.Entries.NewHoles()))
+}
+
+// A wholeLog is the head without the ruling, and with entries that the sources lack.
+type wholeLog struct {
+	verdicts *replay.Ledger
+	remarks  *replay.Result
+	// complete is the entry from which verdicts and remarks may be missing.
+	complete uint64
+}
+
+// withLostEntries goes by progress that had those entries. It returns nil if there is none that a replay can go on from.
+func (h *Hearing) withLostEntries(ctx context.Context) *wholeLog {
+	if h.wholeFor != h.Replay && h.givesUpHoles() {
+		h.whole, h.wholeFor = h.findWholeLog(ctx), h.Replay
+	}
+	return h.whole
+}
+
+func (h *Hearing) findWholeLog(ctx context.Context) (whole *wholeLog) {
 	f := h.Findings
 	lost := findings.FirstNewGap(h.Replay.Gaps, f.Lost)
 	if lost == math.MaxUint64 || h.Dir == "" {
-		return nil, 0
+		return nil
 	}
 	for _, dir := range []string{workdir.ProgressBeforeLoss(h.Dir, f.Audited), h.Dir} {
 		earlier, err := saved.Read(dir, workdir.ProgressFile)
@@ -53,16 +73,16 @@ func (h *Hearing) withLostEntries(ctx context.Context) (verdicts *replay.Ledger,
 			continue
 		}
 		if err == nil {
-			verdicts, complete, err = h.goOnUnruled(ctx, earlier.Replay)
+			whole, err = h.goOnUnruled(ctx, earlier.Replay)
 		}
 		if err == nil {
 			h.Log.Printf("the progress in %s shows which changes the lost entries kept out. A trustee who has none from before the loss "+
 				"cannot check that, and must agree to every later change with --revive-untried", dir)
-			return verdicts, complete
+			return whole
 		}
 		h.Log.Printf("the progress in %s cannot stand in for the lost entries: %v", dir, err)
 	}
-	return nil, 0
+	return nil
 }
 
 // wholeUntil returns the first entry that a replay did not have, but for those that an earlier recovery gave up.
@@ -71,20 +91,20 @@ func wholeUntil(result *replay.Result, f *findings.Findings) uint64 {
 }
 
 // goOnUnruled is withLostEntries for one progress. What that proves stays proven, however costly the later entries are.
-func (h *Hearing) goOnUnruled(ctx context.Context, earlier *replay.Result) (verdicts *replay.Ledger, complete uint64, err error) {
+func (h *Hearing) goOnUnruled(ctx context.Context, earlier *replay.Result) (*wholeLog, error) {
 	job := h.unruledJob()
 	job.From, job.CountFrom, job.Fleet = earlier, 0, nil
 	if !replay.GoesOnWithin(job) {
-		return nil, 0, errors.New("a replay without the ruling cannot go on from it, as when it was saved under one")
+		return nil, errors.New("a replay without the ruling cannot go on from it, as when it was saved under one")
 	}
 	unruled, err := h.replayUnruled(ctx, job)
 	if err == nil {
-		return unruled.Ledger, wholeUntil(unruled, h.Findings), nil
+		return &wholeLog{unruled.Ledger, unruled, wholeUntil(unruled, h.Findings)}, nil
 	}
 	if !errors.Is(err, replay.ErrTooWide) {
-		return nil, 0, err
+		return nil, err
 	}
 	h.Log.Printf("the replay without the ruling is given up, since %v: each change from entry %d on needs a decision", err, earlier.Size)
 	authority, err := h.authorityUnruled(ctx, job)
-	return cmp.Or(authority, earlier.Ledger), wholeUntil(earlier, h.Findings), err
+	return &wholeLog{cmp.Or(authority, earlier.Ledger), earlier, wholeUntil(earlier, h.Findings)}, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
@@ -42,6 +43,8 @@ type Unruled struct {
 	verdicts *replay.Ledger
 	givenUp  bool
 	root     entry.Hash
+	// remarks is the replay, with or without a state, or nil if it was given up.
+	remarks *replay.Result
 }
 
 // unruledInput is, with the gaps, all that the outcome depends on. The ruled verdicts fix what is left of the allowance.
@@ -55,7 +58,7 @@ type unruledInput struct {
 func (h *Hearing) unruledInput() unruledInput {
 	in := unruledInput{
 		head: h.Findings.Head, epochs: len(h.Job.Epochs), rules: cmp.Or(h.Job.Rules, rules.Version),
-		reach: h.Findings.Ruling.Reach(), ruled: h.Findings.QuarantineRoot,
+		reach: h.Findings.Ruling.Reach(), ruled: h.Replay.Ledger.Root(),
 	}
 	if h.Job.Certified != nil {
 		in.certified = h.Job.Certified.Root()
@@ -67,11 +70,27 @@ func (u *Unruled) isOf(h *Hearing) bool {
 	return u != nil && u.of == h.unruledInput() && slices.Equal(u.gaps, h.Replay.Gaps)
 }
 
+// withoutRuling brings h.Unruled up to date with the findings' ruling.
+func (h *Hearing) withoutRuling(ctx context.Context) (_ *Unruled, err error) {
+	switch {
+	case h.Unruled.isOf(h):
+	case h.Earlier.isOf(h):
+		h.Unruled = h.Earlier
+	default:
+		if h.Unruled, err = h.findUnruled(ctx); err != nil {
+			return nil, fmt.Errorf("looking for forgeries that the ruling makes valid: %w", err)
+		}
+	}
+	h.UnruledRoot = h.Unruled.root
+	return h.Unruled, nil
+}
+
 func (h *Hearing) findUnruled(ctx context.Context) (*Unruled, error) {
 	h.Log.Printf("looking for forgeries that the ruling makes valid")
 	u, job := &Unruled{of: h.unruledInput(), gaps: h.Replay.Gaps}, h.unruledJob()
-	job.Other = cmp.Or(h.Undecided.TakeRulingStart(), job.Other)
-	if job.Fork = h.Undecided.TakeFork(); !job.Fork.CountsFrom(job.CountFrom) && h.Counted != nil {
+	h.rulingStart, h.fork = cmp.Or(h.rulingStart, h.Undecided.TakeRulingStart()), cmp.Or(h.fork, h.Undecided.TakeFork())
+	job.Other = cmp.Or(h.rulingStart, job.Other)
+	if job.Fork = h.fork; !job.Fork.CountsFrom(job.CountFrom) && h.Counted != nil {
 		job.Counted = h.Counted()
 	}
 	result, err := h.replayUnruled(ctx, job)
@@ -84,7 +103,7 @@ func (h *Hearing) findUnruled(ctx context.Context) (*Unruled, error) {
 	if err != nil {
 		return nil, err
 	}
-	if u.verdicts = result.Ledger; result.State != nil {
+	if u.verdicts, u.remarks = result.Ledger, result; result.State != nil {
 		u.Replay, u.root = result, result.State.Root()
 	}
 	return u, nil

@@ -1,0 +1,141 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+)
+
+func (l *sharedLog) sale(from, to int) *entry.Transfer {
+	return &entry.Transfer{From: l.holders[from], To: l.holders[to], Range: blockOf(0)}
+}
+
+func (l *sharedLog) stolen(name string, from uint64) ruling.Draft {
+	return ruling.Draft{Stolen: []ruling.DraftTheft{{Key: l.Key(name).Public(), From: &from}}}
+}
+
+// Each returns a change that is irregular under the ruling, and that must not be voided unasked.
+var doubtfulChanges = map[string]func(*sharedLog) (uint64, ruling.Draft){
+	"a stripped copy of a saved sale": func(l *sharedLog) (uint64, ruling.Draft) {
+		whole := l.signed(l.sale(0, 1), l.Key("owner0"), l.Key("owner1"), l.registrar)
+		stripped := l.round(l.signed(l.sale(0, 1), l.Key("owner0"), l.Key("owner1")), false)
+		l.round(whole, false)
+		return stripped.Index, ruling.Draft{}
+	},
+	"an approval by a clerk whose removal was hidden": func(l *sharedLog) (uint64, ruling.Draft) {
+		l.admitted(l.contact(entry.Pool, "clerk"), l.registrar)
+		l.round(l.signed(&entry.RemoveContact{Holder: entry.Pool, Key: l.Key("clerk").Public()}, l.registrar), true)
+		return l.admitted(l.sale(0, 1), l.Key("owner0"), l.Key("owner1"), l.Key("clerk")).Index, ruling.Draft{}
+	},
+	"a handle that a hidden enrolment took": func(l *sharedLog) (uint64, ruling.Draft) {
+		l.round(l.signed(l.enrolment("NEWCOMER", "thief"), l.Key("thief"), l.registrar), true)
+		return l.admitted(l.enrolment("NEWCOMER", "newcomer"), l.Key("newcomer"), l.registrar).Index, ruling.Draft{}
+	},
+	"a claim that a fallen clerk approved": func(l *sharedLog) (uint64, ruling.Draft) {
+		custodian := l.Key("custodian")
+		l.admitted(setting(entry.Pool, fields.CustodianKeys, custodian.Public().String()), l.ordered()...)
+		enrol := l.enrolment("WARD", "custodian")
+		enrol.Fields = append(entry.Fields{}.With(fields.Custody, fields.CustodyMark(custodian.Public())), enrol.Fields...)
+		ward := l.admitted(enrol, custodian, l.registrar).ID
+		hired := l.admitted(l.contact(entry.Pool, "clerk"), l.registrar)
+		return l.admitted(l.contact(ward, "member"), custodian, l.Key("clerk")).Index, l.stolen("first registrar", hired.Index)
+	},
+	"a record that is written again after a voided sale": func(l *sharedLog) (uint64, ruling.Draft) {
+		write := func(prefix string) uint64 {
+			return l.admitted(creation(l.holders[0], entry.KindHolding, blockOf(0), bulkyFields(prefix).WithMergeFlag()), l.Key("owner0")).Index
+		}
+		write("note")
+		robbery := l.admitted(l.sale(0, 1), l.Key("owner0"), l.Key("owner1"), l.registrar)
+		l.admitted(l.sale(1, 0), l.ordered(l.Key("owner0"))...)
+		return write("text"), voiding(robbery.Index)
+	},
+}
+
+func TestVoidLeavesToTheTrusteesWhatAMemberMayHaveSaved(t *testing.T) {
+	for name, plant := range doubtfulChanges {
+		t.Run(name, func(t *testing.T) {
+			l := newSharedLog(t)
+			index, draft := plant(l)
+			l.show(l.truth)
+			l.save(l.in)
+			draft.Irregular = findings.Void
+			f := l.examine(draft, nil)
+			if len(f.Irregular) != 1 || f.Irregular[0].Index != index || !f.Irregular[0].Doubtful || f.Skipped(index) != nil || f.Refusal == nil {
+				t.Errorf("want entry %d left undecided, and got %+v, with the refusal %v", index, f.Irregulars, f.Refusal)
+			}
+		})
+	}
+}
+
+func TestARulingHidesNoChangeThatWasIrregularWhenItWasLogged(t *testing.T) {
+	l := newSharedLog(t)
+	demand := l.admitted(setting(l.holders[0], routes.FieldThreshold, "2"), l.Key("owner0"), l.Key("second"))
+	route := l.round(l.signed(creation(l.holders[0], entry.KindHolding, blockOf(0), entry.Fields{}.With("route-as1", "max-length 24")), l.Key("second")), false)
+	l.save(l.in)
+	draft := voiding(demand.Index)
+	if f := l.examine(draft, nil); !lists(f.Irregular, route.Index) || f.Irregulars.Kinds[rules.TooFewKeys] != 1 || f.Refusal == nil {
+		t.Errorf("the irregular changes are %+v, and the refusal is %v", f.Irregulars, f.Refusal)
+	}
+	draft.Irregular = findings.Void
+	for _, draft.VoidIrregular = range []*rules.Stretch{nil, {First: demand.Index, End: route.Index + 1}} {
+		if f := l.examine(draft, nil); f.Skipped(route.Index) == nil || f.Irregulars.Voided != 1 || f.Refusal != nil {
+			t.Errorf("with the stretch %v, the irregular changes are %+v, and the refusal is %v", draft.VoidIrregular, f.Irregulars, f.Refusal)
+		}
+	}
+}
+
+func TestADecoyExcusesOnlyARecordWithNothingElseAgainstIt(t *testing.T) {
+	l := newSharedLog(t)
+	thief, key := l.holders[0], l.Key("owner0")
+	l.round(l.signed(&entry.Transfer{From: entry.Pool, To: thief, Range: number.IPv4.All()}, key), false)
+	start := func(kind entry.Kind, last string, written entry.Fields) {
+		l.round(l.signed(creation(thief, kind, must(number.Parse("240.18.0.0-"+last)), written), key), false)
+	}
+	start(entry.KindAssignment, "240.18.1.1", entry.Fields{}.With("descr", "ordinary"))
+	start(entry.KindAssignment, "240.18.1.2", slices.Concat(bulkyFields("note"), bulkyFields("text")))
+	start(entry.KindAssignment, "240.18.1.3", entry.Fields{}.With("status", "LEGACY"))
+	start(entry.KindHolding, "240.18.1.4", entry.Fields{}.With("country", "AQ"))
+	l.save(l.in)
+	var got []rules.Irregularity
+	for _, c := range l.examine(ruling.Draft{}, nil).Irregular {
+		got = append(got, c.Irregular)
+	}
+	if want := []rules.Irregularity{rules.TooLarge, rules.FalseClaim, rules.UnapprovedFact}; !slices.Equal(got, want) {
+		t.Errorf("it lists %v, not %v", got, want)
+	}
+}
+
+func TestARecordThatAStolenKeyApprovedIsListedForReview(t *testing.T) {
+	l := newSharedLog(t)
+	fact := l.admitted(creation(l.holders[0], entry.KindHolding, blockOf(0), entry.Fields{}.With("country", "US")), l.Key("owner0"), l.registrar)
+	l.save(l.in)
+	if c := l.examine(l.stolen("first registrar", fact.Index), nil).Reviewed(fact.Index); c == nil || !c.StolenApproval {
+		t.Errorf("it is reviewed as %+v", c)
+	}
+}
+
+func TestKeepCoversNoChangeThatWasLoggedAfterTheTrusteesReadTheList(t *testing.T) {
+	l := newSharedLog(t)
+	unapproved := func(handle string) uint64 {
+		defer l.save(l.in)
+		return l.round(l.signed(l.enrolment(handle, "thief"), l.Key("thief")), false).Index
+	}
+	unapproved("READ")
+	l.examine(ruling.Draft{}, nil)
+	unread := unapproved("UNREAD")
+	l.options.Ruling, l.options.Irregular = nil, findings.Keep
+	_, f := l.refused(findings.UndecidedIrregular)
+	if len(f.Irregular) != 2 || f.Irregular[0].Decision != findings.Keep || f.Irregular[1].Index != unread || f.Irregular[1].Decision != "" {
+		t.Fatalf("the irregular changes are %+v", f.Irregulars)
+	}
+	if kept := l.recover().Record.KeptIrregular; kept != 2 {
+		t.Errorf("once both have been listed, the record keeps %d", kept)
+	}
+}
