@@ -82,6 +82,9 @@ func (e *Epoch) answersIn(r *Record, contains func(checkpoint.Tree) bool) Within
 // to extend e's head, and that a quorum of witnesses' answers is in it or on
 // branches that r leaves out by name. WeighHead says what those answers prove.
 func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
+	if e.Escrows() && len(r.Unsaved) > 0 {
+		return Within{}, errors.New("it leaves out answers as unsaved, which in an epoch that escrows only a cut can do")
+	}
 	proven, err := provenWithin(r.Head, e.Record.Head, prefixes)
 	if err != nil {
 		return Within{}, err

@@ -144,3 +144,15 @@ func TestAnAnswerCountsWithoutItsEscrowedNote(t *testing.T) {
 		t.Fatalf("%v: %+v", err, garbled)
 	}
 }
+
+func TestAnswersOnAnotherBranchCannotBeCalledUnsavedInAnEpochThatEscrows(t *testing.T) {
+	e := escrowing(t, 7, 5).Current()
+	r := tt.Recovery(e, voted.Tree(20))
+	r.Head, r.Escrow, r.Unsaved = rival.Tree(25), tt.Escrow(e, rival.Tree(25)), []checkpoint.Tree{voted.Tree(20)}
+	if _, err := e.CheckDraft(r); err == nil {
+		t.Error("a trustee would sign a head that lacks every answer, with no cut")
+	}
+	if _, err := e.CheckHead(r, nil); err == nil {
+		t.Error("a certificate could have that head")
+	}
+}

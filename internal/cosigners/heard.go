@@ -1,7 +1,6 @@
 package cosigners
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -110,7 +109,7 @@ type Fencing struct {
 
 	epoch *trust.Epoch
 	poll  *Poll[trust.Answer]
-	have  map[string]trust.Answer
+	have  Answers
 	// rest is the last Heard.Rest. Until it returns, poll and have are its own.
 	rest func() Heard
 }
@@ -119,12 +118,7 @@ type Fencing struct {
 // answer never changes, so the good ones among earlier count too, and the
 // cosigners need not all be up at once.
 func Fence(ctx context.Context, client *cosign.Client, chain *trust.Chain, order *trust.Fence, earlier []trust.Answer) *Fencing {
-	f := &Fencing{epoch: chain.Current(), have: map[string]trust.Answer{}}
-	for _, answer := range earlier {
-		if f.epoch.CheckAnswer(order, answer) == nil {
-			f.have[answer.Cosigner] = answer
-		}
-	}
+	f := &Fencing{epoch: chain.Current(), have: AnswersTo(chain.Current(), order, earlier)}
 	f.poll = Ask(ctx, f.epoch.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (trust.Answer, error) {
 		return client.Fence(ctx, c, chain, order)
 	})
@@ -202,24 +196,20 @@ func (f *Fencing) heard() Heard {
 	heard := Heard{Last: map[string]checkpoint.Tree{}, Silent: maps.Clone(f.poll.Errors), Fenced: true}
 	for _, c := range f.epoch.Config.Cosigners() {
 		answer, replied := f.poll.Replies[c.Name]
-		if _, had := f.have[c.Name]; replied && !had && !f.Closed {
-			f.have[c.Name] = answer
+		if _, had := f.have[c.Name]; replied && (had || !f.Closed) {
+			f.have.Add(answer)
 		}
 		if !replied && heard.Silent[c.Name] == nil {
 			heard.Silent[c.Name] = errors.New("it did not answer in time")
 		}
 	}
 	heard.add(f.have)
-	heard.Answers = f.sorted()
+	heard.Answers = f.have.Sorted()
 	return heard
 }
 
 // Answers returns those that were heard, in order of name.
 func (f *Fencing) Answers() []trust.Answer {
 	f.awaitRest()
-	return f.sorted()
-}
-
-func (f *Fencing) sorted() []trust.Answer {
-	return slices.SortedFunc(maps.Values(f.have), func(x, y trust.Answer) int { return cmp.Compare(x.Cosigner, y.Cosigner) })
+	return f.have.Sorted()
 }

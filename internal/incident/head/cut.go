@@ -20,7 +20,8 @@ type Cut struct {
 	Marked bool `json:"marked,omitempty"`
 }
 
-// Cuts lists the newest note that the sources hold, and each mirror's answer that would do as a cut, shortest first.
+// Cuts lists the newest note that the sources hold, and each mirror's answer, escrowed note
+// and vouched tree that would do as a cut, shortest first.
 func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	ev, err := evidence.withQuorum()
 	if err != nil {
@@ -30,7 +31,7 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	if base == nil {
 		return nil
 	}
-	trees := append(treesOf(ev.Mirrors), treeOf(base))
+	trees := append(slices.Concat(treesOf(ev.Mirrors), ev.attested()), treeOf(base))
 	slices.SortFunc(trees, byTree)
 	marked := false
 	for _, t := range slices.Compact(trees) {
@@ -45,7 +46,16 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	return cuts
 }
 
-// keepsEverySavedUpdate reports whether h contains every note, and every mirror's answer that the witnesses do not exclude.
+// attested lists the trees that a quorum of witnesses is known to have signed or voted for, though no cosigned note may show it.
+func (ev *Evidence) attested() []checkpoint.Tree {
+	trees := slices.Clone(ev.Vouched)
+	for _, e := range ev.Escrowed {
+		trees = append(trees, e.Note.Tree)
+	}
+	return trees
+}
+
+// keepsEverySavedUpdate reports whether h contains every note and attested tree, and every mirror's answer that the witnesses do not exclude.
 //
 // An honest mirror cosigned each saved update. In an epoch of the old kind it takes a round only once it holds the
 // witnesses' note for its last. So the update is under a note that it shows, or is in its last round, which no
@@ -56,6 +66,12 @@ func (ev *Evidence) keepsEverySavedUpdate(pool *stitch.Pool, h *Head) bool {
 	}
 	if !slices.ContainsFunc(ev.Mirrors, func(m Answer) bool { return m.Tree.Size >= h.Saved }) {
 		return false // Two of them cosigned that note, so two have gone back.
+	}
+	if slices.ContainsFunc(ev.attested(), func(t checkpoint.Tree) bool { return !contains(h.Tree, t) }) {
+		return false
+	}
+	if ev.Escrow && len(ev.Witnesses)-len(h.Within) >= ev.Credible {
+		return false // An honest witness has cosigned something else, which two mirrors must have held.
 	}
 	return !slices.ContainsFunc(ev.Mirrors, func(m Answer) bool {
 		showsItsNote := !ev.Escrow && !slices.Contains(ev.Unread, m.Name)
@@ -165,6 +181,7 @@ func (ev *Evidence) cutAt(pool *stitch.Pool, at checkpoint.Tree, base *stitch.Tr
 		return nil, fmt.Errorf("the cut gives up a history of %d entries, with root %s, that a quorum of witnesses cosigned and the sources hold", base.Size(), base.Root())
 	}
 	h, judged := ev.place(tree), *ev
+	h.IsCut = true
 	if len(h.Outside) > 0 {
 		// As in trust.Epoch.CheckDraft: a disaster may have put all the mirrors back.
 		judged.Purpose = ForUpkeep

@@ -110,6 +110,8 @@ type Head struct {
 	InDoubt, Unproven uint64
 	// Excluded says that the answers prove its end unsaved. Find never returns such a head.
 	Excluded bool
+	// IsCut says that the rule does not find it, so that it gives up all that is Outside.
+	IsCut bool
 	// Branches prove how the longer answers bear on the head, where that matters.
 	Branches []trust.Branch
 	// Unsaved lists the trees outside the head, if a quorum's answers need them and they provably were never saved.

@@ -115,7 +115,8 @@ func TestAMadeUpBranchExcusesNoRoundThatWasNeverSaved(t *testing.T) {
 	saved := s.planted()
 	open := s.grow(saved, "open", 7, s.witnesses[:20]...)
 	s.options.Sources.Locations = []string{open.dir}
-	s.cutAt(saved)
+	s.options.CutAt = &saved.Tree
+	s.wantHead(saved)
 	s.options.CutAt = &open.Tree
 	for _, madeUp := range []checkpoint.Tree{checkpoint.EmptyTree(), {Size: 5, Root: checkpoint.Hash{1}}} {
 		faults := s.faultsOf(func(r *trust.Record) { r.Head, r.Unsaved, r.Abandoned = open.Tree, nil, []checkpoint.Tree{madeUp} }, open.dir)

@@ -106,7 +106,7 @@ func TestACutCanGiveUpOnlyTheLastBatch(t *testing.T) {
 	setDown(true, s.witnesses[28:]...)
 	s.loseMirrors()
 	s.options.Sources.Locations = []string{kept.dir}
-	s.announces(s.offered(findings.MissingEntries, plain(base)), base, lost)
+	s.announces(s.offered(findings.MissingEntries, plain(base), plain(kept)), base, lost)
 
 	// A run that lacks the copy must not keep less under the same cut.
 	s.options.CutAt, s.options.Sources.Locations = &kept.Tree, []string{base.dir}

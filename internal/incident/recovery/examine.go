@@ -92,6 +92,7 @@ func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, er
 		return nil, err
 	}
 	r.Findings = result.Findings
+	r.Search().CutAroundHoles(result.Standing, result.Findings)
 	if r.Record != nil {
 		r.drafts.recallDecided(r.Record, result.Findings)
 	}

@@ -83,6 +83,10 @@ type answers struct {
 	r       *recovery
 	fencing *cosigners.Fencing
 	err     error // from saving them
+
+	// kept is what the directory has. A record's answers may be fewer, and lack their escrowed notes, which a redraft needs.
+	keeping sync.Mutex
+	kept    cosigners.Answers
 }
 
 type answersForm struct {
@@ -131,6 +135,7 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 	if err != nil {
 		return nil, err
 	}
+	kept := cosigners.AnswersTo(r.Chain.Current(), order, earlier)
 	if r.Record != nil {
 		earlier = r.Record.Answers
 	}
@@ -148,7 +153,7 @@ func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, err
 	}
 	fencing := cosigners.Fence(ctx, r.Client, r.Chain, order, earlier)
 	fencing.Closed = r.Record != nil
-	return &answers{r: r, fencing: fencing}, nil
+	return &answers{r: r, fencing: fencing, kept: kept}, nil
 }
 
 // hear waits for the answers that settle the head, or for all, and saves them.
@@ -159,13 +164,13 @@ func (a *answers) hear(all bool) cosigners.Heard {
 	} else {
 		heard = a.fencing.HearHead()
 	}
-	a.err = errors.Join(a.err, a.r.dir.saveAnswers(heard.Answers))
+	a.err = errors.Join(a.err, a.keep(heard.Answers))
 	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
 	if rest := heard.Rest; rest != nil {
 		heard.Rest = sync.OnceValue(func() cosigners.Heard {
 			whole := rest()
 			if len(whole.Last) > len(heard.Last) {
-				_ = a.r.dir.saveAnswers(whole.Answers) // A quorum is saved already, and the next run asks the others again.
+				_ = a.keep(whole.Answers) // A quorum is saved already, and the next run asks the others again.
 				a.r.Log.Printf("%d more have answered", len(whole.Last)-len(heard.Last))
 			}
 			return whole
@@ -181,6 +186,14 @@ func (a *answers) awaitMirrors() bool {
 		return !slices.ContainsFunc(given, func(answer trust.Answer) bool { return answer.Cosigner == m.Name })
 	}
 	return slices.ContainsFunc(a.r.Chain.Current().Config.Mirrors.Members, isSilent) && len(a.hear(true).Last) > len(given)
+}
+
+// keep adds answers to those in the directory.
+func (a *answers) keep(given []trust.Answer) error {
+	a.keeping.Lock()
+	defer a.keeping.Unlock()
+	a.kept.Add(given...)
+	return a.r.dir.saveAnswers(a.kept.Sorted())
 }
 
 func (d directory) saveAnswers(given []trust.Answer) error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/certificate"
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recheck"
@@ -86,6 +87,12 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 			return nil, err
 		}
 	}
+	if err := r.takeOffered(ctx, result.Head.Tree); err != nil {
+		return nil, err
+	}
+	if err := r.dir.writeChanged(finalFile, r.Record.Marshal()); err != nil {
+		return nil, err
+	}
 	// A record that came back from the cosigners has no proofs with it.
 	proven := *r.Record
 	result.Prove(r.Chain.Current(), &proven)
@@ -137,16 +144,18 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
 	}
+	var leftOut []checkpoint.Tree
+	if result.Head.IsCut {
+		leftOut = result.Head.Abandoned()
+	}
 	if result.IsCut {
-		for _, branch := range slices.Concat(result.Head.Abandoned(), settle.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
+		for _, branch := range slices.Concat(leftOut, settle.DroppedByUpkeeps(r.Chain, result.Head.Tree), result.rivalHeads) {
 			if !slices.Contains(record.Abandoned, branch) {
 				record.Abandoned = append(record.Abandoned, branch)
 			}
 		}
-	} else {
-		record.Unsaved = result.Head.Unsaved
 	}
-	record.Escrow = result.Head.Escrow
+	record.Unsaved, record.Escrow = result.Head.Unsaved, result.Head.Escrow
 	result.Prove(r.Chain.Current(), record)
 	recovered := recheck.Recovered(result.Replay.State, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot

@@ -41,6 +41,13 @@ func (r *recovery) resumeOpening(ctx context.Context, c *certificate.Certificate
 	if err := r.resumeFrom(c); err != nil {
 		return err
 	}
+	if r.isOutvoted(ctx, c) {
+		r.Log.Printf("making the seed and the certificate again, since the cosigners have voted for the record with other signatures")
+		if err := durable.Remove(r.dir.path(unsignedFile)); err != nil {
+			return err
+		}
+		return r.run(ctx)
+	}
 	err := r.open(ctx, c, func() error { return nil })
 	if _, refused := errors.AsType[*findings.Refusal](err); refused {
 		r.learn(ctx)

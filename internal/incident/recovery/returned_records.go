@@ -89,9 +89,6 @@ func (r *recovery) adoptSigned(ctx context.Context) error {
 	}
 	record := records[i]
 	r.passOverRival(ctx, record)
-	if accepted := r.Chain.Epoch(record.Epoch); accepted != nil && accepted.Digest == record.Digest() {
-		record = accepted.Record // its signatures are part of the log, so they cannot change now
-	}
 	if err := r.checkNoRival(record.Epoch-1, record); err != nil {
 		return err
 	}
@@ -173,10 +170,6 @@ func (r *recovery) checkNoRival(fenced uint64, own *trust.Record) error {
 		r.Dir, fenced, next.Number, newest, newest, r.dir.path(workdir.ProgressFile))
 }
 
-// finalFile is the record as it is offered. Its signatures are part of the log, though not
-// of its digest, and a trustee may yet add one to RecordFile.
-const finalFile = RecordFile + ".final"
-
 // SignedRecord returns the record in a recovery's directory that has this log key and any signature, or nil.
 func SignedRecord(dir string, logKey sig.PublicKey) *trust.Record {
 	for _, name := range []string{finalFile, RecordFile} {
@@ -188,17 +181,12 @@ func SignedRecord(dir string, logKey sig.PublicKey) *trust.Record {
 	return nil
 }
 
-// approveRecord gathers a quorum's signatures on Record, and settles for good which they are.
+// approveRecord gathers a quorum's signatures on Record. takeOffered has the last word on which they are.
 func (r *recovery) approveRecord() error {
-	final, _ := durable.Load(r.dir.path(finalFile), trust.ParseRecord) // the cosigners have it too
-	for _, offered := range []*trust.Record{final, r.accepted} {
-		if offered != nil && offered.Digest() == r.Record.Digest() && r.approved(offered) {
-			r.Record.Signatures = offered.Signatures
-			break
-		}
+	if final := r.finalCopy(); final != nil {
+		r.Record.Signatures = final.Signatures
+	} else if r.accepted != nil && r.accepted.Digest() == r.Record.Digest() && !r.approved(r.Record) {
+		r.Record.Signatures = goodSignatures(r.accepted)
 	}
-	if err := r.approve(r.Record, RecordFile); err != nil {
-		return err
-	}
-	return r.dir.writeChanged(finalFile, r.Record.Marshal())
+	return r.approve(r.Record, RecordFile)
 }

@@ -45,7 +45,23 @@ func (q *Search) cut(s *Standing) {
 		q.refuse(s, err)
 		return
 	}
-	s.Head, s.IsCut = h, true
+	if s.Head, s.IsCut = h, true; h.IsCut {
+		q.announceCut(s)
+	} else {
+		q.Log.Printf("the answers settle the very head that the cut names")
+	}
+}
+
+// CutAroundHoles makes a cut at the settled head give up the answers outside it, if copies end among the entries that the findings miss.
+func (q *Search) CutAroundHoles(s *Standing, f *findings.Findings) {
+	if s.IsCut && !s.Head.IsCut && len(s.EndsInHoles(q.Chain, f.Missing)) > 0 {
+		s.Head.IsCut, s.Head.Unsaved = true, nil
+		q.announceCut(s)
+		f.Basis, f.AtRisk = s.Basis, s.atRisk
+	}
+}
+
+func (q *Search) announceCut(s *Standing) {
 	q.noteCut(s)
 	for _, warning := range q.CutWarnings(s) {
 		q.Log.Printf("WARNING: %s", warning)
@@ -66,9 +82,13 @@ func (q *Search) CutWarnings(s *Standing) (warnings []string) {
 	for _, t := range s.Head.LackedNotes() {
 		warnings = append(warnings, "the cut gives up "+CutName(t)+", which a quorum of witnesses cosigned")
 	}
-	for _, c := range head.Cuts(ev, s.Copies.Pool) {
-		if c.Marked && !s.Head.Tree.Contains(c.Size, c.Root) {
+	for _, c := range q.cuts(s) {
+		switch {
+		case s.Head.Tree.Contains(c.Size, c.Root):
+		case c.Marked:
 			warnings = append(warnings, "another cut, at "+CutName(c.Tree)+", keeps every saved update unless two mirrors have failed, and this one may not")
+		default:
+			warnings = append(warnings, "another cut, at "+CutName(c.Tree)+", keeps entries that this one gives up")
 		}
 	}
 	for _, u := range s.Copies.Unread() {
@@ -89,7 +109,7 @@ func (q *Search) unaskedReplicas() []string {
 // offerCuts adds the last resort to a refusal.
 func (q *Search) offerCuts(r *findings.Refusal, s *Standing) {
 	ev := q.evidence(s)
-	if r.Cuts = head.Cuts(ev, s.Copies.Pool); len(r.Cuts) == 0 {
+	if r.Cuts = q.cuts(s); len(r.Cuts) == 0 {
 		return
 	}
 	r.AtRisk = new(head.AtRisk(ev, s.Copies.Pool))

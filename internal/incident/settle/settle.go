@@ -94,7 +94,7 @@ func (q *Search) awaitMirrors(ctx context.Context, s *Standing, err error) error
 
 // findHead opens the sources afresh, and looks in them for the head of what s has heard.
 func (q *Search) findHead(ctx context.Context, s *Standing, p pass) (err error) {
-	s.Copies = q.openCopies(ctx, s.Heard, p)
+	s.Copies, s.retained = q.openCopies(ctx, s.Heard, p), q.retainedBy(ctx, s.Heard)
 	s.Head, err = head.Find(q.evidence(s), s.Copies.Pool, p.effort)
 	return err
 }
@@ -118,7 +118,7 @@ func (q *Search) Pin(ctx context.Context, heard cosigners.Heard, record *trust.R
 
 // pin is Pin. It makes these passes, until one proves the head.
 func (q *Search) pin(ctx context.Context, heard cosigners.Heard, record *trust.Record, tries []pass) (*Standing, error) {
-	s := &Standing{Basis: findings.Fenced, Heard: heard, pinned: record}
+	s := &Standing{Basis: findings.Fenced, Heard: heard, pinned: record, retained: q.retainedBy(ctx, heard)}
 	var tree *stitch.Tree
 	for _, p := range tries {
 		s.Copies = q.openCopies(ctx, heard, p)

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/provenlog"
@@ -22,11 +23,13 @@ type Standing struct {
 	Head    *head.Head
 	Basis   findings.Basis
 	Refusal *findings.Refusal
-	// IsCut says that the head is at the Search's CutAt.
+	// IsCut says that the head is at the Search's CutAt. If the answers settle that very head, the cut agrees only to other losses.
 	IsCut bool
 
 	// Heard is what the cosigners of the newest epoch said.
 	Heard cosigners.Heard
+	// retained gives the witnesses' checkpoints, which only the list of cuts needs.
+	retained func() *snapshots.Set
 	// pinned is the record that names the head, or nil.
 	pinned *trust.Record
 	// atRisk, if the head is a cut that leaves out answers, is where it may lose saved entries.

@@ -1,0 +1,66 @@
+package settle
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"sync"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/witness/clock"
+)
+
+// An intruder can strip the cosignatures from a copy's note. The checkpoints that the witnesses retain still vouch for that copy.
+
+// retainedBy returns a function that fetches those, when a cut first needs them.
+func (q *Search) retainedBy(ctx context.Context, heard cosigners.Heard) func() *snapshots.Set {
+	return sync.OnceValue(func() *snapshots.Set {
+		witnesses := q.Snapshots(heard, nil)
+		witnesses.Until(ctx, func(h snapshots.Heard) bool { return h.Complete >= witnesses.Up })
+		return witnesses
+	})
+}
+
+// cuts lists those that the trustees could name.
+func (q *Search) cuts(s *Standing) []head.Cut {
+	ev := q.evidence(s)
+	enough := ev.Quorum
+	if ev.Escrow { // an honest witness cosigns only what a quorum has voted for
+		enough = ev.Credible
+	}
+	for source := range s.Copies.Opened {
+		if agreed := lastAgreed(s.Copies, source, s.retained()); len(agreed) >= enough {
+			ev.Vouched = append(ev.Vouched, agreed[enough-1])
+		}
+	}
+	return head.Cuts(ev, s.Copies.Pool)
+}
+
+// lastAgreed returns each witness's last checkpoint that a source agrees with, longest first. Witnesses need not retain the same ones.
+func lastAgreed(copies *provenlog.Copies, source int, witnesses *snapshots.Set) (last []checkpoint.Tree) {
+	probed := map[checkpoint.Tree]bool{}
+	agrees := func(r clock.Row) bool {
+		if _, done := probed[r.Tree]; !done {
+			root, ok := copies.Pool.ClaimedRoot(source, r.Tree.Size)
+			probed[r.Tree] = ok && root == r.Tree.Root
+		}
+		return probed[r.Tree]
+	}
+	for rows := range witnesses.Rows() {
+		n := sort.Search(len(rows), func(i int) bool { return rows[i].Tree.Size > copies.Opened[source].Size() })
+		// Damage in the middle of a source could mislead a bisection, so its end is tried first.
+		if n > 0 && !agrees(rows[n-1]) {
+			n = sort.Search(n, func(i int) bool { return !agrees(rows[i]) })
+		}
+		if n > 0 {
+			last = append(last, rows[n-1].Tree)
+		}
+	}
+	slices.SortFunc(last, func(a, b checkpoint.Tree) int { return cmp.Compare(b.Size, a.Size) })
+	return last
+}
