@@ -23,7 +23,7 @@ func (s *sender) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 	if err := s.client.heads.catchUpWithMemory(); err != nil {
 		return err
 	}
-	request, err := newWriteRequest(s.client.Head(), open)
+	request, err := s.newWriteRequest(s.client.Head(), open)
 	if err != nil {
 		return err
 	}
@@ -190,6 +190,7 @@ func reasonOf(r api.Result) error {
 
 // A writeRequest is some writes, ready to be sent to any replica.
 type writeRequest struct {
+	client       *Client
 	writes       []*write
 	floor        *Head
 	query        string
@@ -200,8 +201,8 @@ type writeRequest struct {
 	limit        time.Duration // on each request
 }
 
-func newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) {
-	r = &writeRequest{writes: slices.Clone(writes), floor: floor, query: "?" + floor.floor(), changes: make([]api.Submission, len(writes))}
+func (s *sender) newWriteRequest(floor *Head, writes []*write) (r *writeRequest, err error) {
+	r = &writeRequest{client: s.client, writes: slices.Clone(writes), floor: floor, query: "?" + floor.floor(), changes: make([]api.Submission, len(writes))}
 	for i, w := range writes {
 		r.changes[i] = w.wire
 		r.inDoubt = r.inDoubt || w.mayHaveLanded()
@@ -220,6 +221,11 @@ func (r *writeRequest) post(ctx context.Context, e *endpoint) delivery {
 	pool := e.Writes
 	if r.hasDocuments {
 		pool = e.Documents
+		asking, cancel := context.WithTimeout(ctx, r.limit)
+		defer cancel()
+		if err := r.client.admit(asking, e); err != nil {
+			return delivery{to: e, err: enquiryError{err}}
+		}
 	}
 	if refusals := e.load.refusals(len(r.changes)); refusals != nil && !r.inDoubt {
 		return delivery{to: e, reply: api.SubmitReply{Results: refusals}}

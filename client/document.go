@@ -43,6 +43,9 @@ func (c *Client) Document(ctx context.Context, index uint64, hash entry.Hash, ke
 		return nil, err
 	}
 	return read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (document entry.Document, _ *Head, err error) {
+		if err := c.admit(ctx, e); err != nil {
+			return nil, nil, err
+		}
 		document, err = e.PostOn(ctx, e.Documents, api.PathDocument+"?"+floor.floor(), body)
 		if err == nil && document.Hash() != hash {
 			err = errors.New("it sent a document that does not match its hash")

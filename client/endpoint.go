@@ -8,11 +8,13 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/transport"
+	"meridian.example/cadastre/internal/recipient"
 )
 
 // An endpoint is one node: the connections to it, and what the client has learnt of its health.
 type endpoint struct {
 	transport.Node
+	pass recipient.Pass
 	// usual is the smoothed time of a short lookup in nanoseconds, or 0 before the first.
 	usual atomic.Int64
 	// shunned is when a node that failed is next in turn, or 0.

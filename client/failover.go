@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/headfile"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/trust"
 )
 
@@ -195,15 +196,19 @@ func (t *failover) hopeless() bool {
 }
 
 func isLasting(err error) bool {
-	return errors.Is(err, trust.ErrUnknownOrigin) || errors.Is(err, direct.ErrPlain) ||
+	return errors.Is(err, trust.ErrUnknownOrigin) || isUnfitForDocuments(err) ||
 		hasCode(err, api.CodeBadRequest, api.CodeTooLarge, api.CodeForbidden, api.CodeNotFound)
 }
 
 // noneTakesWrites reports whether every URL is a follower's, or is not fit for documents.
 func (t *failover) noneTakesWrites() bool {
 	return len(t.failed) > 0 && !slices.ContainsFunc(t.failed, func(f failure) bool {
-		return !errors.Is(f.err, direct.ErrPlain) && !hasCode(f.err, api.CodeNotFound)
+		return !isUnfitForDocuments(f.err) && !hasCode(f.err, api.CodeNotFound)
 	})
+}
+
+func isUnfitForDocuments(err error) bool {
+	return errors.Is(err, direct.ErrPlain) || errors.Is(err, recipient.ErrUnproven)
 }
 
 func hasCode(err error, codes ...string) bool {

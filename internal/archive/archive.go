@@ -26,7 +26,9 @@ type Options struct {
 	// Trust is the trust file. The records that follow from it decide the archive's
 	// epoch and its holes. Only a tool that writes an archive of its own may omit it.
 	Trust *trust.Chain
-	// Unlisted says that the Peers are not named by the trust file. See Guard.
+	// Roster stands in for Trust in saying which Peers may be signed for, in a tool that gives no Trust.
+	Roster *trust.Chain
+	// Unlisted says that the Peers may be anyone. Otherwise the caller answers for those that no trust file or record names.
 	Unlisted bool
 	// Seed is an archive to start from, and needs Trust. It is used if the directory
 	// has no epoch as late as the seed's, and then replaces the log.

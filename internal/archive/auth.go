@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,10 +9,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -43,7 +41,7 @@ const (
 // covers a challenge from this process, so no two clocks need to agree. But a
 // node can pass another's challenge on as its own, and so relay the request.
 // So a challenge also names the socket at which it was given, and a client signs
-// only for a node that may see the reply, or one that is at that very socket.
+// only for a node that package recipient admits, or one that is at that very socket.
 //
 // Where that is not enough, the signed challenge ends in the key of the node that
 // it is meant for, and no other node takes it.
@@ -113,30 +111,11 @@ func (g *Guard) issued(challenge string) bool {
 	return ok && hmac.Equal([]byte(challenge), []byte(g.challenge(age, tag))) && time.Since(g.started)-age < challengeLife
 }
 
-// givenAt reports whether a challenge is from the very socket that a URL spells out.
-// A host name will not do: its owner could point it elsewhere between two requests.
+// givenAt reports whether a challenge is from the very socket that a URL spells out. A signature of it is then of no use elsewhere.
 func givenAt(challenge, location string) bool {
+	challenge, _, _ = strings.Cut(challenge, nameMark)
 	_, tag, ok := parseChallenge(challenge)
-	u, err := url.Parse(location)
-	if !ok || err != nil {
-		return false
-	}
-	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
-	hosts := []string{u.Hostname()}
-	if u.Hostname() == "localhost" {
-		hosts = []string{"127.0.0.1", "::1"}
-	}
-	return slices.ContainsFunc(hosts, func(host string) bool {
-		ip, err := netip.ParseAddr(host)
-		return err == nil && tagOf(net.JoinHostPort(ip.Unmap().String(), port)) == tag
-	})
-}
-
-// Listed reports whether a URL is that of a replica or a mirror of the chain's newest
-// epoch. Those may read every document anyway, so they gain nothing by relaying.
-func Listed(chain *trust.Chain, location string) bool {
-	same := func(other string) bool { return strings.TrimSuffix(other, "/") == strings.TrimSuffix(location, "/") }
-	return slices.ContainsFunc(Nodes(chain), same)
+	return ok && slices.ContainsFunc(recipient.Sockets(location), func(socket netip.AddrPort) bool { return tagOf(socket.String()) == tag })
 }
 
 // Nodes returns the URLs of the newest epoch's mirrors and replicas.

@@ -36,8 +36,8 @@ func writeCopies(dir string, locations []string) error {
 	return durable.WriteFile(filepath.Join(dir, copiesName), []byte(text), 0o644)
 }
 
-// readCopies reads the list of locations, which an operator may have edited.
-func readCopies(dir string) ([]string, error) {
+// ReadCopies reads the list of locations, which an operator may have edited.
+func ReadCopies(dir string) ([]string, error) {
 	path := filepath.Join(dir, copiesName)
 	b, err := readFile(path, 1<<20)
 	if errors.Is(err, fs.ErrNotExist) {

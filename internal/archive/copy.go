@@ -48,20 +48,15 @@ type documents interface {
 // until ctx ends. A node serves documents only if key, which may be nil, is a
 // trustee's or its log's. The URL may be anyone's: see Guard.
 func OpenCopy(ctx context.Context, location string, key *sig.PrivateKey) (*Copy, error) {
-	return openCopy(ctx, location, key, false)
+	return OpenCopyOf(ctx, nil, location, key)
 }
 
 // OpenCopyOf is OpenCopy for a registry whose own nodes may also be behind proxies.
 func OpenCopyOf(ctx context.Context, chain *trust.Chain, location string, key *sig.PrivateKey) (*Copy, error) {
-	return openCopy(ctx, location, key, key != nil && Listed(chain, location))
-}
-
-func openCopy(ctx context.Context, location string, key *sig.PrivateKey, listed bool) (*Copy, error) {
 	if !IsURL(location) {
 		return openDirectory(location)
 	}
-	r := NewRemote(location, key, fetch.NewRoute(ctx, defaultClient))
-	r.unlisted = !listed
+	r := NewRemote(location, key, fetch.NewRoute(ctx, defaultClient)).Under(func() *trust.Config { return signedConfig(chain) })
 	// The checkpoints come first, so that the log covers them.
 	var witnessed []byte
 	var witnessedErr error

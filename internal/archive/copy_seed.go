@@ -9,7 +9,7 @@ import (
 // isSeed reports whether dir, whose log has so many entries, is a recovery's seed:
 // it names copies to fetch from, and ends where its last epoch opens.
 func isSeed(dir string, size uint64) bool {
-	if copies, _ := readCopies(dir); len(copies) == 0 {
+	if copies, _ := ReadCopies(dir); len(copies) == 0 {
 		return false
 	}
 	records := ReadRecords(dir)

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive/setaside"
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -59,6 +60,7 @@ func (a *Archive) HandlerAt(accepts func(sig.PublicKey) bool, newest Newest) htt
 	mux.HandleFunc("GET "+recordsPath+"{number}", func(w http.ResponseWriter, r *http.Request) { a.serveRecord(w, r, newest) })
 	mux.HandleFunc("GET "+quarantinePath+"{root}", a.serveQuarantine)
 	mux.Handle("GET "+setaside.Path, setaside.Handler(setaside.Node{Chain: a.Chain, Log: a.Log.Local(), Verdicts: a.verdictsOf, Scratch: a.Dir}))
+	mux.Handle("GET "+recipient.Path, recipient.Handler(func() (*trust.Chain, *sig.PrivateKey) { return a.others.newestChain(), a.others.signer() }))
 	mux.HandleFunc("GET "+DocumentsPath, guard.Require(a.serveDocuments))
 	mux.HandleFunc("GET "+digestPath, guard.Require(a.serveDigest))
 	mux.HandleFunc("GET "+DocumentsPath+"/{index}/{hash}", guard.Require(a.serveDocument))

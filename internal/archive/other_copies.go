@@ -27,6 +27,7 @@ type otherCopies struct {
 	ownDir    string
 	client    *http.Client
 	unlisted  bool
+	given     *trust.Chain // the trust file, or nil
 	dial      map[string]string
 	chain     func() *trust.Chain
 	chunkHash func(chunk uint64) (merkle.Hash, bool)
@@ -43,13 +44,14 @@ type otherCopies struct {
 
 func newOtherCopies(a *Archive) *otherCopies {
 	return &otherCopies{
-		ctx: a.ctx, ownDir: a.Dir, client: a.opts.Client, unlisted: a.opts.Unlisted, dial: a.opts.Dial, peerURLs: a.opts.Peers, key: a.opts.Key, chain: a.Chain,
+		ctx: a.ctx, ownDir: a.Dir, client: a.opts.Client, unlisted: a.opts.Unlisted, given: cmp.Or(a.opts.Trust, a.opts.Roster),
+		dial: a.opts.Dial, peerURLs: a.opts.Peers, key: a.opts.Key, chain: a.Chain,
 		chunkHash: func(chunk uint64) (merkle.Hash, bool) { return a.Log.StoredHash(chunk) }, // the log opens later
 	}
 }
 
 func (o *otherCopies) load() error {
-	locations, err := readCopies(o.ownDir)
+	locations, err := ReadCopies(o.ownDir)
 	o.mu.Lock()
 	o.locations = locations
 	o.directories = keepOpen(slices.DeleteFunc(slices.Clone(locations), IsURL))
@@ -87,9 +89,7 @@ func (o *otherCopies) setPeers(urls []string, key *sig.PrivateKey) {
 			key = nil // a seed's copies are suspect, and could relay a signed request
 		}
 		if IsURL(url) && slices.Index(all, url) == i {
-			peer := NewRemote(url, key, o.client)
-			peer.unlisted = o.unlisted
-			o.peers = append(o.peers, peer)
+			o.peers = append(o.peers, o.newPeer(url, key))
 		}
 	}
 	directories := slices.DeleteFunc(slices.Concat([]string{o.ownDir}, o.locations), IsURL)
@@ -115,7 +115,7 @@ func (o *otherCopies) newSearch(directories []string, peers []*Remote, key *sig.
 	for _, peer := range peers {
 		s.sources = append(s.sources, searched{remote: peer, mirror: o.mirrorAt(peer.URL)})
 	}
-	s.sources = append(s.sources, o.replacedMirrors(key)...)
+	s.sources = append(s.sources, o.replacedMirrors(o.chain(), key)...)
 	var sources []document.Source
 	for _, dir := range directories {
 		sources = append(sources, localSource(document.NewDir(DocumentDir(dir))))
@@ -137,26 +137,6 @@ func (o *otherCopies) mirrorAt(url string) (key sig.PublicKey) {
 		}
 	}
 	return key
-}
-
-// replacedMirrors returns the mirrors of earlier epochs that the newest has dropped. After
-// a recovery they may have the only copy of a document. They may not read later ones, so
-// each request names its mirror, which then cannot pass it on.
-func (o *otherCopies) replacedMirrors(key *sig.PrivateKey) (remotes []searched) {
-	chain := o.chain()
-	if chain == nil || key == nil {
-		return nil
-	}
-	seen := map[sig.PublicKey]bool{}
-	for _, e := range slices.Backward(chain.Epochs()) {
-		for _, m := range e.Config.Mirrors.Members {
-			if !seen[m.Key] && e != chain.Current() && m.URL != "" {
-				remotes = append(remotes, searched{NewRemote(cmp.Or(o.dial[m.URL], m.URL), key, o.client).OnlyFor(m.Key), m.Key, true})
-			}
-			seen[m.Key] = true
-		}
-	}
-	return remotes
 }
 
 func (o *otherCopies) storedChunks() *stored.Fetcher {

@@ -17,8 +17,10 @@ import (
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/fetch"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 const (
@@ -40,8 +42,9 @@ type Remote struct {
 	key       *sig.PrivateKey
 	client    *http.Client
 	challenge atomic.Pointer[string]
-	// unlisted is set for a URL that may be anyone's. See Guard.
-	unlisted bool
+	// signed is set for a URL that may be anyone's. See Under.
+	signed func() *trust.Config
+	pass   recipient.Pass
 	// name is nameMark and the node's key, or empty. With insists, every request names it.
 	name    string
 	insists bool
@@ -55,6 +58,47 @@ type Remote struct {
 // Give a key only for a node that may see what the key can read.
 func NewRemote(url string, key *sig.PrivateKey, client *http.Client) *Remote {
 	return &Remote{URL: strings.TrimSuffix(url, "/"), key: key, client: cmp.Or(client, defaultClient)}
+}
+
+// Under makes r send documents, and signed requests for them, only if package recipient
+// admits its URL under a record's Config. With a nil Config it admits none.
+func (r *Remote) Under(signed func() *trust.Config) *Remote {
+	r.signed = signed
+	return r
+}
+
+// checkDisclosure refuses a request that would give documents to a stranger. It is signed if challenge is not nil.
+func (r *Remote) checkDisclosure(ctx context.Context, path string, body []byte, challenge *string) error {
+	path, _, _ = strings.Cut(path, "?")
+	if !direct.CarriesDocuments(path) || body == nil && (challenge == nil || givenAt(*challenge, r.URL)) {
+		return nil
+	}
+	switch err := r.admit(ctx); {
+	case err == nil:
+		return nil
+	case body != nil:
+		return fmt.Errorf("no document was sent to %s: %w; upgrade that node, and give the URL in its own trust file too", r.URL, err)
+	default:
+		return fmt.Errorf("nothing was signed for %s, which could pass the request on to another node: %w; "+
+			"use a replica's or mirror's URL as its own trust file has it, or the IP address and port at which it listens", r.URL, err)
+	}
+}
+
+func (r *Remote) admit(ctx context.Context) error {
+	if r.signed == nil {
+		return nil
+	}
+	signed := r.signed()
+	if signed == nil {
+		return recipient.ErrUnproven
+	}
+	err := r.pass.Check(ctx, signed, r.URL, func(ctx context.Context, path string) ([]byte, error) {
+		return NewRemote(r.URL, nil, r.client).Get(ctx, path, recipient.MaxProof)
+	})
+	if reply, refused := errors.AsType[*fetch.StatusError](err); refused { // That status is not the answer to the caller's request.
+		return fmt.Errorf("%w (status %d)", recipient.ErrUnproven, reply.Code)
+	}
+	return err
 }
 
 // For makes r refuse a challenge that names another node than this one.
@@ -83,9 +127,13 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 		if body != nil {
 			req.Header.Set("Content-Type", "application/octet-stream")
 		}
-		if challenge := r.challenge.Load(); challenge != nil {
+		held := r.challenge.Load()
+		if err := r.checkDisclosure(ctx, path, body, held); err != nil {
+			return nil, err
+		}
+		if held != nil {
 			authorize := func(key *sig.PrivateKey) {
-				req.Header.Set("Authorization", authorization(key, *challenge, method, path, body))
+				req.Header.Set("Authorization", authorization(key, *held, method, path, body))
 			}
 			if err := r.key.Use(authorize); err != nil {
 				return nil, err
@@ -100,10 +148,6 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			return resp, nil
 		}
 		_, _ = readReply(resp, 0) // to keep the connection
-		if r.unlisted && !givenAt(challenge, r.URL) {
-			return nil, fmt.Errorf("nothing was signed for %s, which could pass the request on to another node: "+
-				"use a replica's or mirror's URL as the trust file has it, or the IP address and port at which the node itself listens", r.URL)
-		}
 		bare, _, named := strings.Cut(challenge, nameMark)
 		if named && r.name != "" && challenge != bare+r.name {
 			return nil, fmt.Errorf("nothing was signed for %s, whose challenge names another node's key: check its URL in the trust file", r.URL)

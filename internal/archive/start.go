@@ -111,7 +111,7 @@ func continues(src logstore.Source, longer, shorter logstore.Skeleton) bool {
 
 // adopt replaces the archive's contents with those of the proven seed in dir.
 func (a *Archive) adopt(dir string, seed *Proven) error {
-	copies, err := readCopies(dir)
+	copies, err := ReadCopies(dir)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/trusttest"
 )
 
 func TestAnUnlistedURLCannotRelayASignedRequest(t *testing.T) {
@@ -25,8 +26,10 @@ func TestAnUnlistedURLCannotRelayASignedRequest(t *testing.T) {
 	if data, err := c.Document(keys[0]); err == nil || !strings.Contains(err.Error(), "nothing was signed") {
 		t.Errorf("the relay was shown %q, with error %v", data, err)
 	}
-	// A node that the trust file names may be behind a proxy.
-	c, err = openCopy(t.Context(), relay.URL, operator, true)
+	// A node that the trustees name may be behind a proxy.
+	founding := trusttest.Founding(1, 1, 1)
+	founding.Config.Replicas = []string{relay.URL}
+	c, err = OpenCopyOf(t.Context(), trusttest.Found(t, founding), relay.URL, operator)
 	must(t, err)
 	_, err = c.Document(keys[0])
 	must(t, err)

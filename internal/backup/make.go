@@ -141,7 +141,7 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 	quiet := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	var unread atomic.Pointer[error]
 	a, err := archive.Open(to, archive.Options{
-		Peers: []string{from}, Key: key, Unlisted: !archive.Listed(held.Chain, from), Logger: quiet,
+		Peers: []string{from}, Key: key, Unlisted: true, Roster: held.Latest, Logger: quiet,
 		Unread: func(err error) { unread.Store(&err) },
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
@@ -20,10 +21,9 @@ import (
 func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) func(context.Context, trust.Cosigner, gate.Term, *cosign.Round) ([]byte, error) {
 	var pushers sync.Map
 	return func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
-		fresh := NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil)
-		fresh.remote.For(to.Key) // or a lying mirror could pass our signed calls on to an honest one
-		stored, _ := pushers.LoadOrStore(to, fresh)
-		p, r := stored.(*Pusher), supply()
+		stored, _ := pushers.LoadOrStore(to, newFeeder(to, logKey, dial))
+		p, r := stored.(*feeder), supply()
+		p.follow(r.Records)
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
 		if round.Escrows() {
@@ -39,6 +39,32 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		}
 		r.Previous = witnessed.Bytes()
 		return p.Push(ctx, r)
+	}
+}
+
+// A feeder is a Pusher for a mirror whose URL is from a trust file, and so may be an address that nobody signed.
+type feeder struct {
+	*Pusher
+	epochs int
+	signed atomic.Pointer[trust.Config] // of the last of so many epochs
+}
+
+func newFeeder(to trust.Cosigner, logKey *sig.PrivateKey, dial map[string]string) *feeder {
+	f := &feeder{Pusher: NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil)}
+	f.remote.For(to.Key) // or a lying mirror could pass our signed calls on to an honest one
+	if dial[to.URL] == "" {
+		f.remote.Under(f.signed.Load)
+	}
+	return f
+}
+
+func (f *feeder) follow(records [][]byte) {
+	if len(records) <= f.epochs {
+		return
+	}
+	if newest, err := trust.ParseRecord(records[len(records)-1]); err == nil {
+		f.epochs = len(records)
+		f.signed.Store(&newest.Config)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
@@ -202,6 +203,10 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		if err == nil {
 			unsent, err = p.addSomeDocuments(ctx, r, keys)
 		}
+		var withheld error
+		if errors.Is(err, recipient.ErrUnproven) { // The mirror can fetch those of saved entries for itself.
+			withheld, unsent, err = err, nil, nil
+		}
 		path := addEntriesPath
 		if len(unsent) > 0 {
 			end = unsent[0].Index
@@ -222,6 +227,9 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 			continue
 		}
 		err = refusal(err)
+		if gate.StatusOf(err) == statusNeedsDocument && withheld != nil {
+			return nil, withheld
+		}
 		if gate.StatusOf(err) == statusNeedsDocument && !resent {
 			if err := p.addEarlierDocuments(ctx, r, u.start); err != nil {
 				return nil, err

@@ -152,6 +152,7 @@ func (s *Server) HandleDisk(prefix string, handler http.Handler) {
 	s.Handle(prefix, func(ctx *fasthttp.RequestCtx) {
 		call := func() error {
 			return onDisk(ctx, func() error {
+				ctx.SetUserValue(http.LocalAddrContextKey, ctx.LocalAddr()) // as net/http does, for challenges and proofs
 				adapted(ctx)
 				return nil
 			})

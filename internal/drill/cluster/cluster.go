@@ -95,6 +95,8 @@ type Node struct {
 	Peer  string `json:"peer,omitempty"`  // host:port of Raft and operator calls
 	// From is the URL of the follower that feeds this one, if the replicas do not.
 	From string `json:"from,omitempty"`
+	// Front is the URL of a proxy before a mirror, which its own trust file then gives as its address.
+	Front string `json:"front,omitempty"`
 	// Remote says that the node is on another machine, where somebody else runs it.
 	Remote bool `json:"remote,omitempty"`
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,12 @@ func (c *Cluster) arguments(n *Node) ([]string, error) {
 	}
 	if n.Await {
 		args = append(args, "--await-seed")
+	}
+	if n.Role == Mirror && c.options.Link != nil {
+		for _, to := range c.Mirrors { // No peer knows a link for its own address, so this mirror is told to trust them.
+			link := "http://" + c.link(n, to, to.Address())
+			args = append(args, "--dial", link+"="+link)
+		}
 	}
 	if n.Role != Replica {
 		return args, nil
@@ -68,7 +75,7 @@ func (c *Cluster) link(from, to *Node, address string) string {
 // trustFileFor gives a witness or a mirror its own copy of the trust file, if its
 // links lead to other addresses than everyone's.
 func (c *Cluster) trustFileFor(n *Node) (string, error) {
-	if c.options.Link == nil || n.Role == Replica {
+	if c.options.Link == nil && n.Front == "" || n.Role == Replica {
 		return c.Trust, nil
 	}
 	chain, err := c.Chain()
@@ -80,6 +87,7 @@ func (c *Cluster) trustFileFor(n *Node) (string, error) {
 	for _, to := range c.Cosigners() {
 		moved.Cosigners[to.Name] = "http://" + c.link(n, to, to.Address())
 	}
+	moved.Cosigners[n.Name] = cmp.Or(n.Front, moved.Cosigners[n.Name])
 	path := filepath.Join(c.Dir, "links", filepath.Base(n.Dir)+".trust")
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err

@@ -28,6 +28,7 @@ func (r *run) moveMirrorsAway() (err error) {
 		if r.relays[n.Name], err = r.startRelay(n.URL); err != nil {
 			return err
 		}
+		n.Front = r.relays[n.Name]
 	}
 	r.trust = r.scratch("distant.trust")
 	return r.writeTrust(r.trust, r.relays, r.cluster.ReplicaURLs())

@@ -65,13 +65,13 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	r.Log.Printf("starting %d mirrors and %d witnesses; %d more are down and %d lie",
 		history.Mirrors, len(honest)-history.Mirrors, len(r.expected.Down), len(r.expected.Liars))
+	if err := r.moveMirrorsAway(); err != nil {
+		return err
+	}
 	if err := errors.Join(r.startLiars(ctx), r.cluster.Start(ctx, honest...)); err != nil {
 		return err
 	}
 	if err := r.cluster.Wait(ctx, honest...); err != nil {
-		return err
-	}
-	if err := r.moveMirrorsAway(); err != nil {
 		return err
 	}
 	if err := r.startWorkers(ctx); err != nil {

@@ -85,7 +85,7 @@ func (o *opener) collect(ctx context.Context, chain *trust.Chain, opening *check
 			mirrors = append(mirrors, m.URL)
 		}
 	}
-	seed, err := archive.Open(dir, archive.Options{Peers: mirrors, Key: o.logKey, Logger: slog.New(slog.DiscardHandler)})
+	seed, err := archive.Open(dir, archive.Options{Peers: mirrors, Roster: chain, Key: o.logKey, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, err
 	}
