@@ -56,7 +56,7 @@ nothing, and makes this quick.
 At each stop it says what is done, who must act and the next command.
 Run it again, with the same --dir, to resume after any interruption. The exit status
 is 0 when complete, 2 for a refusal, 3 while trustees' signatures are awaited, and 6
-if the epoch is open but a replica did not take its seed.`,
+if the epoch is open but a replica did not take its seed, or documents are unread.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			options, err := f.options(cmd)
@@ -197,6 +197,10 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 		result.Status = "refused"
 		result.Refusal = refusal
 		result.Error = failure.Error()
+	} else if errors.Is(failure, recovery.ErrUnreadDocuments) {
+		result.Status = "unfinished"
+		result.Error = failure.Error()
+		failure = command.Unfinished(result.Error)
 	} else if failure != nil {
 		return failure
 	}

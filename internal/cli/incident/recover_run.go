@@ -119,7 +119,7 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 	if refusal, refused := errors.AsType[*findings.Refusal](failure); refused {
 		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
 	}
-	if failure != nil && !waits {
+	if failure != nil && !waits && !errors.Is(failure, recovery.ErrUnreadDocuments) {
 		return stop{err: failure}
 	}
 	record, awaiting := outcome.Record, ""
@@ -151,7 +151,7 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 	if err == nil && otherOrder != nil {
 		err = fmt.Errorf("epoch %d is open, but %w", record.Epoch, otherOrder)
 	}
-	return stop{outcome, guide, err}
+	return stop{outcome, guide, cmp.Or(err, failure)}
 }
 
 func (s stop) write(w io.Writer, dir string) {

@@ -27,7 +27,7 @@ const (
 
 // Create founds a registry in o.Dir and starts nothing.
 func Create(o Options) (*Cluster, error) {
-	witnesses, mirrors := cmp.Or(o.Witnesses, 40), cmp.Or(o.Mirrors, 3)
+	witnesses, mirrors := cmp.Or(o.Witnesses, 40), max(0, cmp.Or(o.Mirrors, 3))
 	c, err := layOut(o, witnesses, mirrors, Existing{
 		Trustees: make([]*sig.PrivateKey, trustees), Registrars: make([]*sig.PrivateKey, registrars),
 	})
@@ -103,7 +103,7 @@ func (c *Cluster) roster() (r *found.Roster, err error) {
 	}
 	r = &found.Roster{Registry: RegistryName, Pool: entry.Setup{TransferThreshold: 1, ManageThreshold: 1}, Config: trust.Config{
 		Rules: cmp.Or(c.options.Rules, rules.Version), LogKey: public(c.Keys.Log), TrusteeQuorum: trusteeQuorum, Replicas: c.ReplicaURLs(),
-		Witnesses: group(c.Witnesses, c.Quorum), Mirrors: group(c.Mirrors, len(c.Mirrors)/2+1),
+		Witnesses: group(c.Witnesses, c.Quorum), Mirrors: group(c.Mirrors, min(len(c.Mirrors), len(c.Mirrors)/2+1)),
 	}}
 	for i, file := range c.Keys.Trustees {
 		r.Config.Trustees = append(r.Config.Trustees, trust.Trustee{Name: fmt.Sprintf("trustee-%d", i+1), Key: public(file)})
@@ -113,6 +113,9 @@ func (c *Cluster) roster() (r *found.Roster, err error) {
 	}
 	return r, err
 }
+
+// NoMirrors is the Options.Mirrors of a registry that has none.
+const NoMirrors = -1
 
 // ReplicaURLs returns the replicas' base URLs.
 func (c *Cluster) ReplicaURLs() []string { return urlsOf(c.Replicas) }

@@ -42,6 +42,8 @@ func (d *Check) remember(w *wanted) {
 
 // Named returns the list. Call it after Flush.
 func (d *Check) Named() (joined Named) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	longestFirst := func(a, b namedSpan) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.End, a.End)) }
 	for _, s := range slices.SortedFunc(slices.Values(d.named), longestFirst) {
 		switch last := len(joined) - 1; {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/sig"
@@ -51,6 +54,9 @@ func (r *recovery) leaveDocuments(ctx context.Context, result *audit.Result) err
 	return r.publish(result.Findings)
 }
 
+// ErrUnreadDocuments ends a run that has done all else.
+var ErrUnreadDocuments = errors.New("documents are in no source that could be read")
+
 // finishDocuments makes the report of a complete recovery final.
 func (r *recovery) finishDocuments(ctx context.Context) error {
 	if !r.dir.has(documentsOwed) {
@@ -81,6 +87,9 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		if result.Documents.IsHeavy() {
 			yieldToReplicas(ctx, r.Record.Config.Replicas)
 		}
+		if err := r.handOnUnread(ctx, result); err != nil {
+			return err
+		}
 		if err := result.FinishDocuments(ctx); err != nil {
 			return err
 		}
@@ -99,8 +108,33 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	if err := r.past.keepFinalFindings(r.certificate); err != nil {
 		return err
 	}
+	if f.DocumentsUnread > 0 {
+		return fmt.Errorf("epoch %d is open and replicas can start from %s, but %d %w, so keep every old disk. The findings say which sources failed. "+
+			"Run the same command again once those answer, or with a directory that has the documents as a --source. To do without them, delete %s",
+			r.Record.Epoch, r.dir.path(workdir.SeedDir), f.DocumentsUnread, ErrUnreadDocuments, r.dir.path(documentsOwed))
+	}
 	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
 	return durable.Remove(r.dir.path(documentsOwed))
+}
+
+func (r *recovery) hadMirrors() bool {
+	return r.Verified.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Quorum > 0
+}
+
+// handOnUnread adds to the seed what a later run's sources have, if documents were left unread. The seed does not list those sources.
+func (r *recovery) handOnUnread(ctx context.Context, result *audit.Result) error {
+	if r.examined != nil || result.Findings.DocumentsUnread == 0 {
+		return nil
+	}
+	seed, err := filepath.Abs(r.dir.path(workdir.SeedDir))
+	if err != nil {
+		return err
+	}
+	copies, err := archive.ReadCopies(seed)
+	if err != nil {
+		return err
+	}
+	return result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: isAmong(append(copies, seed)), Put: r.dir.addToSeed})
 }
 
 // documentsToFinish returns this run's audit or an earlier one's.
@@ -111,20 +145,33 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 	}
 	sources := r.Sources
 	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
-	dropped := sources.Key != nil && !readsDocuments(r.Record, sources.Key.Public())
+	// What only old replicas serve is lost to the new ones, so with no mirrors their key must find every document.
+	dropped := sources.Key == nil || !r.hadMirrors() || !readsDocuments(r.Record, sources.Key.Public())
 	if dropped {
 		sources.Key = r.LogKey
 	}
 	if r.examined != nil && !dropped {
 		return r.examined, nil
 	}
-	f, err := findings.Read(r.Dir)
+	f, err := r.findingsToFinish()
 	if err != nil {
-		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.dir.path(documentsOwed))
+		return nil, err
 	}
 	sources.Locations = append(slices.Clip(sources.Locations), r.dir.path(workdir.SeedDir))
 	sources.OwnCopy = r.dir.path(workdir.CopyDir)
 	return audit.ReopenDocuments(ctx, r.Dir, chain, f, sources, r.examined)
+}
+
+func (r *recovery) findingsToFinish() (*findings.Findings, error) {
+	if r.examined != nil {
+		return r.examined.Findings, nil
+	}
+	f, err := findings.Read(r.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.dir.path(documentsOwed))
+	}
+	f.DocumentsPending = f.DocumentsPending || f.DocumentsUnread > 0
+	return f, nil
 }
 
 func readsDocuments(record *trust.Record, key sig.PublicKey) bool {

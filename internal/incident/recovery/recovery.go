@@ -189,8 +189,9 @@ func (r *recovery) conclude(ctx context.Context) error {
 	if err := r.awaitSaved(); err != nil {
 		r.Log.Printf("the next audit here will take longer, since the progress could not be kept: %v", err)
 	}
-	if err := r.finishDocuments(ctx); err != nil {
-		return fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", err)
+	unfinished := r.finishDocuments(ctx)
+	if unfinished != nil && !errors.Is(unfinished, ErrUnreadDocuments) {
+		return fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", unfinished)
 	}
 	if err := r.past.keepFinalSeed(r.certificate); err != nil {
 		return fmt.Errorf("the seed is ready, but notices need its copy too, so run the same command again: %w", err)
@@ -199,7 +200,7 @@ func (r *recovery) conclude(ctx context.Context) error {
 		return err
 	}
 	// A quorum of mirrors has those entries now, but this run may have read them from there up to here.
-	return r.unsaved.remove()
+	return errors.Join(unfinished, r.unsaved.remove())
 }
 
 func (r *recovery) run(ctx context.Context) error {

@@ -2,12 +2,14 @@ package recovery
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
 )
@@ -23,6 +25,29 @@ func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result)
 	ctx, cancel := context.WithTimeout(ctx, seedDocumentTime)
 	defer cancel()
 	seed.Documents = result.Documents.FetchRestored(ctx, result.Findings, seedDocumentBytes, true)
+}
+
+// keepAllDocuments puts in the seed in dir every document that its copies will not give, if no mirror was bound to keep
+// them. That cannot wait until writes have resumed: the old replicas are then shut down, and serve no key of the new epoch.
+func (w *seedWriter) keepAllDocuments(ctx context.Context, fenced *trust.Chain, result *audit.Result, dir string, copies []string) error {
+	if fenced.Current().Config.Mirrors.Quorum > 0 {
+		return nil
+	}
+	w.log.Printf("with no mirrors, the seed must have every document that is in no directory")
+	store, err := document.Open(archive.DocumentDir(dir))
+	if err != nil {
+		return err
+	}
+	return result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{
+		Reachable: isAmong(copies), FromNodes: true, Put: func(docs []document.Document) error { return store.Put(docs...) },
+	})
+}
+
+func isAmong(copies []string) func(dir string) bool {
+	return func(dir string) bool {
+		path, err := filepath.Abs(dir)
+		return err == nil && slices.Contains(copies, path)
+	}
 }
 
 // unsavedDocuments fetches those of the head's last entries, if a node that was given as a source has entries which no

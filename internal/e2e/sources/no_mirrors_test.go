@@ -1,0 +1,43 @@
+package sources
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestRecoveryWithNoMirrorsTakesTheDocumentsFromTheOldReplicas(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	_, key, doc := s.Person(s.Client())
+	s.Recover(0, "--source", s.Replicas[0].URL, "--document-key", s.Keys.Operator)
+	s.Serve()
+	if _, err := s.Client().Document(t.Context(), doc.Index, doc.Hash, key); err != nil {
+		t.Errorf("the new replica lacks the document: %v", err)
+	}
+}
+
+func TestRecoveryIsNotOverWhileADocumentIsUnread(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	_, key, doc := s.Person(s.Client())
+	for range 2 {
+		text, status := s.Text(s.RecoverArgs("--source", s.Replicas[0].URL, "--document-key", s.NewPoolKey)...) // which reads nothing
+		if status == 0 || !strings.Contains(text, "1 documents") || !archive.Exists(s.Seed()) {
+			t.Fatalf("status %d: %s", status, text)
+		}
+	}
+	s.Serve()
+	s.Recover(0, "--source", s.Disk)
+	s.Check(os.RemoveAll(s.Disk))
+	if _, err := s.Client().Document(t.Context(), doc.Index, doc.Hash, key); err != nil {
+		t.Errorf("the new replica lacks the document: %v", err)
+	}
+}
