@@ -25,7 +25,7 @@ const (
 	lookAgainAfter     = 100 * time.Millisecond
 )
 
-// pastErasures returns a later checkpoint of held's epoch, if the node at from has
+// pastErasures returns a later checkpoint with no recovery since held's, if the node at from has
 // since erased one of the missing documents. Otherwise it returns nil.
 func pastErasures(ctx context.Context, from string, key *sig.PrivateKey, held *archive.Proven, missing []document.Key) (*archive.Proven, error) {
 	c, err := openSource(ctx, held.Latest, from, key)
@@ -38,7 +38,7 @@ func pastErasures(ctx context.Context, from string, key *sig.PrivateKey, held *a
 	}
 	for deadline := time.Now().Add(checkpointPatience); time.Now().Before(deadline); {
 		later, err := c.Prove(held.Latest)
-		if err != nil || later.Checkpoint.Number.Epoch != held.Checkpoint.Number.Epoch {
+		if err != nil || later.Chain.Current().Context != held.Chain.Current().Context {
 			return nil, err
 		}
 		if later.Skeleton.Size() >= end {

@@ -15,12 +15,27 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func TestADocumentErasedDuringABackupIsNotMissing(t *testing.T) {
 	t.Parallel()
+	t.Run("in one epoch", func(t *testing.T) { eraseDuringABackup(t, false) })
+	t.Run("across an upkeep", func(t *testing.T) { eraseDuringABackup(t, true) })
+}
+
+func eraseDuringABackup(t *testing.T, withUpkeep bool) {
+	t.Parallel()
 	a, chain := live(t)
-	e := chain.Current()
+	latest := chain
+	if withUpkeep {
+		root, err := a.Log.Root(a.Log.Size())
+		must(t, err)
+		r := trusttest.Recovery(chain.Current(), checkpoint.Tree{Size: a.Log.Size(), Root: root})
+		r.Kind, r.Pool, r.StateRoot = trust.Upkeep, entry.Setup{}, trust.Hash{}
+		latest = trusttest.Extend(t, chain, r)
+	}
+	e := latest.Current()
 	_, data := logtest.Evidence(1)
 	erase := entry.Change{Context: e.Context, Op: &entry.Erase{Index: 5, Document: data.Hash()}}
 	for _, name := range []string{"trustee-0", "trustee-1", "trustee-2"} {
@@ -38,7 +53,7 @@ func TestADocumentErasedDuringABackupIsNotMissing(t *testing.T) {
 	handler := a.Handler(func(sig.PublicKey) bool { return true })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/checkpoint") && asked.Add(1) == 4 {
-			if err := a.PutCheckpoint(note.Bytes()); err != nil {
+			if err := errors.Join(a.PutRecords(latest.Files()), a.PutCheckpoint(note.Bytes())); err != nil {
 				t.Error(err)
 			}
 		}

@@ -133,6 +133,7 @@ func fillPastErasures(ctx context.Context, from, to string, key *sig.PrivateKey,
 			return held, missing, err
 		}
 		filled, held = held.Skeleton.Size(), later
+		documents.chain = held.Chain
 	}
 }
 
@@ -177,7 +178,7 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 }
 
 func extend(ctx context.Context, a *archive.Archive, from string, held *archive.Proven) error {
-	if err := a.SetCopies([]string{from}); err != nil {
+	if err := errors.Join(a.SetCopies([]string{from}), a.PutRecords(held.Chain.Files())); err != nil {
 		return err
 	}
 	if err := a.CatchUp(ctx, held.Skeleton.Size(), held.Skeleton.Root(), held.Skeleton.Holes); err != nil {

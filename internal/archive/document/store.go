@@ -112,7 +112,7 @@ func (s *Store) append(n uint64, docs []Document) error {
 			}
 		}
 		if _, err := f.WriteAt(frames, x.end); err != nil {
-			return err
+			return errors.Join(err, f.Truncate(x.end)) // or the part that fitted would keep the last free space
 		}
 		for _, at := range added {
 			x.add(at)

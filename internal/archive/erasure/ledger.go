@@ -67,6 +67,9 @@ func (l *Ledger) add(chain *trust.Chain, index uint64, c *entry.Change) {
 			l.refusers[c.ID()] = true
 		}
 	case *entry.Erase:
+		if l.isSetAside(index) {
+			return
+		}
 		epoch := signers.EpochAt(chain, index)
 		act := &rules.Act{Index: index, ID: c.ID(), Context: c.Context, Stamp: c.Stamp, Op: op, Signers: signers.Of(c)}
 		l.rulings.Discount(act)
@@ -128,10 +131,14 @@ func (l *Ledger) ordered(k document.Key, marks []rules.Mark, size uint64) (best 
 // Excuses reports whether a copy of log is whole without document k. It is if a recovery
 // quarantined the entry, whose document may never have existed, or if an erasure of it may stand.
 func (l *Ledger) Excuses(k document.Key, log logstore.Source) bool {
+	return l.isSetAside(k.Index) || l.erasure(k, log) != falls
+}
+
+func (l *Ledger) isSetAside(index uint64) bool {
 	l.mu.Lock()
-	skipped, certain := l.quarantine.has(k.Index)
-	l.mu.Unlock()
-	return skipped && certain || l.erasure(k, log) != falls
+	defer l.mu.Unlock()
+	skipped, certain := l.quarantine.has(index)
+	return skipped && certain
 }
 
 // Erased reports whether an erasure of document k stands. A holder's own counts here, although

@@ -146,7 +146,7 @@ func (g *reading) observe(saved Saved, first uint64, entries [][]byte) {
 		if saved.Marked == nil {
 			g.ledger.add(saved.Chain, index, c)
 		}
-		if op, erases := c.Op.(*entry.Erase); erases {
+		if op, erases := c.Op.(*entry.Erase); erases && g.mayErase(saved, op) {
 			g.ask(Named(op))
 		}
 		for _, d := range c.Documents() {
@@ -160,6 +160,11 @@ func (g *reading) observe(saved Saved, first uint64, entries [][]byte) {
 			g.mu.Unlock()
 		}
 	}
+}
+
+// mayErase reports whether an erasure is worth a question. The log key can log any number that are not.
+func (g *reading) mayErase(saved Saved, op *entry.Erase) bool {
+	return g.standingOf(saved, Named(op), []rules.Mark{rules.Erasure(op, true), rules.Erasure(op, false)}, saved.Size) != falls
 }
 
 func (g *reading) ask(k document.Key) {
