@@ -6,7 +6,7 @@
 
 **Cause.** Documents were read after the new epoch had opened, when old replicas serve no key. Unread documents did not count against the exit status.
 
-**Fix.** With no mirrors, the seed gets every document that is in no directory, before the epoch opens. In any recovery, unread documents give status 6, and the report stays owed. A later run adds to the seed what its new directories have. With no `--document-key`, the new log key reads the mirrors.
+**Fix.** With no mirrors, the seed gets every document that is in no directory, before the epoch opens. In any recovery, documents that are unread are sought once more, at every mirror too, since the audit reads only those that answered it. Any that are left give status 6, and the report stays owed. A later run adds to the seed what its new directories have. With no `--document-key`, the new log key reads the mirrors.
 
 **Tests.** `TestRecoveryWithNoMirrorsTakesTheDocumentsFromTheOldReplicas`, `TestRecoveryIsNotOverWhileADocumentIsUnread`.
 

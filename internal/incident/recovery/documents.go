@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -87,17 +88,12 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		if result.Documents.IsHeavy() {
 			yieldToReplicas(ctx, r.Record.Config.Replicas)
 		}
-		if err := r.handOnUnread(ctx, result); err != nil {
+		if err := r.checkDocuments(ctx, result); err != nil {
 			return err
 		}
-		if err := result.FinishDocuments(ctx); err != nil {
-			return err
-		}
-		result.ExcuseLaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := r.publish(f); err != nil {
+	}
+	if f.DocumentsUnread > 0 {
+		if result, err = r.seekUnread(ctx, result); err != nil {
 			return err
 		}
 	}
@@ -117,13 +113,44 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	return durable.Remove(r.dir.path(documentsOwed))
 }
 
+func (r *recovery) checkDocuments(ctx context.Context, result *audit.Result) error {
+	if err := result.FinishDocuments(ctx); err != nil {
+		return err
+	}
+	result.ExcuseLaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return r.publish(result.Findings)
+}
+
+// seekUnread checks the documents again, with this run's sources and every mirror. The audit read only those that had answered it.
+func (r *recovery) seekUnread(ctx context.Context, earlier *audit.Result) (*audit.Result, error) {
+	r.Log.Printf("looking again for %d documents that could not be read", earlier.Findings.DocumentsUnread)
+	chain, sources := r.atNewAddresses(r.Verified.Chain), r.documentSources()
+	for _, m := range chain.Current().Config.Mirrors.Members {
+		if m.URL != "" && !slices.Contains(sources.SkipMirrors, m.Name) {
+			sources.Locations = append(sources.Locations, m.URL)
+		}
+	}
+	earlier.Findings.DocumentsPending = true
+	result, err := audit.ReopenDocuments(ctx, r.Dir, chain, earlier.Findings, sources, earlier)
+	if err == nil {
+		err = r.handOnUnread(ctx, result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, r.checkDocuments(ctx, result)
+}
+
 func (r *recovery) hadMirrors() bool {
 	return r.Verified.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Quorum > 0
 }
 
 // handOnUnread adds to the seed what a later run's sources have, if documents were left unread. The seed does not list those sources.
 func (r *recovery) handOnUnread(ctx context.Context, result *audit.Result) error {
-	if r.examined != nil || result.Findings.DocumentsUnread == 0 {
+	if r.examined != nil {
 		return nil
 	}
 	seed, err := filepath.Abs(r.dir.path(workdir.SeedDir))
@@ -143,23 +170,28 @@ func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error)
 	if err != nil {
 		return nil, err
 	}
-	sources := r.Sources
-	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
-	// What only old replicas serve is lost to the new ones, so with no mirrors their key must find every document.
-	dropped := sources.Key == nil || !r.hadMirrors() || !readsDocuments(r.Record, sources.Key.Public())
-	if dropped {
-		sources.Key = r.LogKey
-	}
-	if r.examined != nil && !dropped {
+	sources := r.documentSources()
+	if r.examined != nil && sources.Key == r.Sources.Key {
 		return r.examined, nil
 	}
 	f, err := r.findingsToFinish()
 	if err != nil {
 		return nil, err
 	}
+	return audit.ReopenDocuments(ctx, r.Dir, chain, f, sources, r.examined)
+}
+
+// documentSources returns the sources as they can be read once the new epoch is open.
+func (r *recovery) documentSources() provenlog.Sources {
+	sources := r.Sources
+	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
+	// What only old replicas serve is lost to the new ones, so with no mirrors their key must find every document.
+	if sources.Key == nil || !r.hadMirrors() || !readsDocuments(r.Record, sources.Key.Public()) {
+		sources.Key = r.LogKey
+	}
 	sources.Locations = append(slices.Clip(sources.Locations), r.dir.path(workdir.SeedDir))
 	sources.OwnCopy = r.dir.path(workdir.CopyDir)
-	return audit.ReopenDocuments(ctx, r.Dir, chain, f, sources, r.examined)
+	return sources
 }
 
 func (r *recovery) findingsToFinish() (*findings.Findings, error) {
@@ -170,7 +202,6 @@ func (r *recovery) findingsToFinish() (*findings.Findings, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.dir.path(documentsOwed))
 	}
-	f.DocumentsPending = f.DocumentsPending || f.DocumentsUnread > 0
 	return f, nil
 }
 

@@ -221,7 +221,7 @@ func (p pastIncidents) keepFinalFindings(c *certificate.Certificate) error {
 	if !exists(kept, "") {
 		return nil
 	}
-	if f, err := findings.Read(kept); err == nil && !f.DocumentsPending {
+	if f, err := findings.Read(kept); err == nil && !f.DocumentsPending && f.DocumentsUnread == 0 {
 		return nil
 	}
 	return linkPresent(string(p.dir), kept, findingsFiles)
