@@ -156,6 +156,7 @@ From version 7, it is `taken-handle` to give any other holder the handle `POOL`,
 | `suspect-q07-sale-drops-an-uncounted-assignment` | The stamp is signed, so the leader can refuse. |
 | Post-dated orders | Only a signer can know that a stamp is in the future. |
 | Bindings that say "first key" or "custodian" | The signing commands check that by proofs. As a condition of validity it would let a thief's contact undo the trustees' order. |
+| A `void` that takes a stripped copy and spares a signed one | The trustees can `keep` the first copy, which gives the state that its signers meant. |
 
 ## Order of work
 

@@ -35,17 +35,19 @@ func setMembersCommand(use, short string, verb draft.Verb) *cobra.Command {
 		if d.failToRead(err); len(members) == 0 && verb != draft.Replace {
 			d.fail(errors.New("name at least one member"))
 		}
+		given := routes.Set{Name: name, Members: members}
+		d.differs = d.differs || d.earlier != nil && !draft.Repeats(d.earlier.Op, given)
 		if _, found := d.open(owner.Range()).Set(name); !found && (verb == draft.Remove || len(members) == 0) {
 			d.fail(fmt.Errorf("%s has no set %s", owner, name))
 		}
-		if d.err != nil || !d.ready() {
+		if isSettling := d.earlier != nil && !d.differs; d.err != nil || !d.ready() || isSettling {
 			return nil
 		}
-		change, err := d.record.ChangeSet(d.ctx, d.client, verb, routes.Set{Name: name, Members: members, Seen: d.head.Tree.Size}, cmd.Flags().Changed("out"))
+		given.Seen = d.head.Tree.Size
+		change, err := d.record.ChangeSet(d.ctx, d.client, verb, given, cmd.Flags().Changed("out"))
 		if d.fail(err); err != nil {
 			return nil
 		}
-		d.differs = d.differs || d.earlier != nil && !change.Repeats(d.earlier.Op)
 		d.fail(d.submitPages(change.NewPages))
 		d.tidy = func() error { return d.submitPages(change.OldPages) }
 		return change.Values

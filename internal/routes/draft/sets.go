@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -29,18 +30,22 @@ type pageReader struct {
 	err    error
 }
 
-// fieldsAt returns nil only if the address has no record.
-func (p *pageReader) fieldsAt(address number.Range) map[string]string {
+// recordAt has no fields only if the address has no record.
+func (p *pageReader) recordAt(address number.Range) state.Record {
 	if p.err != nil {
-		return nil
+		return state.Record{}
 	}
 	var answer *client.Answer
 	if answer, p.err = p.client.Lookup(p.ctx, state.Query{Kind: state.QueryNumbers, Range: address}); p.err == nil {
 		if pieces := piecesIn(answer); len(pieces) > 0 {
-			return pieces[0].Fields
+			return pieces[0]
 		}
 	}
-	return nil
+	return state.Record{}
+}
+
+func (p *pageReader) fieldsAt(address number.Range) map[string]string {
+	return p.recordAt(address).Fields
 }
 
 // Members returns all the members of a set.
@@ -66,24 +71,31 @@ const (
 // A SetChange takes effect in one step, which is to write Values. Its new pages must
 // be saved before, and mean nothing until then. The old ones may be deleted afterwards.
 type SetChange struct {
-	set                string
 	Values             map[string]string
 	NewPages, OldPages []entry.Op
 }
 
-// Repeats reports whether an earlier run of the same command named the same members. Slots, addresses and the log's size may differ.
-func (c *SetChange) Repeats(earlier entry.Op) bool {
+// Repeats reports whether an earlier run of a command named the members of given. That run
+// chose between fields and pages by the state of its day, so either layout will do.
+func Repeats(earlier entry.Op, given routes.Set) bool {
 	op, ok := earlier.(*entry.RecordOp)
-	return ok && slices.Equal(c.named(op.Name.Range, op.Fields.Map()), c.named(op.Name.Range, c.Values))
+	if !ok {
+		return false
+	}
+	written := routes.Data{Numbers: op.Name.Range}
+	for name, value := range op.Fields.All() {
+		_ = written.Read(name, value) // a bad value names nothing
+	}
+	was, _ := written.Set(given.Name)
+	if slices.Equal(named(was), named(given)) {
+		return true
+	}
+	err := given.Fill(given.Members, 0, func(entry.Fields) (number.Range, error) { return number.Range{}, nil })
+	return err == nil && slices.Equal(named(was), named(given))
 }
 
-// named returns the members and the hashes of pages that some fields have for c's set.
-func (c *SetChange) named(numbers number.Range, fields map[string]string) (words []string) {
-	d := routes.Data{Numbers: numbers}
-	for name, value := range fields {
-		_ = d.Read(name, value) // a bad value names nothing
-	}
-	set, _ := d.Set(c.set)
+// named returns the members and the hashes of pages in all of a set's lists.
+func named(set routes.Set) (words []string) {
 	for _, edit := range append(set.Edits, routes.Edit{List: set}) {
 		words = append(words, edit.List.Members...)
 		for _, page := range edit.List.Pages {
@@ -111,18 +123,20 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 		return nil, err
 	}
 	was, _ := r.Set(given.Name)
-	change := &SetChange{set: given.Name, Values: map[string]string{}}
-	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, held: held, free: routes.PageAddresses(held, mostPageAddresses)}
+	change := &SetChange{Values: map[string]string{}}
+	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, seen: given.Seen, held: held, free: routes.PageAddresses(held, mostPageAddresses)}
 	hasAddresses := len(pages.free) > 0
-	deletions := pages.removals(was)
 	if verb == Replace {
 		was.Name = given.Name // it may be new
-		change.Values, change.OldPages, pages.replacing = was.Blank(), deletions, true
+		change.Values = was.Blank()
 	} else if err := checkEditable(was, given.Seen, pages.fieldsAt); err != nil {
 		return nil, cmp.Or(pages.err, err)
 	}
 	if verb != Remove && hasAddresses && !isDraft {
 		err = given.Fill(given.Members, r.RoomForSet(true), pages.place)
+	}
+	if verb == Replace {
+		change.OldPages = pages.removals(was, given)
 	}
 	if err = cmp.Or(pages.err, err); err != nil {
 		return nil, err
@@ -203,12 +217,13 @@ type pagePlacer struct {
 	head    *client.Head
 	holder  entry.HolderID
 	set     string
+	seen    uint64
 	held    []number.Range
 	free    []number.Range
 	vacant  vacancies
 	created []entry.Op
-	// replacing says that no earlier list of the set will count afterwards.
-	replacing bool
+	// unlisted are the set's pages that the search has passed, and that no list can name once this change has replaced the set.
+	unlisted []routes.Page
 }
 
 func (p *pagePlacer) op(action entry.Code, at number.Range, fields entry.Fields) entry.Op {
@@ -248,11 +263,16 @@ func (p *pagePlacer) removal(set routes.Set, at number.Range, there map[string]s
 	return p.op(entry.CodeEditRecord, at, entry.NewFields(blank))
 }
 
-// removals returns the changes that would delete a set's pages.
-func (p *pagePlacer) removals(set routes.Set) (deletions []entry.Op) {
+// removals returns the changes that delete the pages which are needless once now has replaced set.
+// The addresses come from a state that may be forged, so none may be one that now needs: that of
+// a page of its own, or an AS number, where the field that names the set is its list.
+func (p *pagePlacer) removals(set, now routes.Set) (deletions []entry.Op) {
 	taken := map[number.Range]bool{}
-	for _, page := range set.AllPages() {
-		if taken[page.At] || len(spans.Overlapping(p.held, page.At)) == 0 {
+	for _, page := range now.Pages {
+		taken[page.At] = true
+	}
+	for _, page := range append(set.AllPages(), p.unlisted...) {
+		if taken[page.At] || page.At.Family == number.ASN || len(spans.Overlapping(p.held, page.At)) == 0 {
 			continue
 		}
 		taken[page.At] = true
@@ -318,13 +338,30 @@ func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
 	for len(p.free) > 0 {
 		at := p.free[0]
 		p.free = p.free[1:]
-		// A page that the set does not list was left by a command that did not finish, or is of a list that a recovery will bring back.
-		if there := p.fieldsAt(at); there == nil && !p.isLogged(at) || p.replacing && isOnlyPageOf(p.set, there) {
+		// A page that no list names may belong to one that is on its way, so only the same page may be written over it.
+		there := p.recordAt(at)
+		if there.Fields == nil && !p.isLogged(at) || maps.Equal(there.Fields, fields.Map()) {
 			p.created = append(p.created, p.creation(at, fields))
 			return at, nil
 		}
+		// Once this change is saved the leader refuses every list that was drafted before, but for an order.
+		if isOnlyPageOf(p.set, there.Fields) && there.Index < p.seen && !there.Order {
+			p.unlisted = append(p.unlisted, routes.Page{At: at})
+		}
+	}
+	if len(p.unlisted) > 0 {
+		return number.Range{}, p.takenByUnlisted()
 	}
 	return number.Range{}, fmt.Errorf("%s is too large for the record of its AS number, and its holder has no address left for a page of members", p.set)
+}
+
+func (p *pagePlacer) takenByUnlisted() error {
+	addresses := make([]string, len(p.unlisted))
+	for i, page := range p.unlisted {
+		addresses[i] = page.At.String()
+	}
+	return fmt.Errorf("no address is left for a page of %s, since unfinished commands wrote pages at %s; settle any whose outcome is unknown, or else free each with: cadastre record delete ADDRESS --holding",
+		p.set, strings.Join(addresses, " "))
 }
 
 func isOnlyPageOf(set string, fields map[string]string) bool {

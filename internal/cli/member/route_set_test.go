@@ -1,0 +1,180 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/number"
+)
+
+const (
+	customers  = "AS64496:AS-CUSTOMERS"
+	replaceSet = "route as-set replace " + customers + " @list --key ALICE.key"
+)
+
+func newDeskWithASNumber(t *testing.T) *desk {
+	d := newDesk(t)
+	t.Chdir(d.dir)
+	d.must("pool add AS64496 --key registrar.key")
+	d.must("transfer AS64496 --to ALICE --key ALICE.key --key registrar.key")
+	d.must("contact add ALICE colleague.key --roles edit --key ALICE.key")
+	return d
+}
+
+// list writes a file of so many members and some more, and returns them in order.
+func (d *desk) list(file string, count int, more ...string) (members []string) {
+	for i := range count {
+		members = append(members, fmt.Sprint("AS", 100000+i))
+	}
+	members = append(members, more...)
+	d.write(file, []byte(strings.Join(members, "\n")))
+	return members
+}
+
+func (d *desk) expectMembers(want []string) {
+	d.t.Helper()
+	if said, err := d.try("route as-set show " + customers); err != nil || !slices.Equal(strings.Fields(said), want) {
+		d.t.Fatalf("the set has %d members, and not %d: %v", len(strings.Fields(said)), len(want), err)
+	}
+}
+
+// beforeEach shows see each record change that a command is about to submit.
+func (d *desk) beforeEach(see func(*entry.RecordOp)) {
+	d.behind(func(req *http.Request) {
+		if req.URL.Path != api.PathSubmit {
+			return
+		}
+		body, _ := io.ReadAll(req.Body)
+		req.Body = io.NopCloser(bytes.NewReader(body))
+		var sent struct{ Changes []struct{ Entry []byte } }
+		if err := json.Unmarshal(body, &sent); err != nil {
+			d.t.Error(err)
+		}
+		for _, c := range sent.Changes {
+			if change, err := entry.ParseChange(c.Entry); err != nil {
+				d.t.Error(err)
+			} else if op, ok := change.Op.(*entry.RecordOp); ok {
+				see(op)
+			}
+		}
+	})
+}
+
+func isList(op *entry.RecordOp) bool { return op.Name.Range.Family == number.ASN }
+
+// abandon runs a replacement whose pages are saved, and which is interrupted as it sends its list.
+func (d *desk) abandon(line string) (noted string) {
+	d.t.Helper()
+	direct := d.replica
+	var interrupt context.CancelFunc
+	d.ctx, interrupt = context.WithCancel(d.t.Context())
+	d.beforeEach(func(op *entry.RecordOp) {
+		if isList(op) {
+			interrupt()
+			panic(http.ErrAbortHandler)
+		}
+	})
+	said, err := d.try(line)
+	d.ctx, d.replica = d.t.Context(), direct
+	for word := range strings.FieldsSeq(said) {
+		if strings.HasSuffix(word, ".change") {
+			noted = word
+		}
+	}
+	if err == nil || noted == "" {
+		d.t.Fatal("the outcome is not unknown:", said)
+	}
+	return noted
+}
+
+func TestARerunOfAFoldSettlesTheFirstChange(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	members := d.list("list", 200)
+	for range 3 { // past the room in which a list needs no page
+		d.must("route as-set add " + customers + " @list --key ALICE.key")
+	}
+	noted, err := os.ReadFile(d.abandon(replaceSet))
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.write("late.change", noted)
+	d.must("change submit late.change --memory elsewhere") // as if only the reply was lost
+	d.must("route as-set add " + customers + " AS64511 --key colleague.key")
+	d.must(replaceSet, "has already sent change")
+	d.expectMembers(append(members, "AS64511"))
+}
+
+func TestAReplacementOverwritesNoPageOfAnother(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	var mu sync.Mutex
+	pages := map[entry.Name]entry.Fields{}
+	d.beforeEach(func(op *entry.RecordOp) {
+		mu.Lock()
+		defer mu.Unlock()
+		if was, taken := pages[op.Name]; taken && !isList(op) && !bytes.Equal(was, op.Fields) {
+			t.Error("a second page is written at", op.Name)
+		}
+		pages[op.Name] = op.Fields
+	})
+	members := d.list("list", 4000, "AS200000")
+	slow := d.abandon(replaceSet)
+	d.list("other", 4000, "AS300000")
+	d.abandon("route as-set replace " + customers + " @other --key colleague.key")
+	d.must("change submit " + slow)
+	d.expectMembers(members)
+}
+
+func TestAnUnfinishedReplacementBlocksNoLaterOneAndIsTidied(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	d.list("list", 5400, "AS200000")
+	d.abandon(replaceSet)
+	members := d.list("list", 5400, "AS300000")
+	d.must(replaceSet)
+	d.expectMembers(members)
+	d.must("route as-set replace " + customers + " none --key ALICE.key")
+	held, _ := number.Parse("10.1.0.0/16")
+	if left, err := clientOf(t, d.Registry, d.replica).Records(t.Context(), held); err != nil || len(left) > 0 {
+		t.Errorf("%d pages are left: %v", len(left), err)
+	}
+}
+
+func TestAReplacementSignsNothingThatErasesItsOwnList(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	owner := routes.ASN(64496).Range()
+	forged := routes.Set{Name: customers, Pages: []routes.Page{{At: owner, Hash: strings.Repeat("0", 32)}}}
+	d.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: d.alice, Name: inforce.Name(owner), Addresses: owner,
+		Fields: entry.NewFields(map[string]string{forged.Field(): forged.Value(), routes.FieldPageOf: customers})}, "colleague")
+	d.beforeEach(func(op *entry.RecordOp) {
+		if isList(op) && op.Fields.Map()[forged.Field()] == "" {
+			t.Error("the command has signed a change that empties the list:", op)
+		}
+	})
+	members := d.list("list", 3)
+	d.must(replaceSet)
+	d.expectMembers(members)
+}
+
+func TestAHolderWhoseAddressesHaveUnfinishedPagesIsToldHowToFreeThem(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB --key ALICE.key --key BOB.key --key registrar.key")
+	d.list("list", 300, "AS200000")
+	d.abandon(replaceSet)
+	members := d.list("list", 300, "AS300000")
+	d.refuses(replaceSet, "pages at 10.1.0.0;", "record delete ADDRESS --holding")
+	d.must("record delete 10.1.0.0 --holding --key ALICE.key")
+	d.must(replaceSet)
+	d.expectMembers(members)
+}

@@ -1,0 +1,13 @@
+# An intruder had `as-set replace` sign a second change that erased the list just saved
+
+**Found by** a model acting as tester of routes, feeds and exports.
+
+**How it showed.** A forged list said that one of its pages lay at the AS number itself. The holder's replacement signed that page's removal, which the leader refused and the intruder logged. The recovery kept it, and the set was gone.
+
+**Cause.** A removal empties the set's own field as a marker for the rules, and took its address from the served list. In the AS number's record that field is the list.
+
+**Fix.** Removals are worked out after the new list, and none is made at a place that it needs: an AS number, or the address of one of its pages. Readers parse stored lists as before.
+
+**Cost.** None.
+
+**Test.** `TestAReplacementSignsNothingThatErasesItsOwnList`, seen failing.

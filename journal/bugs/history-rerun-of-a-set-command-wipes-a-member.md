@@ -1,0 +1,13 @@
+# `as-set replace`, run again after status 3, made a second change and wiped a colleague's member
+
+**Found by** a model acting as tester of clients' histories under faults.
+
+**How it showed.** A fold of 80 edits was saved, and its reply was lost. A colleague added a member. The same command, run again as it advises, signed a second replacement.
+
+**Cause.** The rerun asked whether its file had changed by comparing its own layout with the first run's. Whether a list lies on pages depends on the state, which the first change had altered.
+
+**Fix.** `draft.Repeats` compares the given members with the earlier change in both layouts, and reads no state. It runs before anything is laid out, so a run that settles writes no pages. `add` and `remove` share it.
+
+**Cost.** None. A run that settles does not delete the pages of the list that was replaced. They mean nothing, and a later replacement removes those that it passes.
+
+**Test.** `TestARerunOfAFoldSettlesTheFirstChange`, seen failing. Its first form submitted the note itself, which settles it, and so failed with the fix too.
