@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -30,7 +31,7 @@ const (
 
 	// MaxRequest is the longest body of a signed request, in bytes.
 	MaxRequest = 16 << 20
-	// requestRoom is a guard's memory for those bodies. A signer may be the intruder.
+	// requestRoom is a guard's memory for one signer's bodies. That may be the intruder, who must not keep the next log key or a trustee out.
 	requestRoom = 8 * MaxRequest
 
 	// nameMark joins a challenge to the key of the one node that may take the request.
@@ -49,7 +50,7 @@ type Guard struct {
 	accepts func(sig.PublicKey) bool
 	secret  string
 	started time.Time
-	room    *semaphore.Weighted
+	rooms   sync.Map // of *semaphore.Weighted, by each key that it has accepted
 
 	name    string // nameMark and this node's key, or empty
 	insists bool   // on the name, which its challenges then end in
@@ -57,7 +58,7 @@ type Guard struct {
 
 // NewGuard returns a guard that asks accepts about each signer.
 func NewGuard(accepts func(sig.PublicKey) bool) *Guard {
-	return &Guard{accepts: accepts, secret: rand.Text(), started: time.Now(), room: semaphore.NewWeighted(requestRoom)}
+	return &Guard{accepts: accepts, secret: rand.Text(), started: time.Now()}
 }
 
 // At makes g also take requests that name node, which is the one that it guards.
@@ -169,17 +170,27 @@ func (g *Guard) Require(next http.HandlerFunc) http.HandlerFunc {
 		if size < 0 || size > MaxRequest {
 			size = MaxRequest
 		}
-		if !g.room.TryAcquire(size) {
+		room := g.roomOf(key)
+		if !room.TryAcquire(size) {
 			http.Error(w, "too many signed uploads at once: try again", http.StatusTooManyRequests)
 			return
 		}
-		defer g.room.Release(size)
+		defer room.Release(size)
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxRequest))
 		if err != nil || hashBody(body) != fields[2] {
 			http.Error(w, fmt.Sprintf("the body is not the one signed, or is over %d bytes", MaxRequest), http.StatusBadRequest)
 			return
 		}
+		if !g.accepts(key) { // The signer chose how long the body took, and a recovery may have come meanwhile.
+			http.Error(w, "the key that signed the request has been retired since", http.StatusForbidden)
+			return
+		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		next(w, r)
 	}
+}
+
+func (g *Guard) roomOf(signer sig.PublicKey) *semaphore.Weighted {
+	room, _ := g.rooms.LoadOrStore(signer, semaphore.NewWeighted(requestRoom))
+	return room.(*semaphore.Weighted)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
@@ -70,6 +71,41 @@ type heldBody struct {
 func (b heldBody) Read(p []byte) (int, error) {
 	b.wait()
 	return b.ReadCloser.Read(p)
+}
+
+func TestFencedLogKeyUsesUpNothingThatTheRecoveryNeeds(t *testing.T) {
+	t.Parallel()
+	const uploads = 8 // of the largest size, which fill a key's room
+	f := setUp(t)
+	f.save([]byte("first"))
+	pack, unnamed := packOfOne(t)
+
+	var waiting, sending sync.WaitGroup
+	waiting.Add(uploads)
+	release, plain := make(chan struct{}), *f.handler.Load()
+	f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") != "" {
+			r.ContentLength, r.Body = archive.MaxRequest, heldBody{r.Body, sync.OnceFunc(func() { waiting.Done(); <-release })}
+		}
+		plain.ServeHTTP(w, r)
+	}))))
+	for range uploads {
+		sending.Go(func() {
+			_, _ = archive.NewRemote(f.url, trusttest.Key("log-1"), patientClient).Post(t.Context(), addDocumentsPath, pack)
+		})
+	}
+	waiting.Wait()
+	f.handler.Store(&plain)
+
+	f.recoverAt(1)
+	change, _ := f.evidence()
+	_, err := f.try(change)
+	close(release)
+	sending.Wait()
+	must(t, err)
+	if f.holds(unnamed) {
+		t.Error("an upload that the old key began before the recovery was stored after it")
+	}
 }
 
 func TestFenceEndsAnUploadOfDocuments(t *testing.T) {
