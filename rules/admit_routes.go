@@ -4,6 +4,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/sig"
 )
 
 // RefusedRoutingKeys is the code of a refusal for want of the keys that a holder demands for routing changes.
@@ -71,10 +72,9 @@ func demandOn(k Keyring, op entry.Op, was Record) demand {
 	return demand{}
 }
 
-// IsUnderDemand reports whether op needs the keys that a holder demands, whatever the state is.
-func IsUnderDemand(op entry.Op, holder entry.HolderID) bool {
-	d := demandOn(everyoneDemands{}, op, nil)
-	return d.need > 1 && d.holder == holder
+// LacksDemandedKeys reports whether the signers of op are fewer than a holder demands, whatever the records hold.
+func LacksDemandedKeys(k Keyring, op entry.Op, signers []sig.PublicKey) bool {
+	return demandOn(k, op, nil).isUnmet(k, &Act{Signers: signers})
 }
 
 type everyoneDemands struct{ Keyring }

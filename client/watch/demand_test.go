@@ -44,7 +44,6 @@ func TestOneKeyDoesNotGetRoundADemandForTwoUnflagged(t *testing.T) {
 func TestAWatchFollowsADemandAsItComesAndGoes(t *testing.T) {
 	s := newScene(t)
 	s.routeBy("ALICE")
-	s.log(s.Change(s.writeOwn(entry.CodeDeleteRecord, nil), "ALICE"))
 	s.want("flagged", Event.Flagged, nil)
 	demandTwoKeys(s)
 	s.wantForeign(s.routeBy("ALICE"))
@@ -121,4 +120,32 @@ func TestKnownIssueAWatchFromAnIndexJudgesByThePresentDemand(t *testing.T) {
 			t.Skip("known issue: one key lifted the demand, and its route is not marked")
 		}
 	})
+}
+
+func TestAChangeOfDetailsOrEvidenceOrOneThatMayWipeFactsIsToConfirm(t *testing.T) {
+	s := newScene(t)
+	claim := s.writeOwn(entry.CodeCreateRecord, entry.Fields{}.With("status", "ALLOCATED PA")).(*entry.RecordOp)
+	claim.Name.Kind = entry.KindAssignment
+	for _, op := range []entry.Op{
+		&entry.SetDetails{Holder: s.alice, Key: key("ALICE"), Details: entry.Hash{1}},
+		&entry.Erase{Holder: s.alice, Index: 3, Document: entry.Hash{1}},
+		&entry.AddEvidence{Holder: s.alice, Range: block("10.1.0.0/16"), Document: entry.Hash{1}},
+		&entry.SetFields{Holder: s.alice, Fields: entry.Fields{}.With("e-mail", "noc@thief.example")},
+		s.writeOwn(entry.CodeDeleteRecord, nil),
+		s.writeOwn(entry.CodeCreateRecord, entry.Fields{}.With("descr", "x")),
+		claim,
+	} {
+		s.want("flagged", Event.Flagged, []entry.ID{s.log(s.Change(op, "ALICE"))})
+	}
+}
+
+func TestALoweringThatAnotherFieldHasSupersededExcusesNoRoute(t *testing.T) {
+	s := newScene(t)
+	demandTwoKeys(s)
+	heldBack := s.Change(&entry.SetFields{Holder: s.alice, Fields: entry.NewFields(map[string]string{"routing-threshold": "1", "descr": "old"})}, "ALICE", "second")
+	s.Pad(2)
+	s.Do(&entry.SetFields{Holder: s.alice, Fields: entry.Fields{}.With("descr", "new")}, "ALICE")
+	s.events()
+	s.log(heldBack)
+	s.wantForeign(s.routeBy("ALICE"))
 }

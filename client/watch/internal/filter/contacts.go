@@ -167,8 +167,11 @@ func (c *Contacts) take(holder entry.HolderID, op entry.Op, s *step) (counted bo
 	case *entry.SetThreshold:
 		return c.threshold(op.Role).set(max(int(op.Need), 1), s)
 	case *entry.SetFields:
-		need, named := demandSetBy(op)
-		return !named || c.Demand.set(need, s)
+		if need, named := demandSetBy(op); named {
+			return c.Demand.set(need, s)
+		}
+		// The rules skip a whole change that is stale for any field which it names, or older than the removal of any.
+		c.Demand.Floor = c.Demand.Floor.Max(s.leaves)
 	case *entry.BindKeys:
 		return c.bind(holder, op.Bindings, s)
 	}

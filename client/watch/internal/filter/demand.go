@@ -2,7 +2,6 @@ package filter
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/rules"
@@ -41,38 +40,28 @@ func (c *Contacts) BelieveDemand(listed map[string]string, since uint64) {
 	c.Demand = Threshold{Need: need, Floor: highestAt(since - 1)}
 }
 
-// meetDemand reports whether enough signers count, in any role.
-func (c *Contacts) meetDemand(signers []sig.PublicKey) bool {
-	n := 0
-	for _, key := range signers {
-		if contact := c.Keys[key]; contact.Counts && contact.Roles != 0 {
-			n++
-		}
-	}
-	return c.Demand.Need <= 1 || n >= c.Demand.Need
+// ownKeyring shows the rules one holder's contacts. It implements rules.Keyring.
+type ownKeyring struct {
+	holder   entry.HolderID
+	contacts *Contacts
 }
 
-// isUnderDemand reports whether the leader is sure to ask op for the keys that this holder demands.
-func isUnderDemand(holder entry.HolderID, op entry.Op, s *step) bool {
+func (k ownKeyring) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool {
+	contact := k.contacts.Keys[key]
+	return id == k.holder && contact.Counts && contact.Roles&roles != 0
+}
+
+func (k ownKeyring) Demand(id entry.HolderID) int {
+	if id != k.holder {
+		return 0
+	}
+	return k.contacts.Demand.Need
+}
+
+// lacksDemandedKeys reports whether an honest leader is sure to refuse op for want of the keys that this holder demands.
+func (k ownKeyring) lacksDemandedKeys(op entry.Op, signers []sig.PublicKey, s *step) bool {
 	if op.Code() == entry.CodeTransfer && !s.countsKeys { // earlier leaders asked that only of a sale that ended a route
 		return false
 	}
-	return rules.IsUnderDemand(op, holder)
-}
-
-// mayEndRoutes reports whether op removes whatever a holding's record has, which a filter does not know.
-func mayEndRoutes(op entry.Op) bool {
-	record, ok := op.(*entry.RecordOp)
-	return ok && record.Name.Kind == entry.KindHolding && record.Replaces()
-}
-
-// namesAFact reports whether op writes a field that only the registrar may change.
-func namesAFact(op entry.Op) bool {
-	switch op := op.(type) {
-	case *entry.RecordOp:
-		return op.Holder != entry.Pool && op.Name.Kind == entry.KindHolding && fields.NamesAFact(op.Fields)
-	case *entry.SetFields:
-		return rules.NeedsApproval(op) || fields.NamesAHoldersFact(op.Fields)
-	}
-	return false
+	return rules.LacksDemandedKeys(k, op, signers)
 }

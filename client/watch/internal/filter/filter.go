@@ -54,7 +54,7 @@ type Mark struct {
 	Doubt   Doubt
 	// Order says that a quorum of the trustees signed it, and that they are the holder's last resort.
 	Order bool
-	// Confirm is set on every sale, order, and change of contacts or facts, whoever signed it, and on what may end routes with too few keys.
+	// Confirm is set on every order, and on any change that is not everyday work, whoever signed it.
 	Confirm bool
 	// Uncounted says that it may have added a key or a power that the filter does not count.
 	Uncounted bool
@@ -159,21 +159,20 @@ func (f *Filter) touched(change *entry.Change) Doubt {
 
 func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	change := e.change
-	m := &Mark{Change: change, Signers: e.signers(), Confirm: BearsOnContacts(change.Op)}
+	m := &Mark{Change: change, Signers: e.signers()}
 	s, c := newStep(epochs, e.Index, change, m.Signers), &f.Contacts
 	enrolment, isEnrolment := change.Op.(*entry.Enrol)
-	if m.Confirm || change.Op.Code() == entry.CodeSetDetails {
+	if code := change.Op.Code(); BearsOnContacts(change.Op) || code == entry.CodeSetDetails || code == entry.CodeSetFields {
 		c = new(c.clone())
 		m.contacts = c
 	}
 	if isEnrolment {
 		c.enrol(enrolment, m.Signers, s)
 	}
-	tooFew := !c.meetDemand(m.Signers)
 	switch signed := c.authorize(change.Op, m.Signers); {
 	case !signed && c.signing(m.Signers, 0) == 0:
 		m.Doubt = UnknownKey
-	case !signed, tooFew && isUnderDemand(f.Holder, change.Op, s):
+	case !signed, ownKeyring{f.Holder, c}.lacksDemandedKeys(change.Op, m.Signers, s):
 		m.Doubt = TooFewKeys
 	case !s.current:
 		m.Doubt = StaleChange
@@ -181,12 +180,13 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	m.Order = s.current && s.trustees && c.LastResort && !isEnrolment
 	s.authorized = m.Order || m.Doubt == ""
 	m.Uncounted = !c.take(f.Holder, change.Op, s) && s.authorized
-	m.Confirm = m.move(f.Holder, s) || m.Confirm || m.Order || namesAFact(change.Op) || tooFew && mayEndRoutes(change.Op)
+	m.Confirm = m.Order || !isEveryday(f.Holder, rules.AsApplied(change.Op, e.Index, epochs))
+	m.move(f.Holder, s)
 	return m
 }
 
-// move notes the numbers that the change would move, and reports whether it is the holder's sale.
-func (m *Mark) move(holder entry.HolderID, s *step) (sale bool) {
+// move notes the numbers that the change would move.
+func (m *Mark) move(holder entry.HolderID, s *step) {
 	r, moves := moved(m.Change.Op)
 	transfer, _ := m.Change.Op.(*entry.Transfer)
 	switch {
@@ -198,7 +198,6 @@ func (m *Mark) move(holder entry.HolderID, s *step) (sale bool) {
 	default:
 		m.forged = []number.Range{r}
 	}
-	return transfer != nil && transfer.From == holder
 }
 
 // moved returns the numbers that op would take from a holder or give to one.
