@@ -55,7 +55,7 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 			return fmt.Errorf("nothing was fenced, since %w", err)
 		}
 	}
-	mustDecide := r.Irregular != findings.Keep && findings.KnowsOfIrregular(r.Dir, r.Chain)
+	mustDecide := findings.KnowsOfIrregular(r.Dir, r.Chain)
 	if r.FenceAnyway || r.live != nil || !mustDecide && (r.Ruling == nil || !r.Ruling.MustBeTried(r.Dir, r.Chain)) {
 		return nil
 	}

@@ -135,6 +135,9 @@ func TestKeepCoversNoChangeThatWasLoggedAfterTheTrusteesReadTheList(t *testing.T
 	if len(f.Irregular) != 2 || f.Irregular[0].Decision != findings.Keep || f.Irregular[1].Index != unread || f.Irregular[1].Decision != "" {
 		t.Fatalf("the irregular changes are %+v", f.Irregulars)
 	}
+	if l.fencedAgain() {
+		t.Error("the refusal came after the fence")
+	}
 	if kept := l.recover().Record.KeptIrregular; kept != 2 {
 		t.Errorf("once both have been listed, the record keeps %d", kept)
 	}
