@@ -75,3 +75,15 @@ func TestProgressWithUnjudgedClaimsHidesNoFalseOne(t *testing.T) {
 		t.Error("the next replay starts again too")
 	}
 }
+
+func TestACountryThatWasRemovedBeforeTheFirstTransferIsNoFalseClaim(t *testing.T) {
+	parseScript(t, `
+		registrar add 10/8
+		a+registrar enrol alpha a
+		a set alpha descr=new
+		draft early registrar+a transfer pool alpha 10.1/16
+		a set alpha country=NL
+		a set alpha country=
+		a set alpha descr=
+		send early`).checkEveryWay(rules.Ruling{}, map[string]string{})
+}

@@ -140,7 +140,16 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 }
 
 func sameOutcome(a, b *replay.Result) bool {
-	return a.State.Root() == b.State.Root() && a.Ledger.Root() == b.Ledger.Root()
+	return a.State.Root() == b.State.Root() && a.Ledger.Root() == b.Ledger.Root() && slices.Equal(irregularIn(a), irregularIn(b))
+}
+
+func irregularIn(r *replay.Result) (indexes []uint64) {
+	for remark := range r.Remarks(0) {
+		if remark.Irregular != rules.Regular || remark.FalseClaim {
+			indexes = append(indexes, remark.Index)
+		}
+	}
+	return indexes
 }
 
 // savedWaypoints are kept as they are on a disk.

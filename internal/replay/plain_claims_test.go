@@ -64,6 +64,9 @@ func (f plainFacts) isFirstReceipt(op entry.Op) bool {
 
 // markUnseenCountries is given a transfer that brought a holder its first numbers.
 func (p *plainReplay) markUnseenCountries(transfer *rules.Act) {
+	if buyer, _ := p.txn.Holder(transfer.Op.(*entry.Transfer).To); buyer.Fields.Get("country") == "" {
+		return
+	}
 	for _, t := range p.told {
 		op, ok := t.op.(*entry.SetFields)
 		if !ok || t.act == nil || t.act.Index < transfer.Stamp.Seen || op.Holder != transfer.Op.(*entry.Transfer).To {

@@ -81,8 +81,9 @@ func (p *past) advanceTo(index uint64) {
 
 // receive lists each country that a holder chose after its first transfer was drafted. The
 // registrar never saw the country that those numbers get, so admission would have refused the transfer.
+// A holder that has removed its country again gives them none, and admission can no longer see that it had one.
 func (p *past) receive(h *holder, transfer *stage.Note) {
-	if !p.hasReceived(h) {
+	if h.countries[0] != "" && !p.hasReceived(h) {
 		for last := len(h.choices) - 1; last >= 0 && h.choices[last] >= transfer.Seen; last-- {
 			p.found.Exposed = Exposure{h.choices[last], transfer.Index}
 			p.found.False, h.choices = append(p.found.False, h.choices[last]), h.choices[:last]
