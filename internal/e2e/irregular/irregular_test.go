@@ -43,6 +43,17 @@ func (s *scene) sale(r string, expires time.Time) *entry.Transfer {
 	return &entry.Transfer{From: s.acme, To: s.buyer, Range: site.Block(r), Expires: uint64(expires.Unix())}
 }
 
+// justLapsed returns a sale that lapses while the log is idle. One more round follows than a stall could explain.
+func (s *scene) justLapsed() *entry.Transfer {
+	sale := s.sale("10.200.0.0/24", time.Now())
+	time.Sleep(time.Until(time.Unix(int64(sale.Expires)+1, 0)))
+	for range 3 {
+		s.Forge(s.Disk, true, func(*intruder.Intruder) {})
+		time.Sleep(time.Until(time.Unix(time.Now().Unix()+1, 0))) // a witness retains one checkpoint a second
+	}
+	return sale
+}
+
 // forge has one change witnessed without a leader's checks, and returns its index.
 func (s *scene) forge(op entry.Op, signers ...*sig.PrivateKey) (index uint64) {
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
@@ -168,10 +179,7 @@ func TestTheMonitorRaisesAnAlarmAtAnIrregularChange(t *testing.T) {
 			s.forge(s.create(entry.KindAssignment, "10.200.0.0/22", "status", "LEGACY"), s.acmeKey)
 		},
 		"lapsed: transfer": func(s *scene) {
-			// It was still good at the last checkpoint, and lapses while the log is idle.
-			sale := s.sale("10.200.0.0/24", time.Now())
-			time.Sleep(time.Until(time.Unix(int64(sale.Expires)+1, 0)))
-			s.forge(sale, s.acmeKey, s.buyerKey, s.Registrar())
+			s.forge(s.justLapsed(), s.acmeKey, s.buyerKey, s.Registrar())
 		},
 	} {
 		t.Run(kind, func(t *testing.T) {

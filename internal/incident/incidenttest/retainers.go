@@ -16,7 +16,11 @@ import (
 )
 
 // A Sighting is a checkpoint that a witness retains, so many seconds after dawn.
-type Sighting struct{ Epoch, Size, Second uint64 }
+type Sighting struct {
+	Epoch, Size, Second uint64
+	// Adjacent is as in clock.Row.
+	Adjacent bool
+}
 
 // Dawn is when the sightings begin.
 var Dawn = time.Unix(1_700_000_000, 0)
@@ -32,7 +36,7 @@ func Retaining(t *testing.T, chain *trust.Chain, saw func(witness int) []Sightin
 			before(i, r)
 			var rows []clock.Row
 			for _, s := range saw(i) {
-				rows = append(rows, clock.Row{Epoch: uint32(s.Epoch), Tree: checkpoint.Tree{Size: s.Size}, Time: Dawn.Unix() + int64(s.Second)})
+				rows = append(rows, clock.Row{Epoch: uint32(s.Epoch), Tree: checkpoint.Tree{Size: s.Size}, Time: Dawn.Unix() + int64(s.Second), Adjacent: s.Adjacent})
 			}
 			q, _ := clock.ParseQuery(r.URL.Query())
 			_, _ = w.Write(q.Sign(chain.ID(), q.Select(rows), trusttest.Key(member.Name)))

@@ -59,9 +59,9 @@ func followsTrueSeal(found replay.FalseSeals, entries [][]byte, start uint64) bo
 
 // firstIrregular returns the alarm for a replay's first irregular change from index first on, or nil.
 func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first uint64) *findings.Alarm {
-	c, undated := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), r, first, m.auditor.Dir)
-	if undated > 0 {
-		m.auditor.Log.Printf("WARNING: too few witnesses answer to tell whether %d transfers had lapsed; the next audit asks again", undated)
+	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), r, first, m.auditor.Dir)
+	if quiet > 0 {
+		m.auditor.Log.Printf("WARNING: the witnesses do not show that %d transfers were saved before they lapsed. A stalled round or an outage explains that, and an audit lists them", quiet)
 	}
 	if c == nil {
 		return nil

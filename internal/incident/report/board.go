@@ -114,7 +114,7 @@ func headline(c explain.Case, im *explain.Impact) string {
 		return "No forgery is proven, but the registry has served a false state, and changes that may have rested on it fall."
 	case !im.IsEmpty():
 		return "No forgery is proven, but the trustees' ruling undoes changes or removes keys."
-	case c.Irregulars.Found > 0:
+	case slices.ContainsFunc(c.Irregular, func(change findings.Change) bool { return !change.NoAlarm }):
 		return "No forgery is proven, but the log holds changes that the registry should have refused."
 	case c.WrongSeal:
 		return "No forgery is in the log, but the registry has served answers that do not follow from it."

@@ -23,7 +23,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 		heard, b = h, h.Around(index)
 		when = b.Enclosing()
 	}
-	now := time.Now()
+	now, admissions := time.Now(), admissions{witnesses: witnesses}
 	for remark := range r.Remarks(first) {
 		if !remark.Expires {
 			continue
@@ -45,6 +45,9 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 			}), remark.Index)
 		}
 		if found := timingOf(op, when); found != inTime {
+			if found == perhapsLate && rules.HasLapsed(op, admissions.earliest(ctx, remark.Index)) {
+				found = surelyLate
+			}
 			timings.Set(remark.Index, found)
 			unanswered = unanswered || found == notDated && wentUnanswered(heard)
 		}
@@ -81,6 +84,8 @@ const (
 	// perhapsLate includes a transfer around whose expiry the witnesses have thinned their
 	// checkpoints. Only the trustees can tell, which is why a lapsed change is always doubtful.
 	perhapsLate
+	// surelyLate had lapsed before an honest leader could have admitted it, however long its round stalled.
+	surelyLate
 )
 
 func timingOf(op *entry.Transfer, logged dating.Period) timing {

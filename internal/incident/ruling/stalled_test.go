@@ -1,0 +1,40 @@
+package ruling
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"testing"
+
+	"meridian.example/cadastre/internal/incident/incidenttest"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
+)
+
+// Each sale has a round to itself, and rounds stall at random. An honest leader admits a sale while two rounds before its own are open.
+func TestNoStallMakesAnHonestSaleRaiseAnAlarm(t *testing.T) {
+	const sales = 12
+	for seed := range uint64(4) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		savedAt := []uint64{10}
+		for range sales + 3 {
+			savedAt = append(savedAt, savedAt[len(savedAt)-1]+1+random.Uint64N(2)*random.Uint64N(1000))
+		}
+		// The nth sale is saved at savedAt[n+4], and expires in the second in which it is admitted. The last had expired by then.
+		expiries := append(savedAt[1:sales:sales], savedAt[sales]-1)
+		r, first := salesExpiring(t, expiries...)
+		var seen []incidenttest.Sighting
+		for n, second := range savedAt {
+			seen = append(seen, incidenttest.Sighting{Epoch: 1, Size: first - 3 + uint64(n), Second: second, Adjacent: true})
+		}
+		up := incidenttest.Retaining(t, trusttest.Found(t, trusttest.Founding(7, 5, 0)), incidenttest.Alike(seen), func(int, *http.Request) {})
+		if lapsed, _ := lapsedIn(t, up.SnapshotsFrom(0), r); len(lapsed) != sales || !lapsed[first] {
+			t.Errorf("seed %d: of %d sales that were saved late, it lists %v", seed, sales, lapsed)
+		}
+		last := first + sales - 1
+		for _, from := range []uint64{0, last} { // as an audit and a monitor ask
+			if c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), r, from, t.TempDir()); c == nil || c.Index != last || c.Irregular != rules.Lapsed {
+				t.Errorf("seed %d: from entry %d, want an alarm at entry %d, and got %+v", seed, from, last, c)
+			}
+		}
+	}
+}
