@@ -162,7 +162,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 	if order != nil {
 		path := filepath.Join(f.dir, memberkeys.File)
 		if lacks := record.Config.TrusteeQuorum - ceremony.OrderSigners(record, order); lacks > 0 {
-			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", output.CommandLine("change", "sign", path, "--key", "mine.key"))
+			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", output.CommandLine("change", "sign", path, "--trust", trustFile, "--key", "mine.key"))
 		}
 		g.add("You", "give the members their new keys, once the replicas serve.", output.CommandLine("change", "submit", path, "--trust", trustFile))
 	}

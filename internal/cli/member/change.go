@@ -94,7 +94,7 @@ func changeSignCommand() *cobra.Command {
 		Use:   "sign FILE [COPY]... --key FILE",
 		Short: "Add a signature to a change, offline",
 		Long: "Add a signature to FILE, and any that are on copies of it. It says what the change does, and at a terminal asks before signing. " +
-			"With a trust file, it asks a replica, if one is in reach, what the change would end, and a trustee's key signs only a change whose stamp the log is proven to have reached.",
+			"It needs the trust file, and asks a replica, if one is in reach, what the change would end. A trustee's key signs only a change whose stamp the log is proven to have reached.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			d, err := readDraft(args...)
@@ -104,14 +104,12 @@ func changeSignCommand() *cobra.Command {
 			if err := rules.CheckNewKeys(d.Bundle[0].Op); err != nil { // reading a bundle has checked the rest
 				return err
 			}
-			var c *client.Client
-			if flags.Trust != "" {
-				var done func()
-				if c, done, err = openToSign(cmd, flags.Client); err != nil {
-					return err
-				}
-				defer done()
+			// Any change can be an order, and only the trust file tells who is a trustee, and which checkpoints are true.
+			c, done, err := openToSign(cmd, flags.Client)
+			if err != nil {
+				return err
 			}
+			defer done()
 			d.print(cmd.ErrOrStderr(), reviewToSign(cmd, c, d.Bundle))
 			if err := checkStamps(cmd, &flags, c, d.Bundle); err != nil {
 				return err

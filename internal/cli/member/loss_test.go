@@ -118,7 +118,7 @@ func TestEverySignerOfASaleIsToldOfTheRouteThatItEnds(t *testing.T) {
 	d.refuses("change submit early.change", "10.1.0.0/16")
 
 	d.must("transfer 10.1.5.0/24 --to BOB --key BOB.key --out sale.change", harm)
-	d.must("change sign sale.change --key ALICE.key --trust=", harm, "unsigned")
+	d.must("change sign sale.change --key ALICE.key"+offline, harm, "unsigned")
 	d.alter("sale.change", func(c *client.Change) { *c = client.Change{Change: c.Change, Checkpoint: c.Checkpoint} })
 	d.must("change sign sale.change --key ALICE.key"+offline, "any route")
 	d.must("change sign sale.change --key ALICE.key --timeout 1m", harm)

@@ -20,12 +20,7 @@ import (
 const clockSlack = 5 * time.Second
 
 // checkStamps keeps the keys from signing a post-dated change, which as an order no later one could outrank.
-// C is nil without a trust file, and only that tells who is a trustee, and which checkpoints are true.
 func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) error {
-	if c == nil {
-		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked without --trust. A trustee must not sign one that the log has yet to reach.")
-		return nil
-	}
 	keys, err := flags.ReadKeys()
 	if err != nil || len(keys) == 0 {
 		return err

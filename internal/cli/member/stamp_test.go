@@ -35,3 +35,19 @@ func TestATrusteeWhomTheTrustFileLacksSignsNoPostdatedOrder(t *testing.T) {
 		d.refuses("change sign "+name+" --key newcomer.key", "post-dated")
 	}
 }
+
+func TestNoPostdatedOrderIsSignedOffline(t *testing.T) {
+	d := newDesk(t)
+	d.must("contact add ALICE new.key --roles edit,transfer,manage --out held.change")
+	d.must("change sign held.change --key trustee-0.key --memory " + t.TempDir() + offline)
+	d.alter("held.change", func(c *client.Change) { c.Stamp.Seen, c.Signatures = c.Stamp.Seen+40, nil })
+	d.refuses("change sign held.change --key trustee-0.key --trust=", "trust file")
+	d.refuses("change sign held.change --key trustee-0.key"+offline, "proves its stamp")
+}
+
+func TestAMachineWithNoHomeCanSign(t *testing.T) {
+	d := newDesk(t)
+	d.must("holder set ALICE descr=new --out draft.change")
+	t.Setenv("HOME", "")
+	d.must("change sign draft.change --key ALICE.key --memory " + d.path("trust/unusable") + offline)
+}
