@@ -45,15 +45,25 @@ func (p Pending) Find(request entry.Hash) (*Change, error) {
 
 // Has reports whether a change is kept, for any request. It was then sent before.
 func (p Pending) Has(id entry.ID) (bool, error) {
-	notes, err := p.notes()
-	return slices.ContainsFunc(notes, func(n note) bool { return n.id == id }), err
+	sent, err := p.Sent()
+	return sent[id], err
 }
 
 // Settle forgets a change whose outcome is known. If it was saved, earlier ones about
 // the same thing go too: to ask for one of them after this is to ask for it afresh.
 func (p Pending) Settle(change *Change, saved bool) error {
-	id := change.ID()
-	return p.forget(func(n note) bool { return n.id == id || saved && n.overtakenBy(change, 0) })
+	return p.SettleMany([]*Change{change}, saved)
+}
+
+// SettleMany is Settle for each of the changes.
+func (p Pending) SettleMany(changes []*Change, saved bool) error {
+	ids := map[entry.ID]bool{}
+	for _, change := range changes {
+		ids[change.ID()] = true
+	}
+	return errors.Join(p.ForgetIDs(ids), p.forget(func(n note) bool {
+		return ids[n.id] || saved && slices.ContainsFunc(changes, func(change *Change) bool { return n.overtakenBy(change, 0) })
+	}))
 }
 
 // forgetOvertaken forgets the changes that the saved ones among changes have overtaken.

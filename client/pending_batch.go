@@ -1,12 +1,15 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/durable"
 )
 
@@ -94,4 +97,29 @@ func parseBatch(file []byte) (changes []*entry.Change, err error) {
 		changes = append(changes, change)
 	}
 	return changes, nil
+}
+
+// ForgetOvertaken ends the notes of the changes that a saved change of the batches has overtaken, as its own reply would have.
+func (c *Client) ForgetOvertaken(ctx context.Context, batches []*Batch) error {
+	noted, err := c.Pending().notes()
+	if err != nil {
+		return err
+	}
+	for _, b := range batches {
+		for _, change := range b.Changes {
+			overtaken := func(n note) bool { return n.overtakenBy(&Change{Change: change}, 0) }
+			numbers, ofNumbers := entry.Addresses(change.Op)
+			if !ofNumbers || !slices.ContainsFunc(noted, overtaken) {
+				continue
+			}
+			logged, err := c.FindLogged(ctx, history.Subject{Range: numbers}, change)
+			if len(logged) > 0 {
+				noted, err = slices.DeleteFunc(noted, overtaken), c.Pending().forget(overtaken)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -10,7 +10,7 @@ It does not restate what the earlier changes do. It copies the proven records an
 
 | Design | Verdict |
 |---|---|
-| Sign "keep" when there are no assignments | The buyer gets a customer that nobody chose to give it. It does nothing for routes, or for a sale that drops some. |
+| Sign "keep" when there are no assignments | Not enough: it does nothing for routes, or for a sale that drops some. It is done too, [for those that a forgery hid](bugs/member-sale-drops-hidden-assignments.md). |
 | The leader always refuses a transfer over a newer record | `change submit --drop-assignments` would stop working, and every party would have to sign again. |
 | The submission says `as_seen`, unsigned | Taken. The client and the leader call the same `rules.DropsUnseen`. It guards against accidents only: a hostile replica can strip it. |
 

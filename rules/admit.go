@@ -139,7 +139,7 @@ func admitValid(d Directory, trial *trial, out Outcome, now time.Time) error {
 			}
 		}
 		holder, _ := d.Holder(op.Holder)
-		return m.unseen(holder.Last, holder.Fields.highest(holder.Transfer.Stamp.Max(holder.Manage.Stamp)))
+		return m.unseenOn(contactOrHolder{holder: op.Holder}, holder.Last, holder.Fields.highest(holder.Transfer.Stamp.Max(holder.Manage.Stamp)))
 	case *entry.SetThreshold:
 		// The holder's last write may be an editor's, so only the threshold's own stamp guards it.
 		return m.staffed(op.Holder, op.Role, int(op.Need), nil)
@@ -231,7 +231,7 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	if m.a.Op.Code() == entry.CodeAddContact && was.Last.Signer != SignerOf(next.key) {
 		restrains = false // its signer may not know of the roles that another key has just given
 	}
-	if err := m.unseen(was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {
+	if err := m.unseenOn(contactOrHolder{id, next.key}, was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {
 		return err
 	}
 	// If a recovery kept the key a contact until then, the replacement would supersede this change.

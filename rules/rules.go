@@ -57,6 +57,8 @@ type Act struct {
 
 	// AsSeen is the submitter's unsigned wish that a transfer be refused if it DropsUnseen. Only admission reads it.
 	AsSeen bool
+	// Overlooked is the leader's, and may be nil. Only admission reads it.
+	Overlooked Overlooked
 
 	// Only a replay sets the rest. Voided says that a ruling voids the change,
 	// and Discounted are the keys that one took from Signers. Barred are the

@@ -24,21 +24,22 @@ import (
 var (
 	privateKey = regexp.MustCompile(`(?m)^\s*(cadastre-private-key|-----BEGIN [A-Z0-9 ]*PRIVATE KEY)`)
 	ledger     = regexp.MustCompile(`^cadastre ledger v`)
-	signed     = regexp.MustCompile(`^(\{\s*"format":\s*"cadastre change |cadastre (record|fence|erasures) v)`)
+	signed     = regexp.MustCompile(`^(?:\{\s*"format":\s*"cadastre (change) |cadastre (record|fence|erasures) v)`)
+	trustFile  = regexp.MustCompile(`^cadastre record v\d+\s+registry \S+\s+epoch 1\s`)
 )
 
 // Check reports what would stop Write, and changes nothing. Call it before work
 // that is slow or cannot be undone. An empty path means that no file is wanted.
-func Check(path string) error { return check(path, false) }
+func Check(path string) error { return check(path, "") }
 
 // CheckRewrite is Check for Rewrite.
-func CheckRewrite(path string) error { return check(path, true) }
+func CheckRewrite(path string, data []byte) error { return check(path, kindOf(data)) }
 
-func check(path string, rewriting bool) error {
+func check(path string, kind string) error {
 	if path == "" {
 		return nil
 	}
-	t, err := resolve(path, rewriting)
+	t, err := resolve(path, kind)
 	if err != nil || t.through {
 		return err
 	}
@@ -52,18 +53,18 @@ func check(path string, rewriting bool) error {
 
 // Write writes data to path. A file that it creates has the permissions perm.
 func Write(path string, data []byte, perm fs.FileMode) error {
-	return stream(path, false, perm, all(data))
+	return stream(path, "", perm, all(data))
 }
 
 // Rewrite is Write for a change, a statement or a trust file, whose new form
-// may take the place of the old.
+// may take the place of a file of the same kind.
 func Rewrite(path string, data []byte, perm fs.FileMode) error {
-	return stream(path, true, perm, all(data))
+	return stream(path, kindOf(data), perm, all(data))
 }
 
 // Stream is Write for what write produces.
 func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
-	return stream(path, false, perm, write)
+	return stream(path, "", perm, write)
 }
 
 // WriteFiles is Write for many files of one directory, and their contents by name.
@@ -88,8 +89,8 @@ func all(data []byte) func(io.Writer) error {
 	}
 }
 
-func stream(path string, rewriting bool, perm fs.FileMode, write func(io.Writer) error) error {
-	t, err := resolve(path, rewriting)
+func stream(path string, kind string, perm fs.FileMode, write func(io.Writer) error) error {
+	t, err := resolve(path, kind)
 	if err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ type target struct {
 	standard *os.File
 }
 
-func resolve(path string, rewriting bool) (target, error) {
+func resolve(path string, kind string) (target, error) {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		path, err = follow(path)
@@ -148,7 +149,7 @@ func resolve(path string, rewriting bool) (target, error) {
 	if !info.Mode().IsRegular() {
 		return target{}, fmt.Errorf("%s is a directory, a disk or a socket: name a file", path)
 	}
-	if err := checkReplaceable(path, rewriting); err != nil {
+	if err := checkReplaceable(path, kind); err != nil {
 		return target{}, err
 	}
 	path, err = follow(path)
@@ -177,7 +178,18 @@ func follow(path string) (string, error) {
 	}
 }
 
-func checkReplaceable(path string, rewriting bool) error {
+// kindOf names the kind of a file that may hold signatures, by its start. For any other it returns "".
+func kindOf(start []byte) string {
+	if trustFile.Match(start) { // a founding record is one too
+		return "trust"
+	}
+	if match := signed.FindSubmatch(start); match != nil {
+		return string(match[1]) + string(match[2])
+	}
+	return ""
+}
+
+func checkReplaceable(path string, kind string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("%w; it may be a key, so it is not replaced: choose another name", err)
@@ -194,7 +206,7 @@ func checkReplaceable(path string, rewriting bool) error {
 	if ledger.Match(start) {
 		return fmt.Errorf("%s is a trustee's ledger, which is never replaced: choose another name", path)
 	}
-	if !rewriting && signed.Match(start) {
+	if was := kindOf(start); was != "" && was != kind {
 		return fmt.Errorf("%s is a trust file, a statement or a change, and may hold signatures: remove it or choose another name", path)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -119,5 +120,26 @@ func TestAFailedFlushIsAnErrorForTheCommandToReport(t *testing.T) {
 	files := map[string]func() []byte{"another": func() []byte { return nil }}
 	if err := outfile.WriteFiles(".", files, 0o644); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("WriteFiles returns %v", err)
+	}
+}
+
+func TestASignedFileIsRewrittenOnlyAsItsOwnKind(t *testing.T) {
+	kinds := []string{
+		`{"format": "cadastre change v1"}`,
+		"cadastre fence v1\n",
+		"cadastre erasures v1\n",
+		"cadastre record v2\nregistry a\nepoch 1\nkind founding\n",
+		"cadastre record v2\r\nregistry a\r\nepoch 12\r\nkind recovery\r\n",
+	}
+	path := filepath.Join(t.TempDir(), "file")
+	for _, was := range kinds {
+		for _, next := range kinds {
+			if err := os.WriteFile(path, []byte(was), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if err := outfile.Rewrite(path, []byte(next), 0o600); (err == nil) != (was == next) {
+				t.Errorf("%q over %q: %v", next, was, err)
+			}
+		}
 	}
 }

@@ -28,6 +28,9 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 		return fmt.Errorf("%s: have the managers who stay sign this change too, with another --key or by way of --out", loss.Lockout)
 	}
 	op, ok := change.Op.(*entry.Transfer)
+	if ok && op.KeepAssignments && change.Keeps && loss.Assignments > 0 {
+		return fmt.Errorf("the transfer would take %d assignment(s) along, and its drafter saw none: delete them first, or add --keep-assignments to \"change submit\"", loss.Assignments)
+	}
 	if !ok || !change.AsSeen {
 		return nil
 	}

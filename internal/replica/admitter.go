@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -38,14 +39,15 @@ type admitter struct {
 	stopping atomic.Bool
 	proven   atomic.Bool // the leader has had a quorum
 
-	mu      sync.Mutex
-	sealed  *sealedState // the newest state that the leader sealed or inherited
-	txn     *state.Txn   // the state after sealed and next
-	next    *draft       // admitted, not sealed
-	last    *draft       // sealed, and perhaps not yet on the line
-	quota   lead.Quota
-	run     *run
-	problem error // why changes are refused, if they are
+	mu         sync.Mutex
+	sealed     *sealedState     // the newest state that the leader sealed or inherited
+	txn        *state.Txn       // the state after sealed and next
+	overlooked rules.Overlooked // goes with txn
+	next       *draft           // admitted, not sealed
+	last       *draft           // sealed, and perhaps not yet on the line
+	quota      lead.Quota
+	run        *run
+	problem    error // why changes are refused, if they are
 }
 
 func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, senders *senders) *admitter {

@@ -113,7 +113,7 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	d := m.next
 	c.index = m.sealed.size() + uint64(len(d.entries))
 	act := c.act()
-	act.AsSeen = s.asSeen
+	act.AsSeen, act.Overlooked = s.asSeen, m.overlooked
 	limit := allowed.limit
 	if rules.IsOrder(m.txn, act) { // or a holder could keep it out, by taking every turn
 		limit = unlimitedReads
@@ -137,6 +137,7 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	if err := rules.CheckNewKeys(act.Op); err != nil {
 		return place{}, &fault{err, m.run, 1}
 	}
+	m.overlooked.Note(m.txn, act)
 	rules.Apply(m.txn, act)
 	d.entries = append(d.entries, s.entry)
 	d.changes[c.keyIn(m.sealed.epoch())] = c.index
@@ -181,6 +182,7 @@ func (m *admitter) restart(p *sealedState, why error) {
 		m.next.end(why)
 	}
 	m.sealed, m.txn, m.next, m.last = p, p.state.Begin(), newDraft(), newDraft()
+	m.overlooked = rules.Overlooked{}
 }
 
 // refuse turns away the changes that are not yet sealed, and all that follow until accept.

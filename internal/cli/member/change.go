@@ -131,7 +131,7 @@ func changeSignCommand() *cobra.Command {
 
 func changeSubmitCommand() *cobra.Command {
 	var flags signerFlags
-	var drop, replace bool
+	var keep, drop, replace bool
 	cmd := &cobra.Command{
 		Use:   "submit FILE [COPY]...",
 		Short: "Submit a signed change; doing so again is safe",
@@ -155,13 +155,15 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err := d.signWith(flags.KeyFiles); err != nil {
 				return err
 			}
+			sent, err := c.Pending().Sent()
+			if err != nil {
+				return err
+			}
 			for _, change := range d.Bundle {
-				sent, err := c.Pending().Has(change.ID())
-				if err != nil {
-					return err
-				}
-				change.InDoubt = change.InDoubt || sent
-				if replace {
+				change.InDoubt = change.InDoubt || sent[change.ID()]
+				if change.Op.Code() == entry.CodeTransfer {
+					change.Keeps = change.Keeps && !keep
+				} else if replace {
 					change.Keeps, change.Replaces = false, true
 				}
 			}
@@ -176,6 +178,8 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 	flags.Add(cmd)
 	// --drop-assignments is off because the signers saw less. Turn it on once they agree to the rest.
 	cmd.Flags().BoolVar(&drop, "drop-assignments", false, "let a transfer drop assignments and routes that its drafter did not see")
+	// --keep-assignments is off because the signers saw no assignments. Turn it on once they agree that the buyer gets them.
+	cmd.Flags().BoolVar(&keep, "keep-assignments", false, "let a transfer that was drafted with neither flag take assignments along")
 	// --replace is off because the signers may not have seen what exists. Turn it on for a draft that was made with it and lacks the note.
 	cmd.Flags().BoolVar(&replace, "replace", false, "let a new record or contact take fields, roles or details from one that exists")
 	return cmd

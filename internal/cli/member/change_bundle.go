@@ -115,7 +115,7 @@ func eachAtOnce(cmd *cobra.Command, b client.Bundle, do func(int, *client.Change
 }
 
 // submitBundle begins only if every change is still wanted. Once the bundle may have been sent, it holds back just those that are not,
-// so that the rest are settled. The file itself notes what may have been saved, so that no later run reports that as refused.
+// so that the rest are settled. The file and the memory both note what may have been saved, so that no later run reports that as refused.
 func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, receipts string, drop bool) error {
 	sentBefore := slices.ContainsFunc(b, func(change *client.Change) bool { return change.InDoubt })
 	results := make([]client.Result, len(b))
@@ -146,21 +146,37 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, r
 		return err
 	}
 	var sent []*client.Change
+	var ids []entry.ID
 	var places []int
 	for i, change := range b {
 		if results[i].Err == nil {
-			sent, places = append(sent, change), append(places, i)
+			sent, ids, places = append(sent, change), append(ids, change.ID()), append(places, i)
 		}
 	}
-	output.SurviveClosedOutput()
-	for n, result := range c.SubmitPatiently(cmd.Context(), sent) {
-		results[places[n]] = result
+	if err := c.Pending().KeepIDs(ids); err != nil {
+		return err
 	}
-	return reportBundle(cmd, b, results, errors.Join(noteDoubts(b, file, results), saveBundleReceipts(receipts, results)))
+	output.SurviveClosedOutput()
+	byOutcome := map[api.Outcome][]*client.Change{}
+	for n, result := range c.SubmitPatiently(cmd.Context(), sent) {
+		outcome := client.OutcomeOf(result.Err)
+		results[places[n]], byOutcome[outcome] = result, append(byOutcome[outcome], sent[n])
+	}
+	unkept := errors.Join(noteDoubts(b, file, results), saveBundleReceipts(receipts, results))
+	err = reportBundle(cmd, b, results, unkept)
+	// As for one change, a saved one stays noted until its receipt and the output are written.
+	if unkept != nil {
+		delete(byOutcome, api.Saved)
+	}
+	warnIfStillNoted(cmd, c.Pending().SettleMany(slices.Concat(byOutcome[api.Refused], byOutcome[api.Saved]), false))
+	return err
 }
 
 // noteDoubts marks each change that has not been refused.
 func noteDoubts(b client.Bundle, file string, results []client.Result) error {
+	if isStream(file) {
+		return nil
+	}
 	noted := make(client.Bundle, len(b))
 	for i, change := range b {
 		noted[i] = new(*change)

@@ -253,25 +253,65 @@ func sendInTurn(ctx context.Context, c *client.Client, changes client.Bundle) []
 	return append(results, c.SubmitPatiently(ctx, changes[1:])...)
 }
 
+// noteRequests marks the changes that may be on their way already, and notes that all are about to be sent.
+// It goes by IDs that leave out the stamp, since "holder claim" and "custodian bind" draft afresh when they are run again.
+func noteRequests(c *client.Client, changes client.Bundle) (requests []entry.ID, _ error) {
+	sent, err := c.Pending().Sent()
+	if err != nil {
+		return nil, err
+	}
+	var ids []entry.ID
+	for _, change := range changes {
+		request := (&entry.Change{Context: change.Context, Op: change.Op}).ID()
+		change.InDoubt = change.InDoubt || sent[request] || sent[change.ID()]
+		requests, ids = append(requests, request), append(ids, request, change.ID())
+	}
+	return requests, c.Pending().KeepIDs(ids)
+}
+
 // submitInTurn is sendInTurn, and tells the outcome.
 func submitInTurn(cmd *cobra.Command, c *client.Client, changes client.Bundle) error {
+	requests, err := noteRequests(c, changes)
+	if err != nil {
+		return err
+	}
+	output.SurviveClosedOutput()
+	results := sendInTurn(cmd.Context(), c, changes)
+	err = reportInTurn(cmd, results, len(changes))
+	settled := map[entry.ID]bool{}
+	for i, change := range changes {
+		known := !change.InDoubt
+		if i < len(results) {
+			known = client.OutcomeOf(results[i].Err) != api.Unknown
+		}
+		settled[requests[i]], settled[change.ID()] = known, known
+	}
+	warnIfStillNoted(cmd, c.Pending().ForgetIDs(settled))
+	return err
+}
+
+func reportInTurn(cmd *cobra.Command, results []client.Result, needed int) error {
 	var failure error
 	saved := 0
-	for i, result := range sendInTurn(cmd.Context(), c, changes) {
+	for i, result := range results {
 		if result.Err == nil {
 			saved++
 		} else if client.OutcomeOf(failure) != api.Unknown {
-			failure = fmt.Errorf("change %d of %d: %w", i+1, len(changes), result.Err)
+			failure = fmt.Errorf("change %d of %d: %w", i+1, needed, result.Err)
 		}
 	}
-	result := map[string]any{"outcome": client.OutcomeOf(failure), "changes": len(changes), "saved": saved}
+	result := map[string]any{"outcome": client.OutcomeOf(failure), "changes": needed, "saved": saved}
 	if failure != nil {
-		result["error"], failure = failure.Error(), writeError{failure}
+		result["error"] = failure.Error()
 	}
-	return errors.Join(failure, output.Print(cmd, result, func(w io.Writer) {
-		fmt.Fprintf(w, "Saved %d of the %d change(s) that were needed.\n", saved, len(changes))
+	unprinted := output.Print(cmd, result, func(w io.Writer) {
+		fmt.Fprintf(w, "Saved %d of the %d change(s) that were needed.\n", saved, needed)
 		if failure != nil && saved > 0 {
 			fmt.Fprintln(w, "To do the rest, run \"holder claim\" or \"custodian bind\" again.")
 		}
-	}))
+	})
+	if failure != nil {
+		return errors.Join(writeError{failure}, unprinted)
+	}
+	return afterSaving("every change is saved", unprinted)
 }

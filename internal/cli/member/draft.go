@@ -31,8 +31,6 @@ type drafting struct {
 	// handles, keeps and replaces are notes for those who sign later.
 	handles         []string
 	keeps, replaces bool
-	// drops is set if a transfer may drop the assignments that it finds.
-	drops bool
 	// travels is set if the change goes into a file, and so may get more signatures.
 	travels bool
 	// earlier is what the same command sent before, if its outcome is unknown.
@@ -184,14 +182,13 @@ func (d *drafting) weigh(b client.Bundle) ([]client.Loss, error) {
 		}
 		loss := losses[i]
 		change.Harms = loss.Routing
-		if err := precheck.Objection(d.client, change, loss); err != nil {
-			return nil, err
-		}
 		if op, ok := change.Op.(*entry.Transfer); ok {
-			if loss.Assignments > 0 && !op.KeepAssignments && !d.drops {
+			if loss.Assignments > 0 && d.keeps {
 				return nil, fmt.Errorf("%s has %d assignment(s): choose with --keep-assignments or --drop-assignments", op.Range, loss.Assignments)
 			}
 			change.Assignments, change.AsSeen = &loss.Assignments, true
+		} else if err := precheck.Objection(d.client, change, loss); err != nil {
+			return nil, err
 		}
 	}
 	return losses, nil

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -149,9 +148,7 @@ func TestTidyingARecordWipesNothingThatAForgeryHid(t *testing.T) {
 			if fields := fieldsAt(d.View().State, entry.KindHolding, "10.1.0.0/16"); len(fields) != left || left == 0 && fields != nil {
 				t.Errorf("%s leaves %v", line, fields)
 			}
-			d.alter("tidy.change", func(c *client.Change) {
-				rules.Apply(recovered, rules.NewAct(c.Stamp.Seen, c.ID(), c.Change, func(int) bool { return true }))
-			})
+			d.replay(recovered, "tidy.change")
 			if fieldsAt(recovered, entry.KindHolding, "10.1.0.0/16")["route-as64500"] == "" {
 				t.Errorf("%s wipes the route that %q hid", line, forgery)
 			}
@@ -204,21 +201,66 @@ func TestARerunWithAnotherListIsANewChange(t *testing.T) {
 		d.must("transfer AS64496 --to ALICE --key ALICE.key --key registrar.key")
 		t.Chdir(d.dir) // where a change in doubt is written
 		line += " @list --key ALICE.key"
-		direct := d.replica
-		var interrupt context.CancelFunc
-		d.ctx, interrupt = context.WithCancel(t.Context())
-		d.behind(func(req *http.Request) {
-			if req.URL.Path == api.PathSubmit {
-				interrupt()
-				panic(http.ErrAbortHandler)
-			}
-		})
 		d.write("list", []byte(lists[0]))
-		d.refuses(line, "unknown")
-		d.ctx, d.replica = t.Context(), direct
+		d.loses(line)
 		d.write("list", nil)
 		d.refuses(line, "is empty", "still unknown")
 		d.write("list", []byte(lists[1]))
 		d.must(line, lists[1])
+	}
+}
+
+// replay applies a saved draft to the state that a recovery would give it.
+func (d *desk) replay(recovered *state.Txn, name string) {
+	d.alter(name, func(c *client.Change) {
+		rules.Apply(recovered, rules.NewAct(c.Stamp.Seen, c.ID(), c.Change, func(int) bool { return true }))
+	})
+}
+
+func TestASaleWithNeitherFlagDropsNothingThatAForgeryHid(t *testing.T) {
+	d := newDesk(t)
+	d.must("record create 10.1.5.0/24 netname=HIDDEN --key ALICE.key")
+	recovered := d.View().State.Begin()
+	d.must("record delete 10.1.5.0/24 --key ALICE.key")
+	d.must("transfer 10.1.0.0/16 --to BOB --out sale.change" + byParties)
+	if d.replay(recovered, "sale.change"); fieldsAt(recovered, entry.KindAssignment, "10.1.5.0/24") == nil {
+		t.Error("the assignment is gone")
+	}
+	d.must("record create 10.1.6.0/24 netname=LATE --key ALICE.key")
+	d.refuses("change submit sale.change", "--keep-assignments")
+	d.refuses("change submit sale.change --drop-assignments", "--keep-assignments")
+	d.must("change submit sale.change --keep-assignments")
+}
+
+func TestKnownIssueAddingAContactWipesRolesThatAForgeryHid(t *testing.T) {
+	d := newDesk(t)
+	d.must("contact add ALICE x.key --roles edit,transfer --key ALICE.key")
+	recovered := d.View().State.Begin()
+	d.must("contact remove ALICE x.key --key ALICE.key")
+	d.must("contact add ALICE x.key --key ALICE.key --out add.change")
+	if d.replay(recovered, "add.change"); recovered.Contact(d.alice, keyOf("x")).Roles&entry.RoleTransfer == 0 {
+		t.Skip("known issue: the contact has lost a role, though nobody gave --replace")
+	}
+}
+
+func TestAKeysOwnChangeDoesNotHideAColleagues(t *testing.T) {
+	for _, lines := range [][3]string{
+		{"holder set ALICE descr=bob", "holder threshold ALICE transfer 1", "holder set ALICE descr=ann"},
+		{"contact remove ALICE x.key", "contact remove ALICE x.key", "contact add ALICE x.key --roles edit,transfer"},
+		{"contact revoke ALICE x.key transfer", "contact revoke ALICE x.key edit", "contact grant ALICE x.key transfer"},
+	} {
+		for _, overlapped := range []bool{true, false} {
+			d := newDesk(t)
+			d.must("contact add ALICE BOB.key --roles edit,manage --key ALICE.key")
+			d.must("contact add ALICE x.key --roles edit,transfer --key ALICE.key")
+			d.must(lines[0] + " --key BOB.key --out other.change")
+			d.must(lines[1] + " --key ALICE.key --out first.change")
+			d.must(lines[2] + " --key ALICE.key --out second.change")
+			if overlapped {
+				d.must("change submit other.change")
+			}
+			d.must("change submit first.change")
+			d.expect(!overlapped, "change submit second.change", nil)
+		}
 	}
 }

@@ -92,6 +92,10 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	unsettled, err := c.Pending().Batches()
+	if err != nil {
+		return err
+	}
 	plan, err := assign.Compare(cmd.Context(), c, args[0], rows, s.allowed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[1], err)
@@ -102,8 +106,8 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	}
 	if s.dryRun {
 		err = foreseeRefusals(plan, &result)
-	} else {
-		err = s.apply(cmd, c, plan, keys, &result)
+	} else if err = s.apply(cmd, c, plan, keys, &result); err == nil {
+		warnIfStillNoted(cmd, c.ForgetOvertaken(cmd.Context(), unsettled))
 	}
 	printErr := output.Print(cmd, result, func(w io.Writer) { s.print(w, result) })
 	if err != nil || result.Saved == 0 {

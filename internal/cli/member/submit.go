@@ -1,10 +1,10 @@
 package member
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +72,10 @@ func (s *sending) report(r *receipt.Receipt, err error) error {
 	var unkept error
 	switch outcome {
 	case api.Unknown:
-		file := cmp.Or(s.file, s.change.ID().Short()+".change")
+		file := s.file
+		if file == "" || isStream(file) {
+			file = s.change.ID().Short() + ".change"
+		}
 		result["file"] = file
 		err = keepInDoubt(s.change, file, err)
 	case api.Saved: // but not in full force
@@ -101,9 +104,19 @@ func (s *sending) report(r *receipt.Receipt, err error) error {
 }
 
 func (s *sending) forget(inForce bool) {
-	if err := s.client.Pending().Settle(s.change, inForce); err != nil {
-		fmt.Fprintln(s.cmd.ErrOrStderr(), "Warning: the change is settled, but is still noted as pending:", err)
+	warnIfStillNoted(s.cmd, s.client.Pending().Settle(s.change, inForce))
+}
+
+func warnIfStillNoted(cmd *cobra.Command, err error) {
+	if err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the change is settled, but is still noted as pending:", err)
 	}
+}
+
+// isStream reports whether a draft came from a pipe or the like, which can keep no note.
+func isStream(file string) bool {
+	info, err := os.Stat(file)
+	return err == nil && !info.Mode().IsRegular()
 }
 
 // keepInDoubt saves a change whose outcome is unknown, so that anybody can settle it,

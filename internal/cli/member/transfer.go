@@ -71,8 +71,9 @@ func (t *transferFlags) draftOne(d *drafting) entry.Op {
 
 // terms returns a transfer that lacks only its numbers.
 func (t *transferFlags) terms(d *drafting, from entry.HolderID) entry.Transfer {
-	d.drops = t.drop
-	op := entry.Transfer{From: from, To: d.holder(t.to), KeepAssignments: t.keep}
+	// With neither flag there seem to be no assignments. But a forgery may have hidden some, so none is dropped unasked.
+	d.keeps = !t.keep && !t.drop
+	op := entry.Transfer{From: from, To: d.holder(t.to), KeepAssignments: !t.drop}
 	if d.err == nil && op.From == op.To {
 		d.fail(fmt.Errorf("%s already holds %s", t.to, cmp.Or(strings.Join(d.args, " "), "them")))
 	}

@@ -113,7 +113,7 @@ func (f *signingFlags) prepare(cmd *cobra.Command, r *ceremony.Review, path stri
 	if trustFile, _ := cmd.Flags().GetString("trust"); outfile.Same(f.out, trustFile) {
 		return nil, fmt.Errorf("%s is the trust file: choose another name for the signed copy", f.out)
 	}
-	if err := outfile.CheckRewrite(cmp.Or(f.out, path)); err != nil {
+	if err := outfile.CheckRewrite(cmp.Or(f.out, path), r.Statement.Marshal()); err != nil {
 		return nil, err
 	}
 	if f.memberKeys {

@@ -14,7 +14,7 @@ import (
 
 func testEveryReplicaPassesOnThatASaleIsAsSeen(t *testing.T, c *cluster.Cluster, binary string) {
 	m := newMember(t, c, binary, "RETURNER", "100.99.0.0/24")
-	m.run(0, "transfer", "100.99.0.0/24", "--to", "pool", "--key", "me.key", "--key", c.Keys.Registrars[0], "--out", "return.change")
+	m.run(0, "transfer", "100.99.0.0/24", "--to", "pool", "--drop-assignments", "--key", "me.key", "--key", c.Keys.Registrars[0], "--out", "return.change")
 	m.run(0, "record", "create", "100.99.0.0/28", "netname=LATE", "--key", "me.key")
 	file, err := os.ReadFile(filepath.Join(m.dir, "return.change"))
 	m.check(err)

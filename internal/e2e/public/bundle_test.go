@@ -61,7 +61,7 @@ func TestManyChangesAreSignedInOneAct(t *testing.T) {
 	run(2, "change submit sale --key buyer --key registrar", "Saved 0 of 2")
 
 	// A closure is one order, which drops no more than its signers saw.
-	run(0, "transfer --all --from BIG --to pool --out closure", "300 transfers of 76,800 IPv4 addresses")
+	run(0, "transfer --all --from BIG --to pool --drop-assignments --out closure", "300 transfers of 76,800 IPv4 addresses")
 	s.Check(os.WriteFile(filepath.Join(dir, "copy"), site.Must(os.ReadFile(filepath.Join(dir, "closure"))), 0o600))
 	run(0, "change sign closure --key t1 --key t2")
 	run(0, "change show closure", "warning on 300 transfers: an order needs 3 trustees")

@@ -40,13 +40,14 @@ type Registry struct {
 	t    testing.TB
 	view atomic.Pointer[server.View]
 
-	mu        sync.Mutex
-	chain     *trust.Chain
-	txn       *state.Txn
-	entries   [][]byte
-	hashes    hashes
-	logged    map[entry.ID]int64
-	documents map[entry.Hash][]byte
+	mu         sync.Mutex
+	chain      *trust.Chain
+	txn        *state.Txn
+	entries    [][]byte
+	hashes     hashes
+	logged     map[entry.ID]int64
+	documents  map[entry.Hash][]byte
+	overlooked rules.Overlooked
 }
 
 type hashes []tlog.Hash
@@ -66,12 +67,13 @@ func New(t testing.TB) *Registry { return Found(t, trusttest.Founding(5, 4, 3)) 
 func Found(t testing.TB, founding *trust.Record) *Registry {
 	chain := trusttest.Found(t, founding)
 	r := &Registry{
-		Trust:     chain,
-		Clock:     time.Now,
-		t:         t,
-		txn:       state.Empty().Begin(),
-		logged:    map[entry.ID]int64{},
-		documents: map[entry.Hash][]byte{},
+		Trust:      chain,
+		Clock:      time.Now,
+		t:          t,
+		txn:        state.Empty().Begin(),
+		logged:     map[entry.ID]int64{},
+		documents:  map[entry.Hash][]byte{},
+		overlooked: rules.Overlooked{},
 	}
 	r.open(chain)
 	r.Do(&entry.AddNumbers{Range: Range("10.0.0.0/8")}, "registrar")
@@ -113,6 +115,7 @@ func (r *Registry) Clone() *Registry {
 	clone := &Registry{
 		Trust: r.Trust, Clock: r.Clock, t: r.t, chain: r.chain, txn: r.View().State.Begin(),
 		entries: slices.Clone(r.entries), hashes: slices.Clone(r.hashes), logged: maps.Clone(r.logged), documents: maps.Clone(r.documents),
+		overlooked: maps.Clone(r.overlooked),
 	}
 	clone.view.Store(r.View())
 	return clone
@@ -265,10 +268,11 @@ func (r *Registry) admit(s server.Submission) (int64, error) {
 		return 0, errors.New("a signature is bad")
 	}
 	act := rules.NewAct(uint64(index), id, s.Change, func(int) bool { return true })
-	act.AsSeen = s.AsSeen
+	act.AsSeen, act.Overlooked = s.AsSeen, r.overlooked
 	if err := rules.Admit(r.txn, act, r.Clock()); err != nil {
 		return 0, err
 	}
+	r.overlooked.Note(r.txn, act)
 	rules.Apply(r.txn, act)
 	for _, document := range s.Documents {
 		r.documents[entry.Document(document).Hash()] = document

@@ -1,0 +1,15 @@
+# A sale with neither flag dropped the assignments that a thief had hidden
+
+**Found by** a model acting as tester of members' commands.
+
+**How it showed.** A thief deleted two assignments and removed a contact. The holder sold the block, which seemed empty, and added that key again. The recovery restored neither the assignments nor the contact's role and details.
+
+**Cause.** With no assignments in sight, `transfer` signed "drop". An add-contact replaces the contact whole. Both guards read the forged state.
+
+**Fix.** A transfer drops assignments only if it is drafted with `--drop-assignments`. If some have appeared under one with neither flag, `change submit` stops until it is given `--keep-assignments`.
+
+**Test.** `TestASaleWithNeitherFlagDropsNothingThatAForgeryHid`.
+
+**Cost.** Such a draft can no longer be made to drop at submission. An assignment that is saved while it is on its way goes to the buyer.
+
+**Not fixed: the contact** (`TestKnownIssueAddingAContactWipesRolesThatAForgeryHid`). No operation adds a contact and keeps what it has, so that needs new rules. Demanding `--replace` for every key that was ever removed would only move the loss behind a flag.
