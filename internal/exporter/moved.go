@@ -44,6 +44,14 @@ func (v View) moveOf(h rules.Holding) move {
 	return move{h.Range, drafted.Format("20060102"), h.Stamp}
 }
 
+// DayMoved returns the date that a holding's row has while it has no record, or "".
+func (v View) DayMoved(h rules.Holding) string {
+	if h.Imported {
+		return ""
+	}
+	return v.moveOf(h).day
+}
+
 // stampsOfOrders reads the orders that gave holders their numbers, since such a holding does not keep the order's own stamp.
 func (l *Log) stampsOfOrders(s *state.State) (map[uint64]entry.Stamp, error) {
 	stamps := map[uint64]entry.Stamp{}

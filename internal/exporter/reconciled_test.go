@@ -32,10 +32,15 @@ func newCustodial(t *testing.T, texts ...string) *registry {
 var reconcilers = []*sig.PrivateKey{trusttest.Key("custodian"), trusttest.Key("registrar")}
 
 func (r *registry) plan(texts ...string) *reconcile.Plan {
+	return r.planWith(importer.Options{}, texts...)
+}
+
+func (r *registry) planWith(options importer.Options, texts ...string) *reconcile.Plan {
 	s := r.txn.Commit()
 	r.txn = s.Begin()
-	founded := View{founding: must(r.open().readFounding())}.ImportedRows()
-	return must(reconcile.Make(s, r.tree.Size, founded, must(importer.Options{}.Load(saved(r.t, texts...)...)).Chunks, must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
+	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(s) }
+	founded := View{founding: must(r.open().readFounding())}
+	return must(reconcile.Make(s, r.tree.Size, founded, must(options.Load(saved(r.t, texts...)...)), must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
 }
 
 func (r *registry) take(steps []reconcile.Step) {

@@ -19,7 +19,9 @@ func (l *loader) readComment(in *lines) {
 	case string(in.text) == rpsl.EndPromise:
 		in.endPromised = true
 	case string(in.text) == rpsl.EndMark:
-		in.endPromised = false
+		in.endPromised, in.atEnd = false, true
+	case string(in.text) == "# EOF":
+		in.atEnd = true
 	case producerError.Match(in.text):
 		l.lose(LossIncomplete, in.at, Note, "the program that wrote this file reported %.80q, so it may be incomplete", in.text)
 	}

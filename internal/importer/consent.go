@@ -46,6 +46,8 @@ type Options struct {
 	AcceptLoss []string
 	// Custodian, unless it is zero, is the key that is to sign for every holder until its member claims it.
 	Custodian sig.PublicKey
+	// Stored is set if the files are a later dump for a registry, and returns its AS sets. It is called once the files are read.
+	Stored func() StoredSets
 }
 
 // A FlagSet is the part of a command's flags that Options needs.

@@ -35,6 +35,10 @@ type Result struct {
 	// Chunks are the entries that follow the founding record. They may be read many times.
 	Chunks iter.Seq[[]byte]
 	Report *Report
+	// LeftOut are the objects that a registry may have, and that Chunks lack although the files do not.
+	LeftOut []LeftOut
+	// Whole means that every file shows where it ends, so an object that they lack was not merely cut off.
+	Whole bool
 }
 
 // Load reads delegated-extended files and RPSL dumps, in any order, or one
@@ -77,6 +81,10 @@ type loader struct {
 	orgs    []organisation
 	routing []routingObject
 	sets    []setObject
+	autNums []autNum
+	leftOut []LeftOut
+	// mayBeCut is set by an RPSL dump that does not show where it ends.
+	mayBeCut bool
 	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.
 	mailboxes    map[contactName]string
 	contactsRead int

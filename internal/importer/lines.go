@@ -40,7 +40,9 @@ type lines struct {
 	again   bool
 	// endPromised says that the file has announced an end mark, which has not come yet.
 	endPromised bool
-	scanner     *bufio.Scanner
+	// atEnd says that an end mark has come, and no object since.
+	atEnd   bool
+	scanner *bufio.Scanner
 }
 
 func uncompressed(file *os.File) (*bufio.Reader, error) {

@@ -93,5 +93,5 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 	if err := chunks.list.Err(); err != nil {
 		return nil, inTemporaryFile(err)
 	}
-	return &Result{first, chunks.all, report}, nil
+	return &Result{First: first, Chunks: chunks.all, Report: report}, nil
 }

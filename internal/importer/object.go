@@ -83,9 +83,12 @@ func (l *loader) addParagraph(p *paragraph) {
 		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, second)
 		return
 	}
-	if slices.Contains(routingClasses, class) && !slices.Contains(l.options.AcceptLoss, class) {
-		l.addRouting(class, key, p)
-		return
+	if slices.Contains(routingClasses, class) {
+		if !slices.Contains(l.options.AcceptLoss, class) {
+			l.addRouting(class, key, p)
+			return
+		}
+		l.leaveOut(routingKey(class, key, p), "--accept-loss leaves out its class")
 	}
 	var r number.Range
 	var err error
@@ -125,6 +128,10 @@ func (l *loader) addParagraph(p *paragraph) {
 		o := object{Range: r, at: p.at}
 		l.setFields(&o, fields)
 		l.objects = append(l.objects, o)
+		if r.Family == number.ASN && r.First == r.Last {
+			p.autNum.Range = r
+			l.autNums = append(l.autNums, p.autNum)
+		}
 	}
 }
 

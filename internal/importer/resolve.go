@@ -34,7 +34,7 @@ func (l *loader) finish() (*Result, error) {
 		return nil, &Refusal{l.report}
 	}
 	l.report.Manifest = chunks.link()
-	return &Result{l.report.Manifest, chunks.all, l.report}, nil
+	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut}, nil
 }
 
 func (l *loader) resolve(chunks *chunkList) {
@@ -214,6 +214,7 @@ func (l *loader) placeObjects(holdings []holding) (assignments []*object) {
 			for _, o := range group {
 				l.lose(LossOrphans, o.at, Orphan, "%s %s, so it cannot be imported", o.Range, why)
 			}
+			l.leaveOut(LeftOut{Place: group[0].at, Numbers: group[0].Range}, fmt.Sprint(group[0].Range, " ", why))
 			counts.LeftOut += len(group)
 			continue
 		}

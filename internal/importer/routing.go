@@ -79,16 +79,17 @@ func (l *loader) addRouting(class, key string, p *paragraph) {
 		d, err = readRoute(key, p)
 	}
 	if err != nil {
-		l.loseRouting(p.at, fmt.Errorf("%s: %w", class, err))
+		l.loseRouting(routingKey(class, key, p), fmt.Errorf("%s: %w", class, err))
 	} else if class != "as-set" {
 		l.routing = append(l.routing, routingObject{d, p.at})
 	}
 }
 
-func (l *loader) loseRouting(at Place, why error) {
+func (l *loader) loseRouting(o LeftOut, why error) {
+	l.leaveOut(o, why.Error())
 	l.report.Objects.Routing--
 	l.report.Objects.LeftOut++
-	l.lose(LossRouting, at, Orphan, "the object cannot be imported: %v", why)
+	l.lose(LossRouting, o.Place, Orphan, "the object cannot be imported: %v", why)
 }
 
 func readRoute(key string, p *paragraph) (d routes.Data, err error) {
@@ -132,12 +133,12 @@ func (l *loader) placeRouting(holdings []holding, paired map[string]*holder) rou
 	})
 	for _, o := range l.routing {
 		if _, err := soleHolder(holdings, o.Numbers); err != nil {
-			l.loseRouting(o.at, err)
+			l.loseRouting(o.key(), err)
 			continue
 		}
 		switch record := records.open(o.Numbers, o.at); {
 		case len(o.Routes) > 0 && len(record.Routes) == mostOrigins:
-			l.loseRouting(o.at, fmt.Errorf("%s has over %d origins", o.Numbers, mostOrigins))
+			l.loseRouting(o.key(), fmt.Errorf("%s has over %d origins", o.Numbers, mostOrigins))
 		case len(o.Routes) > 0:
 			record.Routes = slices.Compact(append(record.Routes, o.Routes...))
 		case record.NameServers == nil:

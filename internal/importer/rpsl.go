@@ -19,6 +19,8 @@ type paragraph struct {
 	at    Place
 	text  []byte
 	attrs []attribute
+	// autNum is what the lines of an aut-num say about sets.
+	autNum autNum
 }
 
 func (p *paragraph) name(a attribute) []byte  { return p.text[a.name:a.value] }
@@ -74,6 +76,9 @@ func (p *paragraph) addLine(line []byte) bool {
 		}
 		value = bytes.TrimLeft(rest, " \t")
 	}
+	if string(p.name(p.attrs[0])) == "aut-num" {
+		p.autNum.readLine(p.name(p.attrs[len(p.attrs)-1]), value)
+	}
 	for _, c := range decode(value) {
 		if c < ' ' || c == 0x7f {
 			c = ' '
@@ -125,7 +130,7 @@ func (l *loader) readRPSL(in *lines) error {
 		sourced = sourced && hasSource
 		l.addParagraph(p)
 		p, previous = previous, p
-		p.text, p.attrs = p.text[:0], p.attrs[:0]
+		*p = paragraph{text: p.text[:0], attrs: p.attrs[:0]}
 	}
 	afterBlanks := false // the line before looked empty, but had blanks
 	for ; in.next(); afterBlanks = len(in.text) == 0 && in.padded {
@@ -139,9 +144,11 @@ func (l *loader) readRPSL(in *lines) error {
 		case in.comment():
 			l.readComment(in)
 		case len(p.attrs) == 0 && string(in.text) == "EOF":
+			in.atEnd = true
 		case len(p.text) > maxObject:
 			return fmt.Errorf("%s: the object is longer than %d bytes", p.at, maxObject)
 		case p.addLine(in.text):
+			in.atEnd = false
 		case afterBlanks && continues(in.text):
 			return fmt.Errorf("%s: this line continues a value, but the line before has only blanks, which ends the object; put a + at the start of that line", in.at)
 		case in.unended:
@@ -165,6 +172,7 @@ func (l *loader) readRPSL(in *lines) error {
 	if read == other && l.contactsRead == contactsBefore {
 		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
 	}
+	l.mayBeCut = l.mayBeCut || !in.atEnd
 	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
 	return nil
 }

@@ -38,6 +38,22 @@ func names(lines string) (all []string) {
 	return all
 }
 
+// An autNum is what an aut-num says about sets. It is read from the dump's own lines,
+// since the record's fields may be omitted or shortened, or have a comment in their middle.
+type autNum struct {
+	number.Range
+	maintainers, memberOf []string
+}
+
+func (a *autNum) readLine(attribute, value []byte) {
+	switch string(attribute) {
+	case "mnt-by":
+		a.maintainers = append(a.maintainers, names(string(decode(value)))...)
+	case "member-of":
+		a.memberOf = append(a.memberOf, names(string(decode(value)))...)
+	}
+}
+
 func (l *loader) addSet(key string, p *paragraph) (err error) {
 	set := setObject{
 		owner: rpsl.Word(p.lines(routes.AttributeOwner)), org: rpsl.Word(p.lines("org")),
@@ -61,17 +77,18 @@ type setPlacer struct {
 	maintained map[string][]number.Range
 	// pagesTried counts each holder's addresses that are used up. The nil holder has those that are discarded.
 	pagesTried map[*holder]int
+	stored     StoredSets
 }
 
 func (l *loader) placeSets(records routingRecords, holdings []holding, paired map[string]*holder) {
-	if len(l.sets) == 0 {
-		return
-	}
 	// "AS-" sorts below "AS1", and a name with its AS number has the first claim to itself.
 	slices.SortStableFunc(l.sets, func(a, b setObject) int {
 		return cmp.Or(strings.Compare(b.name, a.name), strings.Compare(a.owner, b.owner), strings.Compare(a.org, b.org), slices.Compare(a.maintainers, b.maintainers))
 	})
-	p := setPlacer{records, holdings, map[*holder][]number.Range{}, map[string][]number.Range{}, map[*holder]int{}}
+	p := setPlacer{records, holdings, map[*holder][]number.Range{}, map[string][]number.Range{}, map[*holder]int{}, nil}
+	if l.options.Stored != nil {
+		p.stored = l.options.Stored().staying(holdings)
+	}
 	for _, h := range holdings {
 		if h.holder != nil {
 			p.held[h.holder] = append(p.held[h.holder], h.Range)
@@ -86,29 +103,42 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 			l.report.add(set.at, Conflict, "%s has other members at %s; remove one", set.name, first.at)
 		}
 	}
-	p.readAutNums(l.objects, l.store, byName)
+	p.readAutNums(l.autNums, byName)
+	inFiles := l.setNames()
 	for i := range l.sets {
-		if set := &l.sets[i]; byName[set.name] == set {
-			if err := p.place(set, l.organisation(set.org, paired)); err != nil {
-				l.loseRouting(set.at, err)
-			}
+		set := &l.sets[i]
+		if byName[set.name] != set {
+			continue
+		}
+		if err := p.checkStoredName(set, inFiles); err != nil {
+			l.leaveOut(set.key(), err.Error())
+		} else if err := p.place(set, l.organisation(set.org, paired)); err != nil {
+			l.loseRouting(set.key(), err)
 		}
 	}
+	l.keepStoredSets(&p)
+}
+
+// setNames returns the names of the sets in the files, usable or not.
+func (l *loader) setNames() map[string]bool {
+	all := map[string]bool{}
+	for _, set := range l.sets {
+		all[set.name] = true
+	}
+	for _, o := range l.leftOut {
+		all[o.Set] = true
+	}
+	return all
 }
 
 // readAutNums notes who maintains each, and adds it to the sets that admit it.
-func (p *setPlacer) readAutNums(objects []object, store *fieldStore, sets map[string]*setObject) {
-	for _, o := range objects {
-		if o.Family != number.ASN || o.First != o.Last {
-			continue
-		}
-		fields := store.get(o.stored).Map()
-		maintainers := names(fields["mnt-by"])
-		for _, maintainer := range maintainers {
+func (p *setPlacer) readAutNums(autNums []autNum, sets map[string]*setObject) {
+	for _, o := range autNums {
+		for _, maintainer := range o.maintainers {
 			p.maintained[maintainer] = append(p.maintained[maintainer], o.Range)
 		}
-		admitted := func(maintainer string) bool { return maintainer == "ANY" || slices.Contains(maintainers, maintainer) }
-		for _, name := range names(fields["member-of"]) {
+		admitted := func(maintainer string) bool { return maintainer == "ANY" || slices.Contains(o.maintainers, maintainer) }
+		for _, name := range o.memberOf {
 			if set := sets[name]; set != nil && slices.ContainsFunc(set.admits, admitted) {
 				set.members = append(set.members, o.String())
 			}
@@ -116,10 +146,13 @@ func (p *setPlacer) readAutNums(objects []object, store *fieldStore, sets map[st
 	}
 }
 
-// ownerOf returns the AS number in a set's name, or else the lowest of its organisation or of its maintainers.
+// ownerOf returns the AS number in a set's name, or the one that it was imported for, or else the lowest of its organisation or of its maintainers.
 func (p *setPlacer) ownerOf(set *setObject, org *holder) (number.Range, error) {
 	if _, owner, err := routes.ParseSetName(set.name); err == nil {
 		return owner.Range(), nil
+	}
+	if stored, ok := p.stored[set.name]; ok {
+		return stored.owner(), nil
 	}
 	if set.owner != "" {
 		owner, err := routes.ParseASN(set.owner)
@@ -158,6 +191,7 @@ func (p *setPlacer) place(o *setObject, org *holder) error {
 		for taken := true; taken; _, taken = next.Set(set.Name) {
 			set.Name = owner.String() + ":" + set.Name
 		}
+		set.Name = cmp.Or(p.stored[o.name].Name, set.Name)
 		next.more = map[string]string{routes.FieldAliases: strings.TrimSpace(next.more[routes.FieldAliases] + " " + set.Name)}
 	}
 	if _, _, err := routes.ParseSetName(set.Name); err != nil { // it has grown too long

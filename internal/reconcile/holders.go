@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -136,7 +137,13 @@ func (h *holders) describe(d *dump) {
 			}
 			continue
 		}
+		if stored[rpsl.FieldOrganisation]+stored["org-name"] != "" {
+			h.t.plan.ofHolders.note(holder.Fields, edits)
+		}
 		h.t.plan.Losses.Holders.count(removesAField(edits))
+		if slices.ContainsFunc([]string{rpsl.FieldOrganisation, "org-name", abuseMailbox}, func(field string) bool { return stored[field] != "" && wanted[field] == "" }) {
+			h.t.plan.Losses.noteMissing("holder " + h.name(id))
+		}
 		if len(edits) > 0 {
 			h.t.do(&entry.SetFields{Holder: id, Fields: entry.NewFields(edits)})
 		}

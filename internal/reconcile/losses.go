@@ -6,12 +6,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"meridian.example/cadastre/internal/rpsl"
 )
 
-// LossLarge and LossNewer are the names under which an operator accepts what Losses.Check and Losses.CheckAge refuse.
+// The names under which an operator accepts what Losses.Check, Losses.CheckAge and Losses.CheckWhole refuse.
 const (
-	LossLarge = "large"
-	LossNewer = "newer-rows"
+	LossLarge   = "large"
+	LossNewer   = "newer-rows"
+	LossMissing = "missing-objects"
 )
 
 // Losses counts what a plan takes away. A dump that is well formed may still be
@@ -27,6 +30,26 @@ type Losses struct {
 	Holders Share `json:"holders"`
 	// newest is the latest date that a row loses.
 	newest string
+	// missing counts the records and holders that the dump lacks an object of, and firstMissing names one.
+	missing      int
+	firstMissing string
+	// mayBeCut means that some file does not show where it ends.
+	mayBeCut bool
+}
+
+func (l *Losses) noteMissing(what string) {
+	if l.missing++; l.missing == 1 {
+		l.firstMissing = what
+	}
+}
+
+// CheckWhole refuses to take objects for deleted that may only have been cut off. RPSL has no count, so a dump that stops between two is well formed.
+func (l Losses) CheckWhole() error {
+	if !l.mayBeCut || l.missing == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent, since %d record(s) or holder(s), such as %s, would lose an object, and an RPSL dump does not show that it is whole. "+
+		"Have the job that writes each dump add the last line %q once it has succeeded; or check these files, and give --accept-loss %s", l.missing, l.firstMissing, rpsl.EndMark, LossMissing)
 }
 
 func (l *Losses) countRecord(lostByClass map[string]bool) {

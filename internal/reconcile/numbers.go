@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 )
@@ -11,16 +12,21 @@ import (
 // A mover gives numbers to the holders that the dump names.
 type mover struct {
 	*trial
-	holders  *holders
-	disputed []number.Range
+	holders         *holders
+	disputed, moved []number.Range
 }
 
 // moveNumbers returns, in order, the numbers whose records must stay as they are: those
-// that an independent holder has, in the registry or in the dump, and the rest of their rows.
-func moveNumbers(t *trial, h *holders, rows []holding) (disputed []holding) {
+// that an independent holder has, in the registry or in the dump, and the rest of their rows. It also returns those that change hands.
+func moveNumbers(t *trial, h *holders, rows []holding, past Past) (disputed, moved []holding) {
 	m := &mover{trial: t, holders: h}
+	undated := map[number.Range]string{} // the holdings that only their transfer dates
 	for _, family := range number.Families {
 		for _, held := range t.Holdings(family.All(), nil) {
+			// New numbers pass through the pool, where a killed run may have left them.
+			if day := past.DayMoved(held); day != "" && !h.abroad[held.Holder] && (held.Holder != entry.Pool || len(spans.Overlapping(rows, held.Range)) == 0) && !t.hasRow(held.Range) {
+				undated[held.Range] = day
+			}
 			m.release(holding{held.Range, held.Holder}, spans.Overlapping(rows, held.Range))
 		}
 	}
@@ -31,7 +37,26 @@ func moveNumbers(t *trial, h *holders, rows []holding) (disputed []holding) {
 			m.disputed = append(m.disputed, row.Range)
 		}
 	}
-	return unionOf(m.disputed)
+	moved = unionOf(m.moved)
+	for numbers, day := range undated {
+		if len(spans.Overlapping(moved, numbers)) > 0 {
+			t.plan.Losses.noteDate(day, t.now)
+		}
+	}
+	return unionOf(m.disputed), moved
+}
+
+// hasRow reports whether a record from a delegated file is live at the first of some numbers.
+func (t *trial) hasRow(numbers number.Range) bool {
+	first := number.Single(numbers.Family, numbers.First)
+	for name, rec := range t.Records(first) {
+		for p := range rec.Pieces(name) {
+			if name.Kind == entry.KindHolding && p.Cell.Live() && p.Range.Overlaps(first) && p.Cell.Open().Fields.Get(rpsl.FieldStatus) != "" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func unionOf(ranges []number.Range) (union []holding) {
@@ -104,6 +129,9 @@ func (m *mover) transfer(r number.Range, from, to entry.HolderID) {
 			straddling = append(straddling, name)
 		}
 	}
+	// What is left of an outer one would not nest with an inner one that is still whole.
+	slices.SortStableFunc(straddling, func(a, b entry.Name) int { return a.Range.Span().Compare(b.Range.Span()) })
+	m.moved = append(m.moved, r)
 	for _, name := range straddling {
 		within, _ := name.Range.Intersect(r)
 		m.erase(name, within)

@@ -9,14 +9,13 @@ package reconcile
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/custody"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -33,39 +32,21 @@ type Plan struct {
 	Alarms []string
 	// Refused are the differences that no leader would admit.
 	Refused []string
+	// Waiting counts the changes that are left out only because they belong with one that is refused.
+	Waiting int
 	Losses  Losses
-}
 
-// AfterMoves returns the other steps, but for those about records that reach numbers which failed to move, as in
-// a pause of transfers. Those would delete the rows and routes of a holder that still has the numbers, and write none.
-func (p *Plan) AfterMoves(failed []entry.Op) []Step {
-	var unmoved, written []number.Range
-	for _, op := range failed {
-		switch op := op.(type) {
-		case *entry.Transfer:
-			unmoved = append(unmoved, op.Range)
-		case *entry.AddNumbers:
-			unmoved = append(unmoved, op.Range)
-		}
-	}
-	steps := slices.Clone(p.Steps[p.Moves:])
-	for _, step := range steps {
-		if op, ok := step.Op.(*entry.RecordOp); ok {
-			written = append(written, op.Name.Range)
-		}
-	}
-	// A record and those that replace it overlap, so they lie in one stretch.
-	stuck, stretches := unionOf(unmoved), unionOf(written)
-	return slices.DeleteFunc(steps, func(step Step) bool {
-		op, ok := step.Op.(*entry.RecordOp)
-		return ok && len(spans.Overlapping(stuck, spans.Overlapping(stretches, op.Name.Range)[0].Range)) > 0
-	})
+	drafter              *custody.Drafter
+	ofRecords, ofHolders disclosure
 }
 
 // A Step is a change, and how many of the keys it needs, from the first on.
 type Step struct {
 	*client.Change
 	Signers int
+	ties    []tie
+	// undo writes again the whole record that the step deletes some or all of.
+	undo entry.Op
 }
 
 // Signers puts the custodian's key first, and refuses any that is neither it nor the registrar's.
@@ -94,56 +75,81 @@ func Signers(s rules.Reader, keys []*sig.PrivateKey) ([]*sig.PrivateKey, error) 
 	return signers, nil
 }
 
-// Make compares the state of a log of this size with the chunks of an import. The keys are from Signers, and sign nothing here.
-// importedRows are the holdings that the registry was founded with, in order.
-func Make(s *state.State, size uint64, importedRows []number.Range, chunks iter.Seq[[]byte], keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
-	d, err := readDump(chunks)
+// Past is what an export knows from the log, beyond the state.
+type Past interface {
+	// ImportedRows are the holdings that the registry was founded with, in order.
+	ImportedRows() []number.Range
+	DayMoved(rules.Holding) string
+}
+
+// Make compares the state of a log of this size with files that were read with its StoredSets. The keys are from Signers, and sign nothing here.
+func Make(s *state.State, size uint64, past Past, files *importer.Result, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
+	d, err := readDump(files)
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{Txn: s.Begin(), index: size, drafter: custody.NewDrafter(s, size, now), now: now}
-	t.plan.Losses.Records = map[string]Share{}
+	t := &trial{Txn: s.Begin(), index: size, now: now}
+	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: Losses{Records: map[string]Share{}, mayBeCut: !files.Whole}}
+	t.plan.ofRecords, t.plan.ofHolders = newDisclosure(), newDisclosure()
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
 	}
 	holders := matchHolders(t, d)
-	disputed := moveNumbers(t, holders, d.holdings)
-	t.plan.Moves = len(t.plan.Steps)
-	t.listRows(d, importedRows)
-	(&recordWriter{t, holders, disputed}).run(s, d)
+	disputed, moved := moveNumbers(t, holders, d.holdings, past)
+	t.plan.Moves, t.hasMoved = len(t.plan.Steps), true
+	t.listRows(d, past.ImportedRows())
+	(&recordWriter{t, holders, disputed, moved}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(d)
+	t.plan.withhold(t.refused, nil)
 	return &t.plan, t.lacksKey
 }
 
 // A trial is a copy of the state, with the plan so far applied.
 type trial struct {
 	*state.Txn
-	plan    Plan
-	index   uint64
-	drafter *custody.Drafter
-	keys    []sig.PublicKey
-	now     time.Time
+	plan  Plan
+	index uint64
+	keys  []sig.PublicKey
+	now   time.Time
+	// hasMoved is set once every transfer is planned.
+	hasMoved bool
+	// refused are the ties of the changes that no leader would admit.
+	refused []tie
 	// lacksKey spoils the whole plan, which might otherwise delete a record and not write its successor.
 	lacksKey error
 }
 
 // try adds op to the plan if a leader would admit it. The registrar signs only what needs it.
 func (t *trial) try(op entry.Op) (id entry.ID, err error) {
-	change := t.drafter.Draft(op)[0]
+	change := t.plan.drafter.Draft(op)[0]
 	if err := change.Check(); err != nil {
 		return id, err
 	}
 	for _, signers := range []int{1, len(t.keys)} {
 		act := &rules.Act{Index: t.index, ID: change.ID(), Context: change.Context, Stamp: change.Stamp, Op: op, Signers: t.keys[:signers]}
 		if err = rules.Admit(t.Txn, act, t.now); err == nil {
+			t.plan.Steps = append(t.plan.Steps, Step{change, signers, t.tiesOf(op), t.undoOf(op)})
 			rules.Apply(t.Txn, act)
 			t.index++
-			t.plan.Steps = append(t.plan.Steps, Step{change, signers})
 			return act.ID, nil
 		}
 	}
 	return id, err
+}
+
+// undoOf returns what writes a record again as it is now, if op deletes from one that is whole.
+func (t *trial) undoOf(op entry.Op) entry.Op {
+	deletion, ok := op.(*entry.RecordOp)
+	if !ok || deletion.Action != entry.CodeDeleteRecord {
+		return nil
+	}
+	name := deletion.Name
+	cell, whole := t.wholeRecord(name)
+	if !whole {
+		return nil
+	}
+	return &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: deletion.Holder, Name: name, Addresses: name.Range, Fields: entry.NewFields(admissible(cell.Fields.Map(), nil))}
 }
 
 // do is try, but notes a refusal in the plan.
@@ -152,7 +158,7 @@ func (t *trial) do(op entry.Op) (entry.ID, bool) {
 	if err == nil {
 		return id, true
 	}
-	t.refuse("%.200s: %v", op, err)
+	t.plan.Refused, t.refused = append(t.plan.Refused, describeRefusal(op, err)), append(t.refused, t.tiesOf(op)...)
 	if r, ok := errors.AsType[*rules.Refusal](err); ok && t.lacksKey == nil && (r.Code == rules.RefusedApproval || r.Code == rules.NoAuthority.String()) {
 		t.lacksKey = fmt.Errorf("nothing was sent; give the registrar's --key too, as many as the pool's threshold asks for: %.200s: %w", op, err)
 	}
@@ -171,6 +177,7 @@ func (t *trial) alarm(format string, args ...any) {
 type dump struct {
 	holders, records []entry.Imported
 	holdings         []holding // in order
+	leftOut          []importer.LeftOut
 }
 
 type holding struct {
@@ -178,10 +185,10 @@ type holding struct {
 	holder entry.HolderID
 }
 
-func readDump(chunks iter.Seq[[]byte]) (d *dump, err error) {
-	d = new(dump)
+func readDump(files *importer.Result) (d *dump, err error) {
+	d = &dump{leftOut: files.LeftOut}
 	var items []entry.Imported
-	for chunk := range chunks {
+	for chunk := range files.Chunks {
 		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
 			return nil, err
 		}

@@ -20,12 +20,13 @@ import (
 // a row is its holding's own record, that is also what splits and merges rows.
 type recordWriter struct {
 	*trial
-	holders  *holders
-	disputed []holding
+	holders         *holders
+	disputed, moved []holding
 }
 
 // run deletes before it writes, since a new record may not overlap an old one.
 func (w *recordWriter) run(before *state.State, d *dump) {
+	leftOut := w.keepLeftOut(d)
 	d.records = w.fitSets(d.records)
 	wanted := make(map[entry.Name]entry.Fields, len(d.records))
 	for _, item := range d.records {
@@ -33,6 +34,9 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 	}
 	for _, family := range number.Families {
 		for name, rec := range before.Records(family.All()) {
+			if leftOut[name] {
+				continue
+			}
 			want, stays := wanted[name]
 			w.countLoss(name, rec, want)
 			if !stays {
@@ -66,6 +70,11 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, want entry.F
 		if !sameFields(stored, want) {
 			edits = difference(stored.Map(), want.Map())
 		}
+		if len(edits) > 0 && hasObject(stored.Map()) {
+			w.plan.ofRecords.note(stored, edits)
+		} else {
+			w.plan.ofRecords.note(stored, nil)
+		}
 		if _, changes := edits[rpsl.FieldDate]; changes {
 			w.plan.Losses.noteDate(stored.Get(rpsl.FieldDate), w.now)
 		}
@@ -81,9 +90,40 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, want entry.F
 			}
 		}
 		w.plan.Losses.countRecord(lost)
+		// A transfer, which the rows vouch for, ends records by itself.
+		if len(edits) > 0 && len(spans.Overlapping(w.moved, name.Range)) == 0 && lacksAnObject(name, stored.Map(), want.Map()) {
+			w.plan.Losses.noteMissing(name.String())
+		}
 		return
 	}
 }
+
+// lacksAnObject reports whether a record would lose all that some RPSL object gave it, and not merely an attribute.
+func lacksAnObject(name entry.Name, stored, wanted map[string]string) bool {
+	if name.Kind == entry.KindAssignment && len(wanted) == 0 {
+		return true
+	}
+	for field := range stored {
+		class, _ := routes.ClassOfField(name.Range.Family, field)
+		if wanted[field] == "" && (class != "" && field != routes.FieldDS || field == abuseMailbox || field == rpsl.FieldDuplicates) {
+			return true
+		}
+	}
+	// A row that is wanted no more was split or merged.
+	return wanted[rpsl.FieldStatus] != "" && hasObject(stored) && !hasObject(wanted)
+}
+
+func hasObject(record map[string]string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(record)), isFromAnObject)
+}
+
+// isFromAnObject is false for the fields that a row's record may have without an inetnum or aut-num.
+func isFromAnObject(field string) bool {
+	return !rpsl.RowField(field) && !routes.IsField(field) && field != "org" && field != "status" && field != "country"
+}
+
+// abuseMailbox may come from a role or irt object.
+const abuseMailbox = "abuse-mailbox"
 
 func (w *recordWriter) isDisputed(r number.Range) bool {
 	return len(spans.Overlapping(w.disputed, r)) > 0
@@ -106,15 +146,19 @@ func (w *recordWriter) alarmAbout(name entry.Name, difference string) {
 	}
 }
 
-// erase deletes a record wherever it is live within r.
-func (t *trial) erase(name entry.Name, r number.Range) {
-	var live []number.Range
+// liveIn returns the runs of r at which a record is live.
+func (t *trial) liveIn(name entry.Name, r number.Range) (live []number.Range) {
 	for p := range t.Record(name).Pieces(name) {
 		if part, ok := p.Range.Intersect(r); ok && p.Cell.Live() {
 			live = number.Extend(live, part)
 		}
 	}
-	for _, run := range live {
+	return live
+}
+
+// erase deletes a record wherever it is live within r.
+func (t *trial) erase(name entry.Name, r number.Range) {
+	for _, run := range t.liveIn(name, r) {
 		for _, part := range t.heldIn(run) {
 			t.do(&entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: part.holder, Name: name, Addresses: part.Range})
 		}

@@ -15,44 +15,120 @@ import (
 // ErrInterrupted comes with the error of a change that was neither refused nor plainly saved.
 var ErrInterrupted = errors.New("run the command again, and it goes on from whatever was saved")
 
+// A Submitter is the part of a client.Client that sends changes.
+type Submitter interface {
+	SubmitPatiently(context.Context, []*client.Change) []client.Result
+}
+
 // Sent is what became of a plan's steps.
 type Sent struct {
 	Saved   int
 	Refused []string
+	// Restored counts the records that were deleted, and written again because what was to replace them was refused.
+	Restored int
 }
 
-// Send goes on past a refusal, as of numbers that an operator holds, so that one holder does not stop all others.
-func (p *Plan) Send(ctx context.Context, c *client.Client, keys []*sig.PrivateKey) (sent Sent, _ error) {
-	refused, err := sent.submit(ctx, c, p.Steps[:p.Moves], keys)
+// Send goes on past a refusal that the plan did not foresee, as under a hold that has just begun, so that one holder does not stop all others.
+func (p *Plan) Send(ctx context.Context, c Submitter, keys []*sig.PrivateKey) (Sent, error) {
+	s := &sender{to: c, keys: keys, steps: p.Steps, saved: make([]bool, len(p.Steps))}
+	err := s.send(ctx, 0, p.Moves)
 	if err == nil {
-		_, err = sent.submit(ctx, c, p.AfterMoves(refused), keys)
+		err = s.send(ctx, p.Moves, len(p.Steps))
 	}
-	return sent, err
+	if err == nil {
+		err = s.restore(ctx, p.drafter.Draft)
+	}
+	return s.Sent, err
 }
 
-func (s *Sent) submit(ctx context.Context, c *client.Client, steps []Step, keys []*sig.PrivateKey) (refused []entry.Op, err error) {
-	for batch := range slices.Chunk(steps, 1000) {
-		changes := make([]*client.Change, len(batch))
-		for i, step := range batch {
-			changes[i] = step.Change
-			if err := sig.UseEach(keys[:step.Signers], step.Sign); err != nil {
-				return nil, err
+type sender struct {
+	Sent
+	to      Submitter
+	keys    []*sig.PrivateKey
+	steps   []Step
+	saved   []bool
+	refused []tie
+}
+
+const batchSteps = 1000
+
+// send leaves out the steps that are tied to a refused one. Creations still go, since what they replace may be gone already.
+func (s *sender) send(ctx context.Context, first, end int) error {
+	for ; first < end; first += batchSteps {
+		tied := tiedTo(s.refused, s.steps)
+		var batch []Step
+		var indexes []int
+		for i := first; i < min(end, first+batchSteps); i++ {
+			if !tied[i] || s.steps[i].Op.Code() == entry.CodeCreateRecord {
+				batch, indexes = append(batch, s.steps[i]), append(indexes, i)
 			}
 		}
-		for i, result := range c.SubmitPatiently(ctx, changes) {
-			switch {
-			case result.Err == nil:
+		results, err := s.submit(ctx, batch)
+		for i, result := range results {
+			if result.Err == nil {
+				s.saved[indexes[i]] = true
 				s.Saved++
-			case client.OutcomeOf(result.Err) == api.Refused:
-				refused = append(refused, changes[i].Op)
-				s.Refused = append(s.Refused, fmt.Sprintf("%.200s: %v", changes[i].Op, result.Err))
-			default:
-				err = fmt.Errorf("%w: %w", ErrInterrupted, result.Err)
+			} else if client.OutcomeOf(result.Err) == api.Refused {
+				s.refused = append(s.refused, batch[i].ties...)
+				s.Refused = append(s.Refused, describeRefusal(batch[i].Op, result.Err))
 			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restore writes again each record that was deleted to make way for a change which was then refused. The registrar
+// signs only what the custodian alone is refused. A refusal of both is no news: a successor is there, or the same hold.
+func (s *sender) restore(ctx context.Context, draft func(...entry.Op) client.Bundle) error {
+	var undo []entry.Op
+	for i, tied := range tiedTo(s.refused, s.steps) {
+		if tied && s.saved[i] && s.steps[i].undo != nil {
+			undo = append(undo, s.steps[i].undo)
+		}
+	}
+	slices.Reverse(undo)
+	for _, signers := range slices.Compact([]int{1, len(s.keys)}) {
+		var steps []Step
+		for _, change := range draft(undo...) {
+			steps = append(steps, Step{Change: change, Signers: signers})
+		}
+		results, err := s.submit(ctx, steps)
+		undo = nil
+		for i, result := range results {
+			if result.Err == nil {
+				s.Restored++
+			} else {
+				undo = append(undo, steps[i].Op)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sender) submit(ctx context.Context, steps []Step) (results []client.Result, err error) {
+	if len(steps) == 0 {
+		return nil, nil
+	}
+	changes := make([]*client.Change, len(steps))
+	for i, step := range steps {
+		changes[i] = step.Change
+		if err := sig.UseEach(s.keys[:step.Signers], step.Sign); err != nil {
 			return nil, err
 		}
 	}
-	return refused, nil
+	results = s.to.SubmitPatiently(ctx, changes)
+	for _, result := range results {
+		if result.Err != nil && client.OutcomeOf(result.Err) != api.Refused {
+			err = fmt.Errorf("%w: %w", ErrInterrupted, result.Err)
+		}
+	}
+	return results, err
 }
+
+func describeRefusal(op entry.Op, err error) string { return fmt.Sprintf("%.200s: %v", op, err) }

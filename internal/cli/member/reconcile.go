@@ -1,23 +1,27 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/reconcile"
+	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/sig"
 )
 
@@ -45,6 +49,9 @@ type reconcileFlags struct {
 	dryRun bool
 }
 
+// reconcileLosses are the values of --accept-loss that an import does not have.
+var reconcileLosses = []string{reconcile.LossLarge, reconcile.LossMissing, reconcile.LossNewer}
+
 func reconcileCommand() *cobra.Command {
 	var flags reconcileFlags
 	cmd := &cobra.Command{
@@ -61,7 +68,7 @@ there, 2 if a change is refused, and 3 if an outcome is unknown.`,
 	}
 	flags.Add(cmd)
 	flags.files.AddFlags(cmd.Flags())
-	cmd.Flags().Lookup("accept-loss").Usage += "; or " + reconcile.LossLarge + " or " + reconcile.LossNewer
+	cmd.Flags().Lookup("accept-loss").Usage += "; or " + strings.Join(reconcileLosses, ", ")
 	cmd.Flags().BoolVar(&flags.dryRun, "dry-run", false, "list the changes, and send nothing")
 	command.Require(cmd, "key")
 	return cmd
@@ -75,6 +82,8 @@ type reconciliation struct {
 	Kinds      map[string]int    `json:"kinds"`
 	Planned    []string          `json:"planned,omitempty"`
 	Saved      int               `json:"saved"`
+	Waiting    int               `json:"waiting,omitempty"`
+	Restored   int               `json:"restored,omitempty"`
 	Losses     reconcile.Losses  `json:"losses"`
 	Alarms     []string          `json:"alarms"`
 	Refused    []string          `json:"refused"`
@@ -93,19 +102,22 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if keys, err = reconcile.Signers(view.State, keys); err != nil {
 		return err
 	}
-	plan, err := reconcile.Make(view.State, view.Checkpoint.Size, view.ImportedRows(), dump.Chunks, keys, time.Now())
+	plan, err := reconcile.Make(view.State, view.Checkpoint.Size, view, dump, keys, time.Now())
 	if err != nil {
 		return err
 	}
+	c, err := f.Open(cmd)
+	if err != nil {
+		return err
+	}
+	if len(plan.Steps) > 0 {
+		status := c.Status(cmd.Context())
+		plan.Heed(holds.List{Pause: status.Paused, Holds: status.Holds}, keys, time.Now())
+	}
 	r := newReconciliation(view.Checkpoint, plan, f.dryRun)
-	if !slices.Contains(f.files.AcceptLoss, reconcile.LossLarge) {
-		err = plan.Losses.Check()
-	}
-	if err == nil && !slices.Contains(f.files.AcceptLoss, reconcile.LossNewer) {
-		err = plan.Losses.CheckAge(dump.Report.PeriodEnd)
-	}
+	err = f.checkDecided(plan, dump.Report.PeriodEnd)
 	if err == nil && !f.dryRun && len(plan.Steps) > 0 {
-		err = f.send(cmd, plan, keys, r)
+		err = r.send(cmd, c, plan, keys)
 	}
 	if err == nil {
 		err = r.leftOver()
@@ -116,28 +128,52 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	return errors.Join(err, output.Print(cmd, r, r.print))
 }
 
+// checkDecided stops a plan that would lose or publish what no flag allows.
+func (f *reconcileFlags) checkDecided(plan *reconcile.Plan, periodEnd string) error {
+	unless := func(accepted string, err error) error {
+		if slices.Contains(f.files.AcceptLoss, accepted) {
+			return nil
+		}
+		return err
+	}
+	return errors.Join(
+		unless(reconcile.LossLarge, plan.Losses.Check()),
+		unless(reconcile.LossNewer, plan.Losses.CheckAge(periodEnd)),
+		unless(reconcile.LossMissing, plan.Losses.CheckWhole()),
+		plan.CheckPublished(f.files.Publish))
+}
+
 // readBoth replays the log while it reads the files, which takes one core about as long.
 func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string) (dump *importer.Result, view exporter.View, err error) {
 	options := f.files
-	options.AcceptLoss = slices.DeleteFunc(slices.Clone(options.AcceptLoss), func(loss string) bool { return loss == reconcile.LossLarge || loss == reconcile.LossNewer })
+	options.AcceptLoss = slices.DeleteFunc(slices.Clone(options.AcceptLoss), func(loss string) bool { return slices.Contains(reconcileLosses, loss) })
 	group, ctx := errgroup.WithContext(cmd.Context())
 	defer cmd.SetContext(cmd.Context())
 	cmd.SetContext(ctx) // so that a refused file ends the replay
+	var replayErr error
+	stored := make(chan importer.StoredSets, 1)
+	options.Stored = func() importer.StoredSets { return <-stored }
 	group.Go(func() (err error) {
 		dump, err = options.Load(files...)
 		return err
 	})
 	group.Go(func() (err error) {
-		view, err = f.view(cmd)
+		defer close(stored)
+		if view, err = f.view(cmd); err == nil {
+			stored <- reconcile.StoredSets(view.State)
+		} else if ctx.Err() == nil {
+			replayErr = err
+		}
 		return err
 	})
 	err = group.Wait()
+	err = cmp.Or(replayErr, err) // without the stored sets, the files may be refused for no fault of theirs
 	return dump, view, err
 }
 
 func newReconciliation(at checkpoint.Number, plan *reconcile.Plan, dryRun bool) *reconciliation {
 	r := &reconciliation{
-		Checkpoint: at, DryRun: dryRun, Changes: len(plan.Steps), Kinds: map[string]int{}, Losses: plan.Losses,
+		Checkpoint: at, DryRun: dryRun, Changes: len(plan.Steps), Kinds: map[string]int{}, Losses: plan.Losses, Waiting: plan.Waiting,
 		Alarms: append([]string{}, plan.Alarms...), Refused: append([]string{}, plan.Refused...),
 	}
 	for _, step := range plan.Steps {
@@ -149,13 +185,9 @@ func newReconciliation(at checkpoint.Number, plan *reconcile.Plan, dryRun bool) 
 	return r
 }
 
-func (f *reconcileFlags) send(cmd *cobra.Command, plan *reconcile.Plan, keys []*sig.PrivateKey, r *reconciliation) error {
-	c, err := f.Open(cmd)
-	if err != nil {
-		return err
-	}
+func (r *reconciliation) send(cmd *cobra.Command, c *client.Client, plan *reconcile.Plan, keys []*sig.PrivateKey) error {
 	sent, err := plan.Send(cmd.Context(), c, keys)
-	r.Saved, r.Refused = sent.Saved, append(r.Refused, sent.Refused...)
+	r.Saved, r.Restored, r.Refused = sent.Saved, sent.Restored, append(r.Refused, sent.Refused...)
 	if errors.Is(err, reconcile.ErrInterrupted) {
 		return writeError{err}
 	}
@@ -192,5 +224,11 @@ func (r *reconciliation) print(w io.Writer) {
 	fmt.Fprintf(w, "At checkpoint %s the dump calls for %d changes, and %d were saved.\n", r.Checkpoint, r.Changes, r.Saved)
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
 		fmt.Fprintf(w, "%8d %s\n", r.Kinds[kind], kind)
+	}
+	if r.Waiting > 0 {
+		fmt.Fprintf(w, "%d more wait for those that are refused.\n", r.Waiting)
+	}
+	if r.Restored > 0 {
+		fmt.Fprintf(w, "%d deleted record(s) were written again, since what was to replace them was refused.\n", r.Restored)
 	}
 }

@@ -212,7 +212,7 @@ func TestTheRegistryRecoversFromAStolenCustodianKey(t *testing.T) {
 	}
 	s.run(0, "custodian submit appointment")
 	s.dump("NG|", "GH|")
-	s.run(0, "reconcile later --key second.key --key "+s.NewPoolKey, "1 edit-record")
+	s.run(0, "reconcile later --accept-loss newer-rows --key second.key --key "+s.NewPoolKey, "1 edit-record") // Serve has added numbers since the dump
 	s.run(2, "holder set ALPHA remarks=mine --key second.key")
 
 	// A planned change of custodian needs no recovery.
@@ -226,7 +226,7 @@ func TestAMemberThatClaimedDuringTheTheftKeepsItsRecords(t *testing.T) {
 	s := newScene(t)
 	first := regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(s.run(0, "route add 10.2.0.0/22 AS64666"+custodian))[1]
 	s.dump("ZZ", "KE", "|available|", "20230101|assigned|DELTA")
-	s.write("db", "inetnum: 10.4.1.0 - 10.4.1.255\nnetname: CUSTOMER\nstatus: ASSIGNED PA\nsource: AFRINIC\n\nroute: 10.4.0.0/22\norigin: AS64502\nsource: AFRINIC\n\n")
+	s.write("db", "inetnum: 10.4.1.0 - 10.4.1.255\nnetname: CUSTOMER\nstatus: ASSIGNED PA\nsource: AFRINIC\n\nroute: 10.4.0.0/22\norigin: AS64502\nsource: AFRINIC\n\n% end of dump\n")
 	s.run(0, "reconcile later db"+custodian+registrar)
 	s.run(0, "holder claim DELTA --key member.key"+custodian+registrar)
 

@@ -1,0 +1,43 @@
+package custody
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestReconcilingStopsAtWhatNobodyDecided(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	const (
+		customer = "inetnum: 10.1.0.0/24\nnetname: CAFE\n"
+		route    = "\nroute: 10.1.0.0/22\norigin: AS64500\n\n"
+		command  = "reconcile later db" + custodian + registrar
+	)
+	var files []string
+	for _, text := range []string{rows, customer + route} {
+		files = append(files, filepath.Join(t.TempDir(), "first"))
+		site.Must(0, os.WriteFile(files[len(files)-1], []byte(text), 0o600))
+	}
+	s := scene{site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Custodian: true, Imports: files})}
+	s.dump()
+
+	s.write("db", customer+"descr: Jo Doe, 1 High Street\n"+route)
+	s.run(1, command, "--omit descr", "0 were saved")
+	s.run(0, command+" --omit descr", "calls for 0 changes")
+	s.run(0, command+" --publish descr --dry-run", "1 edit-record")
+
+	s.write("db", customer+"\n")
+	s.run(1, command, "does not show that it is whole", "0 were saved")
+	s.run(0, command+" --accept-loss missing-objects --dry-run", "1 edit-record")
+	s.write("db", customer+"\n% end of dump\n")
+	s.run(0, command, "1 were saved")
+
+	s.run(0, "transfer 10.4.0.0/22 --to ALPHA"+custodian+registrar)
+	s.run(1, command, "--accept-loss newer-rows", "0 were saved")
+	s.run(0, command+" --accept-loss newer-rows", "1 transfer")
+}

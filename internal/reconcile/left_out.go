@@ -1,0 +1,97 @@
+package reconcile
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// StoredSets returns what the importer must know of a registry's AS sets to read a later dump.
+func StoredSets(s *state.State) importer.StoredSets {
+	t, sets := &trial{Txn: s.Begin()}, importer.StoredSets{}
+	fieldsAt := func(numbers number.Range) map[string]string {
+		cell, _ := t.wholeRecord(inforce.Name(numbers))
+		return cell.Fields.Map()
+	}
+	for name := range s.Records(number.ASN.All()) {
+		cell, _ := t.wholeRecord(name)
+		if name.Kind != entry.KindHolding || !cell.Fields.HasRouting() {
+			continue
+		}
+		for _, held := range t.heldIn(name.Range) {
+			holder, _ := t.Holder(held.holder)
+			for _, set := range routingOf(name.Range, cell.Fields.Map()).WithoutEnded().Sets {
+				members, _ := set.AllMembers(fieldsAt) // a set that has lost a page keeps its name
+				sets[set.Name] = importer.StoredSet{Name: set.Name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members}
+			}
+		}
+		for _, full := range inforce.Aliases(s, name.Range) {
+			if set, ok := sets[full]; ok {
+				sets[routes.ShortName(full)] = set
+			}
+		}
+	}
+	return sets
+}
+
+// keepLeftOut gives the dump the stored value of each route and domain that the importer left
+// out, and returns the assignments that stay for the same reason. The importer has kept the sets.
+func (w *recordWriter) keepLeftOut(d *dump) (assignments map[entry.Name]bool) {
+	assignments = map[entry.Name]bool{}
+	byRecord := map[entry.Name][]importer.LeftOut{}
+	for _, o := range d.leftOut {
+		switch name := (entry.Name{Kind: entry.KindAssignment, Range: o.Numbers}); {
+		case o.Set != "":
+			w.refuseLeftOut(o)
+		case o.Numbers == number.Range{}:
+		case o.Class != "":
+			byRecord[inforce.Name(o.Numbers)] = append(byRecord[inforce.Name(o.Numbers)], o)
+		case slices.ContainsFunc(spans.Overlapping(d.holdings, o.Numbers), func(row holding) bool { return len(w.liveIn(name, row.Range)) > 0 }):
+			assignments[name] = true
+			w.refuseLeftOut(o)
+		}
+	}
+	for i, item := range d.records {
+		if objects := byRecord[item.Name]; objects != nil {
+			d.records[i].Fields = w.withStored(item.Name, item.Fields, objects)
+			delete(byRecord, item.Name)
+		}
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(byRecord), entry.Name.Compare) {
+		if kept := w.withStored(name, nil, byRecord[name]); len(kept) > 0 {
+			d.records = append(d.records, entry.Imported{What: entry.ImportRecord, Name: name, Fields: kept})
+		}
+	}
+	return assignments
+}
+
+// withStored adds to a record's wanted fields the stored ones that these objects may stand for.
+func (w *recordWriter) withStored(name entry.Name, wanted entry.Fields, objects []importer.LeftOut) entry.Fields {
+	cell, _ := w.wholeRecord(name)
+	kept := wanted.Map()
+	for _, o := range objects {
+		before := len(kept)
+		for field, value := range cell.Fields.Map() {
+			if class, _ := routes.ClassOfField(name.Range.Family, field); kept[field] == "" && (o.Field == field || o.Field == "" && o.Class == class) {
+				kept[field] = value
+			}
+		}
+		if len(kept) > before {
+			w.refuseLeftOut(o)
+		}
+	}
+	return entry.NewFields(kept)
+}
+
+func (t *trial) refuseLeftOut(o importer.LeftOut) {
+	t.refuse("the object at %s, so the registry keeps what it has: %s", o.Place, o.Why)
+}
