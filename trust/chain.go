@@ -122,7 +122,12 @@ func (c *Chain) Extend(records ...*Record) (*Chain, error) {
 		// A replica's address is only tried first, so it can stay. A cosigner's would hide the signed URL.
 		addresses := last.addresses.Outlasting(&last.Record.Config, &r.Config)
 		addresses.Replicas = last.addresses.Replicas
-		c = &Chain{append(slices.Clip(c.epochs), newEpoch(r, context, addresses))}
+		if last.inFile != nil && last.inFile[r.Digest()] {
+			addresses = last.addresses
+		}
+		next := newEpoch(r, context, addresses)
+		next.inFile = last.inFile
+		c = &Chain{append(slices.Clip(c.epochs), next)}
 	}
 	return c, nil
 }

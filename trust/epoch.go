@@ -23,6 +23,8 @@ type Epoch struct {
 
 	members   map[string]member
 	addresses Addresses
+	// inFile has the digests of the records that the addresses came with, and so do not give way to.
+	inFile map[Hash]bool
 }
 
 // Role is what a cosigner's signature means.

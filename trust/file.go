@@ -100,7 +100,12 @@ func parseFile(file []byte) (*Chain, error) {
 	if c, err = c.Extend(b.Records[1:]...); err != nil {
 		return nil, err
 	}
-	return c.WithAddresses(addresses), nil
+	c = c.WithAddresses(addresses)
+	inFile := map[Hash]bool{}
+	for _, e := range c.epochs {
+		e.inFile, inFile[e.Digest] = inFile, true
+	}
+	return c, nil
 }
 
 func readAddresses(s section) (Addresses, error) {
