@@ -61,6 +61,8 @@ type shown struct {
 	// term is one that an honest witness has heard, or 0.
 	term   uint64
 	fenced bool
+	// mirrorsHeard means that a quorum of the mirrors answered.
+	mirrorsHeard bool
 }
 
 // beyond returns the trees that are larger than size, the most witnessed first.
@@ -98,6 +100,34 @@ func (v *surveyor) surveyReachable(ctx context.Context) (_ *shown, quorum bool) 
 		found.Chain, _ = cosigners.Learn(limited, v.cosigners, found.Chain) // it fails for the same lack
 	}
 	return v.completeSurvey(ctx, found, nil), err == nil
+}
+
+// surveyPatiently is surveyReachable for a caller that must not take slow cosigners for absent ones.
+// It gives each until longestLimit to answer or to fail, unless the mirrors show that nothing more was saved.
+func (v *surveyor) surveyPatiently(ctx context.Context) (_ *shown, quorum bool) {
+	s, quorum := v.surveyReachable(ctx)
+	epoch := s.chain.Current()
+	if quorum || epoch.Config.Mirrors.Quorum > 0 && s.mirrorsHeard && len(s.beyond(v.savedSize())) == 0 {
+		return s, quorum
+	}
+	probing, cancel := context.WithTimeout(ctx, longestLimit)
+	defer cancel()
+	began := time.Now()
+	poll := cosigners.Ask(probing, epoch.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (time.Duration, error) {
+		_, err := v.cosigners.Status(ctx, c, s.chain)
+		return time.Since(began), err
+	})
+	poll.Wait(func() bool { return cosigners.Quorum(epoch, poll.Replies) }, 0)
+	var slowest time.Duration
+	for _, took := range poll.Replies {
+		slowest = max(slowest, took)
+	}
+	if slowest < newestTimeout && !cosigners.Quorum(epoch, poll.Replies) { // the survey has heard all of those
+		return s, false
+	}
+	v.limits.witnesses.Took(slowest)
+	v.limits.mirrors.Took(slowest)
+	return v.surveyReachable(ctx)
 }
 
 // A witnessSurvey is what the witnesses have said, and how long that took.
@@ -140,7 +170,7 @@ func (v *surveyor) completeSurvey(ctx context.Context, found witnessSurvey, also
 	asking, cancel := context.WithTimeout(ctx, max(2*found.took, v.group.Patience(surveyTimeout)))
 	defer cancel()
 	s.saved = heard.Saved(epoch)
-	if !mirrorsSilent(epoch, heard) {
+	if s.mirrorsHeard = !mirrorsSilent(epoch, heard); s.mirrorsHeard {
 		s.saved = cosigners.Saved(asking, v.cosigners, s.chain, heard, v.savedSize())
 	}
 	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.

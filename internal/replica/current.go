@@ -32,7 +32,7 @@ type readiness struct {
 	log      *slog.Logger
 
 	serving    atomic.Bool
-	unsure     atomic.Bool // it began to serve with no quorum of witnesses to say that it was current
+	unsure     atomic.Bool // no quorum of witnesses has said yet that it is current
 	superseded atomic.Bool // it never serves, since its log is from before a recovery
 }
 
@@ -51,14 +51,33 @@ func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 		r.log.Warn(notServing, "size", held, "saved", newest.note.Size)
 		r.reach(ctx, ctx, newest.note.Size)
 	}
-	if ctx.Err() == nil {
-		r.serveUnlessSuperseded(ctx)
+	// A replica that could not tell goes on asking, and stops serving if the answers then show that its disk is old.
+	for ctx.Err() == nil {
+		if r.surveyor.isSuperseded() {
+			r.serving.Store(false)
+			r.superseded.Store(true)
+			r.log.Error(errSuperseded.Error())
+			return
+		}
+		r.beginServing()
+		if !r.unsure.Load() || !sleep.For(ctx, time.Second) {
+			return
+		}
+		r.awaitWitnessed(ctx)
 	}
 }
 
 func (r *readiness) beginServing() {
-	r.serving.Store(true)
-	r.log.Info("serving", "checkpoint", r.line.Load().base().number(), "after", time.Since(r.started))
+	if !r.serving.Swap(true) {
+		r.log.Info("serving", "checkpoint", r.line.Load().base().number(), "after", time.Since(r.started))
+	}
+}
+
+// stopServing is for a replica that lacks saved history. One that gets checkpoints is only a round behind, and goes on.
+func (r *readiness) stopServing() {
+	if r.Stalled() {
+		r.serving.Store(false)
+	}
 }
 
 const notServing = "not serving yet, since this disk is old: start a mirror or an up-to-date replica, or give a newer --seed"
@@ -89,11 +108,14 @@ func (r *readiness) vouches() bool {
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.
 // After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.
 func (r *readiness) awaitWitnessed(ctx context.Context) {
-	s, quorum := r.surveyor.surveyReachable(ctx)
+	s, quorum := r.surveyor.surveyPatiently(ctx)
+	defer r.unsure.Store(!quorum)
+	if s.saved > r.savedSize() {
+		r.stopServing()
+	}
 	known := hindsight{shown: s}
 	seen := max(s.floor, s.chain.Current().Record.Head.Size+1)
 	if !quorum {
-		r.unsure.Store(true)
 		r.askMirrors(ctx, &known, s.chain, r.line.Load().base().size()+1)
 		seen = max(seen, s.saved, known.atMirrors)
 	}
@@ -122,6 +144,7 @@ func (r *readiness) awaitWitnessed(ctx context.Context) {
 		if saved <= held && !r.forgotRound(ctx, known.shown, held) {
 			return
 		}
+		r.stopServing()
 		r.advancer.hearOfSaved(saved)
 		r.log.Warn(notServing, "size", held, "saved", saved, "witnessed", known.witnessed.Size)
 		if sleep.For(ctx, currentPatience) {

@@ -1,11 +1,8 @@
 package replica
 
 import (
-	"context"
 	"errors"
-	"time"
 
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -33,23 +30,4 @@ func (v *surveyor) noteRecovery(chain *trust.Chain, heard gate.Survey) {
 func (v *surveyor) isSuperseded() bool {
 	own := v.line.Load().tip().chain
 	return v.sawRecovery.Load() || v.withTrustFile(own).Current().Context != own.Current().Context
-}
-
-// serveUnlessSuperseded begins to answer reads. A replica that reached too
-// few witnesses at its start takes that back, if they then show a recovery.
-func (r *readiness) serveUnlessSuperseded(ctx context.Context) {
-	if !r.surveyor.isSuperseded() {
-		r.beginServing()
-		for first := r.published.Load(); !r.surveyor.sawRecovery.Load(); {
-			// A checkpoint that is cosigned since the start shows that the disk was of the open epoch.
-			p := r.line.Load().base()
-			wasCurrent := r.published.Load() != first && p.epoch().ClaimedTime(p.note).After(r.started)
-			if !r.unsure.Load() || wasCurrent || !sleep.For(ctx, time.Second) {
-				return
-			}
-		}
-	}
-	r.serving.Store(false)
-	r.superseded.Store(true)
-	r.log.Error(errSuperseded.Error())
 }

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/upkeep"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -80,6 +81,31 @@ func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
 	}
 	g.silence("w1", "w2", "w3", "w4")
 	g.hold(saved)
+}
+
+func TestOldDiskStopsServingOnceTheWitnessesAnswer(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it serves", func() bool { return r.View() != nil })
+	g.silence("mirror")
+	g.eventually("it stops serving", func() bool { return r.View() == nil })
+	g.silence()
+	g.hold(saved)
+	g.eventually("it vouches to its peers", r.readiness.vouches)
+}
+
+func TestOldDiskWaitsForSlowCosigners(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		return name != "mirror" && sleep.For(req.Context(), surveyTimeout+time.Second/2)
+	}))
+	g.holdsBack(saved)
 }
 
 func TestOldDiskGoesByTheHeadOfAnUpkeep(t *testing.T) {
