@@ -83,12 +83,13 @@ func (r *readiness) stopServing() {
 const notServing = "not serving yet, since this disk is old: start a mirror or an up-to-date replica, or give a newer --seed"
 
 func (r *Replica) newLagWatch() *lagWatch {
+	disk := &roomProbe{write: func() error { return durable.CheckRoom(r.cfg.Dir, 64<<10) }}
 	held := func() (uint64, bool) {
 		p := r.line.Load().base()
 		// A replica that keeps up slowly publishes often, but what it publishes was cosigned long ago.
 		fresh := p.note == nil || !r.stale() && time.Since(p.epoch().ClaimedTime(p.note)) < mostLag
 		// One with a full disk is not catching up, and the manual promises its reads.
-		return p.size(), fresh || durable.CheckRoom(r.cfg.Dir, 64<<10) != nil
+		return p.size(), fresh || disk.isFull()
 	}
 	current := func(ctx context.Context) uint64 {
 		if o := r.surveyor.newest(ctx, nil); o != nil {

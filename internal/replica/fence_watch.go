@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,9 @@ type fenceWatch struct {
 	limits    *limits
 	log       *slog.Logger
 	order     atomic.Pointer[trust.Fence]
+	// write is durable.WriteFile.
+	write    func(string, []byte, fs.FileMode) error
+	unstored chan struct{} // holds a token while order is newer than the file
 }
 
 // of returns the trustees' order that closed an epoch, if this replica has seen one.
@@ -54,6 +58,11 @@ func (w *fenceWatch) load() {
 // run marks this replica's answers once their epoch is closed. Each replica
 // finds out for itself, since the intruder may hold the leader.
 func (w *fenceWatch) run(ctx context.Context) {
+	w.unstored = make(chan struct{}, 1)
+	var storing sync.WaitGroup
+	storing.Go(w.store)
+	defer storing.Wait()
+	defer close(w.unstored)
 	for turn := 0; sleep.For(ctx, fenceEvery); turn += fenceAsks {
 		view := w.view.Load()
 		if view == nil || view.Fence != nil {
@@ -109,7 +118,17 @@ func (w *fenceWatch) keep(order *trust.Fence) {
 		return
 	}
 	w.log.Warn("the trustees have fenced this epoch, and answers now say so", "epoch", order.Epoch, "reason", order.Reason)
-	if err := durable.WriteFile(filepath.Join(w.dir, fenceFile), order.Marshal(), 0o644); err != nil {
-		w.log.Warn("cannot store the fence order", "cause", err)
+	select {
+	case w.unstored <- struct{}{}:
+	default:
+	}
+}
+
+// store writes each new order, until unstored is closed. No warning waits for that, since the disk may hang.
+func (w *fenceWatch) store() {
+	for range w.unstored {
+		if err := w.write(filepath.Join(w.dir, fenceFile), w.order.Load().Marshal(), 0o644); err != nil {
+			w.log.Warn("cannot store the fence order", "cause", err)
+		}
 	}
 }

@@ -30,6 +30,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/operators"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
@@ -242,7 +243,7 @@ func (r *Replica) assemble() {
 	}
 	r.dropped = &droppedRounds{dir: filepath.Join(cfg.Dir, droppedDir), archive: r.archive}
 	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copies.urls}
-	r.fence = &fenceWatch{progress: progress, dir: cfg.Dir, cosigners: r.cosigners, leader: &r.leader, limits: &r.limits, log: r.log}
+	r.fence = &fenceWatch{progress: progress, dir: cfg.Dir, write: durable.WriteFile, cosigners: r.cosigners, leader: &r.leader, limits: &r.limits, log: r.log}
 	r.persister = &persister{progress: progress, archive: r.archive, log: r.log, stored: make(chan struct{}, 1)}
 	r.handover = &handover{
 		progress: progress, group: group, cosigners: r.cosigners, logKeys: &r.logKeys, archiveDisk: &r.archiveDisk,
