@@ -2,14 +2,11 @@ package follower
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -91,47 +88,10 @@ func (u *upstreams) fenceOf(epoch *trust.Epoch) *trust.Fence {
 	return order
 }
 
-// retainedTries is how many sizes lastRetained tries. Cosigners thin their old checkpoints, and not all alike.
-const retainedTries = 16
-
-// lastRetained returns the newest checkpoint with a size from low to high that can be put together,
-// fully cosigned, from the single cosignatures that the witnesses and mirrors have kept.
-func (u *upstreams) lastRetained(ctx context.Context, chain *trust.Chain, low, high uint64) (best cosigned) {
-	all := chain.Current().Config.Cosigners()
-	notes := map[checkpoint.Checkpoint]*checkpoint.Signed{}
-	for try := 0; try < retainedTries && low <= high && best.note == nil; try++ {
-		asked := high
-		poll := cosigners.Ask(ctx, all, func(ctx context.Context, c trust.Cosigner) ([]cosign.Retained, error) {
-			return u.cosigners.Retained(ctx, c, chain, low, asked, 1)
-		})
-		poll.Wait(func() bool { return cosigners.Quorum(chain.Current(), poll.Replies) }, 4*cosigners.Grace)
-		var sizes []uint64
-		for _, kept := range slices.Concat(slices.Collect(maps.Values(poll.Replies))...) {
-			sizes = append(sizes, kept.Tree.Size)
-			notes[kept.Signed.Checkpoint] = joined(chain.Epoch(kept.Number.Epoch), notes[kept.Signed.Checkpoint], kept.Signed)
-		}
-		for _, note := range notes {
-			if c, err := verified(chain, note); err == nil && c.newer(best) {
-				best = c
-			}
-		}
-		quorum := chain.Current().Config.Witnesses.Quorum
-		if len(sizes) < quorum {
-			break
-		}
-		slices.Sort(sizes)
-		high = min(high-1, sizes[len(sizes)-quorum]) // no quorum has kept a larger one
+// lastRetained is cosigners.LastRetained. It returns the zero value if there is no such checkpoint.
+func (u *upstreams) lastRetained(ctx context.Context, chain *trust.Chain, low, high uint64) (last cosigned) {
+	if note := cosigners.LastRetained(ctx, u.cosigners, chain, low, high); note != nil {
+		last, _ = verified(chain, note) // it has been verified once
 	}
-	return best
-}
-
-// joined adds the good cosignatures of more to note, which may be nil. One bad line would spoil the note.
-func joined(epoch *trust.Epoch, note, more *checkpoint.Signed) *checkpoint.Signed {
-	tally, _ := epoch.Tally(more) // Retained has checked the log's signature
-	if note == nil {
-		return tally.Note
-	}
-	return note.With(slices.DeleteFunc(tally.Note.Signatures, func(line checkpoint.Signature) bool {
-		return slices.ContainsFunc(note.Signatures, func(old checkpoint.Signature) bool { return old.Name == line.Name })
-	})...)
+	return last
 }

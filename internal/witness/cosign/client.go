@@ -60,6 +60,13 @@ func NewClient(dial map[string]string) *Client {
 	return &Client{dial: dial, downloads: make(chan struct{}, 2), http: direct.New(direct.Options{UseProxy: true, Connect: direct.SlowestConnect, IdlePerHost: idlePerHost})}
 }
 
+// NewClientOver returns a client that calls through web, for a caller with its own roots of trust.
+func NewClientOver(web *http.Client) *Client {
+	c := NewClient(nil)
+	c.http = web
+	return c
+}
+
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

@@ -61,6 +61,9 @@ type Feed struct {
 	cosigned, renewed, complained time.Time
 	// fenced is the last epoch whose fence the feed has warned of.
 	fenced uint64
+	// askedCosigners is when they were last asked where that epoch ends, and cosignersPause how long until the next time.
+	askedCosigners time.Time
+	cosignersPause time.Duration
 	// books are the recoveries' verdicts, by epoch.
 	books map[uint64]*book
 }
@@ -107,6 +110,7 @@ func (f *Feed) askForHeads(ctx context.Context) {
 	for _, mirror := range f.Mirrors() {
 		f.heads.ask(ctx, mirror, func() (*trust.Chain, *trust.Verified, error) { return fetchCheckpoint(ctx, http, chain, mirror) })
 	}
+	f.askCosigners(ctx)
 	if f.age() < askReplicasAfter {
 		return
 	}
@@ -127,6 +131,7 @@ func (f *Feed) askForHeads(ctx context.Context) {
 // Checkpoints follows the newest epoch that any source shows. It returns that epoch's checkpoints, newest
 // first, and a checkpoint, or nil, to read up to before any of them. It waits for answers as long as patience.
 func (f *Feed) Checkpoints(ctx context.Context, patience time.Duration) (required *trust.Verified, newestFirst []*trust.Verified) {
+	f.warnOfFence()
 	for moved := true; moved; { // the new epoch's mirrors have yet to be asked
 		f.askForHeads(ctx)
 		f.heads.await(ctx, patience)
@@ -214,8 +219,10 @@ func (f *Feed) blind(cause error) error {
 // CheckPresent fails unless the last reading, which ended with readErr, reached the present.
 func (f *Feed) CheckPresent(readErr error) error {
 	f.warnOfFence()
-	// A fenced epoch has no fresh checkpoints, and the feed has warned of the fence.
-	if readErr != nil || f.age() > QuietAfter && f.fenced != f.Chain().Current().Number {
+	if f.isFenced() && readErr == nil {
+		readErr = f.checkEnd()
+	}
+	if readErr != nil || f.age() > QuietAfter && !f.isFenced() {
 		return f.blind(readErr)
 	}
 	if ahead := time.Until(f.cosigned); ahead > QuietAfter {
@@ -227,7 +234,7 @@ func (f *Feed) CheckPresent(readErr error) error {
 // warnOfFence tells once of each fence. The client learns of one when checkpoints stop, and the replicas are asked.
 func (f *Feed) warnOfFence() {
 	if order := f.config.Client.Fence(); order != nil && order.Epoch > f.fenced {
-		f.fenced = order.Epoch
+		f.fenced, f.cosignersPause = order.Epoch, 0
 		f.config.Trouble(errors.New(order.Warning()))
 	}
 }

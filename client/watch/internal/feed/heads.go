@@ -20,6 +20,8 @@ type offer struct {
 	chain  *trust.Chain
 	head   *trust.Verified
 	err    error
+	// end is set in the cosigners' offer, even beside an error.
+	end *epochEnd
 }
 
 // heads asks every source for its checkpoint, one question at a time. Any one
@@ -35,14 +37,22 @@ func newHeads() heads {
 }
 
 func (h *heads) ask(ctx context.Context, source string, fetch func() (*trust.Chain, *trust.Verified, error)) {
+	h.askFor(ctx, source, func() (o offer) {
+		o.chain, o.head, o.err = fetch()
+		return o
+	})
+}
+
+func (h *heads) askFor(ctx context.Context, source string, fetch func() offer) {
 	if h.asking[source] {
 		return
 	}
 	h.asking[source] = true
 	go func() {
-		chain, head, err := fetch()
+		o := fetch()
+		o.source = source
 		select {
-		case h.answers <- offer{source, chain, head, err}:
+		case h.answers <- o:
 		case <-ctx.Done():
 		}
 	}()
