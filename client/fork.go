@@ -30,9 +30,21 @@ func (e *ForkError) Error() string {
 	return fmt.Sprintf("%s; send %s to the trustees, who can check it with `cadastre verify`", text, e.Evidence)
 }
 
+// A prover is the node that showed a head. prefix returns the proven root of a tree's first entries.
+type prover struct {
+	url    string
+	prefix func(size uint64, tree checkpoint.Tree) (*api.Consistency, error)
+}
+
+func proverAt(ctx context.Context, e *endpoint) prover {
+	return prover{e.URL, func(size uint64, tree checkpoint.Tree) (*api.Consistency, error) {
+		return provePrefix(ctx, e, size, tree)
+	}}
+}
+
 // checkSameHistory checks that a, which may be nil, and b lie on one history. The one
 // excuse is a recovery between them that gave entries up, and then kept is false.
-func (k *headKeeper) checkSameHistory(ctx context.Context, e *endpoint, a, b *Head) (kept bool, err error) {
+func (k *headKeeper) checkSameHistory(from prover, a, b *Head) (kept bool, err error) {
 	if a == nil {
 		return true, nil
 	}
@@ -42,7 +54,7 @@ func (k *headKeeper) checkSameHistory(ctx context.Context, e *endpoint, a, b *He
 	}
 	var prefix *api.Consistency
 	if older.Tree.Size < newer.Tree.Size {
-		prefix, err = provePrefix(ctx, e, older.Tree.Size, newer.Tree)
+		prefix, err = from.prefix(older.Tree.Size, newer.Tree)
 	}
 	switch {
 	case older.Tree == newer.Tree, prefix != nil && prefix.Root == older.Tree.Root:
@@ -56,7 +68,7 @@ func (k *headKeeper) checkSameHistory(ctx context.Context, e *endpoint, a, b *He
 		return false, fmt.Errorf("linking checkpoint %s to %s: %w", older.Number, newer.Number, err)
 	}
 	return false, k.saveFork(older, newer, &receipt.Fork{
-		Replica: e.URL, Records: newer.chain.Records(1), Older: older.Signed, Newer: newer.Signed, Prefix: (*receipt.Prefix)(prefix),
+		Replica: from.url, Records: newer.chain.Records(1), Older: older.Signed, Newer: newer.Signed, Prefix: (*receipt.Prefix)(prefix),
 	})
 }
 

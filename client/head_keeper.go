@@ -148,7 +148,7 @@ func (k *headKeeper) checkHead(ctx context.Context, e *endpoint, wire api.Head) 
 	if err != nil {
 		return nil, err
 	}
-	return h, k.accept(ctx, e, h)
+	return h, k.accept(ctx, proverAt(ctx, e), h)
 }
 
 // follow is chain.Follow. Every replica offers each new checkpoint at about the
@@ -177,10 +177,10 @@ func fetchStatements(ctx context.Context, e *endpoint, path string, chain *trust
 // it is. No lock is held while a replica is asked, so the newest may move in
 // the meantime, here or in another process. Then the proof is sought again,
 // but only while h is ahead: every later head extends one that h does not pass.
-func (k *headKeeper) accept(ctx context.Context, e *endpoint, h *Head) error {
+func (k *headKeeper) accept(ctx context.Context, from prover, h *Head) error {
 	for {
 		base := k.newest.Load()
-		kept, err := k.checkSameHistory(ctx, e, base, h)
+		kept, err := k.checkSameHistory(from, base, h)
 		if err != nil {
 			return err
 		}

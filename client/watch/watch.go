@@ -225,6 +225,9 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		if err := w.feed.Remember(ctx, head); err != nil {
+			return err
+		}
 		w.ended, w.saved = w.report(e), time.Time{}
 		return w.ended
 	}
@@ -261,10 +264,13 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 			}
 		}
 		if first == size {
-			w.feed.Reached(head)
-			return nil
+			break
 		}
 	}
+	if w.feed.Reached(head); w.options.Once { // its caller is shown the position
+		return w.feed.Remember(ctx, head)
+	}
+	return nil
 }
 
 func (w *watcher) save() error {

@@ -54,6 +54,8 @@ type Feed struct {
 	required *trust.Verified
 	// proven is the last tree that was read to its end.
 	proven checkpoint.Tree
+	// remembered is the checkpoint that Remember last dealt with.
+	remembered checkpoint.Number
 	// quickest is the source that last won a race.
 	quickest string
 	// cosigned is the time of the freshest checkpoint that has been read up to, and renewed when
