@@ -69,15 +69,16 @@ func (l *Live) files() (files []*feedFile) {
 		&feedFile{name: "vrp.json", write: Feed.WriteVRP, revision: origins}, &feedFile{name: "slurm.json", write: Feed.WriteSLURM, revision: origins})
 }
 
-// Run works until ctx ends. While newest returns no state, the files stay as they are.
+// Run works until ctx ends. While newest returns no state, or one older than theirs, the files stay as they are.
 // A file that cannot be written stays as it was, and is tried again.
 func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), log *slog.Logger) {
 	var index *Index
 	files := l.files()
+	written := floorOf(l.Dir, files)
 	for sleep.For(ctx, lookEvery) {
 		s, from := newest()
 		switch {
-		case s == nil:
+		case s == nil, written.holdsBack(from, log):
 			l.current.Store(nil)
 			continue
 		case index == nil:

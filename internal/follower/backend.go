@@ -21,6 +21,8 @@ type backend struct {
 	server.LogReader
 	upstreams *upstreams
 	log       *slog.Logger
+	// floor is the newest checkpoint that an earlier run may have shown.
+	floor checkpoint.Number
 
 	standing atomic.Pointer[standing]
 	view     atomic.Pointer[server.View]
@@ -147,6 +149,7 @@ func (b *backend) keepCurrent(ctx context.Context) {
 		best, _ := b.upstreams.newest()
 		is := b.near.Load()
 		is = best.note != nil && (is || b.upstreams.seemCurrent()) && meter.isCurrent(is, s.legitimate.number, best.number, time.Now())
+		is = is && !s.legitimate.number.Less(b.floor)
 		b.near.Store(is)
 		if s.alarm != nil && !best.recoveredSince(s.legitimate.cosigned) {
 			is = was || !b.seeking.Load() // no newer checkpoint would change its answers

@@ -47,6 +47,8 @@ type checker struct {
 	readers   *backend
 	log       *slog.Logger
 
+	// shown is the newest checkpoint that readers may have seen, in this run or an earlier one.
+	shown cosigned
 	// peers are the upstreams that the archive knows.
 	peers []string
 	// seekAt, unless zero, is when to look for a later true seal before the alarm.
@@ -185,6 +187,7 @@ func (c *checker) seekTrueSeal(ctx context.Context) {
 
 func (c *checker) publish() {
 	if c.legitimate.note != nil {
+		c.noteShown()
 		c.readers.publish(c.standing, c.alarm != nil && !c.seekAt.IsZero())
 	}
 }

@@ -68,8 +68,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	disk := newStore(a, cfg.Logger)
 	up := newUpstreams(cfg, a.Chain(), web, cosigners)
 	index := logindex.New(cfg.Dir, a.Log.Local())
-	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, log: cfg.Logger}
-	c := &checker{archive: a, upstreams: up, disk: disk, index: index, readers: readers, log: cfg.Logger}
+	shown := disk.loadShown()
+	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, floor: shown.number, log: cfg.Logger}
+	c := &checker{archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}
 
 	cfg.Server.Logger, cfg.Server.Index = cfg.Logger, index
 	srv := server.NewReadOnly(readers, cfg.Server)
@@ -113,6 +114,9 @@ func follow(ctx context.Context, c *checker, up *upstreams, startFrom string) {
 	for complained := (time.Time{}); ctx.Err() == nil; {
 		c.seekTrueSeal(ctx)
 		o := up.next(ctx, c.legitimate.cosigned)
+		if o == nil && c.legitimate.number.Less(c.shown.number) { // the mirrors hold its entries, even if none shows it
+			o = &offer{cosigned: c.shown}
+		}
 		if o == nil {
 			continue
 		}
