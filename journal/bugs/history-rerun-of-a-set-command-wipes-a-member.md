@@ -10,4 +10,4 @@
 
 **Cost.** None. A run that settles does not delete the pages of the list that was replaced. They mean nothing, and a later replacement removes those that it passes.
 
-**Test.** `TestARerunOfAFoldSettlesTheFirstChange`, seen failing. Its first form submitted the note itself, which settles it, and so failed with the fix too.
+**Test.** `TestARerunOfAFoldSettlesTheFirstChange`, seen failing. Its first forms, one of which was committed, failed with the fix too: they submitted the note itself, and had the colleague share the memory. Either ends the note.

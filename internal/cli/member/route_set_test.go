@@ -112,7 +112,7 @@ func TestARerunOfAFoldSettlesTheFirstChange(t *testing.T) {
 	}
 	d.write("late.change", noted)
 	d.must("change submit late.change --memory elsewhere") // as if only the reply was lost
-	d.must("route as-set add " + customers + " AS64511 --key colleague.key")
+	d.must("route as-set add " + customers + " AS64511 --key colleague.key --memory elsewhere")
 	d.must(replaceSet, "has already sent change")
 	d.expectMembers(append(members, "AS64511"))
 }
