@@ -2,10 +2,8 @@ package mirror
 
 import (
 	"errors"
-	"io/fs"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/archive"
@@ -43,11 +41,9 @@ type erasureKeeper struct {
 	listing, parsing *witness.Turns
 }
 
-// load takes the statements that the mirror was sent before it started. If one is lost,
-// its documents may come back from a peer, and are then listed for the trustees again.
+// load takes the statements that the mirror was sent before it started. It learns any others from its peers.
 func (k *erasureKeeper) load() {
-	names, _ := fs.Glob(os.DirFS(k.dir), "*"+erasuresSuffix) // The pattern is well formed.
-	for _, name := range names {
+	for _, name := range k.files() {
 		path := filepath.Join(k.dir, name)
 		s, err := durable.Load(path, trust.ParseErasures)
 		if err == nil {
@@ -113,20 +109,28 @@ func (k *erasureKeeper) serveAdd(w http.ResponseWriter, r *http.Request) ([]byte
 	if err := checkErasures(chain, s); err != nil {
 		return nil, gate.Refuse(http.StatusForbidden, "%v", err)
 	}
+	if err := k.take(s); err != nil {
+		return nil, err
+	}
+	return k.waiting()
+}
+
+// take stores a statement whose signatures were checked, and has it carried out.
+func (k *erasureKeeper) take(s *trust.Erasures) error {
 	// A line names its erasure by index alone, so one beyond the saved log would fit whatever the log key puts there.
 	saved := k.saved()
 	for _, e := range s.List {
 		if e.By >= saved {
-			return nil, gate.Refuse(http.StatusServiceUnavailable,
+			return gate.Refuse(http.StatusServiceUnavailable,
 				"the mirror's saved log has %d entries, and the statement names entry %d: nothing was erased, so send it again once the mirror has caught up", saved, e.By)
 		}
 	}
 	if err := durable.MkdirAll(k.dir, 0o755); err != nil {
-		return nil, err
+		return err
 	}
-	if err := durable.WriteFile(filepath.Join(k.dir, s.Digest().String()+erasuresSuffix), s.Marshal(), 0o644); err != nil {
-		return nil, err
+	if err := durable.WriteFile(k.path(s.Digest()), s.Marshal(), 0o644); err != nil {
+		return err
 	}
 	k.archive.Erasures().PassOn(s)
-	return k.waiting()
+	return nil
 }

@@ -118,7 +118,9 @@ func Open(config Config) (*Mirror, error) {
 	if m.store, err = witness.Open(filepath.Join(config.Dir, "cosigner"), config.Key, config.Chain, config.Logger); err != nil {
 		return nil, errors.Join(err, m.archive.Close())
 	}
-	m.inherited = m.archive.Log.Size()
+	if m.inherited = m.archive.Log.Size(); m.inherited == 0 {
+		m.fetchSpared = m.archive.ExpectEntries() // The check at the start finds nothing to do.
+	}
 	m.index = logindex.New(config.Dir, m.archive.Log.Local())
 	m.verdicts = &verdictKeeper{dir: config.Dir, chain: m.store.Chain, peers: m.currentPeers, log: config.Logger}
 	m.erasures = &erasureKeeper{
@@ -180,6 +182,13 @@ func (m *Mirror) currentPeers() []string {
 	return m.peers()
 }
 
+func (m *Mirror) otherMirrors() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	peers := m.peers()
+	return peers[:len(peers)-len(m.epoch.Config.Replicas)]
+}
+
 // peers returns the URLs of the other mirrors and the replicas. It needs m.mu.
 func (m *Mirror) peers() (urls []string) {
 	for _, other := range m.epoch.Config.Mirrors.Members {
@@ -215,6 +224,7 @@ func (m *Mirror) Run(ctx context.Context) {
 	})
 	wg.Go(func() { m.keepIndex(ctx) })
 	wg.Go(func() { m.verdicts.run(ctx) })
+	wg.Go(func() { m.erasures.learn(ctx, m.otherMirrors) })
 	wg.Go(func() { m.keepCertificates(ctx) })
 	client := cosign.NewClient(m.config.Dial)
 	defer client.Close()

@@ -56,6 +56,8 @@ func (m *Mirror) Handler() http.Handler {
 	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
 	mux.Handle("GET "+erasuresPath, witness.Handler(m.erasures.serveWaiting))
 	mux.Handle("POST "+erasuresPath, witness.Handler(m.erasures.serveAdd))
+	mux.Handle("GET "+statementsPath, witness.Handler(m.erasures.serveDigests))
+	mux.HandleFunc("GET "+statementsPath+"/{digest}", m.erasures.serveStatement)
 	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
 	mux.Handle("GET /metrics", m.metrics())
 	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)

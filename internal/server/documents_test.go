@@ -1,12 +1,12 @@
 package server_test
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -30,7 +31,8 @@ func TestAPackIsStreamedAndNotHeldInMemory(t *testing.T) {
 	for i := range uint64(count) {
 		batch.Add(document.Key{Index: i, Hash: hash}, data)
 	}
-	logtest.Must(t, errors.Join(batch.Flush(), a.Log.Append(logtest.Tiny(0, 0, count))))
+	naming := entry.Change{Op: &entry.AddEvidence{Range: number.IPv4.All(), Document: hash}}
+	logtest.Must(t, errors.Join(batch.Flush(), a.Log.Append(slices.Repeat([][]byte{naming.Bytes()}, count))))
 
 	files := a.Handler(func(sig.PublicKey) bool { return true })
 	var running atomic.Int64
@@ -39,7 +41,7 @@ func TestAPackIsStreamedAndNotHeldInMemory(t *testing.T) {
 	s.HandleDisk("/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		running.Add(1)
 		defer running.Add(-1)
-		files.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), http.LocalAddrContextKey, ln.Addr())))
+		files.ServeHTTP(w, r)
 	}))
 	go func() { _ = s.Serve(t.Context(), ln) }()
 

@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"maps"
@@ -32,6 +33,18 @@ func (r *run) moveMirrorsAway() (err error) {
 	}
 	r.trust = r.scratch("distant.trust")
 	return r.writeTrust(r.trust, r.relays, r.cluster.ReplicaURLs())
+}
+
+// announceRelays restarts the mirrors with their relays as their own addresses, or no document would pass through those.
+func (r *run) announceRelays(ctx context.Context) error {
+	mirrors := r.cluster.Mirrors
+	for _, n := range mirrors {
+		n.Front = r.relays[n.Name]
+	}
+	if err := errors.Join(r.cluster.Stop(mirrors...), r.cluster.Start(ctx, mirrors...)); err != nil {
+		return err
+	}
+	return r.cluster.Wait(ctx, mirrors...)
 }
 
 // writeTrust writes a trust file in which some cosigners, by name, and the replicas have other URLs.

@@ -152,7 +152,7 @@ func (in *incident) parties() []*party {
 func (in *incident) readers() []*party { return append([]*party{in.operator}, in.trustees...) }
 
 func (in *incident) perform(ctx context.Context) (err error) {
-	if err := in.cast(in.options); err != nil {
+	if err := in.cast(ctx, in.options); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -186,7 +186,7 @@ func (in *incident) perform(ctx context.Context) (err error) {
 }
 
 // cast gives every party its machine and its keys.
-func (in *incident) cast(o IncidentOptions) (err error) {
+func (in *incident) cast(ctx context.Context, o IncidentOptions) (err error) {
 	means := slices.Concat([]Means{o.Operator}, o.Trustees[:], []Means{o.Member})
 	names, counts := []string{"operator", "trustee-1", "trustee-2", "trustee-3", "member"}, []int{}
 	for _, m := range means {
@@ -201,6 +201,9 @@ func (in *incident) cast(o IncidentOptions) (err error) {
 	}
 	in.operator, in.trustees, in.member = parties[0], parties[1:len(parties)-1], parties[len(parties)-1]
 	in.result.SharedCores, in.relays = shared, in.operator.cosigners
+	if err := in.announceRelays(ctx); err != nil {
+		return err
+	}
 	for i, p := range in.trustees {
 		if err := p.receive(in.cluster.Keys.Trustees[i], trusteeKey); err != nil {
 			return err

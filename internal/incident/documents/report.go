@@ -83,6 +83,7 @@ func (d *Check) settle(erased []findings.Document) (findings.Documents, Tally) {
 func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 	var tally Tally
 	f.Documents, tally = d.settle(erased)
+	clearOfQuarantined(f, tally)
 	f.Documents.Confirmed = d.confirmed.Load()
 	f.DocumentsRestored = tally.Restored
 	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
@@ -91,6 +92,19 @@ func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 	for i := range f.Sources {
 		if src := &f.Sources[i]; src.Error == "" {
 			src.BadDocuments = tally.Bad[src.Name]
+		}
+	}
+}
+
+// clearOfQuarantined blames no source for a quarantined entry's document that none has. A node is
+// whole without it: it may never have existed, or have been erased on the trustees' word.
+func clearOfQuarantined(f *findings.Findings, tally Tally) {
+	for i, doc := range f.Documents.Missing {
+		if c := f.Skipped(doc.Index); c != nil && len(c.Skipped) == 0 {
+			for _, name := range doc.BadIn {
+				tally.Bad[name]--
+			}
+			f.Documents.Missing[i].BadIn = nil
 		}
 	}
 }
