@@ -45,7 +45,7 @@ func (a *Auditor) resume(tree *stitch.Tree, waypoints *saved.Waypoints) *saved.P
 	case err == nil:
 		return s
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		return waypoints.Latest() // the first audit here may have been killed on its way
 	case !errors.Is(err, errOtherHoles):
 		if s = waypoints.Latest(); s != nil {
 			a.Log.Printf("going back to entry %d, since the saved progress is of no use: %v", s.Tree.Size, err)

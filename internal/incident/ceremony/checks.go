@@ -31,15 +31,16 @@ func NoteCheck(ledger string, record trust.Statement, outcome Checked) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(checksFile(ledger), fmt.Appendf(nil, "%s%s %s\n", file, record.Digest(), outcome), 0o644)
+	line := durable.Stamp(fmt.Sprintf("%s %s", record.Digest(), outcome))
+	return durable.WriteFile(checksFile(ledger), []byte(strings.TrimSpace(file)+"\n"+line), 0o644)
 }
 
 // LastCheck returns the outcome of the last check that was noted for a record.
 func LastCheck(ledger string, record trust.Statement) (last Checked, _ error) {
 	file, err := readChecks(ledger)
 	for line := range strings.Lines(file) {
-		if outcome, ok := strings.CutPrefix(line, record.Digest().String()+" "); ok {
-			last = Checked(strings.TrimSpace(outcome))
+		if words := strings.Fields(line); len(words) > 1 && words[0] == record.Digest().String() {
+			last = Checked(words[1])
 		}
 	}
 	return last, err
@@ -52,6 +53,11 @@ func readChecks(ledger string) (string, error) {
 	}
 	if err == nil && !strings.HasPrefix(string(file), checksHeader) {
 		err = fmt.Errorf("%s does not start with %q: move it away, and check the record again", checksFile(ledger), strings.TrimSpace(checksHeader))
+	}
+	if err == nil {
+		if err = checkNotedLines(checksFile(ledger), string(file)); err != nil {
+			err = fmt.Errorf("%w: move the file away, and check the record again", err)
+		}
 	}
 	return string(file), err
 }

@@ -71,6 +71,9 @@ func (r *Review) ledgerWith(ledger string) ([]byte, error) {
 	if !strings.HasPrefix(strings.TrimPrefix(string(file), "\ufeff"), ledgerHeader) {
 		return nil, fmt.Errorf("%s does not start with %q: give this trustee's ledger", ledger, ledgerHeader)
 	}
+	if err := checkNotedLines(ledger, string(file)); err != nil {
+		return nil, fmt.Errorf("%w: put back a copy of the ledger. Only if this key has signed no other record for epoch %d, delete that line", err, record.Epoch)
+	}
 	slot := fmt.Sprintf("epoch %d after %s: ", record.Epoch, record.Previous)
 	line := slot + record.Digest().String()
 	// After two records for the epoch before, a second one for this epoch may follow the other.
@@ -88,5 +91,5 @@ func (r *Review) ledgerWith(ledger string) ([]byte, error) {
 	if !bytes.HasSuffix(file, []byte("\n")) { // as some editors save it
 		file = append(file, '\n')
 	}
-	return append(file, line+suffix+"\n"...), nil
+	return append(file, durable.Stamp(line+suffix)...), nil
 }

@@ -45,3 +45,45 @@ func TestLedgerSavedWithoutItsLastLineEndKeepsALineForEachRecord(t *testing.T) {
 		t.Errorf("the ledger is %q", file)
 	}
 }
+
+// eachFlip calls check with each single bit of a file flipped in turn.
+func eachFlip(t *testing.T, path string, check func(damaged []byte)) {
+	file, err := os.ReadFile(path)
+	for bit := 0; err == nil && bit < 8*len(file); bit++ {
+		file[bit/8] ^= 1 << (bit % 8)
+		err = os.WriteFile(path, file, 0o644)
+		check(file)
+		file[bit/8] ^= 1 << (bit % 8)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNoFlippedBitInALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
+	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
+	if err := recoveryAt(t, chain, 10).Sign(key, ledger, agree); err != nil {
+		t.Fatal(err)
+	}
+	second := recoveryAt(t, chain, 11)
+	eachFlip(t, ledger, func(damaged []byte) {
+		if err := second.Sign(key, ledger, agree); err == nil || !strings.Contains(err.Error(), ledger) {
+			t.Fatalf("with the ledger %q: %v", damaged, err)
+		}
+	})
+}
+
+func TestNoFlippedBitHidesThatARecordWasFoundWrong(t *testing.T) {
+	ledger, record := filepath.Join(t.TempDir(), "ledger"), tt.Founding(4, 3, 0)
+	for _, outcome := range []ceremony.Checked{ceremony.CheckedRight, ceremony.CheckedWrong} {
+		if err := ceremony.NoteCheck(ledger, record, outcome); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eachFlip(t, ledger+".checks", func(damaged []byte) {
+		if last, err := ceremony.LastCheck(ledger, record); err == nil && last != ceremony.CheckedWrong {
+			t.Fatalf("%q gives the outcome %q", damaged, last)
+		}
+	})
+}

@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
-	"path/filepath"
 	"slices"
 	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
@@ -151,9 +148,5 @@ func (s *Tokens) keepNew() {
 }
 
 func (s *Tokens) write() error {
-	file, err := json.Marshal(tokensFile{tokensVersion, s.bySegment})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(s.Dir, workdir.TokensFile), file, 0o600)
+	return workdir.WriteJSON(s.Dir, workdir.TokensFile, tokensFile{tokensVersion, s.bySegment}, 0o600)
 }

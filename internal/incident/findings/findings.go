@@ -342,7 +342,9 @@ func (f *Findings) Write(dir string) error {
 		Review     any `json:"review,omitempty"`
 	}{Findings: f}
 	err := durable.StreamUncached(filepath.Join(dir, workdir.FindingsFile), 0o644, func(w io.Writer) error {
-		return cmp.Or(codec.WriteJSONWithLists(w, rest, codec.ListOf("review", f.Review), codec.ListOf("quarantine", f.Quarantine)), lists())
+		return workdir.WriteWrapped(w, func(w io.Writer) error {
+			return cmp.Or(codec.WriteJSONWithLists(w, rest, codec.ListOf("review", f.Review), codec.ListOf("quarantine", f.Quarantine)), lists())
+		})
 	})
 	return cmp.Or(lists(), err, f.noteIrregular(dir))
 }

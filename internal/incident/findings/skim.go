@@ -95,7 +95,10 @@ func Skim(dir string) (*Findings, error) {
 		return nil, fmt.Errorf("no findings: run cadastre audit with --dir %s first: %w", dir, err)
 	}
 	f := new(Findings)
-	if err := json.Unmarshal(f.fold(b), f); err != nil {
+	if b, err = workdir.UnwrapLasting(b); err == nil {
+		err = json.Unmarshal(f.fold(b), f)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s is damaged, so run the audit again: %w", path, err)
 	}
 	if f.Version != Version {

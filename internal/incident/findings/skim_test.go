@@ -27,7 +27,8 @@ func TestUsersTextCannotPassForTheMarksThatFindingsAreSkimmedBy(t *testing.T) {
 		path := filepath.Join(dir, workdir.FindingsFile)
 		file, _ := os.ReadFile(path)
 		skimmed := new(Findings)
-		skimmed.fold(file)
+		bare, _ := workdir.Unwrap(bytes.Clone(file))
+		skimmed.fold(bare)
 		for index := range uint64(310) {
 			if !reflect.DeepEqual(skimmed.Skipped(index), f.Skipped(index)) || !reflect.DeepEqual(skimmed.Reviewed(index), f.Reviewed(index)) {
 				t.Fatalf("entry %d is skimmed as %v and %v", index, skimmed.Skipped(index), skimmed.Reviewed(index))

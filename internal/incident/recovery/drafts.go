@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/trust"
@@ -32,6 +33,7 @@ func (ds drafts) noteDraft(record *trust.Record, ruling ruling.Draft) error {
 	if err != nil {
 		return err
 	}
+	file = workdir.Wrap(file)
 	if err := durable.MkdirAll(ds.dir.path(draftsDir), 0o755); err != nil {
 		return err
 	}
@@ -53,7 +55,7 @@ func (ds drafts) rulingOf(record *trust.Record) ruling.Draft {
 		if !ds.dir.has(name) {
 			continue
 		}
-		ruling, err := durable.Load(ds.dir.path(name), ruling.ParseDraft)
+		ruling, err := durable.Load(ds.dir.path(name), parseKeptRuling)
 		if err == nil {
 			return ruling
 		}
@@ -65,6 +67,14 @@ func (ds drafts) rulingOf(record *trust.Record) ruling.Draft {
 	return ruling
 }
 
+func parseKeptRuling(file []byte) (ruling.Draft, error) {
+	file, err := workdir.UnwrapLasting(file)
+	if err != nil {
+		return ruling.Draft{}, err
+	}
+	return ruling.ParseDraft(file)
+}
+
 // decided is the part of the findings that says how a record came by its ruling. An audit under
 // the record cannot find it again: a date has become an index, and an irregular change a void one.
 type decided struct {
@@ -73,10 +83,8 @@ type decided struct {
 	Dates      []findings.Date     `json:"dates"`
 	Revived    []findings.Change   `json:"revived,omitempty"`
 	Untried    bool                `json:"revived_untried,omitempty"`
-	// Searched says that the draft's audit looked for revived forgeries, as none did up to 0.5.0.
-	Searched bool `json:"searched,omitempty"`
-	// SearchedLoss says the same of those that its lost entries kept out, up to 0.6.0.
-	SearchedLoss bool `json:"searched_loss,omitempty"`
+	// isOutdated says that another release drafted the record.
+	isOutdated bool
 }
 
 func decidedFile(record *trust.Record) string {
@@ -84,13 +92,17 @@ func decidedFile(record *trust.Record) string {
 }
 
 func marshalDecided(f *findings.Findings) []byte {
-	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived, f.RevivedUntried, true, true}) // findings always encode
-	return file
+	file, _ := json.Marshal(decided{f.Irregular, f.Irregulars, f.Dates, f.Revived, f.RevivedUntried, false}) // findings always encode
+	return workdir.Wrap(file)
 }
 
 func (ds drafts) readDecided(record *trust.Record) (*decided, error) {
 	return durable.Load(ds.dir.path(decidedFile(record)), func(file []byte) (*decided, error) {
-		d := new(decided)
+		file, err := workdir.Unwrap(file)
+		if file == nil {
+			return nil, err
+		}
+		d := &decided{isOutdated: err != nil}
 		return d, json.Unmarshal(file, d)
 	})
 }

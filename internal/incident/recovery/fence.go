@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
 
@@ -96,15 +97,18 @@ type answersForm struct {
 
 func parseAnswers(file []byte) ([]trust.Answer, error) {
 	var form answersForm
-	if err := json.Unmarshal(file, &form); err != nil {
-		return nil, err
+	file, err := workdir.UnwrapLasting(file)
+	if err == nil {
+		err = json.Unmarshal(file, &form)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: put back a copy of it, or move it away and run again with the same cosigners online", err)
 	}
 	if form.Version != 1 {
 		return nil, fmt.Errorf("it is of version %d, and this release reads 1", form.Version)
 	}
 	list := make([]trust.Answer, len(form.Answers))
 	for i, text := range form.Answers {
-		var err error
 		if list[i], err = trust.ParseAnswer([]byte(text)); err != nil {
 			return nil, err
 		}
@@ -205,7 +209,7 @@ func (d directory) saveAnswers(given []trust.Answer) error {
 	if err != nil {
 		return err
 	}
-	return d.write(answersFile, file)
+	return d.write(answersFile, workdir.Wrap(file))
 }
 
 func (a *answers) list() []trust.Answer { return a.fencing.Answers() }

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -44,8 +43,7 @@ func (d directory) noteSkipped(chunks []uint64) error {
 	if len(chunks) == 0 {
 		return durable.Remove(d.path(copyOwed))
 	}
-	file, _ := json.Marshal(skippedChunks{1, chunks}) // numbers always encode
-	return d.write(copyOwed, file)
+	return workdir.WriteJSON(string(d), copyOwed, skippedChunks{1, chunks}, 0o644)
 }
 
 // rehashCopy hashes those chunks, and mends them from the sources. It fails for as long as some are nowhere.

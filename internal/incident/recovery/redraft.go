@@ -19,7 +19,7 @@ func (r *recovery) reconsider(ctx context.Context) error {
 	if err := r.dropExcluded(); err != nil {
 		return err
 	}
-	if err := r.dropUnsearched(); err != nil {
+	if err := r.dropOutdated(); err != nil {
 		return err
 	}
 	record := r.Record
@@ -71,18 +71,18 @@ func (r *recovery) dropExcluded() error {
 	return r.takeRuling()
 }
 
-// dropUnsearched drops an unsigned draft whose ruling may revive a forgery that nobody has seen, before
-// keys at hand sign it. An earlier release may have left one. Trustees who sign apart have their own check.
-func (r *recovery) dropUnsearched() error {
+// dropOutdated drops an unsigned draft unless this release is known to have worked it out. Another's may have
+// a wrong root, or revive a forgery that nobody has seen, and a trustee who has signed it can sign no other.
+func (r *recovery) dropOutdated() error {
 	record := r.Record
-	if record == nil || len(r.Signatures.AtHand) == 0 || record.Ruling.Reach() >= record.Head.Size && len(record.Lost) == 0 || r.isSigned(record) {
+	if record == nil || r.isSigned(record) {
 		return nil
 	}
-	if d, err := r.drafts.readDecided(record); err == nil && d != nil && d.Searched && (d.SearchedLoss || len(record.Lost) == 0) {
+	if d, err := r.drafts.readDecided(record); err == nil && d != nil && !d.isOutdated {
 		return nil
 	}
 	r.Record = nil
-	r.redraft(record, "to look for forgeries that its ruling makes valid")
+	r.redraft(record, "since "+r.dir.path(decidedFile(record))+" does not show that this release worked it out")
 	return r.takeRuling()
 }
 

@@ -110,7 +110,7 @@ func (u unsavedHeads) keep(ctx context.Context, fenced *trust.Chain, result *aud
 // keepUnsavedOfOldDraft makes the copy for a draft of a release up to 0.6.0, which made none.
 func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
 	d, _ := r.drafts.readDecided(r.Record) // one that cannot be read counts as old
-	if dirs, _ := r.unsaved.list(); len(dirs) > 0 || d != nil && d.SearchedLoss {
+	if dirs, _ := r.unsaved.list(); len(dirs) > 0 || d != nil && !d.isOutdated {
 		return
 	}
 	s, err := r.Search().Pin(ctx, cosigners.Heard{}, r.Record)

@@ -3,7 +3,6 @@ package ruling
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"path/filepath"
 	"slices"
 	"time"
@@ -25,14 +24,11 @@ type fixedDates struct {
 	Dates   []findings.Date `json:"dates"`
 }
 
-// readFixedDates takes a damaged file, or one of another epoch, as empty.
+// readFixedDates takes a damaged file, or one of another epoch or release, as empty.
 func readFixedDates(dir string, e *trust.Epoch) *fixedDates {
 	if dir != "" {
-		fixed, err := durable.Load(filepath.Join(dir, sinceFile), func(file []byte) (*fixedDates, error) {
-			fixed := new(fixedDates)
-			return fixed, json.Unmarshal(file, fixed)
-		})
-		if err == nil && fixed != nil && fixed.Version == 1 && fixed.Epoch == e.Digest {
+		fixed := new(fixedDates)
+		if workdir.ReadJSON(dir, sinceFile, fixed) == nil && fixed.Version == 1 && fixed.Epoch == e.Digest {
 			return fixed
 		}
 	}
@@ -48,11 +44,10 @@ func (f *fixedDates) find(since time.Time) (findings.Date, bool) {
 }
 
 func (f *fixedDates) write(dir string) error {
-	file, err := json.Marshal(f)
-	if err != nil || dir == "" {
-		return err
+	if dir == "" {
+		return nil
 	}
-	return cmp.Or(durable.MkdirAll(dir, 0o755), durable.WriteFile(filepath.Join(dir, sinceFile), file, 0o644))
+	return cmp.Or(durable.MkdirAll(dir, 0o755), workdir.WriteJSON(dir, sinceFile, f, 0o644))
 }
 
 // Dates turns each of the draft's times into an index of a head of size entries.

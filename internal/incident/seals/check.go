@@ -65,16 +65,14 @@ type savedSeals struct {
 	findings.Seals
 }
 
-// sealsVersion was lower up to release 0.11.0, whose check could start from a wrong state.
+// sealsVersion keeps releases up to 0.11.0, which read no envelope, from believing the file.
 const sealsVersion = 4
-
-func (s savedSeals) isTrusted() bool { return s.Version == sealsVersion }
 
 // Unchecked returns the stretches whose seals the audit's own replay can check: those that no earlier
 // run did, and in which it has the states that the replicas had. It does not need Replay.
 func (c *Check) Unchecked() (stretches []rules.Stretch) {
 	var known savedSeals
-	if workdir.ReadJSON(c.Dir, workdir.SealsFile, &known) != nil || !known.isTrusted() || !c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
+	if workdir.ReadJSON(c.Dir, workdir.SealsFile, &known) != nil || !c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		known = savedSeals{}
 	}
 	for first := known.Checked.Size; first < c.Job.Size; {
@@ -95,8 +93,6 @@ func (c *Check) Recall() {
 	var known savedSeals
 	if err := workdir.ReadJSON(c.Dir, workdir.SealsFile, &known); err != nil {
 		c.Log.Printf("the seals will be checked afresh: %v", err)
-	} else if known.Checked.Size > 0 && !known.isTrusted() {
-		c.Log.Printf("the seals will be checked afresh, since another release checked them")
 		c.Overdue = c.Overdue || len(known.False) > 0 // an accusation is settled, and not just dropped
 	} else if known.Checked.Size > 0 && c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		f.Seals = known.Seals
@@ -156,7 +152,7 @@ func (c *Check) Run(ctx context.Context) error {
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(findings.LatestRecoverySize(c.Chain)) != 0
 	return workdir.UpdateJSON(c.Dir, workdir.SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
-		if !saved.isTrusted() || saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !c.Overdue {
+		if saved.Checked.Size <= next || len(saved.Left) > len(f.Seals.Left) || !c.Overdue {
 			*saved = savedSeals{sealsVersion, f.Seals}
 		}
 	})

@@ -42,7 +42,7 @@ func TestSealsThatWerePassedOverAreSavedInAVersionThatOldReleasesDistrust(t *tes
 	t.Parallel()
 	some := []rules.Stretch{{First: 1, End: 2}}
 	for _, seals := range []findings.Seals{{Left: some}, {TooCostly: some}} {
-		if saved := (savedSeals{sealsVersion, seals}); saved.Version == 2 || !saved.isTrusted() {
+		if saved := (savedSeals{sealsVersion, seals}); saved.Version == 2 {
 			t.Errorf("saved as %+v", saved)
 		}
 	}
