@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -32,7 +33,8 @@ func (p Pending) KeepBatch(changes []*entry.Change) (*Batch, error) {
 	if err := durable.Reporting.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
 	}
-	b := &Batch{path: filepath.Join(p.dir, changes[0].ID().Short()+batchExt)}
+	// Two runs can make the very same change, and neither may end the other's note.
+	b := &Batch{path: filepath.Join(p.dir, changes[0].ID().Short()+"-"+rand.Text()+batchExt)}
 	return b, b.Replace(changes)
 }
 

@@ -23,7 +23,7 @@ const (
 
 // Apply signs and submits the steps, and returns a result for each. A step that
 // makes room for later ones is settled before them. Others may overtake each other.
-// A step is noted in the client's memory until its outcome is known, for the next Compare.
+// Every step is noted in the client's memory from the start until its outcome is known, for the next Compare.
 func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.PrivateKey) []client.Result {
 	results, _ := p.ApplyAndKeep(ctx, c, nil, keys...) // only keeping can fail
 	return results
@@ -33,50 +33,59 @@ func (p *Plan) Apply(ctx context.Context, c *client.Client, keys ...*sig.Private
 // runs' noted steps that turn out to be saved. A saved step stays noted until keep has taken its receipt,
 // so after an error or a crash the next run hands it over. Keep may be called concurrently, or be nil.
 func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*receipt.Receipt) error, keys ...*sig.PrivateKey) ([]client.Result, error) {
+	changes, requests, err := p.prepare(c, keys)
+	if p.Noted != nil {
+		p.Noted()
+	}
+	if err != nil {
+		return slices.Repeat([]client.Result{{Err: err}}, len(p.Steps)), nil
+	}
 	results := make([]client.Result, len(p.Steps))
-	changes := make([]*client.Change, len(p.Steps))
 	outcomes := map[*entry.RecordOp]error{} // of the special steps
 	var parts errgroup.Group                // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
-	send := func(steps []int) error {
+	send := func(steps []int, noted note) (err error) {
 		var part []*client.Change
 		for _, i := range steps {
-			if err := sig.UseEach(keys, changes[i].Sign); err != nil {
-				for _, unsent := range steps {
-					results[unsent] = client.Result{Err: &client.RefusedError{Reason: err.Error()}}
-				}
-				return nil
-			}
 			part = append(part, changes[i])
 		}
-		settled, err := submitNoted(ctx, c, part, keep)
+		if noted.batch == nil {
+			noted, err = prepareMarkers(c, part, keys)
+		}
+		if err != nil {
+			for _, unsent := range steps {
+				results[unsent] = client.Result{Err: err}
+			}
+			return nil
+		}
+		settled, err := noted.submit(ctx, c, part, keep)
 		for n, i := range steps {
 			results[i] = settled[n]
 		}
 		return err
 	}
-	for first := 0; first < len(p.Steps); {
-		end, alone := p.part(first)
+	for _, request := range requests {
+		first, end, alone := request.first, request.end, request.alone
 		if alone {
 			_ = parts.Wait()
 		}
 		var sending []int
 		for i := first; i < end; i++ {
-			changes[i], results[i].Err = p.draft(ctx, c, p.Steps[i], outcomes)
+			changes[i], results[i].Err = p.due(ctx, c, p.Steps[i], changes[i], outcomes)
 			if results[i].Err == nil {
 				sending = append(sending, i)
 			}
 		}
 		parts.Go(func() error {
-			var keepErr error
-			for try := 1; len(sending) > 0; try++ {
-				keepErr = cmp.Or(keepErr, send(sending))
+			keepErr := send(sending, request.note)
+			for range markerTries - 1 {
 				sending = slices.DeleteFunc(sending, func(i int) bool {
-					return try == markerTries || !p.isOvertakenMarker(ctx, c, p.Steps[i].Op, changes[i].Stamp, results[i].Err)
+					return !p.isOvertakenMarker(ctx, c, p.Steps[i].Op, changes[i].Stamp, results[i].Err)
 				})
 				for _, i := range sending {
 					changes[i] = c.DraftAt(c.Head(), p.Steps[i].Op)
 				}
+				keepErr = cmp.Or(keepErr, send(sending, note{}))
 			}
 			return keepErr
 		})
@@ -89,9 +98,8 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 				outcomes[p.Steps[i].Op] = results[i].Err
 			}
 		}
-		first = end
 	}
-	err := parts.Wait()
+	err = parts.Wait()
 	if err == nil && keep != nil {
 		err = p.keepEarlier(ctx, c, keep)
 	}
@@ -101,16 +109,13 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 	return results, err
 }
 
-// draft returns the change for a step, or why it must not be sent. settled has the errors of the special steps so far.
-func (p *Plan) draft(ctx context.Context, c *client.Client, step Step, settled map[*entry.RecordOp]error) (*client.Change, error) {
+// due returns the change for a step whose turn has come, or why it must not be sent. settled has the errors of the special steps so far.
+func (p *Plan) due(ctx context.Context, c *client.Client, step Step, change *client.Change, settled map[*entry.RecordOp]error) (*client.Change, error) {
 	if step.Refusal != nil {
 		return nil, step.Refusal
 	}
 	op := step.Op
-	how, isSpecial := p.special[op]
-	if !isSpecial {
-		return c.DraftAt(p.head, op), nil
-	}
+	how := p.special[op]
 	for _, earlier := range how.needs {
 		if err := p.checkNeeded(ctx, c, op, earlier, settled[earlier]); err != nil {
 			return nil, err
@@ -119,8 +124,6 @@ func (p *Plan) draft(ctx context.Context, c *client.Client, step Step, settled m
 	if how.isMarker {
 		return c.DraftAt(c.Head(), op), nil
 	}
-	change := c.DraftAt(p.head, op)
-	change.Stamp = how.stamp
 	if how.replaces != nil {
 		return change, checkUnchanged(ctx, c, op, how.replaces)
 	}
@@ -144,46 +147,19 @@ func notSent(why string) error {
 	return &client.RefusedError{Reason: "it was not sent, since " + why, Temporary: true}
 }
 
-// submitNoted notes changes before it sends them, since the process may die, and
-// leaves those in the note whose outcome is unknown, or whose receipts keep fails to take.
-func submitNoted(ctx context.Context, c *client.Client, changes []*client.Change, keep func([]*receipt.Receipt) error) ([]client.Result, error) {
-	noted := make([]*entry.Change, len(changes))
-	for i, change := range changes {
-		noted[i] = change.Change
-	}
-	batch, err := c.Pending().KeepBatch(noted)
-	var done func()
-	if err == nil {
-		done, err = batch.Await()
-	}
-	if err != nil {
-		refusal := notSent("it could not be noted first: " + err.Error())
-		return slices.Repeat([]client.Result{{Err: refusal}}, len(changes)), nil
-	}
-	defer done()
-	results := c.SubmitPatiently(ctx, changes)
-	if keep != nil {
-		var receipts []*receipt.Receipt
-		for _, r := range results {
-			if r.Receipt != nil {
-				receipts = append(receipts, r.Receipt)
-			}
-		}
-		err = keep(receipts)
-	}
-	var left []*entry.Change
-	for i, r := range results {
-		if client.OutcomeOf(r.Err) == api.Unknown || r.Receipt != nil && err != nil {
-			left = append(left, noted[i])
+// prepareMarkers signs and notes the markers of one request.
+func prepareMarkers(c *client.Client, markers []*client.Change, keys []*sig.PrivateKey) (note, error) {
+	for _, change := range markers {
+		if err := sig.UseEach(keys, change.Sign); err != nil {
+			return note{}, &client.RefusedError{Reason: err.Error()}
 		}
 	}
-	_ = batch.Replace(left) // a note that stays only makes the next run write more
-	return results, err
+	return newNote(c, markers)
 }
 
 // part returns where the request that starts at step first ends. It must go alone if it has the
 // last deletion or reshapes a record, since either can decide whether another row nests, or
-// if it deletes what the step before it creates. Special steps go alone too, and apart from those that they need.
+// if it deletes what the step before it creates. Special steps go alone too, and apart from those that they need. Markers go apart from all others.
 func (p *Plan) part(first int) (end int, alone bool) {
 	size := 0
 	_, alone = p.special[p.Steps[first].Op]
@@ -192,7 +168,7 @@ func (p *Plan) part(first int) (end int, alone bool) {
 	for end = first; end < len(p.Steps) && end-first < api.MaxBulkChanges && size < partBytes; end++ {
 		op := p.Steps[end].Op
 		how, isSpecial := p.special[op]
-		if isSpecial != special || slices.ContainsFunc(how.needs, func(needed *entry.RecordOp) bool { return included[needed] }) {
+		if isSpecial != special || how.isMarker != p.special[p.Steps[first].Op].isMarker || slices.ContainsFunc(how.needs, func(needed *entry.RecordOp) bool { return included[needed] }) {
 			break
 		}
 		included[op] = true

@@ -11,8 +11,10 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -58,6 +60,39 @@ func checkEdits(edits []Row, options Options) ([]PublicField, error) {
 		problems = append(problems, fmt.Errorf("the log is public and nothing in it can be erased, and these columns are not known as public fields, or hold personal data: leave them out with --omit %s, or publish them with --publish %[1]s", personal))
 	}
 	return disclosure.Fields(), errors.Join(problems...)
+}
+
+// checkAdmissible puts the rows' steps to the leader's own checks of routing fields and of size.
+func checkAdmissible(steps []Step, existing []state.Record) error {
+	type place struct {
+		entry.Name
+		at number.Range
+	}
+	stored := map[place]map[string]string{}
+	for _, piece := range existing {
+		stored[place{piece.Name, piece.Range}] = piece.Fields
+	}
+	for _, step := range steps {
+		if step.Precaution {
+			continue
+		}
+		op, is := step.Op, map[string]string{}
+		was := stored[place{op.Name, op.Addresses}]
+		maps.Copy(is, was)
+		for name, value := range op.Fields.All() {
+			if err := routes.Check(op.Name, name, value); err != nil {
+				return fmt.Errorf("line %d: %w", step.Line, err)
+			}
+			is[name] = value
+		}
+		if rules.Outgrows(entry.NewFields(was), entry.NewFields(is)) {
+			return fmt.Errorf("line %d: its record would have more than %d bytes of fields; shorten them", step.Line, rules.MaxTable)
+		}
+		if err := (&entry.Change{Op: op}).Check(); err != nil {
+			return fmt.Errorf("line %d: %w", step.Line, err)
+		}
+	}
+	return nil
 }
 
 // checkPruned stops a plan that would put one bare number in the place of an assignment

@@ -25,6 +25,8 @@ type Plan struct {
 	Unlisted []entry.Name
 	// Public are the fields that the steps write.
 	Public []PublicField
+	// Noted, if set, is called by Apply before it sends anything, once other runs from the same memory can see the steps.
+	Noted func()
 
 	// head is from before anything was read, so that the leader refuses to
 	// overwrite whatever somebody else has written since.
@@ -32,6 +34,8 @@ type Plan struct {
 	holder entry.HolderID
 	// earlier are the notes of the holder's unsettled steps, which this plan may overtake.
 	earlier []*client.Batch
+	// pruning is how many of the first steps delete what the file does not list.
+	pruning int
 	// reshaped are the records that the steps cut down to the pieces that rows list.
 	reshaped map[entry.Name]bool
 	// restored are the records that the steps make whole.
@@ -142,6 +146,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 
 	plan.prune(found)
+	plan.pruning = len(plan.Steps)
 	plan.restoreAll(found, rows, options)
 	edits := plan.edits(found, rows, sent, options)
 	if options.Prune {
@@ -149,9 +154,13 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	plan.Steps = append(plan.Steps, edits...)
 	plan.guard(sent, found.kept(rows), edits)
+	if err := checkAdmissible(plan.Steps, existing); err != nil {
+		return nil, err
+	}
 	if err := checkApproved(ctx, c, plan.Steps, approval.NewRecords(holder, records), options.Signers); err != nil {
 		return nil, err
 	}
+	plan.spareReplaced(ctx, c)
 	return plan, nil
 }
 

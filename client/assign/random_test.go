@@ -107,7 +107,7 @@ func (s *syncer) wouldLoseAField(file string, options Options) bool {
 func (s *syncer) abandon(p *Plan, random *rand.Rand) (sent []server.Submission) {
 	outcomes := map[*entry.RecordOp]error{}
 	for _, step := range p.Steps {
-		change, err := p.draft(s.t.Context(), s.c, step, outcomes)
+		change, err := p.due(s.t.Context(), s.c, step, p.draft(s.c, step.Op), outcomes)
 		outcomes[step.Op] = context.DeadlineExceeded
 		if err != nil {
 			continue

@@ -13,3 +13,5 @@
 **Cost.** A nightly job whose dumps have no end mark stops at the first deletion, until it adds the line.
 
 **Not taken.** A whole gzip stream proves nothing, since `gzip` ends it properly when its producer dies. Waiting for two dumps that lack an object fails if the producer dies at the same place each night.
+
+**Another script.** The set-up of `pilot-claimed-holder-loses-its-records` deletes a route by a dump with no end mark, and is now refused. `TestAMemberThatClaimedDuringTheTheftKeepsItsRecords` has its scene, with the mark added.

@@ -92,6 +92,16 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	endTurn := func() {}
+	if !s.dryRun {
+		endTurn, err = c.Pending().TakeTurn(cmd.Context(), func() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Waiting for another record sync from this memory to finish reading the registry.")
+		})
+		if err != nil {
+			return err
+		}
+	}
+	defer endTurn()
 	unsettled, err := c.Pending().Batches()
 	if err != nil {
 		return err
@@ -100,6 +110,7 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[1], err)
 	}
+	plan.Noted = endTurn
 	result := syncResult{Steps: []syncStep{}, Unchanged: plan.Unchanged, Unlisted: plan.Unlisted, Public: plan.Public}
 	for _, step := range plan.Steps {
 		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Precaution: step.Precaution})

@@ -1,0 +1,121 @@
+package assign
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
+)
+
+// via returns a client of the syncer's memory that talks to another backend.
+func (s *syncer) via(backend server.Backend) *client.Client {
+	c := must(client.New(s.r.Trust, client.Options{Dir: s.memory, Replicas: []string{servertest.Serve(s.t, backend, server.Config{})}, Timeout: 5 * time.Minute}))
+	s.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func TestASlowSyncDoesNotUndoALaterOne(t *testing.T) {
+	for name, later := range map[string]string{"that writes the cell": "NEW", "that finds the cell right": "OLD"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSyncer(t)
+			s.apply(s.plan(whole+",A,a\n10.1.9.0/24,OLD,a\n", Options{}))
+			s.lose(whole, upper)
+			// The restoration has requests of its own, ahead of the edit's.
+			slow := s.plan(whole+",TYPO,a\n10.1.9.0/24,TYPO,a\n", Options{})
+			waiting, resume, ended := make(chan bool), make(chan bool), make(chan bool)
+			link := s.via(interleaver{s.r, sync.OnceFunc(func() { close(waiting); <-resume })})
+			go func() {
+				defer close(ended)
+				slow.Apply(t.Context(), link, trusttest.Key("ALICE"))
+			}()
+			<-waiting
+			finish := sync.OnceFunc(func() { close(resume); <-ended })
+			defer finish()
+			s.apply(s.plan(lower+",A,a\n10.1.9.0/24,"+later+",a\n", Options{}))
+			left := s.records()
+			finish()
+			if now := s.records(); !maps.Equal(now, left) {
+				t.Errorf("the later sync left %q, and the slow one made that %q", left, now)
+			}
+		})
+	}
+}
+
+func TestPruningWaitsForAValueThatTheLeaderTakes(t *testing.T) {
+	t.Parallel()
+	long := strings.Repeat("x", 8000)
+	files := []string{"range,reverse-ns\n" + whole + ",ns.example.net\n"}
+	for rest := 600; rest < 800; rest += 20 { // across the limit of a record
+		files = append(files, fmt.Sprintf("range,descr,remarks,import,export,default,netname\n%s,%s,%[2]s,%[2]s,%[2]s,%s,\n", whole, long, long[:rest]))
+	}
+	taken := 0
+	for _, file := range files {
+		s := newSyncer(t)
+		s.create(lower)
+		if plan, err := NewPlan(t.Context(), s.c, "ALICE", must(Parse([]byte(file))), true); err == nil {
+			plan.Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+			taken++
+		}
+		if len(s.records()) != 1 {
+			t.Errorf("a file of %d bytes, %.30q, left no assignment", len(file), file)
+		}
+	}
+	if taken == 0 {
+		t.Error("even the rows that fit were refused")
+	}
+}
+
+func TestPruningSparesWhatARefusedRestorationWasToReplace(t *testing.T) {
+	t.Parallel()
+	s := newTwoParts(t, entry.Fields{}.With("remarks", "has no column"))
+	s.create("10.1.0.64/26")
+	s.plan(rowsOf(whole), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+	if now := s.records(); len(now) != 3 {
+		t.Errorf("the lost middle has no record: %q", now)
+	}
+}
+
+// A holdingLeader says that the operators hold the lower half.
+type holdingLeader struct{ *servertest.Registry }
+
+func (l holdingLeader) Status() api.Status {
+	status := l.Registry.Status()
+	status.Holds = []api.Hold{{Range: new(servertest.Range(lower)), Until: time.Now().Add(time.Hour)}}
+	return status
+}
+
+func TestPruningSparesWhatAHeldRowWasToReplace(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(upper)
+	before := s.records()
+	s.create("10.1.9.0/24")
+	s.c = s.via(holdingLeader{s.r})
+	s.plan(rowsOf(whole), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+	if now := s.records(); !maps.Equal(now, before) {
+		t.Errorf("want %q, and the registry has %q", before, now)
+	}
+}
+
+// Two runs at one head restore a record with the very same changes.
+func TestTwoRunsKeepTheirOwnNotesOfOneChange(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	plan := s.plan(rowB, Options{})
+	same := []*entry.Change{s.c.DraftAt(plan.head, plan.Steps[0].Op).Change}
+	must(s.c.Pending().KeepBatch(same))
+	must(0, must(s.c.Pending().KeepBatch(same)).Replace(nil))
+	if notes := must(s.c.Pending().Batches()); len(notes) != 1 {
+		t.Errorf("one run has ended, and the other has %d notes", len(notes))
+	}
+}
