@@ -6,11 +6,11 @@
 
 **Cause.** A replacement took any unlisted page of its set for the leftover of a dead command, and wrote over it. It belonged to a list that was still on its way.
 
-**Fix.** A page is written only where there is no record, or over the very same page. A replacement removes the unlisted pages that it passed only after it is saved, when the leader would refuse their lists.
+**Fix.** A page is written only where there is no record, or over the very same page. A replacement removes its set's unlisted pages only after it is saved, when the leader would refuse their lists.
 It spares those of an order, and those written since its own drafting.
 
 **An option that lost.** A command could remove its own pages when its list is refused. But a hostile leader can say "refused", and then log both.
 
-**Cost.** A holder with very few addresses can run out of them after unfinished replacements of different lists. The refusal names those addresses, and the command that frees them. [Version 7](../rules-7.md) needs none.
+**Cost.** A holder with very few addresses can run out of them after unfinished replacements of different lists. A shorter replacement frees them. Each replacement now reads the records of the holder's highest 4,096 addresses. Unlisted pages in a /64 stay. [Version 7](../rules-7.md) needs none.
 
-**Tests.** `TestAReplacementOverwritesNoPageOfAnother`, seen failing, and `TestAHolderWhoseAddressesHaveUnfinishedPagesIsToldHowToFreeThem`.
+**Tests.** `TestAReplacementOverwritesNoPageOfAnother`, seen failing, and `TestOnlyAReplacementFreesTheAddressesOfUnlistedPages`.

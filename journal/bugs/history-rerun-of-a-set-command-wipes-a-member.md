@@ -6,8 +6,8 @@
 
 **Cause.** The rerun asked whether its file had changed by comparing its own layout with the first run's. Whether a list lies on pages depends on the state, which the first change had altered.
 
-**Fix.** `draft.Repeats` compares the given members with the earlier change in both layouts, and reads no state. It runs before anything is laid out, so a run that settles writes no pages. `add` and `remove` share it.
+**Fix.** `draft.Repeats` compares the given members with the earlier change in both layouts, and reads no state. A run that settles writes no pages, which [took a second fix](sets-rerun-saves-a-list-without-its-pages.md). `add` and `remove` share it.
 
-**Cost.** None. A run that settles does not delete the pages of the list that was replaced. They mean nothing, and a later replacement removes those that it passes.
+**Cost.** None. A run that settles does not delete the pages of the list that was replaced. They mean nothing, and a later replacement removes them, unless they lie in a /64.
 
 **Test.** `TestARerunOfAFoldSettlesTheFirstChange`, seen failing. Its first forms, one of which was committed, failed with the fix too: they submitted the note itself, and had the colleague share the memory. Either ends the note.

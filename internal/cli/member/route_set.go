@@ -40,12 +40,13 @@ func setMembersCommand(use, short string, verb draft.Verb) *cobra.Command {
 		if _, found := d.open(owner.Range()).Set(name); !found && (verb == draft.Remove || len(members) == 0) {
 			d.fail(fmt.Errorf("%s has no set %s", owner, name))
 		}
-		if isSettling := d.earlier != nil && !d.differs; d.err != nil || !d.ready() || isSettling {
+		if d.err != nil || !d.ready() {
 			return nil
 		}
 		given.Seen = d.head.Tree.Size
 		change, err := d.record.ChangeSet(d.ctx, d.client, verb, given, cmd.Flags().Changed("out"))
-		if d.fail(err); err != nil {
+		isSettling := d.earlier != nil && !d.differs
+		if d.fail(err); err != nil || isSettling {
 			return nil
 		}
 		d.fail(d.submitPages(change.NewPages))

@@ -167,14 +167,27 @@ func TestAReplacementSignsNothingThatErasesItsOwnList(t *testing.T) {
 	d.expectMembers(members)
 }
 
-func TestAHolderWhoseAddressesHaveUnfinishedPagesIsToldHowToFreeThem(t *testing.T) {
+func TestOnlyAReplacementFreesTheAddressesOfUnlistedPages(t *testing.T) {
 	d := newDeskWithASNumber(t)
 	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB --key ALICE.key --key BOB.key --key registrar.key")
 	d.list("list", 300, "AS200000")
 	d.abandon(replaceSet)
 	members := d.list("list", 300, "AS300000")
-	d.refuses(replaceSet, "pages at 10.1.0.0;", "record delete ADDRESS --holding")
-	d.must("record delete 10.1.0.0 --holding --key ALICE.key")
+	d.refuses(replaceSet, "no address left", "as-set replace")
+	d.must("route as-set replace " + customers + " AS1 --key ALICE.key")
 	d.must(replaceSet)
+	d.expectMembers(members)
+}
+
+func TestAListIsNotSentOnceItsPagesAreGone(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	members := d.list("list", 2)
+	d.must(replaceSet)
+	d.list("more", 300)
+	add := "route as-set add " + customers + " @more --key ALICE.key"
+	noted := d.abandon(add)
+	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB --key ALICE.key --key BOB.key --key registrar.key --memory elsewhere")
+	d.refuses(add, "would end the set")
+	d.refuses("change submit "+noted, "would end the set")
 	d.expectMembers(members)
 }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
@@ -124,7 +123,7 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 	}
 	was, _ := r.Set(given.Name)
 	change := &SetChange{Values: map[string]string{}}
-	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, seen: given.Seen, held: held, free: routes.PageAddresses(held, mostPageAddresses)}
+	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, held: held, free: routes.PageAddresses(held, mostPageAddresses)}
 	hasAddresses := len(pages.free) > 0
 	if verb == Replace {
 		was.Name = given.Name // it may be new
@@ -217,13 +216,10 @@ type pagePlacer struct {
 	head    *client.Head
 	holder  entry.HolderID
 	set     string
-	seen    uint64
 	held    []number.Range
 	free    []number.Range
 	vacant  vacancies
 	created []entry.Op
-	// unlisted are the set's pages that the search has passed, and that no list can name once this change has replaced the set.
-	unlisted []routes.Page
 }
 
 func (p *pagePlacer) op(action entry.Code, at number.Range, fields entry.Fields) entry.Op {
@@ -271,7 +267,7 @@ func (p *pagePlacer) removals(set, now routes.Set) (deletions []entry.Op) {
 	for _, page := range now.Pages {
 		taken[page.At] = true
 	}
-	for _, page := range append(set.AllPages(), p.unlisted...) {
+	for _, page := range append(set.AllPages(), p.abandoned(now.Seen)...) {
 		if taken[page.At] || page.At.Family == number.ASN || len(spans.Overlapping(p.held, page.At)) == 0 {
 			continue
 		}
@@ -281,6 +277,24 @@ func (p *pagePlacer) removals(set, now routes.Set) (deletions []entry.Op) {
 		}
 	}
 	return deletions
+}
+
+// abandoned returns the set's pages that no list can name once a replacement of this size of the log is saved:
+// the leader then refuses every list that was drafted before, but for an order. A /64 is not searched, since it never fills.
+func (p *pagePlacer) abandoned(seen uint64) (pages []routes.Page) {
+	addresses := routes.PageAddresses(p.held, mostPageAddresses)
+	if p.err != nil || len(addresses) == 0 {
+		return nil
+	}
+	var records []state.Record
+	records, p.err = p.client.Records(p.ctx, number.Union(addresses...)...)
+	for _, r := range records {
+		at := r.Name.Range
+		if r.Name == inforce.Name(at) && at.First == at.Last && isOnlyPageOf(p.set, r.Fields) && r.Index < seen && !r.Order {
+			pages = append(pages, routes.Page{At: at})
+		}
+	}
+	return pages
 }
 
 // arrange orders the free addresses for a change whose first page has these fields. An address that seems free may have
@@ -344,24 +358,9 @@ func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
 			p.created = append(p.created, p.creation(at, fields))
 			return at, nil
 		}
-		// Once this change is saved the leader refuses every list that was drafted before, but for an order.
-		if isOnlyPageOf(p.set, there.Fields) && there.Index < p.seen && !there.Order {
-			p.unlisted = append(p.unlisted, routes.Page{At: at})
-		}
 	}
-	if len(p.unlisted) > 0 {
-		return number.Range{}, p.takenByUnlisted()
-	}
-	return number.Range{}, fmt.Errorf("%s is too large for the record of its AS number, and its holder has no address left for a page of members", p.set)
-}
-
-func (p *pagePlacer) takenByUnlisted() error {
-	addresses := make([]string, len(p.unlisted))
-	for i, page := range p.unlisted {
-		addresses[i] = page.At.String()
-	}
-	return fmt.Errorf("no address is left for a page of %s, since unfinished commands wrote pages at %s; settle any whose outcome is unknown, or else free each with: cadastre record delete ADDRESS --holding",
-		p.set, strings.Join(addresses, " "))
+	return number.Range{}, fmt.Errorf(`%s is too large for the record of its AS number, and its holder has no address left for a page of members; `+
+		`a shorter "cadastre route as-set replace" frees those that its earlier and unfinished lists took`, p.set)
 }
 
 func isOnlyPageOf(set string, fields map[string]string) bool {
