@@ -32,7 +32,7 @@ func (w *writer) placeOf(objects []reading.Object, i int) place {
 	if w.version == 1 {
 		return p
 	}
-	// The holding is not among the objects where a record describes a part of it.
+	// Before version 9, the holding is not among the objects where a record describes a part of it.
 	shared := o.Holding == o.Range
 	for j, other := range objects {
 		if j < i && other.Range.Contains(o.Range) {

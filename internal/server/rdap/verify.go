@@ -42,9 +42,18 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 			return nil, fmt.Errorf("the RDAP response was altered: its member %.60q is not what the proof gives", name)
 		}
 	}
+	r.DisclaimDifference(withoutProof(response), func(newest *reading.Reading) []byte {
+		reworded, _, _ := appendResponse(nil, newest)
+		return withoutProof(reworded)
+	})
 	proven := r.Proven(chain)
 	if r.Version >= 5 {
 		proven.Request = strings.Replace(proven.Request, rootEnd, "", 1)
 	}
 	return []reading.Proven{proven}, nil
+}
+
+// withoutProof cuts a response of appendResponse before its last member.
+func withoutProof(response []byte) []byte {
+	return response[:max(0, bytes.LastIndex(response, []byte(`"cadastre0_proof"`)))]
 }

@@ -148,6 +148,8 @@ func openPlainHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, e
 // oldestWording keeps a replica from choosing a wording for its known wrong answers.
 func oldestWording(epoch *trust.Epoch) byte {
 	switch {
+	case epoch.Config.Rules >= 5:
+		return RoutingVersion
 	case epoch.Record.V2:
 		return CheckedVersion
 	case epoch.Config.Rules >= 4:

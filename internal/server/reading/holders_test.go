@@ -153,9 +153,13 @@ func TestTheOutermostIncludeOneThatReachesOutOfAnother(t *testing.T) {
 }
 
 func TestAnOldWordingIsRefusedWhereNoOldReleaseCanServe(t *testing.T) {
-	for isV2, oldest := range map[bool]byte{false: 3, true: 5} {
+	type epoch struct {
+		rules uint32
+		isV2  bool
+	}
+	for e, oldest := range map[epoch]byte{{4, false}: 3, {4, true}: 5, {5, false}: 6, {6, true}: 6} {
 		founding := trusttest.Founding(5, 4, 3)
-		founding.V2 = isV2
+		founding.Config.Rules, founding.V2 = e.rules, e.isV2
 		r := servertest.Found(t, founding)
 		_, text := protocols(t, r)
 		var head string

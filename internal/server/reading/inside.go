@@ -48,7 +48,8 @@ func (r *Reading) edgePieces(within number.Range) []state.Record {
 	for i, end := range []number.Number{within.First, within.Last} {
 		stored := r.askStored(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)})
 		pieces = append(pieces, inforce.Describing(piecesInside(within, stored.Records, i > 0))...)
-		before7 = append(before7, piecesInside(within, r.describing(stored).Records, i > 0)...)
+		atEdge := r.describing(stored).Records
+		before7, r.atEdges = append(before7, piecesInside(within, atEdge, i > 0)...), append(r.atEdges, atEdge...)
 	}
 	same := func(a, b state.Record) bool {
 		return a.Name == b.Name && a.Range == b.Range && maps.Equal(a.Fields, b.Fields)
@@ -57,8 +58,6 @@ func (r *Reading) edgePieces(within number.Range) []state.Record {
 	case r.Version < RoutingVersion:
 		return before7
 	case r.Version >= edgeVersion || slices.EqualFunc(pieces, before7, same):
-	case r.state != nil:
-		r.Version, r.proof[0] = edgeVersion, edgeVersion
 	default:
 		r.Disclaim("that the list is complete, or that the routes and delegations among its fields are in force")
 		return before7
@@ -114,6 +113,7 @@ func (r *Reading) inside(q state.Query, edges []state.Record) (objects []Object,
 		}
 	}
 	listed := r.Ask(q)
+	r.listedAll = q.After == "" && listed.Next == nil
 	records := slices.Concat(listed.Records, edges)
 	var end entry.Name
 	next = listed.Next
@@ -131,9 +131,12 @@ func (r *Reading) inside(q state.Query, edges []state.Record) (objects []Object,
 	start := len(r.proof)
 	for _, h := range holdings {
 		o := Bare(h)
-		describes := func(p state.Record) bool { return p.Name.Kind == entry.KindHolding && p.Range.Contains(h.Range) }
+		describes := describesAll(h.Range)
 		onPage := (after == entry.Name{} || after.Compare(o.Name) < 0) && (next == nil || o.Name.Compare(end) <= 0)
 		if !onPage || !q.Range.Contains(h.Range) || h.Range == q.Range || slices.ContainsFunc(records, describes) {
+			continue
+		}
+		if r.Version >= AgreeingVersion && slices.ContainsFunc(r.atEdges, describes) {
 			continue
 		}
 		if r.Version < 3 || !slices.ContainsFunc(r.listedBefore(q, h.Range), func(p Object) bool { return describes(p.Record) }) {

@@ -98,7 +98,7 @@ func objectsInside(t *testing.T, s *state.State, within number.Range) (ranges []
 			if isInside(piece.Range) && piece.Range.First == at.First {
 				ranges = append(ranges, piece.Range)
 			}
-			if isInside(piece.Range) && piece.Name.Kind == entry.KindHolding && piece.Range.Contains(a.Holding.Range) {
+			if piece.Name.Kind == entry.KindHolding && piece.Range.Contains(a.Holding.Range) {
 				isBare = false
 			}
 		}

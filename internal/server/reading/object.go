@@ -100,7 +100,6 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 		party = &Party{a.Holder.ID, a.Holder.Handle}
 	}
 	objects := make([]Object, 0, len(a.Records)+1)
-	described := false
 	var holding number.Range
 	if a.Holding != nil && r.Version >= 3 {
 		holding = a.Holding.Range
@@ -108,10 +107,9 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 	for _, record := range a.Records {
 		if record.Range.Contains(numbers) {
 			objects = append(objects, Object{Record: record, Holder: party, Holding: holding})
-			described = described || record.Name.Kind == entry.KindHolding
 		}
 	}
-	if a.Holding != nil && !described {
+	if r.isBare(a) {
 		objects = append(objects, Bare(*a.Holding))
 	}
 	if a.Holding != nil && r.Version >= CheckedVersion {
@@ -120,6 +118,22 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 		}
 	}
 	return objects, a
+}
+
+// describesAll is the test of a piece that stands for a holding, which is then no object by itself.
+func describesAll(holding number.Range) func(state.Record) bool {
+	return func(p state.Record) bool { return p.Name.Kind == entry.KindHolding && p.Range.Contains(holding) }
+}
+
+// isBare reports whether the holding in an answer about numbers is an object by itself.
+func (r *Reading) isBare(a *state.Answer) bool {
+	switch {
+	case a.Holding == nil:
+		return false
+	case r.Version < AgreeingVersion:
+		return !slices.ContainsFunc(a.Records, describesAll(a.Query.Range))
+	}
+	return !slices.ContainsFunc(a.Records, describesAll(a.Holding.Range))
 }
 
 // Overlaps reports whether anyone, the pool included, holds any of numbers.
@@ -134,16 +148,35 @@ func (r *Reading) Held(q state.Query) ([]Object, *state.Answer) {
 	a := r.AskHolder(q)
 	var objects []Object
 	for i, h := range a.Holdings {
-		o := Bare(h)
-		covering, _ := r.covering(h.Range)
-		if own := slices.IndexFunc(covering, func(c Object) bool { return c.Name.Kind == entry.KindHolding }); own >= 0 {
-			o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
+		if o, listed := r.objectOf(h); listed {
+			objects = append(objects, o)
 		}
-		objects = append(objects, o)
 		if r.full() && i < len(a.Holdings)-1 {
-			a.Next = &state.Query{Kind: q.Kind, Holder: a.Holder.ID, Limit: q.Limit, After: string(o.Name.Append(nil))}
+			a.Next = &state.Query{Kind: q.Kind, Holder: a.Holder.ID, Limit: q.Limit, After: string(Bare(h).Name.Append(nil))}
 			break
 		}
 	}
 	return objects, a
+}
+
+// objectOf returns the object that stands for a holding. A record that stands for several is listed only with the first.
+func (r *Reading) objectOf(h state.Holding) (o Object, listed bool) {
+	o = Bare(h)
+	covering, _ := r.covering(h.Range)
+	own := slices.IndexFunc(covering, func(c Object) bool { return c.Name.Kind == entry.KindHolding })
+	if own < 0 {
+		return o, true
+	}
+	o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
+	wider := covering[own].Range
+	if r.Version < AgreeingVersion || wider == h.Range || !covering[own].hasOneHolder() {
+		return o, true
+	}
+	o.Range = wider
+	before, some := wider.Below(h.Range)
+	if !some {
+		return o, true
+	}
+	previous := r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(before.Family, before.Last), Limit: 1}).Holding
+	return o, previous == nil || previous.Holder != h.Holder || !wider.Contains(previous.Range)
 }

@@ -28,20 +28,23 @@ import (
 // The first byte of an answer's proof names the version of its wording, since a verifier
 // must write the answer again. Every version from 1 on can be verified.
 const (
-	WhoisVersion = 6
-	RDAPVersion  = 6
+	WhoisVersion = newestVersion
+	RDAPVersion  = newestVersion
+
+	newestVersion = AgreeingVersion
 )
 
 // insideVersion is the first wording that lists the objects inside a range rightly.
 const insideVersion = 4
 
-// edgeVersion is the first wording that leaves the routing fields out of the pieces at a list's edges. Only
-// an answer that differs by that has it, so that release 0.9.0 can still verify all the others.
+// edgeVersion is the first wording that leaves the routing fields out of the pieces at a list's edges.
 const edgeVersion = 7
 
 // endingVersion is the first wording that leaves out an ended AS set, and counts an edit that has no slot.
-// Again, only an answer about such a record has it.
 const endingVersion = 8
+
+// AgreeingVersion is the first wording whose lists have routes, and whose answers all agree on which holdings are objects.
+const AgreeingVersion = 9
 
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.
@@ -75,6 +78,12 @@ type Reading struct {
 	err    error
 	// verified are the answers that a verifier has had.
 	verified []*state.Answer
+	// proofs are those of the verified answers. A rewording takes its own from here, in any order.
+	proofs      map[state.Query][]byte
+	isRewording bool
+	// atEdges are the records at the two ends of a list's range. listedAll says that one query has shown all that lie inside it.
+	atEdges   []state.Record
+	listedAll bool
 	// routed are the answers that had routing fields, with those.
 	routed []*state.Answer
 	// unproven is what an old wording said in this answer without proof, if anything.
@@ -99,13 +108,13 @@ func (r *Reading) Free() {
 
 // Open starts a verifier's reading from the two parts of a proof, in base64.
 func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
-	r := new(Reading)
+	r := &Reading{proofs: map[state.Query][]byte{}}
 	var err error
 	if r.Head, r.root, err = openHead(chain, head); err != nil {
 		return nil, err
 	}
 	var b []byte
-	r.Version, b, err = decode(proof, endingVersion)
+	r.Version, b, err = decode(proof, newestVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -151,12 +160,15 @@ func (r *Reading) askStored(q state.Query) *state.Answer {
 	case r.state != nil:
 		answer, r.err = r.state.Lookup(q)
 		r.proof = r.state.AppendProof(r.proof, q)
+	case r.isRewording:
+		r.proof = append(r.proof, r.proofs[q]...)
+		answer, r.err = state.Verify(r.root, q, r.proof[start:])
 	default:
 		if size := r.unread.Take(4); len(size) == 4 {
 			r.proof = append(r.proof, r.unread.Take(uint64(binary.BigEndian.Uint32(size)))...)
 		}
 		answer, r.err = state.Verify(r.root, q, r.proof[start:])
-		r.verified = append(r.verified, answer)
+		r.verified, r.proofs[q] = append(r.verified, answer), r.proof[start:]
 	}
 	binary.BigEndian.PutUint32(r.proof[start-4:], uint32(len(r.proof)-start))
 	if r.err != nil {

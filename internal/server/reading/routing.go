@@ -47,13 +47,11 @@ func (r *Reading) Routing(numbers number.Range, holder *state.Holder) []routes.D
 	return nil
 }
 
-// worded returns what the answer's wording shows of some records, and raises a replica's wording if they need that.
+// worded returns what the answer's wording shows of some records.
 func (r *Reading) worded(stored []routes.Data) []routes.Data {
 	switch {
 	case !slices.ContainsFunc(stored, routes.Data.HasEndingOrEditAside):
 		return stored
-	case r.state != nil:
-		r.Version, r.proof[0] = endingVersion, endingVersion
 	case r.Version < endingVersion:
 		r.Disclaim("that its AS sets are in force as shown")
 		return stored

@@ -33,7 +33,7 @@ func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
 	for query, want := range map[string]string{
 		"10.1.65.1":                    `(?s)10.1.0.0 - 10.1.126.255.*ALPHA-NET.*ns.shop.example.*route: +10.1.64.0/22\norigin: +AS64496\nmax-length: +24`,
 		"-T route 10.1.65.1":           `Z\n\nroute: +10.1.64.0/22\n(.+\n)+\n% To check`,
-		"-M 10.1.64.0/19":              "no entries found",
+		"-M 10.1.64.0/19":              `(?s)Z\n\nroute: +10.1.64.0/22\n.*domain: +67.1.10.in-addr.arpa.*ns.shop.example`,
 		"64.1.10.in-addr.arpa":         `domain: +64.1.10.in-addr.arpa\nnserver: +ns.alpha.example`,
 		"as64497:as-x":                 `as-set: +AS64497:AS-X\nmembers: +AS1, AS2`,
 		"AS64497":                      "% Providers of AS64497: AS5",
@@ -100,6 +100,15 @@ func TestAListShowsNoRoutingFieldOfASplitRecord(t *testing.T) {
 func TestAnswersSavedInVersion6StillVerify(t *testing.T) {
 	for answer, proven := range verifySaved(t, "testdata/saved-v6") {
 		if !strings.Contains(answer, "route-as1") || !strings.Contains(proven.Unproven, "in force") {
+			t.Errorf("it leaves %q unproven of:\n%s", proven.Unproven, answer)
+		}
+	}
+}
+
+// The files are what release 0.11.0 answered, in versions 6 and 8. Those that find nothing are wrong.
+func TestAnswersSavedBeforeVersion9StillVerify(t *testing.T) {
+	for answer, proven := range verifySaved(t, "testdata/saved-v8") {
+		if strings.Contains(answer, "no entries found") != (proven.Unproven != "") {
 			t.Errorf("it leaves %q unproven of:\n%s", proven.Unproven, answer)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/server/reading"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -35,9 +34,18 @@ const briefPage = 25
 
 var errNotFound = fault{"101: no entries found", "That there are none is proven below."}
 
+var errSetsName = fault{
+	"101: no entries found",
+	"That no holder has that handle is proven below. An imported set is not found by its name: ask for its AS number, or with !i before the name.",
+}
+
 // appendAnswer appends the answer to q, which is r's request. Only its end has
 // two blank lines in a row, as clients of -k expect.
 func appendAnswer(b []byte, r *reading.Reading, q query) []byte {
+	return appendProof(appendText(b, r, q), r)
+}
+
+func appendText(b []byte, r *reading.Reading, q query) []byte {
 	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry), version: r.Version}
 	p.raw(banner, r.Registry, "\n% Checkpoint ", r.Checkpoint, ", cosigned ", r.Cosigned, "\n\n")
 	if r.Alarm != "" {
@@ -55,9 +63,26 @@ func appendAnswer(b []byte, r *reading.Reading, q query) []byte {
 		if next := p.search(r); next != nil {
 			p.more(*next)
 		} else if p.objects == 0 {
-			p.b = appendError(p.b, errNotFound)
+			p.nothing()
 		}
 	}
+	return p.b
+}
+
+// nothing ends an answer that has no object, and claims no more than was looked for.
+func (p *printer) nothing() {
+	switch isNew := p.version >= reading.AgreeingVersion; {
+	case isNew && p.long() && p.After != "":
+		p.raw("% There is no more.\n\n")
+	case isNew && p.Kind == state.QueryHolder && p.wantsRouting("as-set") && strings.HasPrefix(strings.ToUpper(p.key), "AS-"):
+		p.b = appendError(p.b, errSetsName)
+	default:
+		p.b = appendError(p.b, errNotFound)
+	}
+}
+
+func appendProof(b []byte, r *reading.Reading) []byte {
+	p := printer{b: b}
 	p.raw("% To check this answer, save it and run: cadastre verify --trust TRUSTFILE FILE\n")
 	for rest := r.Packed; rest != ""; rest = rest[min(len(rest), lineBytes):] {
 		p.raw(headPrefix, rest[:min(len(rest), lineBytes)], "\n")
@@ -76,16 +101,7 @@ func appendError(b []byte, f fault) []byte {
 func (p *printer) search(r *reading.Reading) *state.Query {
 	switch q := p.Query; q.Kind {
 	case state.QueryInside:
-		inherit := p.brief && r.Version >= 3
-		if inherit {
-			q.Limit = min(cmp.Or(q.Limit, briefPage), briefPage)
-		}
-		objects, next := r.Inside(reading.List{Query: q, Outermost: p.scope == 'm', Mailboxes: inherit, Done: p.done})
-		p.list(objects, nil)
-		if next != nil {
-			p.done = next.Done
-			return &next.Query
-		}
+		return p.searchInside(r)
 	case state.QueryHoldings:
 		objects, a := r.Held(q)
 		p.ambiguous(a)
@@ -108,10 +124,44 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 		if p.brief {
 			inheritMailboxes(r, objects)
 		}
-		p.list(choose(objects, q.Range, p.scope), holder)
+		p.list(p.choose(objects), holder)
 		p.routing(r.Routing(q.Range, holder))
 	}
 	return nil
+}
+
+// searchInside prints a page of the networks inside a range. The routes, domains and sets follow the last.
+func (p *printer) searchInside(r *reading.Reading) *state.Query {
+	routing := reading.RoutingList{Query: p.Query, Outermost: p.scope == 'm', AfterNetworks: slices.ContainsFunc(networkClasses, p.wants)}
+	if r.Version >= reading.AgreeingVersion && !p.brief {
+		routing.Classes = slices.DeleteFunc(slices.Clone(routingClasses), func(class string) bool { return !p.wantsRouting(class) })
+	}
+	if routing.AfterNetworks || len(routing.Classes) == 0 {
+		if next := p.networksInside(r); next != nil || len(routing.Classes) == 0 {
+			return next
+		}
+		routing.After = ""
+	}
+	objects, next := r.RoutingInside(routing)
+	for _, o := range objects {
+		p.routingObject(o)
+	}
+	p.classes, p.typed, p.done = routing.Classes, routing.Classes, reading.Piece{} // for the next query
+	return next
+}
+
+func (p *printer) networksInside(r *reading.Reading) *state.Query {
+	q, inherit := p.Query, p.brief && r.Version >= 3
+	if inherit {
+		q.Limit = min(cmp.Or(q.Limit, briefPage), briefPage)
+	}
+	objects, next := r.Inside(reading.List{Query: q, Outermost: p.scope == 'm', Mailboxes: inherit, Done: p.done})
+	p.list(objects, nil)
+	if next == nil {
+		return nil
+	}
+	p.done = next.Done
+	return &next.Query
 }
 
 // inheritMailboxes leaves each object only the mailbox that answers for it, as -b shows no other field.
@@ -123,10 +173,17 @@ func inheritMailboxes(r *reading.Reading, objects []reading.Object) {
 	}
 }
 
-// choose applies -x, -l or -L to the objects that cover r, the most specific first.
-func choose(objects []reading.Object, r number.Range, scope byte) []reading.Object {
-	for i, o := range objects {
-		objects[i].Range = shownRange(o.Range, r)
+// choose applies -x, -l or -L to the objects that cover the query, the most specific first.
+func (p *printer) choose(objects []reading.Object) []reading.Object {
+	r, scope := p.Range, p.scope
+	// An aut-num's as-block is the next less specific object.
+	wantsRun := p.version >= reading.AgreeingVersion && scope != 'x' && p.wants("as-block") && (scope == 'l' || !p.wants("aut-num"))
+	for i := 0; i < len(objects) && !wantsRun; i++ {
+		objects[i].Range = shownRange(objects[i].Range, r)
+	}
+	// A holding with no record comes last of all, so that a plain lookup shows a record. But it may lie within one.
+	if p.version >= reading.AgreeingVersion && scope != 0 {
+		slices.SortStableFunc(objects, func(a, b reading.Object) int { return a.Range.Span().Compare(b.Range.Span()) })
 	}
 	switch scope {
 	case 'L':
@@ -160,10 +217,12 @@ func (p *printer) more(next state.Query) {
 		}
 	}
 	if p.classes != nil {
-		// A class that is not kept here has no name, and any other such stands for it.
 		names := slices.Clone(p.classes)
 		for i := range names {
-			names[i] = cmp.Or(names[i], "route")
+			if p.version >= reading.AgreeingVersion {
+				names[i] = cmp.Or(names[i], p.typed[i])
+			}
+			names[i] = cmp.Or(names[i], "route") // which earlier stood for any class that no list had
 		}
 		flags += " -T " + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ",")
 	}

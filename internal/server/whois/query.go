@@ -99,7 +99,7 @@ func parseAs(version byte, line string) (q query) {
 	if q.inverse && version >= 3 {
 		q.key = state.HolderName(q.key)
 	}
-	if version < reading.RoutingVersion || !q.readRoutingKey() {
+	if version < reading.RoutingVersion || !q.readRoutingKey(version) {
 		q.readKey()
 	}
 	return q

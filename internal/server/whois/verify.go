@@ -33,7 +33,8 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the WHOIS answer at line %d: %w", at+1, err)
 		}
-		written := appendAnswer(nil, r, parseAs(r.Version, r.Request))
+		text := textOf(r)
+		written := appendProof(text, r)
 		if err := r.Err(); err != nil {
 			return nil, fmt.Errorf("the proof of the WHOIS answer at line %d fails: %w", at+1, err)
 		}
@@ -43,6 +44,7 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 			}
 			at++
 		}
+		r.DisclaimDifference(text, textOf)
 		proven = append(proven, r.Proven(chain))
 	}
 	if len(proven) == 0 {
@@ -50,6 +52,8 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 	}
 	return proven, nil
 }
+
+func textOf(r *reading.Reading) []byte { return appendText(nil, r, parseAs(r.Version, r.Request)) }
 
 func cleanLines(text []byte) (lines []string) {
 	for line := range strings.Lines(string(text)) {

@@ -26,7 +26,10 @@ type service struct {
 }
 
 func serve(t testing.TB, limits server.Limits) service {
-	r := servertest.Sample(t)
+	return serveFrom(t, servertest.Sample(t), limits)
+}
+
+func serveFrom(t testing.TB, r *servertest.Registry, limits server.Limits) service {
 	return service{r, t, servertest.Front(t, r, limits, func(ln net.Listener) server.Frontend { return Frontend(ln, slog.Default(), nil) })}
 }
 
