@@ -7,10 +7,11 @@
 **Cause.** A list took a holding for bare unless a record on that list described it, and a record of the whole range is not on it.
 
 **Fix.** In wording 9 a list also counts the records at its edges, which it has already read. The random test then showed that `-m` hid the objects inside such a holding, so only a bare holding now hides any.
-`-i org` and RDAP's entity list such a record once, in place of its holdings, so each self link leads to its own object.
+`-i org` lists such a record once, in place of its holdings.
 
 **Test.** `TestEveryFlagAgreesWithTheExactLookups` and `TestAHoldersListHasTheRecordThatStandsForTwoHoldings`. The oracle of `TestEveryObjectInsideARangeIsListedOnce` had the same mistake as the code.
 
 **Cost.** None beyond [the new wording](spec-whois-proves-routes-absent.md).
 
-**What remains.** An imported record that was never edited may span several holders, so a holder's list still shows the holdings under one.
+**What remains.** RDAP's entity is written from the holdings alone, so it still lists both, and their self links lead to the wider record. The tester's script fails on that part, and `TestKnownIssueAnEntitysNetworkLinksToAWiderRecord` shows it.
+A fix needs a proof for each holding on the page, and pages that end by their size. `-i org` too shows the holdings under an imported record that was never edited, since that may span several holders.
