@@ -10,11 +10,10 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
-// stepsUpTo returns, for each holder, every change to its contacts, and each that demands several keys, among the first size entries.
+// stepsUpTo returns, for each holder, every change to its contacts, and each that bearsOnDemand, among the first size entries.
 func (c *Client) stepsUpTo(ctx context.Context, head *Head, size uint64, holders []entry.HolderID) (map[entry.HolderID][]keyring.Step, error) {
 	found, err := c.scanContacts(ctx, head, size, holders)
 	if err != nil {
@@ -40,9 +39,9 @@ func (c *Client) stepsUpTo(ctx context.Context, head *Head, size uint64, holders
 
 // scanContacts returns the entries of those steps, among the first size entries.
 func (c *Client) scanContacts(ctx context.Context, head *Head, size uint64, holders []entry.HolderID) ([]scanned, error) {
-	name := entry.Sum("cadastre/contacts-scan/v2\n", fmt.Append(nil, head.context(), holders))
+	name := entry.Sum("cadastre/contacts-scan/v3\n", fmt.Append(nil, head.context(), holders))
 	return c.scanKept(ctx, head, filepath.Join("contacts", name.String()), 0, size, func(change *entry.Change) bool {
-		return (keyring.BearsOn(change.Op) || rules.DemandIn(change.Op) > 1) && slices.ContainsFunc(change.Parties(), func(id entry.HolderID) bool { return slices.Contains(holders, id) })
+		return (keyring.BearsOn(change.Op) || bearsOnDemand(change.Op)) && slices.ContainsFunc(change.Parties(), func(id entry.HolderID) bool { return slices.Contains(holders, id) })
 	})
 }
 

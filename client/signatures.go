@@ -74,10 +74,10 @@ func (s *sender) checkSigners(ctx context.Context, head *Head, index uint64, w *
 		earlier := slices.DeleteFunc(slices.Clone(steps[id]), func(s keyring.Step) bool { return s.Index >= before })
 		return keyring.Before(before, id, head.chain.Effects(), earlier).Holder()
 	}
-	past, isOrder := pastKeys{map[entry.HolderID]*state.Holder{entry.Pool: holderThen(entry.Pool)}, steps}, false
+	past, isOrder := pastKeys{map[entry.HolderID]*state.Holder{entry.Pool: holderThen(entry.Pool)}, map[entry.HolderID]int{}}, false
 	for _, id := range logged.Parties() {
 		holder := holderThen(id)
-		past.holders[id] = holder
+		past.holders[id], past.demands[id] = holder, demandBefore(index, id, head.chain, steps[id])
 		if byTrustees && holder.LastResort && logged.Op.Code() != entry.CodeEnrol {
 			isOrder = true
 		} else if !isEnough(holder, logged.Op, have) {
@@ -94,20 +94,14 @@ func (s *sender) checkSigners(ctx context.Context, head *Head, index uint64, w *
 // pastKeys is the rules.Keyring of a change's parties and the pool, at its place in the log.
 type pastKeys struct {
 	holders map[entry.HolderID]*state.Holder
-	steps   map[entry.HolderID][]keyring.Step
+	demands map[entry.HolderID]int
 }
 
 func (p pastKeys) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool {
 	return countSigned(p.holders[id], roles, []sig.PublicKey{key}) > 0
 }
 
-// Demand is the highest that was ever logged, since only all of a holder's edits would show whether a lower one took effect.
-func (p pastKeys) Demand(id entry.HolderID) (most int) {
-	for _, step := range p.steps[id] {
-		most = max(most, rules.DemandIn(step.Change.Op))
-	}
-	return most
-}
+func (p pastKeys) Demand(id entry.HolderID) int { return p.demands[id] }
 
 // isEnough reports whether keys may sign op for a holder.
 func isEnough(holder *state.Holder, op entry.Op, keys []sig.PublicKey) bool {

@@ -6,7 +6,7 @@
 
 **Cause.** The client had its own copy of the rules on keys, which knew nothing of version 5.
 
-**Fix.** The client asks `rules.Copy.MayLackKeys`, which stands beside the conditions and uses their counting. The client knows the contacts at that entry, but not the records or fields, so a dropped key is needless only if it would be so on every state. It goes by the highest `routing-threshold` that the holder ever logged.
+**Fix.** The client asks `rules.Copy.MayLackKeys`, which stands beside the conditions and uses their counting. The client knows the contacts at that entry, but not the records or fields, so a dropped key is needless only if it would be so on every state. It goes by a `routing-threshold` that is [never too low](signing-sound-copy-is-called-undersigned.md).
 
 **Test.** `TestNoCopyThatLacksANeededKeyGetsACleanReceipt` compares the client with `rules.Irregular` on random copies.
 

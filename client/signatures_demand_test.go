@@ -1,0 +1,44 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/number"
+)
+
+func TestACopyIsJudgedByALowerDemandOnlyIfThatTookEffect(t *testing.T) {
+	for _, lowering := range []string{"sound", "stripped", "stale", "below the floor"} {
+		r, alice := twoManagers(t)
+		set := func(name, value string) entry.Op {
+			return &entry.SetFields{Holder: alice, Fields: entry.Fields{}.With(name, value)}
+		}
+		lower := r.Change(set(routes.FieldThreshold, "1"), "ALICE", "second")
+		r.Do(set(routes.FieldThreshold, "2"), "ALICE", "second")
+		if lowering != "stale" {
+			lower = r.Change(lower.Op, "ALICE", "second")
+		}
+		switch lowering {
+		case "stripped":
+			lower = resigned(lower, "ALICE").Change
+		case "below the floor":
+			r.Do(set("descr", "any"), "ALICE")
+			r.Do(set("descr", ""), "ALICE")
+		}
+		r.Forge(lower, lower)
+		block := must(number.Parse("10.1.255.0/24"))
+		whole := r.Change(&entry.RecordOp{
+			Action: entry.CodeCreateRecord, Holder: alice, Name: entry.Name{Kind: entry.KindHolding, Range: block}, Addresses: block,
+			Fields: entry.Fields{}.With("route-as1", "max-length 24").WithMergeFlag(),
+		}, "ALICE", "second")
+		stripped := resigned(whole, "ALICE").Change
+		r.Forge(stripped, stripped)
+		_, err := open(t, r.Trust, t.TempDir(), r.URL()).Submit(t.Context(), &client.Change{Change: whole})
+		if _, lacks := errors.AsType[*client.UndersignedError](err); lacks != (lowering != "sound") || !lacks && err != nil {
+			t.Errorf("after a lowering that is %s: %v", lowering, err)
+		}
+	}
+}
