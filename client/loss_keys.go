@@ -67,22 +67,36 @@ func (o *outlook) ofContactOp(ctx context.Context, i int) (loss Loss, _ error) {
 			loss.Overwrite = fmt.Sprintf("%s is a contact already (%s), and would lose roles or details", op.Contact.Key, was.Roles)
 		}
 	}
+	if loss.Lockout = o.lockout(ctx, i, holder, t); loss.Lockout == "" && o.byHolder[holder.ID][0] < i {
+		// The leader may refuse the earlier changes, and save this one.
+		alone := newTrial()
+		alone.putHolder(holder)
+		if loss.Lockout = o.lockout(ctx, i, holder, alone); loss.Lockout != "" {
+			loss.Lockout = "unless the bundle's earlier changes are submitted and saved first, " + loss.Lockout
+		}
+	}
+	return loss, nil
+}
+
+// lockout applies change i to t, and returns its Loss.Lockout.
+func (o *outlook) lockout(ctx context.Context, i int, holder *state.Holder, t *trial) string {
+	change := o.bundle[i]
 	before, needed := t.managers(holder.ID)
 	t.apply(i, change.Op)
 	after, need := t.managers(holder.ID)
 	signed := signers.Of(change.Change)
 	// The trustees can correct their own order, and too few managers are for the leader to refuse.
 	if len(after) >= len(before) && need <= needed || len(after) < need || holder.LastResort && signers.Quorum(o.client.Chain().Current(), signed) {
-		return loss, nil
+		return ""
 	}
 	if !slices.ContainsFunc(signed, func(key sig.PublicKey) bool { return slices.Contains(before, key) }) {
-		return loss, nil // it is not the holder's own change yet
+		return "" // it is not the holder's own change yet
 	}
 	spare := len(after) - need
 	if unheard := o.unheard(ctx, i, holder.ID, without(after, signed), spare); len(unheard) > spare {
-		loss.Lockout = fmt.Sprintf("managing %q would then depend on %v, not known to have signed for it, and a mistyped or lost key would lock it out", holder.Handle, unheard)
+		return fmt.Sprintf("managing %q would then depend on %v, not known to have signed for it, and a mistyped or lost key would lock it out", holder.Handle, unheard)
 	}
-	return loss, nil
+	return ""
 }
 
 func without(keys, others []sig.PublicKey) []sig.PublicKey {

@@ -72,6 +72,20 @@ func MovedAside(old, written map[string]string, isMerge bool) map[string]string 
 	return moved
 }
 
+// Emptying returns the write that removes all the old fields. It also names the set of each edit and page, or those would be moved aside.
+func Emptying(old map[string]string) map[string]string {
+	written := map[string]string{}
+	for field, value := range old {
+		written[field] = ""
+		if field == FieldPageOf {
+			written[hashedField(value)] = ""
+		} else if slices.Contains(slotFields[:], field) {
+			written[hashedField(spelledName(value))] = ""
+		}
+	}
+	return written
+}
+
 // FieldsAside says where each field of a set's page lies once the rules have moved the page aside.
 func (p Page) FieldsAside(set string) map[string]string {
 	fields := BlankPage()

@@ -12,6 +12,6 @@
 
 **Test.** `TestTidyingARecordWipesNothingThatAForgeryHid`, also for a record that the forgery left with no field.
 
-**Cost.** Histories show an edit in place of the deletion. A holding's record in separate parts is deleted part by part, with `--at`. An order of this kind leaves a field that was added after its drafting.
+**Cost.** Histories show an edit in place of the deletion. A holding's record in separate parts is deleted part by part, with `--at`. This fix broke [orders](signing-deletion-order-is-outrun.md) and [the deletion of some sets](signing-deletion-leaves-a-set.md).
 
 **Left.** The report still does not list as *not restored* a route that a logged deletion of this kind has wiped.

@@ -111,7 +111,7 @@ func changeSignCommand() *cobra.Command {
 			}
 			defer done()
 			d.print(cmd.ErrOrStderr(), reviewToSign(cmd, c, d.Bundle))
-			if err := checkStamps(cmd, &flags, c, d.Bundle); err != nil {
+			if err := checkToSign(cmd, &flags, c, d.Bundle); err != nil {
 				return err
 			}
 			if err := yes.Confirm(cmd); err != nil {
@@ -148,19 +148,20 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err != nil {
 				return err
 			}
-			// The leader would refuse it today, but a replica or the file would keep the signatures. Any other fault is the submission's to tell.
-			if err := checkStamps(cmd, &flags.Signer, c, d.Bundle); errors.Is(err, client.ErrPostdated) {
-				return err
-			}
-			if err := d.signWith(flags.KeyFiles); err != nil {
-				return err
-			}
 			sent, err := c.Pending().Sent()
 			if err != nil {
 				return err
 			}
 			for _, change := range d.Bundle {
 				change.InDoubt = change.InDoubt || sent[change.ID()]
+			}
+			if err := checkToSubmit(cmd, &flags.Signer, c, d.Bundle); err != nil {
+				return err
+			}
+			if err := d.signWith(flags.KeyFiles); err != nil {
+				return err
+			}
+			for _, change := range d.Bundle {
 				if change.Op.Code() == entry.CodeTransfer {
 					change.Keeps = change.Keeps && !keep
 				} else if replace {

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/custody"
 	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/sig"
 )
 
@@ -179,7 +180,9 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 		if err != nil {
 			return err
 		}
-		err = reviewCustody(cmd, &flags, file)
+		if err = reviewCustody(cmd, &flags, file); err != nil && out(args[0]) == "" {
+			return settleCustody(cmd, &flags.Client, file, err)
+		}
 		if err == nil && len(flags.KeyFiles) > 0 {
 			err = yes.Confirm(cmd)
 		}
@@ -213,6 +216,22 @@ func reviewCustody(cmd *cobra.Command, flags *flagset.Signer, file *custody.File
 		fmt.Fprintf(cmd.ErrOrStderr(), "%d order(s) make key %s the custodian, with every role for %d holder(s), each proven to be in custody.\n", len(file.Changes), file.Key, len(file.Holders))
 	}
 	return checkStamps(cmd, flags, c, file.Changes)
+}
+
+// settleCustody returns the objection to a file, unless that was sent before: it may no longer fit
+// for the very reason that it was saved. It is then sent as it is, with no more signatures.
+func settleCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File, objection error) error {
+	c, err := flags.Open(cmd)
+	if err != nil {
+		return err
+	}
+	first := file.Changes[0]
+	if objection = precheck.UnlessDecided(cmd.Context(), c, first, objection); objection == nil {
+		return submitInTurn(cmd, c, file.Changes)
+	}
+	sent, err := c.Pending().Has(first.ID())
+	first.InDoubt = first.InDoubt || sent
+	return errors.Join(heldBack(file.Changes, objection), err)
 }
 
 // passOnCustody signs a file, and then writes it to out or, if that is empty, submits it.

@@ -3,12 +3,15 @@ package member
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
 )
 
@@ -22,7 +25,7 @@ func recordGroup() *cobra.Command {
 
 func recordCommand(action entry.Code, use, short string, args cobra.PositionalArgs) *cobra.Command {
 	var holder, at string
-	var holding, replace bool
+	var holding, replace, whole bool
 	cmd := &cobra.Command{Use: use, Short: short, Args: args}
 	cmd.Flags().BoolVar(&holding, "holding", false, "the record is the holding's own, not an assignment")
 	cmd.Flags().StringVar(&holder, "holder", "", "act for this `holder` (default: whoever holds the range)")
@@ -30,6 +33,10 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 	if action == entry.CodeCreateRecord {
 		// --replace is off because a create in place of an edit would silently wipe fields.
 		cmd.Flags().BoolVar(&replace, "replace", false, "if the record exists, it loses any fields not given here")
+	}
+	if action != entry.CodeEditRecord {
+		// --whole is off because it would also wipe what a forgery has hidden. An order needs it, or the holder could write new fields meanwhile.
+		cmd.Flags().BoolVar(&whole, "whole", false, "with --holding, also wipe fields that the record gains later, as an order must (default: if a trustee's --key is given)")
 	}
 	publish := new([]string)
 	if action != entry.CodeDeleteRecord {
@@ -54,11 +61,19 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		case !d.ready():
 		case d.keeps:
 			op.Fields = d.client.Head().Keeping(op.Fields.Map())
+		case whole || slices.ContainsFunc(d.keys, d.isTrustee):
 		case d.client.Head().Merges() && holding && action != entry.CodeEditRecord:
+			d.replaces = true
 			d.fail(d.wipeOnlySeen(op))
 		}
 		return op
 	})
+}
+
+// wipesOnlySeen reports whether wipeOnlySeen made a change.
+func wipesOnlySeen(change *client.Change) bool {
+	op, ok := change.Op.(*entry.RecordOp)
+	return ok && op.Name.Kind == entry.KindHolding && change.Replaces && !op.Replaces()
 }
 
 // wipeOnlySeen turns the replacement or deletion of a holding's record into a write that removes by name each field which it has.
@@ -73,9 +88,7 @@ func (d *drafting) wipeOnlySeen(op *entry.RecordOp) error {
 	for _, piece := range pieces {
 		if piece.Name == op.Name {
 			live = append(live, piece.Range)
-			for name := range piece.Fields {
-				values[name] = ""
-			}
+			maps.Copy(values, routes.Emptying(piece.Fields))
 		}
 	}
 	if op.Action == entry.CodeCreateRecord {

@@ -19,6 +19,51 @@ import (
 // clockSlack is how far a drafter's clock may be ahead of a trustee's. That time is waited out.
 const clockSlack = 5 * time.Second
 
+func hasTrustee(c *client.Client, keys []*sig.PrivateKey) bool {
+	return slices.ContainsFunc(keys, func(key *sig.PrivateKey) bool { return signers.Trustees(&c.Chain().Current().Config, key.Public()) > 0 })
+}
+
+// checkToSign is checkStamps, and also keeps trustees from signing an order that a holder could outrun.
+func checkToSign(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) error {
+	keys, err := flags.ReadKeys()
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(b, wipesOnlySeen); i >= 0 && !b[i].InDoubt && hasTrustee(c, keys) {
+		return fmt.Errorf("change %s would leave the fields that are written after its drafting, so it is unfit for an order: have it drafted again with --whole", b[i].ID().Short())
+	}
+	return checkStamps(cmd, flags, c, b)
+}
+
+// checkToSubmit is checkToSign for keys that sign as they submit. That needs a replica anyway, so no key signs an unproven
+// stamp: the leader would refuse a post-dated change today, but a replica or the file would keep the signatures.
+func checkToSubmit(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) error {
+	if len(flags.KeyFiles) == 0 {
+		return nil
+	}
+	err := c.CheckStamp(cmd.Context(), b.Newest())
+	if knowsContext(c, b) && c.Chain().Current().Context != b[0].Context { // a recovery has voided it, and sending it only tells its outcome
+		return nil
+	}
+	if err == nil {
+		err = checkToSign(cmd, flags, c, b)
+	}
+	return heldBack(b, err)
+}
+
+// heldBack returns an objection to sending some changes, as an unknown outcome if one of them is in doubt.
+func heldBack(b client.Bundle, objection error) error {
+	i := slices.IndexFunc(b, func(change *client.Change) bool { return change.InDoubt })
+	if objection == nil || i < 0 {
+		return objection
+	}
+	return writeError{&client.UnknownError{Cause: fmt.Errorf("it was sent before, and is held back this time: %w", objection), Change: b[i]}}
+}
+
+func knowsContext(c *client.Client, b client.Bundle) bool {
+	return slices.ContainsFunc(c.Chain().Epochs(), func(e *trust.Epoch) bool { return e.Context == b[0].Context })
+}
+
 // checkStamps keeps the keys from signing a post-dated change, which as an order no later one could outrank.
 func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b client.Bundle) error {
 	keys, err := flags.ReadKeys()
@@ -30,18 +75,16 @@ func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b 
 	if errors.Is(unproven, client.ErrPostdated) {
 		return unproven
 	}
-	byTrustee := func() bool {
-		return slices.ContainsFunc(keys, func(key *sig.PrivateKey) bool { return signers.Trustees(&c.Chain().Current().Config, key.Public()) > 0 })
-	}
+	byTrustee := func() bool { return hasTrustee(c, keys) }
 	if ahead := aheadOfClock(b); ahead > 0 && (byTrustee() || isInReach(cmd, c) && byTrustee()) {
 		if ahead > clockSlack || !sleep.For(cmd.Context(), ahead) {
 			return fmt.Errorf("%w: its stamp is at least %s ahead of this machine's clock, so it could outrank later orders; have it drafted again, or set the clock", client.ErrPostdated, ahead.Round(time.Second))
 		}
 	}
 	_, offline := errors.AsType[*client.UnavailableError](unproven)
-	switch known := slices.ContainsFunc(c.Chain().Epochs(), func(e *trust.Epoch) bool { return e.Context == b[0].Context }); {
+	switch {
 	case unproven == nil:
-	case !known: // a recovery's order on members' keys is signed before its epoch opens
+	case !knowsContext(c, b): // a recovery's order on members' keys is signed before its epoch opens
 		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, since the change is for an epoch that the trust file lacks. Unless a recovery is under way, get a current trust file first.")
 	case !byTrustee():
 		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, so a trustee must not sign it:", unproven)

@@ -1,0 +1,50 @@
+package member
+
+import (
+	"testing"
+
+	"meridian.example/cadastre/entry"
+)
+
+func TestDeletingARecordEndsASetThatHasOnlyEdits(t *testing.T) {
+	for line, left := range map[string]int{"delete AS64496": 0, "create AS64496 --replace descr=new": 1} {
+		d := newDesk(t)
+		d.must("pool add AS64496 --key registrar.key")
+		d.must("transfer AS64496 --to ALICE --key ALICE.key --key registrar.key")
+		d.must("route as-set add AS64496:AS-A AS1 --key ALICE.key")
+		d.must("route as-set replace AS64496:AS-B AS2 --key ALICE.key")
+		d.must("record " + line + " --holding --key ALICE.key")
+		if fields := fieldsAt(d.View().State, entry.KindHolding, "AS64496"); len(fields) != left {
+			t.Errorf("%s leaves %q", line, fields)
+		}
+	}
+}
+
+func TestAnOrderWipesWhatWasWrittenSinceItsDraft(t *testing.T) {
+	for line, left := range map[string]int{"delete 10.1.0.0/16": 0, "create 10.1.0.0/16 --replace descr=new": 1} {
+		line = "record " + line + " --holding"
+		for _, drafter := range []string{" --whole", " --key trustee-0.key"} {
+			d := newDesk(t)
+			d.must("route add 10.1.0.0/16 AS64500 --out held.change" + byTrustees)
+			d.must("route add 10.1.0.0/16 AS64501 --key ALICE.key")
+			d.must(line + drafter + " --out order.change")
+			d.must("route add 10.1.0.0/16 AS64502 --key ALICE.key")
+			d.must("change submit order.change" + byTrustees)
+			d.refuses("change submit held.change")
+			if fields := fieldsAt(d.View().State, entry.KindHolding, "10.1.0.0/16"); len(fields) != left {
+				t.Errorf("%s%s leaves %q", line, drafter, fields)
+			}
+		}
+	}
+}
+
+func TestTrusteesSignNoWipeThatAHolderCanOutrun(t *testing.T) {
+	for _, line := range []string{"delete 10.1.0.0/16", "create 10.1.0.0/16 --replace descr=new"} {
+		d := newDesk(t)
+		d.must("route add 10.1.0.0/16 AS64501 --key ALICE.key")
+		d.must("record " + line + " --holding --out draft.change")
+		d.refuses("change sign draft.change --key trustee-0.key"+offline, "--whole")
+		d.refuses("change submit draft.change"+byTrustees, "--whole")
+		d.must("change submit draft.change --key ALICE.key")
+	}
+}
