@@ -29,6 +29,8 @@ type Submission struct {
 	Documents [][]byte `json:"documents,omitempty"`
 	// AsSeen has the leader refuse a transfer that would drop an assignment or routing which was written after its stamp.
 	AsSeen bool `json:"as_seen,omitempty"`
+	// NoAssignments has the leader refuse a transfer whose numbers have an assignment.
+	NoAssignments bool `json:"no_assignments,omitempty"`
 }
 
 // A SubmitReply has one result for each change. Their proofs all lead to

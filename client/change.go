@@ -35,7 +35,7 @@ type Change struct {
 	AsSeen bool
 	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists, and
 	// Replaces that it may. Neither is signed, and a program that signs a file may drop them: see MayReplace.
-	// On a transfer, Keeps says that the drafter saw no assignments, and so chose nothing for any.
+	// On a transfer, Keeps says that the drafter saw no assignments, and so chose nothing for any. The leader then refuses it over one.
 	Keeps, Replaces bool
 	// Handles name imported parties. A Review uses only one that hashes to a
 	// party's id, so they need not be believed.

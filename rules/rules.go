@@ -57,6 +57,8 @@ type Act struct {
 
 	// AsSeen is the submitter's unsigned wish that a transfer be refused if it DropsUnseen. Only admission reads it.
 	AsSeen bool
+	// NoAssignments is such a wish that a transfer be refused if its numbers have an assignment.
+	NoAssignments bool
 	// Overlooked is the leader's, and may be nil. Only admission reads it.
 	Overlooked Overlooked
 

@@ -61,11 +61,12 @@ type submission struct {
 	documents map[entry.Hash][]byte
 	fault     error
 	target    erasureTarget
-	asSeen    bool
+
+	asSeen, noAssignments bool
 }
 
 func prepare(s server.Submission) submission {
-	out := submission{entry: s.Change.Bytes(), asSeen: s.AsSeen}
+	out := submission{entry: s.Change.Bytes(), asSeen: s.AsSeen, noAssignments: s.NoAssignments}
 	needed := s.Change.Documents()
 	if len(needed)+len(s.Documents) == 0 {
 		return out

@@ -113,7 +113,7 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	d := m.next
 	c.index = m.sealed.size() + uint64(len(d.entries))
 	act := c.act()
-	act.AsSeen, act.Overlooked = s.asSeen, m.overlooked
+	act.AsSeen, act.NoAssignments, act.Overlooked = s.asSeen, s.noAssignments, m.overlooked
 	limit := allowed.limit
 	if rules.IsOrder(m.txn, act) { // or a holder could keep it out, by taking every turn
 		limit = unlimitedReads

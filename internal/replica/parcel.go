@@ -94,7 +94,7 @@ func readParcel(from io.Reader, most int) (p parcel, _ error) {
 	return p, in.Finish()
 }
 
-// asSeenArgument has a digit for each of a parcel's submissions, 1 if it is AsSeen. It is
+// asSeenArgument has a digit for each of a parcel's submissions: 1 for AsSeen, plus 2 for NoAssignments. It is
 // in the URL because a leader of release 0.11.0 would refuse a body that had anything more.
 const asSeenArgument = "as-seen"
 
@@ -102,12 +102,17 @@ func asSeenQuery(requests []*request) string {
 	var digits []byte
 	for _, q := range requests {
 		for _, s := range q.batch {
-			if digits = append(digits, '0'); s.AsSeen {
-				digits[len(digits)-1] = '1'
+			digit := byte('0')
+			if s.AsSeen {
+				digit |= 1
 			}
+			if s.NoAssignments {
+				digit |= 2
+			}
+			digits = append(digits, digit)
 		}
 	}
-	if !slices.Contains(digits, '1') {
+	if !slices.ContainsFunc(digits, func(digit byte) bool { return digit != '0' }) {
 		return ""
 	}
 	return "?" + asSeenArgument + "=" + string(digits)
@@ -117,7 +122,9 @@ func (p parcel) markAsSeen(digits string) {
 	n := 0
 	for _, batch := range p.batches {
 		for i := range batch {
-			batch[i].AsSeen = n < len(digits) && digits[n] == '1'
+			if n < len(digits) {
+				batch[i].AsSeen, batch[i].NoAssignments = digits[n]&1 != 0, digits[n]&2 != 0
+			}
 			n++
 		}
 	}

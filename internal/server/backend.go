@@ -44,8 +44,8 @@ type Submission struct {
 	Documents [][]byte
 	// From is the address that sent it, by which an overload is shared out.
 	From netip.Prefix
-	// AsSeen is as in api.Submission.
-	AsSeen bool
+	// AsSeen and NoAssignments are as in api.Submission.
+	AsSeen, NoAssignments bool
 }
 
 // A Result is how one submission ended.

@@ -10,6 +10,6 @@
 
 **Test.** `TestASaleWithNeitherFlagDropsNothingThatAForgeryHid`.
 
-**Cost.** Such a draft can no longer be made to drop at submission. An assignment that is saved while it is on its way goes to the buyer.
+**Cost.** Such a draft can no longer be made to drop at submission. An assignment that is saved while it is on its way [stops it](signing-sale-takes-a-late-assignment-along.md).
 
 **Not fixed: the contact** (`TestKnownIssueAddingAContactWipesRolesThatAForgeryHid`). No operation adds a contact and keeps what it has, so that needs new rules. Demanding `--replace` for every key that was ever removed would only move the loss behind a flag.

@@ -20,15 +20,17 @@ func testEveryReplicaPassesOnThatASaleIsAsSeen(t *testing.T, c *cluster.Cluster,
 	m.check(err)
 	sale, err := client.ParseChange(file)
 	m.check(err)
-	sale.AsSeen = true
 	chain, err := c.Chain()
 	m.check(err)
 	for _, replica := range c.Replicas {
 		one, err := client.New(chain, client.Options{Dir: t.TempDir(), Replicas: []string{replica.URL}, Timeout: time.Minute})
 		m.check(err)
 		t.Cleanup(one.Close)
-		if _, err := one.Submit(t.Context(), sale); client.OutcomeOf(err) != api.Refused || !strings.Contains(err.Error(), "100.99.0.0/28") {
-			t.Fatalf("through %s: %v", replica.URL, err)
+		for _, sale.AsSeen = range []bool{true, false} {
+			sale.Keeps = !sale.AsSeen
+			if _, err := one.Submit(t.Context(), sale); client.OutcomeOf(err) != api.Refused || !strings.Contains(err.Error(), "100.99.0.0/28") {
+				t.Fatalf("through %s: %v", replica.URL, err)
+			}
 		}
 	}
 }

@@ -268,7 +268,7 @@ func (r *Registry) admit(s server.Submission) (int64, error) {
 		return 0, errors.New("a signature is bad")
 	}
 	act := rules.NewAct(uint64(index), id, s.Change, func(int) bool { return true })
-	act.AsSeen, act.Overlooked = s.AsSeen, r.overlooked
+	act.AsSeen, act.NoAssignments, act.Overlooked = s.AsSeen, s.NoAssignments, r.overlooked
 	if err := rules.Admit(r.txn, act, r.Clock()); err != nil {
 		return 0, err
 	}

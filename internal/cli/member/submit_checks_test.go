@@ -3,10 +3,12 @@ package member
 import (
 	"errors"
 	"net/http"
+	"sync"
 	"testing"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
 )
 
@@ -62,4 +64,19 @@ func TestAHalfSavedBundleLocksNobodyOut(t *testing.T) {
 	d.refuses("change submit both.change", "not known to have signed")
 	d.must("change submit unsigned.change --key ALICE.key")
 	d.must("change submit both.change --key ALICE.key")
+}
+
+func TestASaleWithNeitherFlagTakesNoLateAssignmentAlong(t *testing.T) {
+	for _, flags := range []string{"", " --drop-assignments"} {
+		d := newDesk(t)
+		d.must("transfer 10.1.0.0/16 --to BOB --out sale.change" + byParties)
+		meanwhile := sync.OnceFunc(func() { d.Describe("ALICE", entry.KindAssignment, "10.1.5.0/24", "netname", "LATE") })
+		d.behind(func(req *http.Request) {
+			if req.URL.Path == api.PathSubmit {
+				meanwhile()
+			}
+		})
+		d.refuses("change submit sale.change"+flags, "10.1.5.0/24")
+		d.must("change submit sale.change --keep-assignments")
+	}
 }
