@@ -1,11 +1,11 @@
 package notice
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict/verdictindex"
 )
@@ -21,7 +21,7 @@ func IndexQuery(chain *trust.Chain, epoch uint64, holder entry.HolderID) verdict
 }
 
 // proveComplete sets Complete, or else returns the caveat that says why not. It refuses a notice that hides news.
-func (n *Notice) proveComplete(chain *trust.Chain, f *File) (caveat string, err error) {
+func (n *Notice) proveComplete(chain *trust.Chain, f *File, proven map[uint64]*history.Item) (caveat string, err error) {
 	const compare = "Compare it with cadastre watch --from 0."
 	switch {
 	case !f.isAboutRouting() && (f.Format == FormatIndexed) != (f.Index != nil):
@@ -35,10 +35,8 @@ func (n *Notice) proveComplete(chain *trust.Chain, f *File) (caveat string, err 
 	if err != nil {
 		return "", err
 	}
-	unlisted := slices.DeleteFunc(all, func(index uint64) bool {
-		_, listed := slices.BinarySearchFunc(n.Undone, index, func(u Undone, index uint64) int { return cmp.Compare(u.Index, index) })
-		return listed
-	})
+	// A proven entry is in Undone, or else names only an id that the index cannot tell from the holder's.
+	unlisted := slices.DeleteFunc(all, func(index uint64) bool { return proven[index] != nil })
 	switch last := len(unlisted) - 1; {
 	case last >= 0 && unlisted[last] >= ToldBelow(chain, n.Epoch):
 		return "", fmt.Errorf("it leaves out entry %d, which names the holder and was set aside", unlisted[last])

@@ -47,8 +47,8 @@ type File struct {
 	Certificate *certificate.Certificate `json:"certificate"`
 	// Roster proves the holder's keys in the recovered state.
 	Roster []byte `json:"roster"`
-	// Entries are the holder's changes that were set aside, and those that they
-	// relied on, in order of index. Their proofs are to the recovery's head.
+	// Entries are the holder's changes that were set aside, those that they relied on, and those of
+	// other ids that Index matches, in order of index. Their proofs are to the recovery's head.
 	Entries []history.Logged `json:"entries"`
 	// Drafted are the indexes of those that the writer found could stand if signed again.
 	Drafted []uint64 `json:"drafted,omitempty"`
@@ -176,7 +176,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f)); err != nil {
 		return nil, err
 	}
-	incomplete, err := n.proveComplete(v.Chain, f)
+	incomplete, err := n.proveComplete(v.Chain, f, items)
 	if err != nil {
 		return nil, err
 	}

@@ -34,8 +34,15 @@ const (
 // id. Two holders that shared that half would only be shown each other's rows.
 type key [keySize]byte
 
+// A HolderKey is all that the index knows of a holder. A forgery can name an id with the key of any holder.
+type HolderKey [keySize - 1]byte
+
+// KeyOf returns the first half of an id.
+func KeyOf(id entry.HolderID) HolderKey { return HolderKey(id[:]) }
+
 func holderKey(id entry.HolderID) (k key) {
-	copy(k[1:], id[:])
+	half := KeyOf(id)
+	copy(k[1:], half[:])
 	return k
 }
 
@@ -116,7 +123,7 @@ type Query struct {
 	intervals []row
 }
 
-// ByHolder matches the changes that name a holder, in order of index.
+// ByHolder matches the changes that name a holder, or another id with its HolderKey, in order of index.
 func ByHolder(id entry.HolderID, from uint64, limit int) Query {
 	return Query{from, limit, []row{newRow(holderKey(id), holderKey(id), 0)}}
 }

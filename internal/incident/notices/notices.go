@@ -69,6 +69,7 @@ func (t *tally) of(id entry.HolderID) *news {
 
 // Write calls send with each affected holder's letter, in order of id. Further parts come after
 // all the first, so that a flood holds up nobody's. It has checked each as its reader will.
+// A letter that cannot be made holds up no other, and is reported at the end.
 func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	t, err := r.count(ctx)
 	if err != nil {
@@ -83,21 +84,30 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 		parts[id] = n.parts()
 	}
 	due := slices.SortedFunc(maps.Keys(parts), func(a, b entry.HolderID) int { return slices.Compare(a[:], b[:]) })
+	var firstFailure error
+	failures := 0
 	for n := 1; len(due) > 0; n++ {
 		for _, id := range due {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
 			f := &notice.File{Format: notice.Format, Holder: id, More: len(parts[id]) > 1}
+			p, indexed := parts[id][n-1], false
 			if t.index != nil && !f.More {
+				p.lookalikes, indexed = r.lookalikes(t, id)
+			}
+			if indexed {
 				f.Format, f.GivenUp = notice.FormatIndexed, t.holders[id].givenUp
 				f.Index = t.index.Prove(notice.IndexQuery(r.Chain, r.Record.Epoch, id))
 			} else if t.holders[id].givenUp {
 				f.Format = notice.FormatGivenUp
 			}
-			letter, err := r.letter(ctx, f, parts[id][n-1], drafted)
+			letter, err := r.letter(ctx, f, p, drafted)
 			if err != nil {
-				return fmt.Errorf("the notice for holder %s: %w", id, err)
+				if failures++; failures == 1 {
+					firstFailure = fmt.Errorf("the notice for holder %s: %w", id, err)
+				}
+				continue
 			}
 			letter.Part = n
 			if err := send(letter); err != nil {
@@ -105,6 +115,9 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 			}
 		}
 		due = slices.DeleteFunc(due, func(id entry.HolderID) bool { return len(parts[id]) == n })
+	}
+	if failures > 0 {
+		return fmt.Errorf("%d of the notices could not be made, and any others are written: %w", failures, firstFailure)
 	}
 	return nil
 }
@@ -133,6 +146,9 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		for _, id := range change.Parties() {
 			t.of(id).add(kind{class: v.Class, fault: v.Fault, code: change.Op.Code(), holds: r.holdsFirst(id, change.Op), old: index < r.toldBelow}, index)
 		}
+		if change.Op.Code() == entry.CodeEnrol {
+			t.of(change.ID()).enrolled = true
+		}
 		if v.Class == verdict.Unauthorized && r.provesForgery(index, v.Fault) {
 			for _, key := range signers.Of(change) {
 				t.forgers[key] = true
@@ -160,6 +176,7 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		n := t.of(o.Holder)
 		n.overwritten = append(n.overwritten, o)
 	}
+	t.groupByIndexKey()
 	return t, r.verdicts.Err()
 }
 
@@ -207,6 +224,9 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 		if drafts := drafted[index]; drafts != nil {
 			f.Drafted, letter.Drafts = append(f.Drafted, index), append(letter.Drafts, drafts...)
 		}
+	}
+	for _, index := range p.lookalikes {
+		needed[index] = true
 	}
 	f.Entries, err = readEach(ctx, r.tree, slices.Sorted(maps.Keys(needed)), r.prove)
 	if err != nil {

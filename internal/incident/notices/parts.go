@@ -37,6 +37,10 @@ type news struct {
 	givenUp bool
 	// overwritten all goes in the first part.
 	overwritten []findings.Overwritten
+	// enrolled says that its enrolment is among the undone changes, so its id is a hash and nobody's choice.
+	enrolled bool
+	// sameKey are the ids that have its key in the index of verdicts, its own among them.
+	sameKey []entry.HolderID
 }
 
 func (n *news) add(k kind, index uint64) {
@@ -53,6 +57,7 @@ func (n *news) add(k kind, index uint64) {
 // A part is what one notice tells.
 type part struct {
 	undone      []uint64
+	lookalikes  []uint64
 	moved       []number.Range
 	overwritten []findings.Overwritten
 }
