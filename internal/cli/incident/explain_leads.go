@@ -63,6 +63,7 @@ func (f *explainFlags) explainLeads(cmd *cobra.Command, c explain.Case) error {
 	options.Confirmed = statements.Confirmed()
 	found, err := leads.Follow(cmd.Context(), c, in.state, in.log, options)
 	if err == nil {
+		statements.AddQuestions(found)
 		err = f.writeQuestions(found)
 	}
 	if err != nil {

@@ -34,8 +34,9 @@ func ruleCommand() *cobra.Command {
 		Short: "Draft a ruling from members' disputes, keys and entries, and try it",
 		Long: `Add members' disputes, and any keys and entries, to a ruling's file, and audit once under it.
 
-Each dispute is checked against the log. One that is contested, or asks for more than
-its signers could, is held back. The command shows what the step changed, and what
+Each dispute is checked against the log. One that is contested, asks for more than its
+signers could, or could harm a holder who is no suspect, is held back until you confirm it
+and give it with --accept. The command shows what the step changed, and what
 still stands with those who gained. Nothing is stopped or decided.
 
 --stolen, --except and --void repeat, take lists with commas, and read @FILE.
@@ -93,6 +94,7 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 	if !step.after.Replayed {
 		return step.Refusal
 	}
+	step.Disputes.CautionIfFallen(step.after)
 	step.QuarantineRoot, step.Step = step.after.QuarantineRoot, explain.StepBetween(before.Case, step.after)
 	if step.Leads, err = f.followLeads(cmd, &step); err != nil {
 		return fmt.Errorf("%s is written, but its leads could not be followed: %w", f.ruling, err)
@@ -187,6 +189,7 @@ func (f *ruleFlags) followLeads(cmd *cobra.Command, step *rulingStep) (*leads.Le
 	if err != nil {
 		return nil, err
 	}
+	step.Disputes.AddQuestions(found)
 	return found, f.writeQuestions(found)
 }
 

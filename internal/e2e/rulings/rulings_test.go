@@ -47,7 +47,8 @@ func TestOneMembersDisputeLeadsToTheOtherVictimAndToARuling(t *testing.T) {
 	says(1, dispute(alice, "ALICE", "--not-mine", bob.sale), "no change in this holder's name")
 	says(1, dispute(alice, "ALICE"), "names no entry")
 	says(0, dispute(alice, "ALICE", "--not-mine", alice.sale, "--stolen", alice.keyFile+"@"+alice.sale), "NOT MINE  entry "+alice.sale+": transfer 100.64.1.0/24")
-	says(0, rule(answers), "1 stolen key and 0 changes voided", "undoes 1 change that stood", "STILL STANDING: 1 transfer of 256", `"BOB": entry `+bob.sale)
+	says(6, rule(answers), "0 stolen keys", "1 held back", `ask "SHELL" too`, "Next, ask 1 holder")
+	says(0, rule("--accept", filepath.Join(answers, alice.id.Short())), "1 stolen key and 0 changes voided", "undoes 1 change that stood", "STILL STANDING: 1 transfer of 256", `"BOB": entry `+bob.sale)
 
 	s.StopReplicas()
 	says(0, dispute(bob, bob.id.String(), "--offline", "--not-mine", bob.sale, "--note", "forced"))

@@ -19,10 +19,14 @@ type evidence struct {
 	c     explain.Case
 	s     *state.State
 	draft *ruling.Draft
-	// logged has the changes that the statements name, and holdersOf the keys that they call stolen.
+	// logged has the changes that the statements name, and holdersOf the keys that they or the ruling call stolen.
 	logged    map[uint64]*explain.Logged
 	holdersOf map[sig.PublicKey][]entry.HolderID
 	suspicion *leads.Suspicion
+	// voided has the entries that the ruling so far voids by name.
+	voided map[uint64]bool
+	// lastAtStake has, for a key that a statement calls stolen, its last standing change that is no loot.
+	lastAtStake map[sig.PublicKey]*explain.Logged
 }
 
 // checkEntries refuses a statement about an entry that is not the holder's to speak of.
@@ -64,13 +68,15 @@ func (e *evidence) draftFrom(st *Statement) {
 			st.caution("%s is left out: it never was this holder's key, or only by a change that falls", explain.ShortKey(claimed.Key))
 			continue
 		}
-		theft := rules.Theft{Key: claimed.Key, From: claimed.From}
-		for _, index := range st.Confirmed {
-			if index >= theft.From && slices.Contains(e.logged[index].Signers, theft.Key) {
-				theft.Except = append(theft.Except, index)
-			}
+		st.Ruling.Stolen = append(st.Ruling.Stolen, e.exceptConfirmed(st, claimed.Key, claimed.From))
+	}
+	for _, ruled := range e.c.Ruling.Stolen {
+		if st.theftOf(ruled.Key) != nil || !slices.Contains(e.holdersOf[ruled.Key], *st.Holder) {
+			continue
 		}
-		st.Ruling.Stolen = append(st.Ruling.Stolen, theft)
+		if theft := e.exceptConfirmed(st, ruled.Key, ruled.From); len(theft.Except) > 0 {
+			st.Ruling.Stolen = append(st.Ruling.Stolen, theft)
+		}
 	}
 	for _, disowned := range st.dispute.NotMine {
 		change := e.logged[disowned.Index]
@@ -80,6 +86,28 @@ func (e *evidence) draftFrom(st *Statement) {
 			st.Ruling.Void = append(st.Ruling.Void, rules.Void{Index: change.Index, ID: change.ID()})
 		}
 	}
+}
+
+// exceptConfirmed returns a key's theft, with an exception for each confirmed change that would fall by it or by the ruling so far.
+func (e *evidence) exceptConfirmed(st *Statement, key sig.PublicKey, from uint64) rules.Theft {
+	theft := rules.Theft{Key: key, From: from}
+	if ruled := e.ruledTheft(key); ruled != nil {
+		from = min(from, ruled.From)
+	}
+	for _, index := range st.Confirmed {
+		if index >= from && slices.Contains(e.logged[index].Signers, key) {
+			theft.Except = append(theft.Except, index)
+		}
+	}
+	return theft
+}
+
+// ruledTheft returns a key's theft in the ruling so far, or nil. Unlike the draft's, it is always dated by an entry.
+func (e *evidence) ruledTheft(key sig.PublicKey) *rules.Theft {
+	if i := slices.IndexFunc(e.c.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }); i >= 0 {
+		return &e.c.Ruling.Stolen[i]
+	}
+	return nil
 }
 
 // isExcepted reports whether the ruling so far lets a stolen key count in a change. No statement takes an exception back.

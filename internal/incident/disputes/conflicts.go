@@ -9,7 +9,7 @@ import (
 )
 
 // findConflicts holds back the statements of one holder that cannot all be true. The age of a key does not
-// decide between them, since a thief may have stolen the oldest. Where two holders disagree, both are told of.
+// decide between them, since a thief may have stolen the oldest. Where two holders disagree, the one that would undo a change waits.
 func (e *evidence) findConflicts(all Statements) {
 	byHolder := map[entry.HolderID]Statements{}
 	disowned := map[*Statement]map[uint64]bool{}
@@ -33,9 +33,15 @@ func (e *evidence) findConflicts(all Statements) {
 			}
 		}
 		for other, indexes := range contested {
-			if *other.Holder != *st.Holder {
-				other.caution("it is CONTESTED: %s stands by %s, in %q", st.Name, explain.Entries(indexes), st.File)
+			if *other.Holder == *st.Holder {
+				continue
 			}
+			// Even a suspect is heard first, since a forged gift makes an honest buyer one.
+			object := other.hold
+			if e.draft.Covers(other.Ruling) {
+				object = other.caution
+			}
+			object("it is CONTESTED: %s stands by %s, in %q", st.Name, explain.Entries(indexes), st.File)
 		}
 		for _, other := range byHolder[*st.Holder] {
 			if why := conflict(st, other, contested[other]); why != "" {

@@ -1,8 +1,8 @@
 // Package disputes weighs holders' signed disputes against the log, and says what they would add to a ruling.
 //
 // No signature settles who is right. A thief signs with the keys that it stole or added, and a seller can regret a
-// real sale. So this package refuses what the log disproves, holds back what is contested or beyond its signers'
-// powers, and says who signed the rest. The trustees decide.
+// real sale. So this package refuses what the log disproves, holds back what is contested, beyond its signers'
+// powers or harmful if false, and says who signed the rest. The trustees decide.
 package disputes
 
 import (
@@ -63,8 +63,12 @@ type Statement struct {
 
 	dispute *dispute.Dispute
 	digest  entry.Hash
-	// discredited says that each of its signers is ruled stolen, or signed a forgery.
+	// discredited says that each of its signers is ruled stolen, signed a forgery or is removed.
 	discredited bool
+	// speakers are the Signers without those, unless it is discredited.
+	speakers []Signer
+	// suspect says that its holder may be the thief's own.
+	suspect bool
 }
 
 func (st *Statement) refuse(format string, args ...any) {
@@ -131,6 +135,9 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	for _, file := range files {
 		all = append(all, open(c, s, file))
 	}
+	for _, theft := range c.Ruling.Stolen {
+		stolen[theft.Key] = true
+	}
 	for _, st := range all.With(Taken) {
 		for _, e := range slices.Concat(st.dispute.NotMine, st.dispute.Mine) {
 			indexes = append(indexes, e.Index)
@@ -150,14 +157,24 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	if err != nil {
 		return nil, err
 	}
-	e := &evidence{c: c, s: s, draft: draft, logged: logged, holdersOf: explain.HoldersOf(s, stolen), suspicion: suspicion}
+	e := &evidence{c: c, s: s, draft: draft, logged: logged, holdersOf: explain.HoldersOf(s, stolen), suspicion: suspicion, voided: map[uint64]bool{}}
+	for _, void := range c.Ruling.Void {
+		e.voided[void.Index] = true
+	}
 	for _, st := range all.With(Taken) {
 		e.checkEntries(st)
 	}
 	standing := all.With(Taken)
 	for _, st := range standing {
 		e.draftFrom(st)
+	}
+	if err := e.findStakes(ctx, log, standing); err != nil {
+		return nil, err
+	}
+	for _, st := range standing {
+		e.dropDiscredited(st)
 		e.holdIfDoubtful(st)
+		e.holdIfHarmful(st)
 		e.addCautions(st)
 	}
 	e.findConflicts(standing)

@@ -70,8 +70,15 @@ func (s *robbery) weigh(files ...File) Statements {
 	return all
 }
 
+// unconfirmed is wanted of a file that is held back for no fault, only until a person confirms it.
+const unconfirmed Outcome = "unconfirmed"
+
 func want(t *testing.T, st *Statement, outcome Outcome, words string) {
 	t.Helper()
+	isFault := func(why string) bool { return !strings.HasPrefix(why, Unconfirmed) }
+	if outcome == unconfirmed && st.Outcome == Held && !slices.ContainsFunc(st.Reasons, isFault) {
+		st = &Statement{Outcome: unconfirmed, Cautions: st.Cautions}
+	}
 	said := strings.Join(slices.Concat(st.Reasons, st.Cautions), "\n")
 	if st.Outcome != outcome || !strings.Contains(said, words) || words == "" && said != "" {
 		t.Errorf("it is %s with %q, want %s with %q", st.Outcome, said, outcome, words)
@@ -83,7 +90,7 @@ func TestAnOwnersDisputeBecomesTheShortestRuling(t *testing.T) {
 	forged := s.Do(&entry.RemoveContact{Holder: s.owner.ID, Key: s.clerk.Key.Public()}, sig.GenerateKey())
 	forced := s.Do(&entry.SetFields{Holder: s.owner.ID, Fields: entry.Fields{}.With("name", "Forced")}, s.owner.Key, s.stolen.Key)
 	st := s.weigh(s.file(s.owner, stolen(s.stolen, s.added), notMine(s.sale), notMine(forged), notMine(forced), mine(s.genuine), mine(s.honestSale)))[0]
-	want(t, st, Taken, "before any other sign")
+	want(t, st, unconfirmed, "before any other sign")
 	thefts := []rules.Theft{{Key: s.stolen.Key.Public(), From: s.added, Except: []uint64{s.genuine}}}
 	if !reflect.DeepEqual(st.Ruling.Stolen, thefts) || len(st.Ruling.Void) != 1 || st.Ruling.Void[0].Index != forced {
 		t.Errorf("it asks for %+v", st.Ruling)
@@ -100,11 +107,11 @@ func TestWhatOneFileIsWorth(t *testing.T) {
 		outcome Outcome
 		words   string
 	}{
-		{s.file(s.owner, stolen(s.stolen, s.added)), Taken, ""},
-		{s.file(s.Pool, notMine(s.sale)), Taken, ""},
-		{s.file(s.Pool, stolen(s.Pool, s.sale)), Taken, "a thief could have written it"},
+		{s.file(s.owner, stolen(s.stolen, s.added)), unconfirmed, ""},
+		{s.file(s.Pool, notMine(s.sale)), unconfirmed, ""},
+		{s.file(s.Pool, stolen(s.Pool, s.sale)), unconfirmed, "a thief could have written it"},
 		{s.file(s.stolen, mine(s.sale)), Taken, "a thief could have written it"},
-		{s.file(s.owner, notMine(s.honestSale)), Taken, "ask the buyer"},
+		{s.file(s.owner, notMine(s.honestSale)), Held, `ask "BUYER" too`},
 		{s.file(s.owner, stolen(s.buyer, s.sale)), Taken, "never was this holder's key"},
 		{s.file(s.clerk, stolen(s.stolen, s.sale)), Held, "manage role"},
 		{s.file(s.clerk, notMine(s.honestSale)), Held, "manage role"},
@@ -149,7 +156,7 @@ func TestAThiefsDisputeAndTheOwnersAreBothHeldUntilAPersonChooses(t *testing.T) 
 		want(t, all[0], Held, "CONFLICT")
 		want(t, all[1], Taken, "CONFLICT")
 	}
-	want(t, s.weigh(owners, owners)[1], Taken, "")
+	want(t, s.weigh(owners, owners)[1], unconfirmed, "")
 
 	s.Ruling = s.weigh(owners)[0].Ruling
 	for _, lie := range thiefs {
@@ -172,7 +179,7 @@ func TestAThiefThatAnswersFirstDoesNotGetTheOwnersKeyRuledStolen(t *testing.T) {
 
 func TestABuyerContestsASaleThatItsSellerDisowns(t *testing.T) {
 	s := newRobbery(t)
-	want(t, s.weigh(s.file(s.owner, notMine(s.honestSale)), s.file(s.buyer, mine(s.honestSale)))[0], Taken, `CONTESTED: "BUYER"`)
+	want(t, s.weigh(s.file(s.owner, notMine(s.honestSale)), s.file(s.buyer, mine(s.honestSale)))[0], Held, `CONTESTED: "BUYER"`)
 }
 
 func TestALockedOutOwnerIsHeardByItsOldKeyOrTheTrusteesNewOne(t *testing.T) {
@@ -190,7 +197,7 @@ func TestALockedOutOwnerIsHeardByItsOldKeyOrTheTrusteesNewOne(t *testing.T) {
 	fresh := s.owner.With(sig.GenerateKey())
 	s.Do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: fresh.ID, Key: fresh.Key.Public()}}}, trustees...)
 	s.Do(&entry.SetRole{Holder: fresh.ID, Key: s.backdoor.Key.Public(), Role: entry.RoleEdit}, trustees...)
-	want(t, s.weigh(s.file(fresh, stolen(s.stolen, s.added)))[0], Taken, "")
+	want(t, s.weigh(s.file(fresh, stolen(s.stolen, s.added)))[0], unconfirmed, "")
 	want(t, s.weigh(s.file(s.backdoor, notMine(s.honestSale)))[0], Refused, "was a contact")
 }
 
@@ -218,8 +225,9 @@ func TestAnExceptionThatAThiefGotInFirstDoesNotSilenceTheOwner(t *testing.T) {
 	s := newRobbery(t)
 	s.Ruling = s.weigh(s.file(s.stolen, stolen(s.stolen, s.sale), mine(s.sale)))[0].Ruling
 	disowning := s.weigh(s.file(s.owner, stolen(s.stolen, s.added), notMine(s.sale)))[0]
-	if void := disowning.Ruling.Void; disowning.Outcome != Taken || len(void) != 1 || void[0].Index != s.sale {
+	want(t, disowning, unconfirmed, "before any other sign")
+	if void := disowning.Ruling.Void; len(void) != 1 || void[0].Index != s.sale {
 		t.Errorf("the disowned sale stands: the owner's dispute is %s, and asks for %+v", disowning.Outcome, disowning.Ruling)
 	}
-	want(t, s.weigh(s.file(s.owner, stolen(s.stolen, s.added)))[0], Taken, fmt.Sprint("count in entry ", s.sale))
+	want(t, s.weigh(s.file(s.owner, stolen(s.stolen, s.added)))[0], unconfirmed, fmt.Sprint("count in entry ", s.sale))
 }

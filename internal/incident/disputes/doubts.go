@@ -9,27 +9,37 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
+// dropDiscredited leaves a statement the signers whose word counts, so that a bad key lends nothing to a weak one.
+func (e *evidence) dropDiscredited(st *Statement) {
+	st.speakers = slices.DeleteFunc(slices.Clone(st.Signers), func(s Signer) bool {
+		return s.Removed || e.draft.TheftOf(s.Key) != nil || e.suspicion.Forged(s.Key)
+	})
+	if len(st.speakers) > 0 {
+		return
+	}
+	// The trustees are still told what else speaks against the file.
+	st.discredited, st.speakers = true, st.Signers
+	// A holder with one key signs with the key that was stolen. Once that is in the draft, the same file is no worse than it was.
+	takenBefore := st.everySigner(func(s Signer) bool { return st.theftOf(s.Key) != nil && !s.Removed }) && e.draft.Covers(st.Ruling)
+	if !takenBefore {
+		st.hold("each key that signed it is ruled stolen, signed a forgery, or has since been removed")
+	}
+}
+
 // holdIfDoubtful holds a statement back if its signers' word is not enough for what it asks.
 func (e *evidence) holdIfDoubtful(st *Statement) {
-	callsItselfStolen := st.everySigner(func(s Signer) bool { return st.theftOf(s.Key) != nil })
-	// A holder with one key signs with the key that was stolen. Once that is in the draft, the same file is no worse than it was.
-	takenBefore := callsItselfStolen && e.draft.Covers(st.Ruling)
-	st.discredited = !takenBefore && st.everySigner(func(s Signer) bool { return e.draft.TheftOf(s.Key) != nil || e.suspicion.Forged(s.Key) })
-	othersKey := func(t rules.Theft) bool { return !st.signedBy(t.Key) }
+	accuses := slices.ContainsFunc(st.Ruling.Stolen, func(t rules.Theft) bool { return st.theftOf(t.Key) != nil && !st.signedBy(t.Key) })
 	othersChange := func(index uint64) bool { return !slices.ContainsFunc(e.logged[index].Signers, st.signedBy) }
-	speaksForOthers := slices.ContainsFunc(st.Ruling.Stolen, othersKey) || slices.ContainsFunc(st.Confirmed, othersChange) ||
+	speaksForOthers := accuses || slices.ContainsFunc(st.Confirmed, othersChange) ||
 		slices.ContainsFunc(st.Ruling.Void, func(v rules.Void) bool { return othersChange(v.Index) })
+	lacksManage := func(s Signer) bool { return s.Roles&entry.RoleManage == 0 }
 	switch {
-	case st.discredited:
-		st.hold("each key that signed it is ruled stolen, or signed a forgery")
-	case st.everySigner(func(s Signer) bool { return s.Removed }):
-		st.hold("each key that signed it has since been removed, by a thief or by the holder")
-	case st.everySigner(func(s Signer) bool { return e.inQuestion(st, s) || e.isNew(s) }) && slices.ContainsFunc(st.Ruling.Stolen, othersKey):
-		st.hold("it calls other keys stolen, and each key that signed it calls itself stolen, sold to a suspect, or changed during the intrusion")
-	case speaksForOthers && st.everySigner(func(s Signer) bool { return s.Roles&entry.RoleManage == 0 }):
-		st.hold("it speaks of other keys' work, and no key that signed it had the manage role")
+	case speaksForOthers && st.everySigner(lacksManage):
+		st.hold("it speaks of other keys' work, and no credible key that signed it had the manage role")
+	case accuses && st.everySigner(func(s Signer) bool { return lacksManage(s) || e.inQuestion(st, s) || e.isNew(s) }):
+		st.hold("it calls other keys stolen, and each manage key that signed it calls itself stolen, sold to a suspect, or changed during the intrusion")
 	}
-	if e.suspicion.Suspects(*st.Holder) {
+	if st.suspect = e.suspicion.Suspects(*st.Holder); st.suspect {
 		st.hold("%s is a suspect, and may gain by what it says", st.Name)
 	}
 	for _, theft := range st.Ruling.Stolen {
@@ -68,15 +78,6 @@ func (e *evidence) addCautions(st *Statement) {
 		st.caution("only a key that is itself in question signed it, so a thief could have written it")
 	case st.everySigner(e.isNew):
 		st.caution("each key that signed it was added or changed after the intrusion began, at entry %d", e.suspicion.Start)
-	}
-	var sales []uint64
-	for _, void := range st.Ruling.Void {
-		if sale, ok := e.logged[void.Index].Op.(*entry.Transfer); ok && sale.From == *st.Holder && !e.suspicion.Suspects(sale.To) {
-			sales = append(sales, void.Index)
-		}
-	}
-	if len(sales) > 0 {
-		st.caution("it takes back a sale to a buyer that nothing else points at (%s): ask the buyer", explain.Entries(sales))
 	}
 	for _, theft := range st.Ruling.Stolen {
 		if left := e.unconfirmedExceptions(st, theft); len(left) > 0 {

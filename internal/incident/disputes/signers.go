@@ -121,11 +121,12 @@ func contactsBefore(index uint64, holder entry.HolderID, keys []sig.PublicKey, e
 	return found
 }
 
+// signedBy reports whether a key is among its speakers.
 func (st *Statement) signedBy(key sig.PublicKey) bool {
-	return slices.ContainsFunc(st.Signers, func(s Signer) bool { return s.Key == key })
+	return slices.ContainsFunc(st.speakers, func(s Signer) bool { return s.Key == key })
 }
 
-// everySigner reports whether all of its signers pass a test.
+// everySigner reports whether all of its speakers pass a test.
 func (st *Statement) everySigner(test func(Signer) bool) bool {
-	return !slices.ContainsFunc(st.Signers, func(s Signer) bool { return !test(s) })
+	return !slices.ContainsFunc(st.speakers, func(s Signer) bool { return !test(s) })
 }

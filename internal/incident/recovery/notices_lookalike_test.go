@@ -11,11 +11,14 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/notices"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/notice"
 )
 
 // The index of verdicts knows a holder by the first half of its id, and an intruder can name any id.
 func TestLookalikeIDsCostNoHolderItsNotice(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
 	for _, junk := range []struct{ ids, copies int }{{ids: 20, copies: 1}, {ids: 1, copies: 10_001}} {
 		t.Run(fmt.Sprint(junk), func(t *testing.T) {
 			s, in, replica := breakIn(t)
