@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 // maxSubmission is the most bytes that fit in one request once in base64.
@@ -85,7 +86,11 @@ func (c *Client) CheckStamp(ctx context.Context, change *Change) error {
 			return nil
 		}
 	}
-	if reaches(c.Head()) {
+	// An epoch's record is logged right after its head. That proves the stamp of a recovery's own order, before any replica serves.
+	opened := func(e *trust.Epoch) bool {
+		return e.Context == change.Context && change.Stamp.Seen <= e.Record.Head.Size+1
+	}
+	if reaches(c.Head()) || opened(c.Chain().Current()) {
 		return nil
 	}
 	head, err := c.Refresh(ctx)

@@ -84,10 +84,10 @@ func checkStamps(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b 
 	_, offline := errors.AsType[*client.UnavailableError](unproven)
 	switch {
 	case unproven == nil:
-	case !knowsContext(c, b): // a recovery's order on members' keys is signed before its epoch opens
-		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, since the change is for an epoch that the trust file lacks. Unless a recovery is under way, get a current trust file first.")
 	case !byTrustee():
 		fmt.Fprintln(cmd.ErrOrStderr(), "The stamp is not checked, so a trustee must not sign it:", unproven)
+	case !knowsContext(c, b):
+		return errors.New("its stamp cannot be checked, since it is for an epoch that the trust file lacks: get a current trust file, or sign a recovery's order along with its record, by --member-keys")
 	case offline:
 		return fmt.Errorf("no checkpoint in the file proves its stamp, so get a current trust file, have it drafted again, or sign where a replica answers: %w", unproven)
 	default:

@@ -51,3 +51,24 @@ func TestAMachineWithNoHomeCanSign(t *testing.T) {
 	t.Setenv("HOME", "")
 	d.must("change sign draft.change --key ALICE.key --memory " + d.path("trust/unusable") + offline)
 }
+
+func TestATrusteeSignsNothingForAnEpochThatItCannotCheck(t *testing.T) {
+	d := newDesk(t)
+	d.Recover(func(*trust.Record) {})
+	d.must("contact replace ALICE new.key --out held.change")
+	d.alter("held.change", func(c *client.Change) { c.Stamp.Seen += 40 })
+	d.write("trust", d.Trust.Marshal())
+	d.refuses("change sign held.change --key trustee-0.key --memory "+t.TempDir()+offline, "current trust file")
+}
+
+func TestARecordProvesTheStampOfItsOwnOrderOffline(t *testing.T) {
+	d := newDesk(t)
+	var head uint64
+	d.Recover(func(r *trust.Record) { head = r.Head.Size })
+	d.write("trust", d.View().Chain.Marshal())
+	d.must("contact replace ALICE new.key --out order.change")
+	for _, seen := range []uint64{head + 1, head + 2} {
+		d.alter("order.change", func(c *client.Change) { c.Stamp.Seen, c.Checkpoint, c.Signatures = seen, nil, nil })
+		d.expect(seen == head+1, "change sign order.change --key trustee-0.key --memory "+t.TempDir()+offline, nil)
+	}
+}

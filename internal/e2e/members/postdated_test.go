@@ -32,8 +32,8 @@ func testTrusteeSignsNoPostdatedOrder(t *testing.T, c *cluster.Cluster, binary s
 	m.run(1, append(offline, "late.change")...)
 	m.run(0, append(offline, "true.change")...)
 
-	// A recovery's order is signed before any replica or trust file has its epoch.
+	// Nothing proves a stamp in an epoch that no replica or trust file has.
 	order.Context[0]++
 	m.check(os.WriteFile(filepath.Join(m.dir, "next.change"), order.Marshal(), 0o600))
-	m.run(0, append(sign, "next.change")...)
+	m.run(1, append(sign, "next.change")...)
 }

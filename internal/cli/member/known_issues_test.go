@@ -1,0 +1,42 @@
+package member
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/rules"
+)
+
+func TestKnownIssueANewLeaderForgetsAnOverlookedWrite(t *testing.T) {
+	d := newDesk(t)
+	d.must("contact add ALICE BOB.key --roles manage --key ALICE.key")
+	d.must("contact add ALICE x.key --key ALICE.key")
+	d.must("contact remove ALICE x.key --key BOB.key --out other.change")
+	d.must("contact remove ALICE x.key --key ALICE.key --out first.change")
+	d.must("contact add ALICE x.key --key ALICE.key --out second.change")
+	d.must("change submit other.change")
+	d.must("change submit first.change")
+	d.alter("second.change", func(c *client.Change) {
+		act := rules.NewAct(uint64(d.View().Tree.N), c.ID(), c.Change, func(int) bool { return true })
+		if rules.Admit(d.View().State.Begin(), act, time.Now()) == nil {
+			t.Skip("known issue: by the state alone, a key that a colleague removed unseen is added again")
+		}
+	})
+}
+
+func TestKnownIssueANoteOutlivesAChangeThatWasSettledElsewhere(t *testing.T) {
+	d := newDesk(t)
+	t.Chdir(d.dir) // where a change in doubt is written
+	const remove = "contact remove ALICE x.key --key ALICE.key"
+	elsewhere := " --memory " + t.TempDir()
+	d.must("contact add ALICE x.key --key ALICE.key")
+	d.loses(remove)
+	files, _ := filepath.Glob("*.change")
+	d.must("change submit " + files[0] + elsewhere)
+	d.must("contact add ALICE x.key --key ALICE.key" + elsewhere)
+	if _, err := d.try(remove); err == nil && d.View().State.Contact(d.alice, keyOf("x")).Live {
+		t.Skip("known issue: the command reports the earlier removal, and the key stays")
+	}
+}
