@@ -14,7 +14,7 @@ const module = "meridian.example/cadastre/"
 var layers = []struct{ name, packages string }{
 	{"plumbing", "internal/bounded internal/coalesce internal/direct internal/durable internal/fetch internal/logqueue internal/memory internal/merkle internal/multihash internal/outfile internal/retry internal/packing internal/parallel internal/progress internal/sleep internal/spill internal/uncached internal/wordfile"},
 	{"formats", "entry number rules sig state trie verdict internal/codec internal/fields internal/routes internal/rpsl internal/spans"},
-	{"verifiers", "api certificate checkpoint history notice receipt trust internal/approval internal/batch internal/dispute internal/keyfile internal/keyring internal/operators internal/signers"},
+	{"verifiers", "api certificate checkpoint history notice receipt trust internal/approval internal/batch internal/dispute internal/keyfile internal/keyring internal/operators internal/recipient internal/signers"},
 	{"client", "client internal/routes/draft"},
 	{"storage", "internal/archive internal/backup internal/statefile internal/statesync"},
 	{"parts", "internal client/watch"},
