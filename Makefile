@@ -16,7 +16,7 @@ SOURCE  := README.md CHANGELOG.md LICENSE Makefile go.mod go.sum .ci .gitattribu
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop enough-files lint dist
+.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop test-known enough-files lint dist
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -36,6 +36,8 @@ E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./
 # The fault tests limit how long a cluster may stall, and bring their own load. They run alone,
 # so that the other packages cannot starve them.
 FAULTS  := ./internal/drill/faults
+# These scripts show open bugs. Some flood a cluster, so they run alone too.
+KNOWN   := ./internal/e2e/known
 
 # A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
@@ -53,13 +55,17 @@ test-all: enough-files
 	@$(MAKE) --no-print-directory test-faults
 	@$(MAKE) --no-print-directory test-slow
 	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) test-race test-portable test-interop
+	@$(MAKE) --no-print-directory test-known
+
+test-known: enough-files
+	$(GO) $(TEST) -parallel $$((($$(nproc) + 2) / 3)) $(KNOWN)
 
 test-faults: enough-files
 	$(GO) $(TEST) $(FAULTS)
 
-# All but the fault tests, at full size.
+# All but the fault tests and the scripts of open bugs, at full size.
 test-slow: enough-files
-	@$(GO) $(TEST) $(SLOW) $(filter-out $(SLOW) $(FAULTS),$(PACKAGES))
+	@$(GO) $(TEST) $(SLOW) $(filter-out $(SLOW) $(FAULTS) $(KNOWN),$(PACKAGES))
 
 # Tests hold both ends of every link, and Go raises the soft limit on files by itself.
 enough-files:

@@ -10,8 +10,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
+| [audit-only-cut-drops-a-proven-backup](audit-only-cut-drops-a-proven-backup.md) | The only cut on offer was marked, and emptied the registry, though the witnesses vouched for a whole backup |
 | [audit-passes-a-closed-epoch](audit-passes-a-closed-epoch.md) | An audit of a closed epoch exited 0, though the next one held a forgery |
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
+| [audit-workers-certify-wrong-state-with-as-sets](audit-workers-certify-wrong-state-with-as-sets.md) | An audit on workers called honest seals false once a member had replaced an edited AS set |
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
 | [backup-check-takes-an-editor-for-a-registrar](backup-check-takes-an-editor-for-a-registrar.md) | `backup check` took any contact of the pool for a registrar |
@@ -90,6 +92,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
+| [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit did not see its memory limit |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
 | [core-catch-up-capped-at-a-minute](core-catch-up-capped-at-a-minute.md) | A replica that was behind by large entries never caught up on a modest link |
 | [core-catch-up-outlasts-sigterm](core-catch-up-outlasts-sigterm.md) | A catch-up did not end when the node was told to stop |
@@ -151,7 +154,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cosigner-witness-cosigns-as-a-mirror](cosigner-witness-cosigns-as-a-mirror.md) | A running witness cosigned as a mirror |
 | [costly-tail-discards-the-monitors-proof](costly-tail-discards-the-monitors-proof.md) | Costly changes made a recovery discard the progress that proved a forgery |
 | [current-disk-called-old-after-upkeep](current-disk-called-old-after-upkeep.md) | Replicas with current disks refused reads after an upkeep whose head was an open round |
+| [cut-off-id-names-another-holder](cut-off-id-names-another-holder.md) | A cut-off last line gave its row to another holder |
+| [cut-off-replica-holds-an-update](cut-off-replica-holds-an-update.md) | Updates took over 2 s at a site that was cut off from all but its clients |
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
+| [damaged-progress-ends-every-run](damaged-progress-ends-every-run.md) | Damage to one part of a saved state ended every run |
 | [dead-branch-blinds-the-monitor](dead-branch-blinds-the-monitor.md) | The monitor dated a lapsed sale by a branch that was given up |
 | [dead-branch-undates-later-sales](dead-branch-undates-later-sales.md) | A branch that was given up kept later sales from being dated |
 | [dead-connections-delay-the-handover](dead-connections-delay-the-handover.md) | Dead connections kept a leader that was cut off from handing over for 5 s |
@@ -171,10 +177,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-half-copied-seed-is-taken-for-good](disk-half-copied-seed-is-taken-for-good.md) | A founding seed that was cut short was accepted, and the whole one was then ignored |
 | [disk-junk-record-in-seed-wipes-replicas](disk-junk-record-in-seed-wipes-replicas.md) | A junk file in the seed cut replicas back to it, and then hid a real recovery's seed |
 | [disk-last-resort-ignored-by-pause](disk-last-resort-ignored-by-pause.md) | Trustees' signatures counted as an order for a holder that had refused them |
+| [disk-new-mirror-is-never-complete](disk-new-mirror-is-never-complete.md) | A mirror that started empty did not log that its archive is complete |
 | [disk-overlapping-exports-go-back](disk-overlapping-exports-go-back.md) | Of two exports with one `--dir`, the slower put the file and the progress back |
 | [disk-pipe-in-a-source-hangs](disk-pipe-in-a-source-hangs.md) | A named pipe in a copy hung `backup --from` and a node's `--seed` |
 | [disk-rebuilt-tree-forgets-holes](disk-rebuilt-tree-forgets-holes.md) | A rebuilt tree file had no holes, so the node stayed incomplete for good |
 | [disk-replica-buffers-a-whole-pack](disk-replica-buffers-a-whole-pack.md) | A replica held a whole pack of documents in memory for each request |
+| [disk-replicas-ignore-a-moved-mirror](disk-replicas-ignore-a-moved-mirror.md) | Replicas ignored the trust file's address of a cosigner whose URL an upkeep had once changed |
+| [disk-seeded-mirror-revives-erased-data](disk-seeded-mirror-revives-erased-data.md) | Personal data that every mirror had erased came back with a mirror's seed |
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
@@ -185,7 +194,29 @@ An entry is named after the script that first showed its bug. The README lists t
 | [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
 | [dripping-mirror-holds-a-scan](dripping-mirror-holds-a-scan.md) | A mirror that dripped its tiles held a scan for eight minutes, and was then called rewritten |
 | [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
+| [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
+| [engine-decoy-hides-irregular-records](engine-decoy-hides-irregular-records.md) | One decoy hid any number of irregular records |
+| [engine-epoch-opens-at-two-entries](engine-epoch-opens-at-two-entries.md) | Replicas opened an upkeep's epoch one entry later than an audit did |
+| [engine-hidden-change-voids-honest-sales](engine-hidden-change-voids-honest-sales.md) | After a hidden change to the pool, `--irregular void` undid what honest staff had approved |
+| [engine-member-raises-a-false-alarm](engine-member-raises-a-false-alarm.md) | Three ordinary edits by a new member raised an alarm |
+| [engine-stalled-round-saves-a-lapsed-sale](engine-stalled-round-saves-a-lapsed-sale.md) | A sale that arrived just before its expiry made an honest log raise an alarm |
+| [engine-void-takes-a-restored-record](engine-void-takes-a-restored-record.md) | `--irregular void` undid the record that a robbed holder wrote again |
+| [engine-void-takes-an-honest-claim](engine-void-takes-an-honest-claim.md) | `--irregular void` undid a member's honest claim |
+| [engine-void-takes-the-signed-copy](engine-void-takes-the-signed-copy.md) | Voiding a stripped copy also voided the saved sale |
+| [engine-watch-misses-merge-under-rules-4](engine-watch-misses-merge-under-rules-4.md) | Under rules 4, one key ended a holder's routes with a merge, and `watch` gave no mark |
+| [engine-workers-certify-a-wrong-state](engine-workers-certify-a-wrong-state.md) | A recovery on workers certified a wrong state from an honest log |
+| [engine-workers-void-honest-set-edits](engine-workers-void-honest-set-edits.md) | On workers, `--irregular void` took an AS set back to an older list |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
+| [escrow-draft-licenses-a-future-erasure](escrow-draft-licenses-a-future-erasure.md) | The trustees passed on an erasure that was not logged yet |
+| [escrow-failed-document-keeps-the-last-free-space](escrow-failed-document-keeps-the-last-free-space.md) | A document that did not fit kept the last free space |
+| [escrow-half-cosigned-round-forces-a-lapsed-sale](escrow-half-cosigned-round-forces-a-lapsed-sale.md) | An expired sale that no witness could date was certified unseen |
+| [escrow-old-log-key-jams-the-mirrors-past-the-fence](escrow-old-log-key-jams-the-mirrors-past-the-fence.md) | Uploads that the stolen log key sent before the fence shut the recovery out of every mirror |
+| [escrow-padded-packs-hide-evidence](escrow-padded-packs-hide-evidence.md) | Documents that no entry names hid the evidence behind them |
+| [escrow-padded-packs-stop-a-recovery](escrow-padded-packs-stop-a-recovery.md) | Documents that no entry names got a recovery refused as `no-quorum` |
+| [escrow-second-recovery-erases-what-was-set-aside](escrow-second-recovery-erases-what-was-set-aside.md) | A second recovery made mirrors carry out an erasure that the first had set aside |
+| [escrow-seeded-mirror-cosigns-without-evidence](escrow-seeded-mirror-cosigns-without-evidence.md) | A mirror that started from an intruder's backup cosigned a change without its evidence |
+| [escrow-stranger-spends-the-recoverys-rewind](escrow-stranger-spends-the-recoverys-rewind.md) | A stranger used up each of a recovery's rewinds |
+| [escrow-unsigned-erasures-burden-nodes-for-ever](escrow-unsigned-erasures-burden-nodes-for-ever.md) | Erasures that a recovery had set aside took a core and their memory at every node, for ever |
 | [explain-audits-on-other-evidence](explain-audits-on-other-evidence.md) | `explain --rule` showed a ruling's effect on other evidence than the audit's |
 | [explain-denies-a-key-ruled-stolen](explain-denies-a-key-ruled-stolen.md) | `explain key:DIGITS` denied a key that had been ruled stolen |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
@@ -199,16 +230,22 @@ An entry is named after the script that first showed its bug. The README lists t
 | [export-keeps-a-forged-handle-on-holdings](export-keeps-a-forged-handle-on-holdings.md) | Differences left a forged handle on the holder's holdings |
 | [export-keeps-the-old-handle](export-keeps-the-old-handle.md) | The RPSL export named a holder by a handle that it had given up |
 | [export-new-allocation](export-new-allocation.md) | An edit key rewrote the registry's statistics, and a new allocation had no country or date |
-| [export-row-follows-records](export-row-follows-records.md) | An edit of part of a holding cut its row in the statistics |
 | [export-of-several-registries-does-not-import](export-of-several-registries-does-not-import.md) | After a sale, an export of several registries' rows did not import as it was |
 | [export-org-dangles-after-organisation-edit](export-org-dangles-after-organisation-edit.md) | Objects named an organisation that the export no longer had |
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [export-right-after-a-start-finds-no-checkpoint](export-right-after-a-start-finds-no-checkpoint.md) | An export or backup could end before a saved change, or find no checkpoint |
+| [export-row-follows-records](export-row-follows-records.md) | An edit of part of a holding cut its row in the statistics |
 | [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
+| [false-claim-hidden-by-a-sale](false-claim-hidden-by-a-sale.md) | A sale or a new fact hid a false claim from every later audit |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
+| [feeds-failed-replace-blocks-the-next](feeds-failed-replace-blocks-the-next.md) | After one unfinished `as-set replace`, a large set could no longer be signed |
+| [feeds-refused-replace-breaks-a-saved-set](feeds-refused-replace-breaks-a-saved-set.md) | A refused `as-set replace` destroyed the set that a colleague had just saved |
+| [feeds-replace-signs-its-own-undoing](feeds-replace-signs-its-own-undoing.md) | An intruder had `as-set replace` sign a second change that erased the list just saved |
+| [feeds-restart-brings-an-ended-route-back](feeds-restart-brings-an-ended-route-back.md) | A follower that crashed in an outage rewrote its feeds at an older checkpoint |
 | [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
+| [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
@@ -225,6 +262,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [full-witness-passes-the-fence-check](full-witness-passes-the-fence-check.md) | A witness with a full disk passed the check before a fence |
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
+| [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
+| [history-late-release-undoes-a-hold](history-late-release-undoes-a-hold.md) | A release that had failed arrived late, and undid a confirmed hold |
+| [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
+| [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
@@ -237,9 +279,18 @@ An entry is named after the script that first showed its bug. The README lists t
 | [import-loses-organisation-key](import-loses-organisation-key.md) | An imported organisation's key was proven not to exist |
 | [import-object-over-several-rows](import-object-over-several-rows.md) | Rows hid the registration that they were parts of |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
+| [incident-confirmation-saves-nothing](incident-confirmation-saves-nothing.md) | A dispute that only confirmed a change did not save it |
+| [incident-dispute-voids-others-changes-uncautioned](incident-dispute-voids-others-changes-uncautioned.md) | A dispute voided other holders' changes with no caution |
+| [incident-one-bit-moves-a-ruling](incident-one-bit-moves-a-ruling.md) | One flipped bit moved a theft to entry 0, and another cleared a false seal |
+| [incident-ruling-hides-an-irregular-route](incident-ruling-hides-an-irregular-route.md) | A ruling made an intruder's route regular, and nothing listed it |
+| [incident-stolen-approval-of-a-record-unlisted](incident-stolen-approval-of-a-record-unlisted.md) | A route or a fact that a stolen key approved was listed nowhere |
+| [incident-stripped-copy-voids-a-saved-sale](incident-stripped-copy-voids-a-saved-sale.md) | A stripped copy in the same round marked a saved sale for loss |
+| [incident-two-weak-keys-pass-a-dispute](incident-two-weak-keys-pass-a-dispute.md) | A stolen key lent its manage role to an edit key, and the thief's dispute was taken |
+| [incident-void-takes-an-honest-claim](incident-void-takes-an-honest-claim.md) | Every claim that a clerk approved fell with the clerk's appointment |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
+| [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
@@ -270,6 +321,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [late-signature-says-nothing-was-fenced](late-signature-says-nothing-was-fenced.md) | After one more signature on a sent order, `upkeep` could say that nothing was fenced |
+| [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
 | [later-sale-lends-its-hasty-date](later-sale-lends-its-hasty-date.md) | A later sale's hasty date had an honest sale called lapsed |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
@@ -289,6 +341,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
+| [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
 | [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
 | [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
@@ -303,10 +356,21 @@ An entry is named after the script that first showed its bug. The README lists t
 | [many-checkpoints-push-out-a-saved-sale](many-checkpoints-push-out-a-saved-sale.md) | 3,600 checkpoints made the ruling on offer drop a saved sale |
 | [many-keys-end-unknown](many-keys-end-unknown.md) | Orders that bound many keys stopped all writes, and ended as unknown |
 | [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
+| [member-own-change-hides-a-conflict](member-own-change-hides-a-conflict.md) | After its own threshold or removal, a key overwrote a colleague's unseen change |
+| [member-refused-bundle-is-saved](member-refused-bundle-is-saved.md) | After a bundle's unknown outcome, another copy of it was called unsent |
+| [member-refused-claim-is-saved](member-refused-claim-is-saved.md) | `custodian submit` called a claim refused while its first copy was on its way |
+| [member-sale-drops-hidden-assignments](member-sale-drops-hidden-assignments.md) | A sale with neither flag dropped the assignments that a thief had hidden |
+| [member-settled-note-swallows-a-removal](member-settled-note-swallows-a-removal.md) | A note outlived its settled change, so a later `contact remove` did nothing |
+| [member-slow-sync-undoes-a-later-one](member-slow-sync-undoes-a-later-one.md) | A slow `record sync` overwrote what a later run had saved |
+| [member-sync-prunes-before-a-bad-value](member-sync-prunes-before-a-bad-value.md) | `record sync --prune` deleted assignments whose replacement was then refused |
 | [member-text-shown-as-custody](member-text-shown-as-custody.md) | A member's own text made answers call it custodial |
+| [member-trustee-out-replaces-the-trust-file](member-trustee-out-replaces-the-trust-file.md) | `trustee sign --out` replaced a change, a record or a trust file with a fence order |
+| [member-whois-loses-the-allocation](member-whois-loses-the-allocation.md) | WHOIS "proved" that nothing lay around a network inside an allocation |
+| [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |
+| [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
@@ -315,6 +379,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [more-limits-turn-slow-into-never](more-limits-turn-slow-into-never.md) | More limits failed every time on a link that was only slow |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
 | [narrow-link-times-out-honest-mirrors](narrow-link-times-out-honest-mirrors.md) | On a narrow link, honest mirrors were timed out and read twice |
+| [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
@@ -323,29 +388,27 @@ An entry is named after the script that first showed its bug. The README lists t
 | [offered-ruling-drops-a-weakly-shown-round](offered-ruling-drops-a-weakly-shown-round.md) | The ruling on offer can drop a saved round that is weakly shown |
 | [offered-ruling-still-drops-a-saved-sale](offered-ruling-still-drops-a-saved-sale.md) | The ruling on offer still dropped a saved sale |
 | [old-audit-turns-left-seals-into-lost](old-audit-turns-left-seals-into-lost.md) | An audit by 0.6.0 turned `left` seals into lost ones |
+| [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
 | [old-disks-serve-once-one-round-short](old-disks-serve-once-one-round-short.md) | A replica on an old disk served once it was only one round short |
 | [old-draft-keeps-no-unsaved-end](old-draft-keeps-no-unsaved-end.md) | A draft of 0.6.0 never got a copy of its head's end |
 | [old-epoch-blinds-plain-audits](old-epoch-blinds-plain-audits.md) | One change voided in a closed epoch kept plain audits from all later seals |
+| [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
+| [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
 | [old-ruling-adopts-a-backups-tail](old-ruling-adopts-a-backups-tail.md) | A ruling for the witnessed head adopted the end of a backup that came later |
 | [old-signer-strips-keeps](old-signer-strips-keeps.md) | A copy that 0.6.0 had signed turned `keeps` off |
 | [old-wording-proves-a-false-list](old-wording-proves-a-false-list.md) | A replica could choose wording 3, and have a false "no entries found" verified as complete |
 | [one-503-hides-a-mirrors-tail](one-503-hides-a-mirrors-tail.md) | One 503 made `audit --scan` call a rewritten mirror true to its end |
+| [one-absent-witness-undoes-until](one-absent-witness-undoes-until.md) | With a bare quorum, one witness that had been away made `explain --until` select too much |
 | [one-copy-of-a-rival-turns-a-recovery-away](one-copy-of-a-rival-turns-a-recovery-away.md) | One copy of another record turns away the recovery that a quorum holds |
 | [one-failed-tile-untaints-a-forged-mirror](one-failed-tile-untaints-a-forged-mirror.md) | One failed tile took `tainted` from a forged mirror |
+| [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
 | [one-lost-tile-discards-the-replicas-entries](one-lost-tile-discards-the-replicas-entries.md) | One tile that the replicas lack discards the saved entries that they serve |
 | [one-member-takes-all-wide-turns](one-member-takes-all-wide-turns.md) | One member could take all the turns for wide changes |
 | [one-mirror-forces-an-unwitnessed-sale](one-mirror-forces-an-unwitnessed-sale.md) | One mirror and the log key force an unwitnessed round into the recovered state |
 | [one-peer-keeps-a-replica-behind](one-peer-keeps-a-replica-behind.md) | One false or slow peer kept a replica behind |
-| [cut-off-id-names-another-holder](cut-off-id-names-another-holder.md) | A cut-off last line gave its row to another holder |
 | [one-requests-cancellation-fails-another](one-requests-cancellation-fails-another.md) | One request's cancellation failed another, so a live node looked down |
-| [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
-| [roster-takes-a-registrars-negative](roster-takes-a-registrars-negative.md) | A roster still counted one registrar, or one server, as two |
-| [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
-| [scan-refetches-on-a-narrow-link](scan-refetches-on-a-narrow-link.md) | On a narrow link, `audit --scan` dropped large chunks and fetched them again |
-| [silent-leader-costs-over-2-s](silent-leader-costs-over-2-s.md) | Updates took over 2 s when a leader among far cosigners went silent |
-| [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [one-sale-renames-the-export](one-sale-renames-the-export.md) | One member's IPv6 sale renamed the whole export |
 | [one-sale-swells-many-records-unlisted](one-sale-swells-many-records-unlisted.md) | One transfer swelled a path past 8 MiB, and no audit listed it |
 | [one-size-names-two-histories](one-size-names-two-histories.md) | Agreeing to lose one history lost any other of its size |
@@ -381,8 +444,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [operator-voided-erasure-stays-erased](operator-voided-erasure-stays-erased.md) | An erasure that a recovery set aside stayed in force on old directories |
 | [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
 | [ops-audit-overwrites-state-before-loss](ops-audit-overwrites-state-before-loss.md) | An audit after a loss saved over the state that tells whose numbers moved |
+| [ops-backup-signs-for-dropped-url](ops-backup-signs-for-dropped-url.md) | `backup` signed requests for a URL that the trust file had dropped |
 | [ops-decoy-hides-a-revived-forgery](ops-decoy-hides-a-revived-forgery.md) | One unsigned decoy hid a revived forgery from the refusal |
+| [ops-erasures-draft-passes-lagging-mirror](ops-erasures-draft-passes-lagging-mirror.md) | `erasures draft` called a mirror clear that was behind and still held the data |
 | [ops-explain-calls-a-revived-forgery-clean](ops-explain-calls-a-revived-forgery-clean.md) | explain said nothing of a revived forgery |
+| [ops-failed-resume-undoes-confirmed-pause](ops-failed-resume-undoes-confirmed-pause.md) | A resume that had failed was carried out later, and undid a confirmed pause |
 | [ops-forged-erasure-hides-a-lost-document](ops-forged-erasure-hides-a-lost-document.md) | A forged erasure after an audit's head hid a lost document |
 | [ops-given-up-entries-make-seal-false](ops-given-up-entries-make-seal-false.md) | Given-up entries made the final findings call a true seal false |
 | [ops-given-up-entry-revives-a-forgery](ops-given-up-entry-revives-a-forgery.md) | Giving up the entry that removed a key made that key's forgery valid |
@@ -394,7 +460,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-monitor-exits-in-seal-check](ops-monitor-exits-in-seal-check.md) | The monitor exited if the mirrors were out of reach while it checked seals |
 | [ops-monitor-offline-cries-withheld](ops-monitor-offline-cries-withheld.md) | A monitor that lost its own network raised `withheld` |
 | [ops-monitor-outage-becomes-alarm](ops-monitor-outage-becomes-alarm.md) | A short loss of the link to the mirrors made the monitor accuse an honest registry |
+| [ops-new-mirrors-drop-data-a-thief-erased](ops-new-mirrors-drop-data-a-thief-erased.md) | New mirrors called their archives complete without the personal data that a thief had erased |
 | [ops-newer-seed-is-ignored](ops-newer-seed-is-ignored.md) | The manual's remedy for an old disk, a newer `--seed`, did nothing |
+| [ops-old-backup-serves-the-theft](ops-old-backup-serves-the-theft.md) | Replicas that were restored from before a recovery served the theft as healthy |
+| [ops-old-disk-revives-operator-key](ops-old-disk-revives-operator-key.md) | An old disk gave a stolen operator's key its powers back |
 | [ops-old-draft-revives-a-forgery](ops-old-draft-revives-a-forgery.md) | Keys at hand signed an earlier release's draft, though it revived a forgery |
 | [ops-recover-panics-on-later-erasure](ops-recover-panics-on-later-erasure.md) | `recover` crashed if an absent document was erased while it checked the documents |
 | [ops-report-holds-a-recovery](ops-report-holds-a-recovery.md) | The report held back the seed after wide sales over scattered forgeries |
@@ -404,10 +473,22 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-second-replay-undoes-a-rulings-relief](ops-second-replay-undoes-a-rulings-relief.md) | One forged sale made a recovery replay the costly changes that its ruling voids |
 | [ops-superseded-twin-outlives-a-void](ops-superseded-twin-outlives-a-void.md) | The twin of a voided theft took effect, and the recovery certified it |
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
+| [ops-unsigned-address-gets-documents](ops-unsigned-address-gets-documents.md) | An unsigned address in a trust file got the registry's documents |
+| [ops-upkeep-after-restore-drops-the-pause](ops-upkeep-after-restore-drops-the-pause.md) | An upkeep to new witnesses dropped a confirmed pause in silence |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
+| [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
+| [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed (open for a replacement) |
 | [personal-columns-run-together](personal-columns-run-together.md) | Columns such as `PhoneNumber` went into the permanent log |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
+| [pilot-appointment-seizes-members-and-pool](pilot-appointment-seizes-members-and-pool.md) | Trustees who signed a custodian's appointment could be signing away members and the pool |
+| [pilot-claim-of-the-pool-makes-a-registrar](pilot-claim-of-the-pool-makes-a-registrar.md) | Approving a "claim" of the pool made an outsider a registrar |
+| [pilot-claimed-holder-loses-its-records](pilot-claimed-holder-loses-its-records.md) | The manual's steps for a stolen custodian's key lost the records of a member that claimed meanwhile |
+| [pilot-forgotten-omit-publishes-a-field](pilot-forgotten-omit-publishes-a-field.md) | A forgotten `--omit` published what the founding had withheld |
+| [pilot-new-custodian-falls-with-one-holder](pilot-new-custodian-falls-with-one-holder.md) | Voiding one enrolment undid a custodian's appointment for up to 900 other holders |
+| [pilot-older-dump-undoes-an-allocation](pilot-older-dump-undoes-an-allocation.md) | An older delegated file undid today's allocation |
+| [pilot-reconcile-refuses-nested-assignments](pilot-reconcile-refuses-nested-assignments.md) | `reconcile` refused its own changes where a transfer cut nested assignments |
+| [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
@@ -420,10 +501,25 @@ An entry is named after the script that first showed its bug. The README lists t
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [rdap-stale-last-changed](rdap-stale-last-changed.md) | RDAP gave a "last changed" from before the last edit |
 | [rdap-under-a-path](rdap-under-a-path.md) | RDAP could not be published under a path |
+| [reader-bundle-skips-its-own-checks](reader-bundle-skips-its-own-checks.md) | A bundle's later change destroyed what its earlier one had made, with no flag |
+| [reader-fenced-watch-misses-the-last-round](reader-fenced-watch-misses-the-last-round.md) | In a fenced epoch, `watch --once` exited 0 and left out a saved sale |
+| [reader-lookalike-id-stops-all-notices](reader-lookalike-id-stops-all-notices.md) | One junk entry stopped every notice |
+| [reader-lookup-goes-back-behind-the-watch](reader-lookup-goes-back-behind-the-watch.md) | After `watch` had shown a sale, a lookup with the same memory showed the old holder |
+| [reader-stripped-copy-gets-a-clean-receipt](reader-stripped-copy-gets-a-clean-receipt.md) | A copy that lacked a needed signature got a clean receipt |
+| [reader-thief-takes-the-name-pool](reader-thief-takes-the-name-pool.md) | A thief with the registrar's key took the name `pool`, and got the numbers of a closure |
+| [reader-verify-proves-a-hidden-departure](reader-verify-proves-a-hidden-departure.md) | `verify` called an answer whole from which a departure had been cut |
+| [reader-watch-lowers-its-demand-for-a-dead-change](reader-watch-lowers-its-demand-for-a-dead-change.md) | `watch` lowered its demand for a change that the rules skipped |
+| [reader-watch-misses-a-change-of-details](reader-watch-misses-a-change-of-details.md) | `watch` gave no mark when a stolen key rewrote a contact's details |
+| [reader-watch-misses-wiped-facts](reader-watch-misses-wiped-facts.md) | `watch` gave no mark when one key wiped a holding's facts |
+| [reader-whois-lists-what-it-proves-absent](reader-whois-lists-what-it-proves-absent.md) | WHOIS listed a network with `-M`, and "proved" with `-x` that there was none |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
+| [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
+| [record-audit-accuses-mirrors-for-ever](record-audit-accuses-mirrors-for-ever.md) | Every audit accused all the mirrors of losing a quarantined entry's document |
 | [record-before-a-purchase-is-never-revised](record-before-a-purchase-is-never-revised.md) | A resumed `watch` never revises the seller's record from before a purchase |
 | [record-far-mirrors-never-repair](record-far-mirrors-never-repair.md) | Replicas on old disks never caught up from mirrors that took over 500 ms |
 | [record-frozen-mirror-stalls-repair](record-frozen-mirror-stalls-repair.md) | One frozen mirror stopped writes for 30 s for each document of a lost round |
+| [record-hung-disk-serves-stale-as-healthy](record-hung-disk-serves-stale-as-healthy.md) | A replica whose disk hung, or turned read-only, served its old state as healthy |
+| [record-hung-sync-hides-the-fence](record-hung-sync-hides-the-fence.md) | A replica whose syncs hung heard of a fence, and answered without the warning |
 | [record-is-signed-for-mirrors-that-are-gone](record-is-signed-for-mirrors-that-are-gone.md) | The trustees signed a record that could never open |
 | [record-known-k1-unwitnessed-round-applied](record-known-k1-unwitnessed-round-applied.md) | A recovery applied a round that no quorum had witnessed |
 | [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch (open where there are no votes) |
@@ -432,8 +528,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [record-known-k2-lost-round-and-liar](record-known-k2-lost-round-and-liar.md) | After a lost round, one lying witness stopped writes |
 | [record-known-k3-fence-among-liars](record-known-k3-fence-among-liars.md) | A recovery needed a ruling when the fence cut a round among liars |
 | [record-mirror-keeps-dropped-copy](record-mirror-keeps-dropped-copy.md) | Mirrors kept a dropped round's copy of an erased document |
+| [record-old-disk-asks-once](record-old-disk-asks-once.md) | A replica on an old disk that missed the witnesses at its start went on serving old answers |
 | [record-resent-batch-stays-unknown](record-resent-batch-stays-unknown.md) | A saved batch that was sent again timed out at every try |
+| [record-slow-cosigners-let-a-backup-serve](record-slow-cosigners-let-a-backup-serve.md) | Restored replicas served the backup's state while slow cosigners were all up |
 | [record-slow-witnesses-block-a-restart](record-slow-witnesses-block-a-restart.md) | A replica that restarted never voted while the witnesses took over 2 s |
+| [record-start-order-turns-off-the-lag-check](record-start-order-turns-off-the-lag-check.md) | If the replicas had started before the witnesses, one that fell behind later never said so |
 | [record-survivors-never-catch-up](record-survivors-never-catch-up.md) | With a majority down, the other replicas never took the mirrors' checkpoint |
 | [record-upkeep-then-false-alarm-exit](record-upkeep-then-false-alarm-exit.md) | An honest replica exited with the alarm for a hostile leader |
 | [recover-again-without-log-key-fences-new-epoch](recover-again-without-log-key-fences-new-epoch.md) | The same `recover`, run without its `log.key`, fenced the recovered registry |
@@ -518,6 +617,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [replicas-note-is-forgotten](replicas-note-is-forgotten.md) | A sale that a replica proved saved was fetched, and then given up |
 | [report-omits-victims-of-overtaken-recovery](report-omits-victims-of-overtaken-recovery.md) | The report left out the victims of a recovery that another overtook |
 | [requests-at-once-exhaust-a-node](requests-at-once-exhaust-a-node.md) | Many requests at once ran a mirror or a replica out of memory |
+| [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
 | [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |
@@ -525,7 +625,15 @@ An entry is named after the script that first showed its bug. The README lists t
 | [review-list-and-upkeep-documents](review-list-and-upkeep-documents.md) | The review list drops older actions, and an upkeep keeps no documents |
 | [rival-deletes-a-listed-record](rival-deletes-a-listed-record.md) | A pruning sync deleted a listed record that the older of two late creations had saved |
 | [rival-recovery-drops-what-an-upkeep-saved](rival-recovery-drops-what-an-upkeep-saved.md) | The way past two records dropped a change that an upkeep's opening had saved |
+| [roster-counts-one-member-twice](roster-counts-one-member-twice.md) | A roster could count one key or one server as two members |
 | [roster-keeps-what-a-hole-lost](roster-keeps-what-a-hole-lost.md) | A running `watch` keeps changes to contacts that a hole lost |
+| [roster-takes-a-registrars-negative](roster-takes-a-registrars-negative.md) | A roster still counted one registrar, or one server, as two |
+| [round-dropped-round-blocks-restart](round-dropped-round-blocks-restart.md) | After an upkeep dropped two open rounds, a restarted replica exited or hung |
+| [round-padded-record-sticks-a-recovery](round-padded-record-sticks-a-recovery.md) | A padded copy of a signed record kept a recovery in a new directory from opening |
+| [round-redraft-forgets-escrow](round-redraft-forgets-escrow.md) | After one restart of a waiting recovery, a new draft was refused, and the only cut lost a saved change |
+| [round-rotation-needs-retired-key](round-rotation-needs-retired-key.md) | A rotation could not be finished once the replicas had restarted without the old log key |
+| [round-second-upkeep-bricks-replicas](round-second-upkeep-bricks-replicas.md) | After an upkeep replaced one that never opened, a restarted replica exited at every start |
+| [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
 | [rules-editor-freezes-holder-fields](rules-editor-freezes-holder-fields.md) | An edit contact filled a holder's table with removed fields, for good |
@@ -563,14 +671,27 @@ An entry is named after the script that first showed its bug. The README lists t
 | [scan-cannot-read-a-huge-tail](scan-cannot-read-a-huge-tail.md) | `audit --scan` passed a damaged copy whose last chunk was huge |
 | [scan-held-by-several-junk-streams](scan-held-by-several-junk-streams.md) | Replicas that streamed junk took nearly all of a call that read the log |
 | [scan-never-settles-a-doubt](scan-never-settles-a-doubt.md) | In a `too_costly` stretch a proven forger becomes "may be honest", and `explain` sends the operator to a scan that never settles it |
+| [scan-refetches-on-a-narrow-link](scan-refetches-on-a-narrow-link.md) | On a narrow link, `audit --scan` dropped large chunks and fetched them again |
 | [scan-stuck-on-large-tiles](scan-stuck-on-large-tiles.md) | On a slow link, a scan of the log gained nothing over large tiles |
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
+| [set-edit-is-overwritten-in-silence](set-edit-is-overwritten-in-silence.md) | A recovered AS set lacked an edit or a page, and nobody was told |
+| [set-edit-takes-a-hidden-slot](set-edit-takes-a-hidden-slot.md) | An AS set's new edit or page overwrote, by chance, one that a forgery had hidden |
+| [sets-advice-deletes-a-hidden-sets-pages](sets-advice-deletes-a-hidden-sets-pages.md) | A refusal told the holder to delete the pages of a list that a thief had hidden |
+| [sets-rerun-saves-a-list-without-its-pages](sets-rerun-saves-a-list-without-its-pages.md) | A rerun saved a list whose pages were gone, and so ended the whole set |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [sign-forgets-a-failed-check](sign-forgets-a-failed-check.md) | `trustee sign` signed a record that the check had called wrong |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
 | [signed-record-loses-its-head](signed-record-loses-its-head.md) | No recovery could finish once the one mirror with the open round was lost |
+| [signing-deletion-leaves-a-set](signing-deletion-leaves-a-set.md) | `record delete --holding` said that it ends an AS set, and the set stayed |
+| [signing-deletion-order-is-outrun](signing-deletion-order-is-outrun.md) | A holder kept a route past an order that deleted its holding's record |
+| [signing-half-saved-bundle-locks-out](signing-half-saved-bundle-locks-out.md) | A bundle that was half saved left a holder to a key that never signed |
+| [signing-sale-takes-a-late-assignment-along](signing-sale-takes-a-late-assignment-along.md) | A sale with neither flag gave the buyer an assignment that no signer saw |
+| [signing-saved-claim-is-called-unsent](signing-saved-claim-is-called-unsent.md) | `custodian submit` called a saved claim unsent |
+| [signing-sound-copy-is-called-undersigned](signing-sound-copy-is-called-undersigned.md) | A route with every needed key got status 4 when it was sent again with one more |
+| [signing-submit-signs-a-post-dated-order](signing-submit-signs-a-post-dated-order.md) | `change submit --key` signed a post-dated order when no replica answered |
+| [silent-leader-costs-over-2-s](silent-leader-costs-over-2-s.md) | Updates took over 2 s when a leader among far cosigners went silent |
 | [silent-mirrors-hide-a-rival-opening](silent-mirrors-hide-a-rival-opening.md) | A record drafted while the mirrors of a rival opening were silent could never open |
 | [silent-mirrors-sale-is-given-up](silent-mirrors-sale-is-given-up.md) | The saved sale that a live mirror served was given up unseen, if that mirror gave no answer |
 | [since-after-new-witnesses-voids-all](since-after-new-witnesses-voids-all.md) | After most witnesses were replaced, a ruling's `since` silently became entry 0 |
@@ -582,6 +703,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [slow-link-refuses-honest-recovery](slow-link-refuses-honest-recovery.md) | A slow link made a trustee's check refuse a right record |
 | [slow-replica-costs-a-saved-round](slow-replica-costs-a-saved-round.md) | A replica that was slow once cost a round that only it held |
 | [slow-replica-disks-refuse-writes](slow-replica-disks-refuse-writes.md) | On slow disks, the leader said that writes had stopped |
+| [slow-rounds-leave-changes-unknown](slow-rounds-leave-changes-unknown.md) | In an overload with slow rounds, thousands of changes ended as unknown |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
 | [slow-witnesses-leave-sales-undated](slow-witnesses-leave-sales-undated.md) | A recovery was refused for undated sales that slower witnesses could date |
 | [slowest-peer-holds-a-huge-repair](slowest-peer-holds-a-huge-repair.md) | The slowest peer held up the repair of a huge chunk |
@@ -591,14 +713,41 @@ An entry is named after the script that first showed its bug. The README lists t
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
 | [sparse-tail-holds-an-audit](sparse-tail-holds-an-audit.md) | A sparse tail of 256 GB in one source held an audit for 20 s |
+| [spec-import-drops-members-by-reference](spec-import-drops-members-by-reference.md) | An import dropped the members that join a set by `mbrs-by-ref` |
+| [spec-no-warning-of-invalid-part](spec-no-warning-of-invalid-part.md) | Nothing warned that a part becomes invalid when a more specific route stays |
+| [spec-reconcile-ends-unchanged-set](spec-reconcile-ends-unchanged-set.md) | `reconcile` deleted an AS set that the dump still had |
+| [spec-reconcile-gives-old-name-to-new-set](spec-reconcile-gives-old-name-to-new-set.md) | After `reconcile`, an imported set's name led to another set |
+| [spec-whois-proves-routes-absent](spec-whois-proves-routes-absent.md) | WHOIS "proved" that a block had no more specific routes when it had some |
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
 | [stalled-log-keeps-a-failed-node-alive](stalled-log-keeps-a-failed-node-alive.md) | With a stalled log, a node did not exit after a failed fsync |
+| [starved-replica-refuses-late](starved-replica-refuses-late.md) | In an outage, a starved replica took over 2 s to refuse |
 | [stop-during-read-back-flags-own-keys](stop-during-read-back-flags-own-keys.md) | Stopping `watch` while it reads back flags the holder's own key |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
+| [stress-one-address-stops-a-recovery](stress-one-address-stops-a-recovery.md) | One address took each witness's only turn at its history, and a recovery was refused after its fence |
+| [stress-redated-note-stops-writes](stress-redated-note-stops-writes.md) | A stranger who posted a mirror's checkpoint back with later times stopped all writes |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
+| [suspect-bind-restores-an-enrolment-key](suspect-bind-restores-an-enrolment-key.md) | `holder bind` restored an enrolment's key that `contact replace` had removed |
+| [suspect-new-trustee-signs-a-post-dated-order](suspect-new-trustee-signs-a-post-dated-order.md) | A trustee with a trust file from before its appointment signed a post-dated order |
+| [suspect-order-post-dated-by-its-seq](suspect-order-post-dated-by-its-seq.md) | An order that was post-dated by its `seq` passed `change sign` |
+| [suspect-q05-delete-wipes-hidden-routes](suspect-q05-delete-wipes-hidden-routes.md) | `record delete --holding` and `--replace` wiped routes that a thief had hidden |
+| [suspect-q07-sale-drops-an-uncounted-assignment](suspect-q07-sale-drops-an-uncounted-assignment.md) | A sale deleted an assignment that was saved while it was on its way |
+| [suspect-q10-honest-change-is-unauthorized](suspect-q10-honest-change-is-unauthorized.md) | A member who relied on a false seal was told only "unauthorized" |
+| [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |
+| [suspect-q18-cut-dump-deletes-records](suspect-q18-cut-dump-deletes-records.md) | `reconcile` deleted the routes that a cut dump lacked |
+| [suspect-q34-sale-is-saved-after-its-expiry](suspect-q34-sale-is-saved-after-its-expiry.md) | An outage of the witnesses made a timely sale raise an alarm |
+| [suspect-q35-void-takes-the-innocent-handle](suspect-q35-void-takes-the-innocent-handle.md) | `--irregular void` gave an honest member's handle to the intruder |
+| [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |
+| [suspect-q51-old-operator-outlives-recovery](suspect-q51-old-operator-outlives-recovery.md) | The old operator's key outlived a recovery that named no operator |
+| [suspect-q57-bind-restores-a-removed-key](suspect-q57-bind-restores-a-removed-key.md) | One hostile replica could have `holder bind` restore a removed key |
+| [suspect-q58-post-dated-order-undoes-a-later-one](suspect-q58-post-dated-order-undoes-a-later-one.md) | Trustees with no trust file signed a post-dated order, which undid a later one |
+| [suspect-q64-swapped-member-key](suspect-q64-swapped-member-key.md) | A record with the true digest could carry another key for a member |
+| [suspect-q65-false-dispute-is-taken](suspect-q65-false-dispute-is-taken.md) | A thief's dispute went into the ruling, and the recovery removed the owner's key |
+| [suspect-q67-mistyped-key-locks-out](suspect-q67-mistyped-key-locks-out.md) | One mistyped digit in a key's rotation locked a holder out for good |
+| [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
+| [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
 | [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
 | [swollen-decoy-hides-a-path-from-resumed-audit](swollen-decoy-hides-a-path-from-resumed-audit.md) | A deleted decoy hid a swollen path from every resumed audit |
 | [sync-address-and-mask-columns](sync-address-and-mask-columns.md) | A table with `range` and `mask` columns made assignments of one address |
@@ -607,6 +756,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sync-marker-conflicts-under-a-second-key](sync-marker-conflicts-under-a-second-key.md) | A sync with a second key failed if a late edit landed first |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-piece-hides-a-lost-part](sync-piece-hides-a-lost-part.md) | Another record's piece hid a lost part from a sync |
+| [sync-stops-in-an-overload](sync-stops-in-an-overload.md) | A large sync ended with status 2 in an overload |
 | [sync-stuck-on-a-full-record](sync-stuck-on-a-full-record.md) | A full record has no room for a sync's marker (open) |
 | [sync-succeeds-without-a-listed-record](sync-succeeds-without-a-listed-record.md) | A sync exited 0 although a late deletion had taken a listed record |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
@@ -622,6 +772,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [twelve-slow-witnesses-cost-minutes](twelve-slow-witnesses-cost-minutes.md) | Twelve slow witnesses and many lapsed sales slow a fenced recovery |
 | [two-refused-calls-end-unknown](two-refused-calls-end-unknown.md) | Of two overlapping calls that are both refused, the later may end as unknown |
 | [two-wide-verdicts-block-history](two-wide-verdicts-block-history.md) | Two wide verdicts blocked the history of an entry between them |
+| [unapproved-fact-is-not-listed](unapproved-fact-is-not-listed.md) | A change to the registry's facts without the registrar was in no audit |
 | [unchecked-seal-accuses-the-innocent](unchecked-seal-accuses-the-innocent.md) | If the check of seals stops under a draft, a member misled by a false seal is called a proven forger |
 | [unfenced-mirror-fails-every-check](unfenced-mirror-fails-every-check.md) | A mirror that ignores the fence makes every record fail `trustee check` |
 | [unknown-change-refused-after-a-restart](unknown-change-refused-after-a-restart.md) | The Go client called a saved change refused, after a restart or beside another call |
@@ -630,11 +781,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [unread-honest-mirror-is-tainted](unread-honest-mirror-is-tainted.md) | An honest mirror that is only unread has a `tainted` range |
 | [unreadable-extension-hides-a-saved-round](unreadable-extension-hides-a-saved-round.md) | A liar's unreadable extension hides a saved round from the check and from HeldAgain |
 | [unsaved-deleted-before-documents](unsaved-deleted-before-documents.md) | A recovery deleted its copy of the head's end while it still read it |
+| [unsaved-lines-pass-in-an-epoch-that-escrows](unsaved-lines-pass-in-an-epoch-that-escrows.md) | In an epoch that escrows, a draft could leave out a quorum's answers as unsaved |
 | [untried-list-misses-a-revived-change](untried-list-misses-a-revived-change.md) | Agreeing to a listed sale certified a forgery that was in no list |
 | [untried-list-misses-an-order](untried-list-misses-an-order.md) | Two kinds of revived change were missing from the list of untried ones |
 | [upgrade-old-replicas-seal-false-states-under-version-4](upgrade-old-replicas-seal-false-states-under-version-4.md) | Replicas of 0.4.0 served an epoch of version 4 by the rules of version 3 |
 | [upgrade-rolled-back-replica-seals-false-states](upgrade-rolled-back-replica-seals-false-states.md) | A replica that went back to 0.4.0 sealed false states under version 4 |
 | [upkeep-draft-of-040-is-refused](upkeep-draft-of-040-is-refused.md) | An upkeep that release 0.4.0 drafted with few mirrors could not be finished |
+| [upkeep-ends-a-pause](upkeep-ends-a-pause.md) | An upkeep ended a pause of transfers without a word |
 | [upkeep-keeps-no-documents](upkeep-keeps-no-documents.md) | An upkeep kept its last entries and not their documents |
 | [upkeep-keeps-superseded-addresses](upkeep-keeps-superseded-addresses.md) | An upkeep kept an address that an earlier upkeep had replaced |
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
@@ -646,6 +799,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
 | [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
+| [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
+| [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
+| [watch-believes-thresholds-beside-fingerprints](watch-believes-thresholds-beside-fingerprints.md) | From fingerprints alone, `watch` counted a key that one manager added under a false threshold |
 | [watch-calls-a-sale-after-an-order-dead](watch-calls-a-sale-after-an-order-dead.md) | `watch` calls an honest resale dead, if trustees signed a purchase from a seller without last resort |
 | [watch-calls-an-honest-sale-dead](watch-calls-an-honest-sale-dead.md) | A resumed watch called an honest sale a theft |
 | [watch-counts-an-intruders-key](watch-counts-an-intruders-key.md) | A resumed watch counted a key that an intruder added, if a page of history failed |
@@ -666,9 +822,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watch-misses-numbers-taken-again](watch-misses-numbers-taken-again.md) | A watch missed numbers that a recovery gave back, if they were stolen again before it asked |
 | [watch-never-passes-an-order-of-a-large-holder](watch-never-passes-an-order-of-a-large-holder.md) | `watch --once` of a large holder never moves past an order that took a block |
 | [watch-of-the-pool-misses-added-numbers](watch-of-the-pool-misses-added-numbers.md) | A running `watch POOL` did not follow numbers that `pool add` brought |
-| [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
-| [watch-believes-thresholds-beside-fingerprints](watch-believes-thresholds-beside-fingerprints.md) | From fingerprints alone, `watch` counted a key that one manager added under a false threshold |
 | [watch-passes-a-route-by-one-key-of-two](watch-passes-a-route-by-one-key-of-two.md) | `watch` did not flag a route that one key had signed where its holder demands two |
+| [watch-repeats-earlier-revisions](watch-repeats-earlier-revisions.md) | A resumed watch repeated an earlier recovery's revisions |
 | [watch-resumed-drops-stolen-numbers](watch-resumed-drops-stolen-numbers.md) | A resumed watch stopped following stolen numbers |
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
@@ -681,35 +836,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [whole-state-has-no-time-limit](whole-state-has-no-time-limit.md) | A peer that hung while it sent a whole state held a replica for ever |
 | [wide-enrolments-block-recovery](wide-enrolments-block-recovery.md) | Voided enrolments with many contacts ran a recovery out of memory |
 | [withdrawal-of-an-order-says-nothing](withdrawal-of-an-order-says-nothing.md) | A contact's `change withdraw` of an order did not say that the order still stood |
+| [witness-refuses-two-keys-for-one-log](witness-refuses-two-keys-for-one-log.md) | A witness refused two keys for one log, and took settings that the specs forbid |
 | [worker-death-in-seals-says-no-copy](worker-death-in-seals-says-no-copy.md) | A worker that died in the check of seals gave only "no copy holds entry 0" |
 | [workers-lost-after-the-replay-erase-its-holes](workers-lost-after-the-replay-erase-its-holes.md) | Workers that were lost after a replay had finished erased its record of missing entries |
 | [workers-void-a-change-for-unjoined-pieces](workers-void-a-change-for-unjoined-pieces.md) | Workers found a change irregular that one machine did not, and voided it |
-| [witness-refuses-two-keys-for-one-log](witness-refuses-two-keys-for-one-log.md) | A witness refused two keys for one log, and took settings that the specs forbid |
-| [roster-counts-one-member-twice](roster-counts-one-member-twice.md) | A roster could count one key or one server as two members |
-| [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |
-| [upkeep-ends-a-pause](upkeep-ends-a-pause.md) | An upkeep ended a pause of transfers without a word |
-| [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
-| [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |
-| [one-absent-witness-undoes-until](one-absent-witness-undoes-until.md) | With a bare quorum, one witness that had been away made `explain --until` select too much |
-| [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
-| [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed (open for a replacement) |
-| [unapproved-fact-is-not-listed](unapproved-fact-is-not-listed.md) | A change to the registry's facts without the registrar was in no audit |
-| [false-claim-hidden-by-a-sale](false-claim-hidden-by-a-sale.md) | A sale or a new fact hid a false claim from every later audit |
-| [one-key-gets-round-a-demand-for-two](one-key-gets-round-a-demand-for-two.md) | The log key and one edit key got round a demand for two |
-| [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
-| [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
-| [damaged-progress-ends-every-run](damaged-progress-ends-every-run.md) | Damage to one part of a saved state ended every run |
-| [set-edit-takes-a-hidden-slot](set-edit-takes-a-hidden-slot.md) | An AS set's new edit or page overwrote, by chance, one that a forgery had hidden |
-| [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
-| [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
-| [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
-| [set-edit-is-overwritten-in-silence](set-edit-is-overwritten-in-silence.md) | A recovered AS set lacked an edit or a page, and nobody was told |
-| [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
-| [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit did not see its memory limit |
-| [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
-| [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
-| [sync-stops-in-an-overload](sync-stops-in-an-overload.md) | A large sync ended with status 2 in an overload |
-| [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
-| [slow-rounds-leave-changes-unknown](slow-rounds-leave-changes-unknown.md) | In an overload with slow rounds, thousands of changes ended as unknown |
-| [cut-off-replica-holds-an-update](cut-off-replica-holds-an-update.md) | Updates took over 2 s at a site that was cut off from all but its clients |
-| [starved-replica-refuses-late](starved-replica-refuses-late.md) | In an outage, a starved replica took over 2 s to refuse |

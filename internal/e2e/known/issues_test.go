@@ -1,0 +1,203 @@
+package known
+
+import "testing"
+
+func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"feeds-recovery-ends-an-innocent-set",
+		"suspect-q17-sale-ends-an-unrelated-set",
+		"suspect-q23-broken-set-shortens-a-filter",
+		"spec-reconcile-empties-large-set-meanwhile",
+		"history-set-shown-as-broken-during-a-replace",
+		"feeds-restored-set-is-not-listed",
+	)
+}
+
+func TestKnownIssueAnAuditBelievesItsOwnDirectory(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"incident-own-copy-hides-lost-entries",
+		"suspect-q61-restored-audit-reuses-nonces",
+	)
+}
+
+func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"sets-refused-appointment-takes-a-claimed-holder",
+		"feeds-order-on-a-set-is-outrun",
+		"suspect-q59-deletion-stops-an-order",
+	)
+}
+
+func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"suspect-q06-replaced-key-comes-back",
+		"suspect-q60-removed-registrar-signs-a-backup",
+		"ops-checked-backup-restores-nothing",
+	)
+}
+
+func TestKnownIssueATrusteeSignsAnotherRuling(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"incident-check-ignores-the-agreed-ruling",
+	)
+}
+
+func TestKnownIssueTheWatchPassesATheft(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"suspect-q25-first-watch-counts-a-planted-key",
+		"suspect-q26-watch-passes-a-replayed-route",
+		"suspect-q24-watch-judges-by-todays-demand",
+		"reader-watch-forgets-its-place-under-another-name",
+	)
+}
+
+func TestKnownIssueAFollowerCallsItselfHealthy(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"suspect-q31-follower-feeds-an-irregular-route",
+		"reader-unsealed-rounds-freeze-followers",
+		"reader-old-checkpoints-hide-a-fence-from-followers",
+		"feeds-stuck-file-freezes-filters",
+		"suspect-q66-past-alarms-miss-a-second-false-state",
+	)
+}
+
+func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"suspect-q53-import-publishes-an-address",
+		"ops-full-disk-serves-erased-document",
+		"member-voided-holders-data-cannot-be-erased",
+		"suspect-q54-new-keys-are-plain",
+	)
+}
+
+func TestKnownIssueACustomerEmptiesAFilter(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"spec-customer-empties-upstream-filter",
+	)
+}
+
+func TestKnownIssueReconcilingDisagreesWithAnImport(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"spec-reconcile-takes-new-ids-for-sales",
+		"pilot-reconcile-splits-an-organisation",
+		"pilot-reconciled-organisation-proven-absent",
+		"pilot-reconcile-misses-a-false-other-registry",
+		"pilot-reconcile-alarms-on-a-true-dump",
+	)
+}
+
+func TestKnownIssueExportsAndComparisonsAreWrong(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"spec-export-delegates-a-zone-twice",
+		"feeds-export-names-a-set-that-it-lacks",
+		"suspect-q42-one-sale-renames-the-export",
+		"pilot-unfinished-claim-speaks-for-the-registry",
+		"spec-compare-accuses-signed-routes",
+		"spec-compare-accuses-other-registry",
+	)
+}
+
+func TestKnownIssueMembersAreToldWronglyAfterARecovery(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"feeds-restored-routes-are-called-lost",
+		"feeds-drafts-of-routes-refuse-each-other",
+		"pilot-explain-says-stolen-key-stands",
+		"member-old-replica-confirms-an-undone-change",
+		"member-verify-passes-a-stripped-verdict",
+	)
+}
+
+func TestKnownIssueALookupIsMisread(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"spec-rdap-domain-not-referred",
+		"suspect-q44-pools-id-reads-as-as0",
+		"member-assigned-needs-no-registrar",
+	)
+}
+
+func TestKnownIssueWorkTakesNoTurn(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"stress-cold-hashes-exhaust-memory",
+		"stress-junk-upload-exhausts-a-mirror",
+		"stress-resent-changes-exhaust-memory",
+		"stress-whois-queue-exhausts-memory",
+		"stress-filter-queries-have-no-turns",
+		"stress-q49-parcels-exhaust-memory",
+		"stress-q50-private-port-waits-for-ever",
+	)
+}
+
+func TestKnownIssueAnOrdinaryFaultStopsWrites(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"stress-q88-lost-round-stops-writes",
+		"stress-q98-proxy-refusal-stops-writes-for-good",
+		"stress-q104-broken-push-never-resumes",
+		"disk-restore-ignores-the-dropped-mirrors",
+		"disk-damaged-checkpoint-shuts-out-the-seed",
+		"disk-full-and-torn-disk-stops-the-start",
+	)
+}
+
+func TestKnownIssueTheFenceComesBeforeARefusal(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"incident-keys-at-hand-fence-before-reading",
+		"engine-tried-ruling-refused-after-fence",
+		"ops-upkeep-fences-through-sick-replica",
+		"ops-protected-new-keys-stop-recover",
+		"ops-declined-record-stays-in-ledger",
+		"disk-honest-mirrors-block-a-hole",
+	)
+}
+
+func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"history-site-loss-passes-two-seconds",
+		"history-clean-stop-is-slower-than-a-kill",
+		"stress-q95-slow-rounds-end-unknown",
+		"stress-bundle-gets-others-refused",
+	)
+}
+
+func TestKnownIssueACostHasNoBound(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"suspect-q72-audit-passes-its-memory-limit",
+		"suspect-q102-sparse-allocations-are-refused",
+		"suspect-q99-ended-sets-fill-an-as-number",
+		"ops-each-start-rechecks-all-certificates",
+	)
+}
+
+func TestKnownIssueASoundRequestIsRefused(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"history-balancer-fails-reads-at-a-new-epoch",
+		"history-balancer-with-a-lagging-follower",
+		"feeds-whole-prefix-cannot-be-routed-again",
+		"ops-slow-agent-fails-pause-and-backup",
+	)
+}
+
+func TestKnownIssueTheMonitorAlarmsAtAnOutage(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"incident-monitor-alarms-at-a-mirror-outage",
+	)
+}
