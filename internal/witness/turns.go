@@ -128,7 +128,7 @@ func (t *Turns) change(edit func() *turnTaker) {
 
 // Paced lets each host have only a few calls at work in next, which anyone may call and which
 // verifies signatures or takes the node's lock. A flood then waits for itself, and not ahead of the leader.
-// A call has no turn while it waits for its body, since behind a proxy all senders are one host.
+// A call has no turn while it waits for its body or sends its reply, since behind a proxy all senders are one host.
 func Paced(next http.Handler) http.Handler {
 	turns := NewTurns(math.MaxInt)
 	turns.perHost = pacedCalls
@@ -137,8 +137,19 @@ func Paced(next http.Handler) http.Handler {
 		defer body.endTurn()
 		paced := *r
 		paced.Body = body
-		next.ServeHTTP(w, &paced)
+		next.ServeHTTP(pacedReply{w, body}, &paced)
 	})
+}
+
+// A pacedReply ends its call's turn before it writes, since the sender may never read.
+type pacedReply struct {
+	http.ResponseWriter
+	body *pacedBody
+}
+
+func (w pacedReply) Write(p []byte) (int, error) {
+	w.body.endTurn()
+	return w.ResponseWriter.Write(p)
 }
 
 // A pacedBody gives its reader bytes, and its end, only during a turn.

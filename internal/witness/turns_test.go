@@ -85,3 +85,30 @@ func TestPacedFloodWaitsOnlyForItself(t *testing.T) {
 		}
 	})
 }
+
+// An unreadReply blocks its writer, as a full socket does.
+type unreadReply struct {
+	http.ResponseWriter
+	closed <-chan struct{}
+}
+
+func (w unreadReply) Write([]byte) (int, error) {
+	<-w.closed
+	return 0, io.ErrClosedPipe
+}
+
+func TestUnreadRepliesHoldNoPacedTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var served atomic.Int32
+		paced := Paced(Handler(func(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+			defer served.Add(1)
+			return io.ReadAll(r.Body)
+		}))
+		for range 2 * pacedCalls {
+			go paced.ServeHTTP(unreadReply{httptest.NewRecorder(), t.Context().Done()}, requestFrom(t.Context(), 1, strings.NewReader("a note")))
+		}
+		if synctest.Wait(); served.Load() != 2*pacedCalls {
+			t.Errorf("%d of %d calls were served", served.Load(), 2*pacedCalls)
+		}
+	})
+}
