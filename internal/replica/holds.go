@@ -98,7 +98,7 @@ func (l *leader) handHoldsOn(ctx context.Context, next *trust.Record, withoutOld
 		l.log.Warn("going on without the old witnesses, as an operator asked: a pause or hold that only they keep is lost")
 		return nil
 	}
-	return fmt.Errorf("%w, so the upkeep could drop a pause or a hold: start the witnesses of epoch %d. If they are gone for good, "+
+	return fmt.Errorf("%w, so the upkeep could drop a pause or a hold: start any witnesses of epoch %d that are down. If they are gone for good, "+
 		"add --without-old-witnesses, and then check the pause and the holds in cadastre status", err, next.Epoch-1)
 }
 

@@ -3,11 +3,11 @@ package holds
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -15,21 +15,83 @@ import (
 // stockPatience is the wait for a quorum that stock witnesses, which keep no list, may put out of reach.
 const stockPatience = 2 * time.Second
 
+// A handing is the list's way to the witnesses of the epoch that an upkeep is about to open.
+// It outlasts the operator's request, so that the next run does not start again at slow witnesses.
+type handing struct {
+	to     trust.Group
+	stop   context.CancelFunc
+	stored chan struct{} // closed once they keep the list; keep gives them each later edition before it confirms that
+}
+
 // HandOn returns once the witnesses of the epoch that an upkeep is about to open keep the list. That epoch's
 // leaders hear only them. The error is ErrUnheard if the present witnesses have not said what the list is.
 func (k *Keeper) HandOn(ctx context.Context, next trust.Group) error {
+	h := k.handingTo(next)
 	if err := k.AwaitHeard(ctx); err != nil {
 		return err
 	}
-	k.next.Store(&next) // before the copy is read, so that no edit falls between
+	select {
+	case <-h.stored:
+		return nil
+	case <-k.ctx.Done():
+		return ErrEnded
+	case <-ctx.Done():
+		return errors.New("too few witnesses of the next epoch have stored the pause and the holds so far: start any that are down")
+	}
+}
+
+// handingTo returns the handing to next. If it has to start that, it ends any to a rival record's witnesses.
+func (k *Keeper) handingTo(next trust.Group) *handing {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if h := k.handing.Load(); h != nil {
+		if h.to.Quorum == next.Quorum && slices.Equal(h.to.Members, next.Members) {
+			return h
+		}
+		h.stop()
+	}
+	ctx, stop := context.WithCancel(k.ctx)
+	h := &handing{to: next, stop: stop, stored: make(chan struct{})}
+	k.handing.Store(h) // before the copy is read, so that no edit falls between
+	if k.readAgain != nil && len(k.movedWitnesses()) > 0 {
+		k.readAgain()
+	}
+	go func() {
+		defer stop()
+		for k.handOn(ctx) != nil {
+			if !sleep.For(ctx, lastRetry) {
+				return
+			}
+		}
+		close(h.stored)
+	}()
+	return h
+}
+
+func (k *Keeper) handOn(ctx context.Context) error {
+	if err := k.AwaitHeard(ctx); err != nil {
+		return err
+	}
 	list, err := k.listToHandOn()
 	if err != nil || list == nil {
 		return err
 	}
-	if err := k.offerToNext(ctx, list); err != nil {
-		return fmt.Errorf("too few witnesses of the next epoch have stored the pause and the holds: start them (%w)", err)
+	return k.offerToNext(ctx, list)
+}
+
+// movedWitnesses returns the present witnesses to which the next epoch gives other URLs, at those URLs.
+func (k *Keeper) movedWitnesses() (moved []trust.Cosigner) {
+	h := k.handing.Load()
+	if h == nil {
+		return nil
 	}
-	return nil
+	for _, next := range h.to.Members {
+		if w, role := k.epoch.CosignerByKey(next.Key); role == trust.Witness && w.URL != next.URL {
+			w.URL = next.URL
+			moved = append(moved, w)
+		}
+	}
+	return moved
 }
 
 // listToHandOn returns nil if no edit was ever confirmed.
@@ -51,10 +113,11 @@ func (k *Keeper) listToHandOn() (*gate.HoldList, error) {
 
 // offerToNext is offer for the next epoch's witnesses, once HandOn has named them.
 func (k *Keeper) offerToNext(ctx context.Context, list *gate.HoldList) error {
-	next := k.next.Load()
-	if next == nil {
+	h := k.handing.Load()
+	if h == nil {
 		return nil
 	}
+	next := h.to
 	ask := func(w trust.Cosigner) (*gate.HoldList, error) {
 		_, err := k.Ask(k.ctx, w, k.Chain, gate.HoldsRequest{Offer: list, Have: list.Edition})
 		elsewhere, refused := errors.AsType[*gate.Refusal](err)
@@ -69,8 +132,8 @@ func (k *Keeper) offerToNext(ctx context.Context, list *gate.HoldList) error {
 	if slices.ContainsFunc(next.Members, func(w trust.Cosigner) bool { return w.Stock }) {
 		ctx, cancel := context.WithTimeout(ctx, stockPatience)
 		defer cancel()
-		_, _ = k.poll(ctx, *next, next.Quorum, ask) // the wait below is the one that must end
+		_, _ = k.poll(ctx, next, next.Quorum, ask) // the wait below is the one that must end
 	}
-	_, err := k.poll(ctx, *next, inAnyRound(*next), ask)
+	_, err := k.poll(ctx, next, inAnyRound(next), ask)
 	return err
 }

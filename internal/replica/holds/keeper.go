@@ -67,12 +67,13 @@ type Keeper struct {
 	wake    chan struct{} // an edit is waiting
 	// witnessed is the signed list of this epoch that the witnesses showed, if any. It is set before heard closes.
 	witnessed *gate.HoldList
-	next      atomic.Pointer[trust.Group] // the witnesses of the epoch that is about to open
+	handing   atomic.Pointer[handing] // nil until an upkeep is about to open an epoch; set under mu
 
 	editing sync.Mutex // held from reading the copy to committing the next
 
-	mu      sync.Mutex
-	waiting []chan tally // for the next edition that confirms
+	mu        sync.Mutex
+	waiting   []chan tally       // for the next edition that confirms
+	readAgain context.CancelFunc // has read start afresh, if that has begun
 }
 
 // Start starts a keeper for the newest epoch of c.Chain. Close it.

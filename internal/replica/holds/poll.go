@@ -3,11 +3,13 @@ package holds
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -23,14 +25,28 @@ type tally struct {
 	outdated int            // witnesses that lack the call, and so keep nothing
 }
 
+// An answer is one witness's part of a tally.
+type answer struct {
+	from sig.PublicKey
+	tally
+}
+
 // read returns the latest list that is later than have. It ends once no more witnesses are silent than a quorum
 // can spare, so an honest one of any quorum that stored a list has answered. The witnesses of any round are enough.
 func (k *Keeper) read(have gate.Edition) (*gate.HoldList, error) {
-	ctx, stop := context.WithCancel(k.ctx)
-	defer stop()
 	group := k.epoch.Config.Witnesses
-	t, err := k.poll(ctx, group, inAnyRound(group), k.asking(gate.HoldsRequest{Have: have}))
-	return t.latest, err
+	for {
+		ctx, stop := context.WithCancel(k.ctx)
+		k.mu.Lock()
+		k.readAgain = stop
+		k.mu.Unlock()
+		// A witness that an upkeep is moving may be at either of its URLs.
+		anywhere := trust.Group{Members: slices.Concat(group.Members, k.movedWitnesses())}
+		t, err := k.poll(ctx, anywhere, inAnyRound(group), k.asking(gate.HoldsRequest{Have: have}))
+		if stop(); err == nil || k.ctx.Err() != nil {
+			return t.latest, err
+		}
+	}
 }
 
 // inAnyRound returns how many witnesses that are not stock every quorum has.
@@ -60,16 +76,17 @@ func (k *Keeper) asking(req gate.HoldsRequest) question {
 
 // poll asks the witnesses that are not stock until ctx ends, and returns once need have answered.
 func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask question) (t tally, _ error) {
-	answers, enough := make(chan tally, len(group.Members)), make(chan struct{})
+	answers, enough := make(chan answer, len(group.Members)), make(chan struct{})
 	defer close(enough)
 	for _, w := range group.Members {
 		if !w.Stock {
 			go k.keepAsking(ctx, w, ask, answers, enough)
 		}
 	}
-	for range need {
+	for heard := map[sig.PublicKey]bool{}; len(heard) < need; {
 		select {
 		case a := <-answers:
+			heard[a.from] = true
 			t.outdated += a.outdated
 			if a.latest != nil && (t.latest == nil || t.latest.Less(a.latest.Edition)) {
 				t.latest = a.latest
@@ -82,10 +99,10 @@ func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask ques
 }
 
 // keepAsking sends one witness's first answer. It is in no hurry once enough have answered.
-func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, ask question, answers chan<- tally, enough <-chan struct{}) {
+func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, ask question, answers chan<- answer, enough <-chan struct{}) {
 	for pauses, answered := retry.Doubling(2*firstRetry, offerEvery), false; ; {
 		list, err := ask(w)
-		a := tally{latest: list}
+		a := answer{w.Key, tally{latest: list}}
 		// Under a record of version 2 a quorum has this call, so a refusal, which nobody signed, need not be believed.
 		if lacksCall(err) && !k.epoch.Record.V2 {
 			a.outdated, err = 1, nil
