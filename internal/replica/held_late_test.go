@@ -46,6 +46,28 @@ func TestLateRequestUndoesNoLaterCommand(t *testing.T) {
 	}
 }
 
+func TestEachEditCarriesTheTicketThatItsCommandTook(t *testing.T) {
+	g := newRegistry(t, 1)
+	issued := operator.Ticket{Issuer: 7, Number: 9}
+	mux := http.NewServeMux()
+	mux.HandleFunc(operator.PathTicket, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, issued) })
+	mux.HandleFunc("/", func(w http.ResponseWriter, req *http.Request) {
+		var edit struct{ Ticket operator.Ticket }
+		if err := json.NewDecoder(req.Body).Decode(&edit); err != nil || edit.Ticket != issued {
+			t.Errorf("%s has the ticket %v: %v", req.URL.Path, edit.Ticket, err)
+		}
+		writeJSON(w, operator.Held{})
+	})
+	g.standIn(0, mux)
+	c := g.operator(0, operatorKey)
+	g.pause(0, false)
+	g.eventually("a hold and a release are answered", func() bool {
+		_, holding := c.Hold(t.Context(), operator.Holding{What: "AS7"})
+		_, releasing := c.Release(t.Context(), "AS7")
+		return holding == nil && releasing == nil
+	})
+}
+
 func TestPauseWaitsForASaleInALostRound(t *testing.T) {
 	testenv.Slow(t)
 	g := newRegistry(t, 1)
