@@ -138,12 +138,40 @@ type witnessSurvey struct {
 }
 
 func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, err error) {
-	found.heard = gate.Survey{}
 	chain := v.withTrustFile(v.line.Load().tip().chain) // a newer trust file may name other witnesses
-	limited, done := v.limits.try(ctx, &v.limits.witnesses, surveyTimeout)
-	found.Surveyed, err = v.cosigners.Survey(limited, chain, found.heard)
-	found.took = done(true)
-	return found, err
+	for {
+		found.heard = gate.Survey{}
+		limited, done := v.limits.try(ctx, &v.limits.witnesses, surveyTimeout)
+		found.Surveyed, err = v.cosigners.Survey(limited, chain, found.heard)
+		found.took = done(true)
+		if err != nil || found.Fence == nil {
+			return found, err
+		}
+		// Fenced witnesses may have been replaced, and never told so.
+		if chain = v.chainAtMirrors(ctx, found); chain == found.Chain {
+			return found, nil
+		}
+	}
+}
+
+// chainAtMirrors returns the witnesses' chain with any later records that one of its mirrors has.
+func (v *surveyor) chainAtMirrors(ctx context.Context, found witnessSurvey) *trust.Chain {
+	ctx, cancel := context.WithTimeout(ctx, max(min(2*found.took, longestLimit/2), v.group.Patience(surveyTimeout)))
+	defer cancel()
+	mirrors := found.Chain.Current().Config.Mirrors
+	poll := cosigners.Ask(ctx, mirrors.Members, func(ctx context.Context, m trust.Cosigner) (*trust.Chain, error) {
+		bundle, err := v.cosigners.Statements(ctx, m, found.Chain)
+		longer, _ := found.Chain.Salvage(bundle.Records...) // a bad record costs only its source
+		return longer, err
+	})
+	poll.Wait(func() bool { return len(poll.Replies) >= mirrors.Quorum }, cosigners.Grace)
+	longest := found.Chain
+	for _, chain := range poll.Replies {
+		if chain.Current().Number > longest.Current().Number {
+			longest = chain
+		}
+	}
+	return longest
 }
 
 // completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -8,7 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -57,6 +60,44 @@ func TestOperatorCanFinishAnUpkeepWhoseOldWitnessesAreGone(t *testing.T) {
 	c := g.operator(0, operatorKey)
 	c.WithoutOldWitnesses = true
 	g.eventually("the epoch opens", func() bool { return c.Upkeep(t.Context(), record) == nil })
+	g.wantRefused(sale, "an alarm")
+}
+
+// rollBackAnUpkeep returns a change of an epoch with new witnesses, of which the old ones and the replica's disk know nothing.
+func (g *registry) rollBackAnUpkeep() (saved savedChange) {
+	g.hold(g.save(0, g.fresh()))
+	g.rollBack(func() {
+		g.open(g.fenceForNewWitnesses())
+		g.pause(0, false)
+		saved = g.save(0, g.fresh())
+	})
+	return saved
+}
+
+func TestReplacedWitnessesHideNoUpkeepThatAMirrorShows(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackAnUpkeep()
+	g.holdsBack(saved)
+	g.hold(saved, g.save(0, g.fresh()))
+}
+
+func TestPauseIsNotConfirmedInAnEpochWhoseSuccessorHasOpened(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	sale := g.sale("AS7")
+	saved := g.rollBackAnUpkeep()
+	g.silence("mirror")
+	g.start(0)
+	g.eventually("it leads the closed epoch", func() bool { return g.at(0).leader.Load() != nil })
+	briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := g.operator(0, operatorKey).Pause(briefly, operator.Pausing{Paused: true}); err == nil {
+		t.Fatal("the replaced witnesses alone confirmed a pause")
+	}
+	g.silence()
+	g.pause(0, true)
+	g.hold(saved, g.save(0, g.fresh()))
 	g.wantRefused(sale, "an alarm")
 }
 

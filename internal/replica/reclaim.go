@@ -67,8 +67,16 @@ func (l *leader) mayLackRound(ctx context.Context) bool {
 		return false
 	}
 	s, err := l.replica.surveyor.surveyCosigners(ctx)
+	if err != nil {
+		return true
+	}
+	// The list of an epoch that this leader has missed will take the place of the one that it keeps.
+	// Only the mirrors may know of that epoch.
+	if s.chain.Current().Number > l.keeper.Load().Chain.Current().Number || s.fenced && !s.mirrorsHeard {
+		return true
+	}
 	// Until a fence, the requests of a lost round may still be on their way.
-	return err != nil || len(l.missingTrees(s)) > 0 || racing && !s.fenced
+	return len(l.missingTrees(s)) > 0 || racing && !s.fenced
 }
 
 // missingTrees returns the shown trees that the line lacks.
