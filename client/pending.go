@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/durable"
@@ -17,10 +18,16 @@ const changeExt = ".change"
 // Pending keeps, in a client's memory directory, the changes that were sent and
 // are not known to be saved or refused. A program that is asked for the same
 // thing again finds the change there, and settles it instead of making a second.
-type Pending struct{ dir string }
+type Pending struct {
+	dir string
+	// patience is how long TakeTurn waits for a process that has stopped.
+	patience time.Duration
+}
 
 // Pending returns this registry's unsettled changes.
-func (c *Client) Pending() Pending { return Pending{filepath.Join(c.memory.dir, "pending")} }
+func (c *Client) Pending() Pending {
+	return Pending{filepath.Join(c.memory.dir, "pending"), c.options.Timeout}
+}
 
 // Path returns the file of the change that is kept for a request.
 func (p Pending) Path(request entry.Hash) string {

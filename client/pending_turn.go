@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 
 // TakeTurn keeps other callers with this memory waiting until end is first called, or the process dies. It is for the
 // time from reading the registry to noting the batches, in which a later run could not see what this one will send.
-// If another has the turn, TakeTurn calls waiting once.
+// If another has the turn, TakeTurn calls waiting once. It fails if that process shows no life for the client's timeout.
 func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err error) {
 	if err := durable.Reporting.MkdirAll(p.dir, 0o700); err != nil {
 		return nil, err
@@ -24,23 +25,50 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 	if err != nil {
 		return nil, err
 	}
+	ended := make(chan struct{})
 	end = sync.OnceFunc(func() {
+		close(ended)
 		_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_UN) // closing unlocks too, unless a child is just being started
 		_ = dir.Close()
 	})
 	waiting = sync.OnceFunc(waiting)
+	hasStopped := p.watchForLife()
 	// It polls, since a wait in flock cannot be ended.
 	for pauses := retry.Doubling(time.Millisecond, 50*time.Millisecond); ; {
 		if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			go p.showLife(ended)
 			return end, nil
 		}
 		if errors.Is(err, syscall.EWOULDBLOCK) {
-			if waiting(); pauses.Wait(ctx) {
+			if waiting(); !hasStopped() && pauses.Wait(ctx) {
 				continue
 			}
-			err = ctx.Err()
+			err = cmp.Or(ctx.Err(), fmt.Errorf("another process has held it for %s without running: resume or end that one, and try again", p.patience))
 		}
 		end()
 		return nil, fmt.Errorf("locking %s: %w", p.dir, err)
+	}
+}
+
+// showLife keeps changing the directory's time, by which others tell a slow process from one that is stopped.
+func (p Pending) showLife(ended <-chan struct{}) {
+	for beats := time.Tick(200 * time.Millisecond); ; {
+		select {
+		case now := <-beats:
+			_ = os.Chtimes(p.dir, now, now) // at worst another run gives up, and sends nothing
+		case <-ended:
+			return
+		}
+	}
+}
+
+func (p Pending) watchForLife() (hasStopped func() bool) {
+	var shown time.Time
+	since := time.Now()
+	return func() bool {
+		if info, err := os.Stat(p.dir); err == nil && !info.ModTime().Equal(shown) {
+			shown, since = info.ModTime(), time.Now()
+		}
+		return time.Since(since) > p.patience
 	}
 }

@@ -24,7 +24,7 @@ type Status struct {
 	Nodes      []Node            `json:"nodes"`
 	// Paused is set while the operators hold transfers back.
 	Paused *api.Pause `json:"paused,omitempty"`
-	// Holds are those that the leader says are in force.
+	// Holds are those that the leader says are in force, or if none answers, the replica that is furthest on.
 	Holds []api.Hold `json:"holds,omitempty"`
 	// Problem says why the registry cannot be read or written, if it cannot.
 	Problem string `json:"problem,omitempty"`
@@ -90,7 +90,7 @@ func (c *Client) Status(ctx context.Context) *Status {
 	}
 	wg.Wait()
 
-	var leader *api.Status
+	var leader, newest *api.Status
 	for i := range reports {
 		report := &reports[i]
 		node := Node{Kind: "replica", Name: report.Name, URL: replicas[i].URL, Up: true, State: report.Role, Note: report.Problem}
@@ -102,6 +102,9 @@ func (c *Client) Status(ctx context.Context) *Status {
 			node.Lag = s.lag(report.Checkpoint.Size)
 		}
 		s.Nodes = append(s.Nodes, node)
+		if failures[i] == nil && report.Checkpoint.Epoch >= s.Checkpoint.Epoch && (newest == nil || report.Checkpoint.Size > newest.Checkpoint.Size) {
+			newest = report
+		}
 		// A leader that has been cut off may not know yet that it is replaced.
 		if report.Role == "leader" && report.Checkpoint.Epoch >= s.Checkpoint.Epoch && (leader == nil || report.Term > leader.Term) {
 			leader = report
@@ -112,6 +115,8 @@ func (c *Client) Status(ctx context.Context) *Status {
 		s.Leader, s.Paused, s.Holds = leader.Name, leader.Paused, leader.Holds
 		s.Mirrors = s.addGroup("mirror", config.Mirrors, leader.Mirrors)
 		s.Witnesses = s.addGroup("witness", config.Witnesses, leader.Witnesses)
+	} else if newest != nil {
+		s.Paused, s.Holds = newest.Paused, newest.Holds
 	}
 	if leader == nil && err == nil && head.Age(began) <= quorumLasts {
 		s.Leader = namedLeader(reports, s.Checkpoint.Epoch)

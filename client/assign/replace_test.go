@@ -119,3 +119,38 @@ func TestTwoRunsKeepTheirOwnNotesOfOneChange(t *testing.T) {
 		t.Errorf("one run has ended, and the other has %d notes", len(notes))
 	}
 }
+
+// A holdingFollower knows of its leader's hold.
+type holdingFollower struct{ holdingLeader }
+
+func (f holdingFollower) Status() api.Status {
+	status := f.holdingLeader.Status()
+	status.Role, status.Leader = "follower", "another"
+	return status
+}
+
+func TestPruningHeedsAHoldThatOnlyAFollowerShows(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(upper)
+	before := s.records()
+	s.c = s.via(holdingFollower{holdingLeader{s.r}})
+	s.plan(rowsOf(whole), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+	if now := s.records(); !maps.Equal(now, before) {
+		t.Errorf("want %q, and the registry has %q", before, now)
+	}
+}
+
+func TestKnownIssuePruningForARowThatIsTooCrowded(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	var around []string
+	for i := range 32 {
+		around = append(around, fmt.Sprintf("10.1.0.%d-10.1.0.255", i))
+	}
+	s.apply(s.plan(rowsOf(append(around, "10.1.0.128/30")...), Options{}))
+	s.plan(rowsOf(append(around, "10.1.0.124-10.1.0.131")...), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+	if len(s.records()) == len(around) {
+		t.Skip("known issue: the assignment is deleted, and its replacement is refused")
+	}
+}

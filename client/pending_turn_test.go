@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"os"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestATurnIsAwaitedOnlyWhileItsHolderRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := Pending{dir: t.TempDir(), patience: 15 * time.Second}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		end, err := p.TakeTurn(ctx, func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(time.Minute, end)
+		if end, err = p.TakeTurn(ctx, func() {}); err != nil {
+			t.Fatalf("behind a slow run: %v", err)
+		}
+		end()
+
+		stopped, err := os.Open(p.dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stopped.Close()
+		if err := syscall.Flock(int(stopped.Fd()), syscall.LOCK_EX); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := p.TakeTurn(ctx, func() {}); err == nil || ctx.Err() != nil {
+			t.Errorf("behind a stopped run: %v", err)
+		}
+	})
+}
