@@ -23,6 +23,8 @@ type LeftOut struct {
 	Set     string
 	// Field is that of a route whose origin could be read.
 	Field string
+	// owners is what a set says of whose it is.
+	owners *setObject
 }
 
 // A StoredSet is an AS set that a registry has.
@@ -32,6 +34,8 @@ type StoredSet struct {
 	Holder  entry.HolderID
 	Handle  string
 	Members []string
+	// Independent means that the holder signs for itself, so no dump changes the set.
+	Independent bool
 }
 
 // StoredSets are by their full names, and by the names without an AS number under which they were imported.
@@ -42,7 +46,7 @@ func routingKey(class, key string, p *paragraph) LeftOut {
 	o := LeftOut{Place: p.at, Class: class}
 	switch class {
 	case "as-set":
-		o.Set, _ = routes.ParseMember(key)
+		return new(readSetHead(key, p)).key()
 	case "domain":
 		o.Numbers, _ = routes.ParseZone(key)
 	default:
@@ -62,7 +66,9 @@ func (o routingObject) key() LeftOut {
 	return LeftOut{Place: o.at, Class: class, Numbers: o.Numbers, Field: o.Routes[0].Field()}
 }
 
-func (o *setObject) key() LeftOut { return LeftOut{Place: o.at, Class: "as-set", Set: o.name} }
+func (o *setObject) key() LeftOut {
+	return LeftOut{Place: o.at, Class: "as-set", Set: o.name, owners: o}
+}
 
 func (l *loader) leaveOut(o LeftOut, why string) {
 	o.Why = why
@@ -85,18 +91,17 @@ func (s StoredSet) owner() number.Range {
 	return owner.Range()
 }
 
-// known returns the stored sets that an object of this name may have become.
-func (all StoredSets) known(name string) (sets []StoredSet) {
-	if set, ok := all[name]; ok {
-		return []StoredSet{set}
+// storedAs returns the stored set that an object became. One that came after the founding has only its full name.
+func (p *setPlacer) storedAs(o *setObject, org *holder, inFiles map[string]bool) (StoredSet, bool) {
+	if set, ok := p.stored[o.name]; ok {
+		return set, true
 	}
-	for full, set := range all { // one that came after the founding has only its full name
-		if routes.ShortName(full) == name {
-			sets = append(sets, set)
-		}
+	owner, err := p.ownerOf(o, org)
+	if err != nil {
+		return StoredSet{}, false
 	}
-	slices.SortFunc(sets, func(a, b StoredSet) int { return strings.Compare(a.Name, b.Name) })
-	return sets
+	set, ok := p.stored[owner.String()+":"+o.name]
+	return set, ok && !inFiles[set.Name]
 }
 
 // checkStoredName refuses a set that would take an imported name from its set, since nothing could give that name back.
@@ -113,22 +118,23 @@ func (p *setPlacer) checkStoredName(o *setObject, inFiles map[string]bool) error
 }
 
 // keepStoredSets places the stored members of each set that was left out. Only those sets remain in l.leftOut.
-func (l *loader) keepStoredSets(p *setPlacer) {
+func (l *loader) keepStoredSets(p *setPlacer, paired map[string]*holder, inFiles, placed map[string]bool) {
 	l.leftOut = slices.DeleteFunc(l.leftOut, func(o LeftOut) bool {
 		if o.Class != "as-set" {
 			return false
 		}
-		known := p.stored.known(o.Set)
-		for _, stored := range known {
-			if record := p.records[stored.owner()]; record != nil {
-				if _, placed := record.Set(stored.Name); placed {
-					continue
-				}
-			}
-			if err := p.place(&setObject{name: stored.Name, members: stored.Members, at: o.Place}, nil); err != nil {
-				l.report.add(o.Place, Conflict, "the registry would lose %s, since %v; remove another", stored.Name, err)
+		stored, ok := p.storedAs(o.owners, l.organisation(o.owners.org, paired), inFiles)
+		if !ok || stored.Independent || placed[o.Set] {
+			return true
+		}
+		if record := p.records[stored.owner()]; record != nil {
+			if _, isThere := record.Set(stored.Name); isThere {
+				return false
 			}
 		}
-		return len(known) == 0
+		if err := p.place(&setObject{name: stored.Name, members: stored.Members, at: o.Place}, nil); err != nil {
+			l.report.add(o.Place, Conflict, "the registry would lose %s, since %v; remove another", stored.Name, err)
+		}
+		return false
 	})
 }

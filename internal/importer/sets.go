@@ -54,12 +54,19 @@ func (a *autNum) readLine(attribute, value []byte) {
 	}
 }
 
-func (l *loader) addSet(key string, p *paragraph) (err error) {
+// readSetHead reads all of a set but its members.
+func readSetHead(key string, p *paragraph) setObject {
 	set := setObject{
 		owner: rpsl.Word(p.lines(routes.AttributeOwner)), org: rpsl.Word(p.lines("org")),
 		maintainers: names(p.lines("mnt-by")), admits: names(p.lines("mbrs-by-ref")), at: p.at,
 	}
-	if set.name, _ = routes.ParseMember(key); !routes.IsSetName(set.name) {
+	set.name, _ = routes.ParseMember(key)
+	return set
+}
+
+func (l *loader) addSet(key string, p *paragraph) (err error) {
+	set := readSetHead(key, p)
+	if !routes.IsSetName(set.name) {
 		return fmt.Errorf("%.40q is not a set's name", key)
 	}
 	if set.members, err = routes.ParseMembers(strings.Join(p.values("members"), " ")); err == nil {
@@ -104,7 +111,7 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 		}
 	}
 	p.readAutNums(l.autNums, byName)
-	inFiles := l.setNames()
+	inFiles, placed := l.setNames(), map[string]bool{}
 	for i := range l.sets {
 		set := &l.sets[i]
 		if byName[set.name] != set {
@@ -114,9 +121,11 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 			l.leaveOut(set.key(), err.Error())
 		} else if err := p.place(set, l.organisation(set.org, paired)); err != nil {
 			l.loseRouting(set.key(), err)
+		} else {
+			placed[set.name] = true
 		}
 	}
-	l.keepStoredSets(&p)
+	l.keepStoredSets(&p, paired, inFiles, placed)
 }
 
 // setNames returns the names of the sets in the files, usable or not.

@@ -10,23 +10,32 @@ import (
 )
 
 // A disclosure finds the fields that the founding may have left out with --omit, which the registry does not
-// remember. Such a field turns up in an object that the registry already has, while no custodial object of its kind has it.
+// remember. Such a field turns up in objects that the registry already has, while no imported object of their kind has it.
+// A few may have got it since, as a bad value becomes a remark, and those speak for no more than as many others.
 type disclosure struct {
-	// stored are the fields that some object has, and added those that one would gain.
-	stored, added map[string]bool
+	// imported are the fields that the founding is seen to have published.
+	imported map[string]bool
+	// stored counts the other objects that have each field, and added those that would gain it.
+	stored, added map[string]int
 }
 
-func newDisclosure() disclosure { return disclosure{map[string]bool{}, map[string]bool{}} }
+func newDisclosure() disclosure {
+	return disclosure{map[string]bool{}, map[string]int{}, map[string]int{}}
+}
 
-func (d disclosure) note(stored rules.Table, edits map[string]string) {
+func (d disclosure) note(stored rules.Table, last rules.Write, edits map[string]string) {
 	for f := range stored.Rows() {
-		if len(f.Value) > 0 && !d.stored[string(f.Name)] {
-			d.stored[string(f.Name)] = true
+		switch {
+		case len(f.Value) == 0 || d.imported[string(f.Name)]:
+		case isImport(last):
+			d.imported[string(f.Name)] = true
+		default:
+			d.stored[string(f.Name)]++
 		}
 	}
 	for field, value := range edits {
-		if value != "" && isFromAnObject(field) {
-			d.added[field] = true
+		if value != "" && isFromAnObject(field) && stored.Get(field) == "" {
+			d.added[field]++
 		}
 	}
 }
@@ -35,8 +44,8 @@ func (d disclosure) note(stored rules.Table, edits map[string]string) {
 func (p *Plan) CheckPublished(named []string) error {
 	unnamed := map[string]bool{}
 	for _, d := range []disclosure{p.ofRecords, p.ofHolders} {
-		for field := range d.added {
-			if !d.stored[field] && !slices.Contains(named, field) {
+		for field, added := range d.added {
+			if !d.imported[field] && added > d.stored[field] && !slices.Contains(named, field) {
 				unnamed[field] = true
 			}
 		}
@@ -44,6 +53,6 @@ func (p *Plan) CheckPublished(named []string) error {
 	if len(unnamed) == 0 {
 		return nil
 	}
-	return fmt.Errorf("nothing was sent, since objects would gain fields that none has yet, as if the founding had left them out, and the log is public and permanent: give --omit %s or --publish %[1]s",
+	return fmt.Errorf("nothing was sent, since objects would gain fields that few or none have yet, as if the founding had left them out, and the log is public and permanent: give --omit %s or --publish %[1]s",
 		strings.Join(slices.Sorted(maps.Keys(unnamed)), ","))
 }

@@ -43,7 +43,7 @@ func matchHolders(t *trial, d *dump) *holders {
 			continue
 		}
 		registry := holder.OtherRegistry()
-		h.independent[id], h.abroad[id] = !holder.Custodial() || rules.HasOwnKey(t, id, h.custodians), registry != ""
+		h.independent[id], h.abroad[id] = signsForItself(t, id, holder, h.custodians), registry != ""
 		if registry == fields.UnknownRegistry && !h.independent[id] {
 			h.unknown = id
 		} else if _, taken := h.matched[id]; !taken {
@@ -64,6 +64,10 @@ func matchHolders(t *trial, d *dump) *holders {
 		}
 	}
 	return h
+}
+
+func signsForItself(t *trial, id entry.HolderID, holder rules.Holder, custodians []sig.PublicKey) bool {
+	return !holder.Custodial() || rules.HasOwnKey(t, id, custodians)
 }
 
 // enrol makes a custodial holder. Its handle is made up if its id cannot be one, as a number cannot.
@@ -104,9 +108,11 @@ func (h *holders) name(id entry.HolderID) string {
 	return fmt.Sprintf("%q", holder.Handle())
 }
 
+func isImport(w rules.Write) bool { return w.Signer == 0 }
+
 // byMember reports whether a write came from neither the import nor a custodian.
 func (h *holders) byMember(w rules.Write) bool {
-	return w.Signer != 0 && !slices.ContainsFunc(h.custodians, func(key sig.PublicKey) bool { return rules.SignerOf(key) == w.Signer })
+	return !isImport(w) && !slices.ContainsFunc(h.custodians, func(key sig.PublicKey) bool { return rules.SignerOf(key) == w.Signer })
 }
 
 // contradicted names the edits that are cause for an alarm. Once a member has written an
@@ -116,7 +122,7 @@ func (h *holders) contradicted(edits map[string]string, last rules.Write) []stri
 }
 
 // describe gives each holder its fields. One that has left the dump keeps its own, since no holder can be removed.
-func (h *holders) describe(d *dump) {
+func (h *holders) describe(before rules.Reader, d *dump) {
 	for _, item := range d.holders {
 		id, exists := h.matched[item.Holder]
 		if !exists {
@@ -137,12 +143,12 @@ func (h *holders) describe(d *dump) {
 			}
 			continue
 		}
-		if stored[rpsl.FieldOrganisation]+stored["org-name"] != "" {
-			h.t.plan.ofHolders.note(holder.Fields, edits)
+		if _, isOld := before.Holder(id); isOld && stored[rpsl.FieldOrganisation]+stored["org-name"] != "" {
+			h.t.plan.ofHolders.note(holder.Fields, holder.Last, edits)
 		}
 		h.t.plan.Losses.Holders.count(removesAField(edits))
 		if slices.ContainsFunc([]string{rpsl.FieldOrganisation, "org-name", abuseMailbox}, func(field string) bool { return stored[field] != "" && wanted[field] == "" }) {
-			h.t.plan.Losses.noteMissing("holder " + h.name(id))
+			h.t.plan.Losses.noteMissing("holder "+h.name(id), holder.Last)
 		}
 		if len(edits) > 0 {
 			h.t.do(&entry.SetFields{Holder: id, Fields: entry.NewFields(edits)})

@@ -12,12 +12,14 @@ import (
 	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
 // StoredSets returns what the importer must know of a registry's AS sets to read a later dump.
 func StoredSets(s *state.State) importer.StoredSets {
 	t, sets := &trial{Txn: s.Begin()}, importer.StoredSets{}
+	custodians := rules.Custodians(t)
 	fieldsAt := func(numbers number.Range) map[string]string {
 		cell, _ := t.wholeRecord(inforce.Name(numbers))
 		return cell.Fields.Map()
@@ -29,9 +31,10 @@ func StoredSets(s *state.State) importer.StoredSets {
 		}
 		for _, held := range t.heldIn(name.Range) {
 			holder, _ := t.Holder(held.holder)
+			independent := signsForItself(t, held.holder, holder, custodians)
 			for _, set := range routingOf(name.Range, cell.Fields.Map()).WithoutEnded().Sets {
 				members, _ := set.AllMembers(fieldsAt) // a set that has lost a page keeps its name
-				sets[set.Name] = importer.StoredSet{Name: set.Name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members}
+				sets[set.Name] = importer.StoredSet{Name: set.Name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members, Independent: independent}
 			}
 		}
 		for _, full := range inforce.Aliases(s, name.Range) {
@@ -52,7 +55,7 @@ func (w *recordWriter) keepLeftOut(d *dump) (assignments map[entry.Name]bool) {
 		switch name := (entry.Name{Kind: entry.KindAssignment, Range: o.Numbers}); {
 		case o.Set != "":
 			w.refuseLeftOut(o)
-		case o.Numbers == number.Range{}:
+		case o.Numbers == number.Range{}, w.isAMembers(o.Numbers):
 		case o.Class != "":
 			byRecord[inforce.Name(o.Numbers)] = append(byRecord[inforce.Name(o.Numbers)], o)
 		case slices.ContainsFunc(spans.Overlapping(d.holdings, o.Numbers), func(row holding) bool { return len(w.liveIn(name, row.Range)) > 0 }):
@@ -72,6 +75,12 @@ func (w *recordWriter) keepLeftOut(d *dump) (assignments map[entry.Name]bool) {
 		}
 	}
 	return assignments
+}
+
+// isAMembers reports whether one holder that signs for itself has all the numbers. Its records stay in any case, and may be its own work.
+func (w *recordWriter) isAMembers(numbers number.Range) bool {
+	parts := w.heldIn(numbers)
+	return len(parts) == 1 && w.holders.independent[parts[0].holder]
 }
 
 // withStored adds to a record's wanted fields the stored ones that these objects may stand for.

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/rules"
 )
 
 // The names under which an operator accepts what Losses.Check, Losses.CheckAge and Losses.CheckWhole refuse.
@@ -35,9 +37,20 @@ type Losses struct {
 	firstMissing string
 	// mayBeCut means that some file does not show where it ends.
 	mayBeCut bool
+	hasDump  bool
 }
 
-func (l *Losses) noteMissing(what string) {
+func newLosses(files *importer.Result) Losses {
+	hasDump := slices.ContainsFunc(files.Report.Files, func(f importer.File) bool { return f.Format == "rpsl" })
+	return Losses{Records: map[string]Share{}, mayBeCut: !files.Whole, hasDump: hasDump}
+}
+
+// noteMissing counts an object unless the files show that it was deleted. Delegated files
+// alone show that for a registry which follows nothing else, but not for an object that was imported.
+func (l *Losses) noteMissing(what string, last rules.Write) {
+	if !l.mayBeCut && (l.hasDump || !isImport(last)) {
+		return
+	}
 	if l.missing++; l.missing == 1 {
 		l.firstMissing = what
 	}
@@ -45,10 +58,10 @@ func (l *Losses) noteMissing(what string) {
 
 // CheckWhole refuses to take objects for deleted that may only have been cut off. RPSL has no count, so a dump that stops between two is well formed.
 func (l Losses) CheckWhole() error {
-	if !l.mayBeCut || l.missing == 0 {
+	if l.missing == 0 {
 		return nil
 	}
-	return fmt.Errorf("nothing was sent, since %d record(s) or holder(s), such as %s, would lose an object, and an RPSL dump does not show that it is whole. "+
+	return fmt.Errorf("nothing was sent, since %d record(s) or holder(s), such as %s, would lose an object, and an RPSL dump is left out, or does not show that it is whole. "+
 		"Have the job that writes each dump add the last line %q once it has succeeded; or check these files, and give --accept-loss %s", l.missing, l.firstMissing, rpsl.EndMark, LossMissing)
 }
 

@@ -7,6 +7,7 @@ import (
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // A mover gives numbers to the holders that the dump names.
@@ -21,10 +22,14 @@ type mover struct {
 func moveNumbers(t *trial, h *holders, rows []holding, past Past) (disputed, moved []holding) {
 	m := &mover{trial: t, holders: h}
 	undated := map[number.Range]string{} // the holdings that only their transfer dates
+	imported := unionOf(past.ImportedRows())
+	// New numbers pass through the pool, where a killed run may have left them.
+	mayBePassing := func(held rules.Holding) bool {
+		return held.Holder == entry.Pool && len(spans.Overlapping(rows, held.Range)) > 0 && len(spans.Overlapping(imported, held.Range)) == 0
+	}
 	for _, family := range number.Families {
 		for _, held := range t.Holdings(family.All(), nil) {
-			// New numbers pass through the pool, where a killed run may have left them.
-			if day := past.DayMoved(held); day != "" && !h.abroad[held.Holder] && (held.Holder != entry.Pool || len(spans.Overlapping(rows, held.Range)) == 0) && !t.hasRow(held.Range) {
+			if day := past.DayMoved(held); day != "" && !h.abroad[held.Holder] && !mayBePassing(held) && !t.hasRow(held.Range) {
 				undated[held.Range] = day
 			}
 			m.release(holding{held.Range, held.Holder}, spans.Overlapping(rows, held.Range))

@@ -89,7 +89,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 		return nil, err
 	}
 	t := &trial{Txn: s.Begin(), index: size, now: now}
-	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: Losses{Records: map[string]Share{}, mayBeCut: !files.Whole}}
+	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: newLosses(files)}
 	t.plan.ofRecords, t.plan.ofHolders = newDisclosure(), newDisclosure()
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
@@ -97,11 +97,14 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	holders := matchHolders(t, d)
 	disputed, moved := moveNumbers(t, holders, d.holdings, past)
 	t.plan.Moves, t.hasMoved = len(t.plan.Steps), true
+	refusedMoves := len(t.refused)
 	t.listRows(d, past.ImportedRows())
 	(&recordWriter{t, holders, disputed, moved}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
-	holders.describe(d)
-	t.plan.withhold(t.refused, nil)
+	holders.describe(s, d)
+	t.plan.withhold(0, t.refused[:refusedMoves], nil)
+	// A record that the rules refuse is refused in every run, so a transfer that waited for it would never be made.
+	t.plan.withhold(t.plan.Moves, t.refused[refusedMoves:], nil)
 	return &t.plan, t.lacksKey
 }
 

@@ -37,9 +37,8 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 			if leftOut[name] {
 				continue
 			}
-			want, stays := wanted[name]
-			w.countLoss(name, rec, want)
-			if !stays {
+			w.countLoss(name, rec, wanted, d.holdings)
+			if _, stays := wanted[name]; !stays {
 				w.remove(name)
 			}
 		}
@@ -60,20 +59,22 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 
 // countLoss leaves out the records of rows that the dump no longer has. Every allocation
 // recuts the pool's rows, and a row that is really lost counts as a holding.
-func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, want entry.Fields) {
+func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[entry.Name]entry.Fields, rows []holding) {
+	want := wanted[name]
 	for p := range rec.Pieces(name) {
 		if !p.Cell.Live() || w.isDisputed(p.Range) {
 			continue
 		}
-		stored := p.Cell.Open().Fields
+		cell := p.Cell.Open()
+		stored := cell.Fields
 		var edits map[string]string
 		if !sameFields(stored, want) {
 			edits = difference(stored.Map(), want.Map())
 		}
 		if len(edits) > 0 && hasObject(stored.Map()) {
-			w.plan.ofRecords.note(stored, edits)
+			w.plan.ofRecords.note(stored, cell.Last, edits)
 		} else {
-			w.plan.ofRecords.note(stored, nil)
+			w.plan.ofRecords.note(stored, cell.Last, nil)
 		}
 		if _, changes := edits[rpsl.FieldDate]; changes {
 			w.plan.Losses.noteDate(stored.Get(rpsl.FieldDate), w.now)
@@ -90,12 +91,27 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, want entry.F
 			}
 		}
 		w.plan.Losses.countRecord(lost)
-		// A transfer, which the rows vouch for, ends records by itself.
-		if len(edits) > 0 && len(spans.Overlapping(w.moved, name.Range)) == 0 && lacksAnObject(name, stored.Map(), want.Map()) {
-			w.plan.Losses.noteMissing(name.String())
+		if len(edits) > 0 && !w.endsWithATransfer(name) && (lacksAnObject(name, stored.Map(), want.Map()) ||
+			name.Kind == entry.KindHolding && hasObject(stored.Map()) && leavesARowBare(name.Range, spans.Overlapping(rows, p.Range), wanted)) {
+			w.plan.Losses.noteMissing(name.String(), cell.Last)
 		}
 		return
 	}
+}
+
+// endsWithATransfer reports whether a transfer, which the rows vouch for, has ended or cut a record. The assignments within one stay.
+func (w *recordWriter) endsWithATransfer(name entry.Name) bool {
+	_, whole := w.wholeRecord(name)
+	return !whole && len(spans.Overlapping(w.moved, name.Range)) > 0
+}
+
+// leavesARowBare reports whether one of the rows that an object described has none now, and the object has not become an assignment.
+func leavesARowBare(object number.Range, rows []holding, wanted map[entry.Name]entry.Fields) bool {
+	_, isAssignment := wanted[entry.Name{Kind: entry.KindAssignment, Range: object}]
+	return !isAssignment && slices.ContainsFunc(rows, func(row holding) bool {
+		record := wanted[entry.Name{Kind: entry.KindHolding, Range: row.Range}].Map()
+		return record[rpsl.FieldStatus] != "" && !hasObject(record)
+	})
 }
 
 // lacksAnObject reports whether a record would lose all that some RPSL object gave it, and not merely an attribute.

@@ -18,10 +18,12 @@ import (
 type layer int
 
 const (
-	rowLayer        layer = iota // who holds the numbers, and which of the holding's own records lie there
-	assignmentLayer              // which assignments lie there
-	pageLayer                    // the pages of AS sets, and the sets that name them
-	movedLayer                   // the numbers of a transfer, whose records are all written for the new holder
+	rowLayer     layer = iota // who holds the numbers, and which of the holding's own records lie there
+	createdLayer              // the assignments that are created
+	deletedLayer              // the whole assignments that are deleted or cut
+	remnantLayer              // the same, for assignments that had lost a part already
+	pageLayer                 // the pages of AS sets, and the sets that name them
+	movedLayer                // the numbers of a transfer, whose records are all written for the new holder
 	layers
 )
 
@@ -38,16 +40,29 @@ func (t *trial) tiesOf(op entry.Op) []tie {
 	case *entry.AddNumbers:
 		return []tie{{rowLayer, op.Range}, {movedLayer, op.Range}}
 	case *entry.RecordOp:
-		switch {
-		case op.Name.Kind == entry.KindHolding:
+		if op.Name.Kind == entry.KindHolding {
 			return t.tiesOfOwnRecord(op)
-		case !t.hasMoved: // it only makes way for a transfer
-			return []tie{{assignmentLayer, op.Name.Range}, {rowLayer, op.Addresses}}
-		case op.Action != entry.CodeEditRecord:
-			return []tie{{assignmentLayer, op.Name.Range}}
 		}
+		return t.tiesOfAssignment(op)
 	}
 	return nil
+}
+
+func (t *trial) tiesOfAssignment(op *entry.RecordOp) []tie {
+	if op.Action == entry.CodeEditRecord {
+		return nil
+	}
+	if op.Action == entry.CodeCreateRecord {
+		return []tie{{createdLayer, op.Name.Range}}
+	}
+	ties := []tie{{remnantLayer, op.Name.Range}}
+	if _, whole := t.wholeRecord(op.Name); whole {
+		ties[0].layer = deletedLayer
+	}
+	if !t.hasMoved { // the deletion only makes way for a transfer
+		ties = append(ties, tie{rowLayer, op.Addresses})
+	}
+	return ties
 }
 
 func (t *trial) tiesOfOwnRecord(op *entry.RecordOp) (ties []tie) {
@@ -59,7 +74,10 @@ func (t *trial) tiesOfOwnRecord(op *entry.RecordOp) (ties []tie) {
 	}
 	maps.Insert(after, op.Fields.All())
 	after = difference(nil, after)
-	if op.Action != entry.CodeEditRecord || routes.IsRoutingRecord(op.Name.Kind, maps.Keys(before)) != routes.IsRoutingRecord(op.Name.Kind, maps.Keys(after)) {
+	// A record with only routes may lie across any row, so it replaces none.
+	wasRow := len(t.liveIn(op.Name, numbers)) > 0 && !t.Record(op.Name).OnlyRouting(op.Name)
+	isRow := op.Action != entry.CodeDeleteRecord && !routes.IsRoutingRecord(op.Name.Kind, maps.Keys(after))
+	if wasRow != isRow || isRow && op.Action == entry.CodeCreateRecord {
 		ties = append(ties, tie{rowLayer, numbers})
 	}
 	for field, value := range difference(before, after) {
@@ -81,19 +99,35 @@ func pagesIn(owner number.Range, field, value string) (ties []tie) {
 	return ties
 }
 
+// stuckBehind returns a test of whether a tie must wait for those of changes that are not made.
+func stuckBehind(refused []tie) func(tie) bool {
+	var ranges [layers][]number.Range
+	for _, t := range refused {
+		ranges[t.layer] = append(ranges[t.layer], t.Range)
+	}
+	var stuck [layers][]holding
+	for l := range stuck {
+		stuck[l] = unionOf(slices.Clone(ranges[l]))
+	}
+	return func(t tie) bool {
+		meets := func(l layer) bool { return len(spans.Overlapping(stuck[l], t.Range)) > 0 }
+		switch t.layer {
+		case createdLayer: // a new assignment takes nothing away, so it waits only for one that may not nest with it
+			crosses := func(r number.Range) bool { return r.Overlaps(t.Range) && !r.Contains(t.Range) && !t.Contains(r) }
+			return meets(remnantLayer) || meets(deletedLayer) && slices.ContainsFunc(ranges[deletedLayer], crosses)
+		case deletedLayer, remnantLayer:
+			return meets(createdLayer) || meets(deletedLayer) || meets(remnantLayer)
+		default:
+			return meets(t.layer)
+		}
+	}
+}
+
 // tiedTo reports for each step whether it is tied to changes that were refused, directly or through other steps.
 func tiedTo(refused []tie, steps []Step) []bool {
 	tied := make([]bool, len(steps))
 	for len(refused) > 0 {
-		var ranges [layers][]number.Range
-		for _, t := range refused {
-			ranges[t.layer] = append(ranges[t.layer], t.Range)
-		}
-		var stuck [layers][]holding
-		for l := range stuck {
-			stuck[l] = unionOf(ranges[l])
-		}
-		isStuck := func(t tie) bool { return len(spans.Overlapping(stuck[t.layer], t.Range)) > 0 }
+		isStuck := stuckBehind(refused)
 		refused = nil
 		for i, step := range steps {
 			record, isRecord := step.Op.(*entry.RecordOp)
@@ -105,11 +139,11 @@ func tiedTo(refused []tie, steps []Step) []bool {
 	return tied
 }
 
-// withhold takes out the steps that are refused, and all that are tied to those or to other refused changes.
-func (p *Plan) withhold(refused []tie, isRefused map[int]bool) {
+// withhold takes out the steps that are refused, and all from the first on that are tied to those or to other refused changes.
+func (p *Plan) withhold(first int, refused []tie, isRefused map[int]bool) {
 	var steps []Step
 	moves := 0
-	for i, tied := range tiedTo(refused, p.Steps) {
+	for i, tied := range append(make([]bool, first), tiedTo(refused, p.Steps[first:])...) {
 		switch {
 		case isRefused[i]:
 		case tied:
@@ -142,5 +176,5 @@ func (p *Plan) Heed(holds Holds, keys []*sig.PrivateKey, now time.Time) {
 			ties, isRefused[i] = append(ties, step.ties...), true
 		}
 	}
-	p.withhold(ties, isRefused)
+	p.withhold(0, ties, isRefused)
 }
