@@ -184,7 +184,7 @@ func (a *Auditor) checksAllSeals() bool {
 func (a *Auditor) sealsOf(r *Result) *seals.Check {
 	return &seals.Check{
 		Chain: a.Chain, Findings: r.Findings, Job: r.job, Replay: r.Replay, Entries: r.Log, Copies: r.Copies, Holes: r.Holes,
-		Passed: r.passedSeals, Hurried: !a.checksAllSeals(), Pool: a.Pool,
+		Passed: r.passedSeals, Hurried: !a.checksAllSeals(), OnlyRecalled: a.Purpose == ForRecovery || a.Purpose.isQuick(), Pool: a.Pool,
 		Scan: a.Scan, Overdue: a.sealsOverdue || a.Purpose == ForOldSeals, Allowance: a.Allowance, Dir: a.Dir, Log: a.Log,
 	}
 }

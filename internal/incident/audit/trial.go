@@ -12,9 +12,9 @@ import (
 // quickRehash is how many old entries even a trial hashes again.
 const quickRehash = 1 << 18
 
-// isTrial reports whether the draft is another than that of a long earlier audit.
+// isTrial reports whether the draft is another than that of a long earlier audit. A waypoint names no draft, and its audit may never have finished.
 func (a *Auditor) isTrial(earlier *saved.Progress) bool {
-	return a.Purpose.mayBeTrial() && earlier.Tree.Size > quickRehash && earlier.Draft != a.Draft.Digest()
+	return a.Purpose.mayBeTrial() && !earlier.IsWaypoint && earlier.Tree.Size > quickRehash && earlier.Draft != a.Draft.Digest()
 }
 
 // prepareTrial returns how to read the saved replay. A trial that reaches into that has no use for its

@@ -30,6 +30,8 @@ type Alarm struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// DealtWith is set in the findings if a recovery has followed. Index may then be of a branch that it left out.
 	DealtWith bool `json:"dealt_with,omitempty"`
+	// Disproved says that a later check found the seal true. The alarm is then only kept on file.
+	Disproved bool `json:"disproved,omitempty"`
 	// Change is the first forgery, or irregular change.
 	Change *Change `json:"change,omitempty"`
 	// Through is how many entries the monitor had checked, and SealsFalse says that the last of
@@ -58,7 +60,7 @@ func (a *Alarm) Record(dir string, chain *trust.Chain) error {
 	a.Epoch = max(a.Epoch, chain.Current().Number)
 	return workdir.UpdateJSON(dir, workdir.AlarmsFile, func(all *[]Alarm) {
 		if !slices.ContainsFunc(*all, func(old Alarm) bool {
-			return old.Kind == a.Kind && old.Index == a.Index && !old.PrecedesRecovery(chain)
+			return old.Kind == a.Kind && old.Index == a.Index && !old.Disproved && !old.PrecedesRecovery(chain)
 		}) {
 			*all = append(*all, *a)
 		}
@@ -71,10 +73,20 @@ func (a *Alarm) PrecedesRecovery(chain *trust.Chain) bool {
 	return a.Epoch != 0 && latest != nil && a.Epoch < latest.Epoch
 }
 
-// ReadAlarms returns those raised in dir.
+// DisproveAlarms marks some of those in dir.
+func DisproveAlarms(dir string, isDisproved func(Alarm) bool) error {
+	return workdir.UpdateJSON(dir, workdir.AlarmsFile, func(all *[]Alarm) {
+		for i, a := range *all {
+			(*all)[i].Disproved = a.Disproved || isDisproved(a)
+		}
+	})
+}
+
+// ReadAlarms returns those raised in dir, but for any that are disproved.
 func ReadAlarms(dir string, chain *trust.Chain) ([]Alarm, error) {
 	var all []Alarm
 	err := workdir.ReadJSON(dir, workdir.AlarmsFile, &all)
+	all = slices.DeleteFunc(all, func(a Alarm) bool { return a.Disproved })
 	for i := range all {
 		all[i].DealtWith = all[i].PrecedesRecovery(chain)
 	}

@@ -103,9 +103,8 @@ func TestAFlippedBitInARecoverysDirectoryChangesNoRedraft(t *testing.T) {
 	}
 }
 
-func TestAWrongDraftOfAnEarlierReleaseIsNotSigned(t *testing.T) {
-	s := startOnMirrors(t)
-	trustees := s.options.Signatures.AtHand
+// draftWrongRoot leaves a draft as the workers of release 0.11.0 could.
+func (s *scene) draftWrongRoot() {
 	s.draft()
 	wrong := must(trust.ParseStatement(must(os.ReadFile(s.file(recovery.RecordFile))))).(*trust.Record)
 	wrong.StateRoot[0]++
@@ -113,6 +112,12 @@ func TestAWrongDraftOfAnEarlierReleaseIsNotSigned(t *testing.T) {
 	for name, file := range map[string]string{recovery.RecordFile: string(trust.MarshalDraft(wrong)), name + ".ruling": "{}", name + ".decided": `{"searched":true,"searched_loss":true}`} {
 		s.check(os.WriteFile(s.file(name), []byte(file), 0o644))
 	}
+}
+
+func TestAWrongDraftOfAnEarlierReleaseIsNotSigned(t *testing.T) {
+	s := startOnMirrors(t)
+	trustees := s.options.Signatures.AtHand
+	s.draftWrongRoot()
 	s.options.Signatures.AtHand = trustees
 	s.recover()
 	s.checkPlanted()

@@ -42,9 +42,14 @@ func (r *recovery) readDraft() error {
 	return r.takeRuling()
 }
 
-// redraft takes from an unsigned draft whatever the options leave out, for a new one. A cut must be given again.
+// redraft gives up an unsigned draft for a new one.
 func (r *recovery) redraft(record *trust.Record, why string) {
 	r.Log.Printf("drafting the record again, %s: destroy any copies of the old draft", why)
+	r.inheritOptions(record)
+}
+
+// inheritOptions takes from a draft whatever the options leave out. A cut must be given again.
+func (r *recovery) inheritOptions(record *trust.Record) {
 	config, pool := r.chosenKeys(record)
 	r.Config, r.Pool = &config, pool
 	if len(r.Operators) == 0 {
@@ -72,13 +77,12 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 		return nil, refusal
 	}
 	var recovered *state.State
+	var err error
 	if r.Record != nil {
-		recovered = recheck.Recovered(result.Replay.State, r.Record)
-		if recovered.Root() != r.Record.StateRoot || result.Findings.QuarantineRoot != r.Record.QuarantineRoot {
-			return nil, fmt.Errorf("the roots in %s do not follow from the log, so it will not be used: find out who changed that file", r.dir.path(RecordFile))
+		if recovered, err = r.certifiedState(result); err != nil {
+			return nil, err
 		}
 	} else {
-		var err error
 		if recovered, err = r.draft(ctx, result, order); err != nil {
 			return nil, err
 		}
@@ -128,6 +132,16 @@ func (r *recovery) certify(ctx context.Context, result *examined, order *trust.F
 	return c, r.seed.finish(ctx, r.body, chain, recovered, opening)
 }
 
+// certifiedState returns the state that Record certifies, and fails unless its roots are those of the audit.
+func (r *recovery) certifiedState(result *examined) (*state.State, error) {
+	recovered := recheck.Recovered(result.Replay.State, r.Record)
+	if recovered.Root() != r.Record.StateRoot || result.Findings.QuarantineRoot != r.Record.QuarantineRoot {
+		return nil, fmt.Errorf("the roots in %s do not follow from the log, so it will not be used: unless an earlier release drafted it on workers, find out who changed that file. "+
+			"If no quorum has signed it, move it and its copies away, run this again, and have the other trustees sign the new draft", r.dir.path(RecordFile))
+	}
+	return recovered, nil
+}
+
 // draft sets Record, and returns the state that it certifies.
 func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fence) (*state.State, error) {
 	config, pool, err := r.checkNewKeys(result.Replay)
@@ -162,6 +176,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	if record.VerdictIndex, err = recheck.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
 		return nil, err
 	}
+	r.keepOutdatedDigest(result, record)
 	if err := r.checkRoom(len(record.Marshal())); err != nil {
 		return nil, err
 	}

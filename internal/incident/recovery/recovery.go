@@ -117,6 +117,8 @@ type recovery struct {
 	certificate *certificate.Certificate
 	// accepted is the record that follows the fenced epoch, if the cosigners have one.
 	accepted *trust.Record
+	// outdated is the draft that dropOutdated has dropped, or nil.
+	outdated *trust.Record
 	// returned are those of Signatures.Returned that were drafted here and signed by a trustee.
 	returned []trust.Statement
 	// hasTried says that this run has called tryAll, and v2 that it then chose a record of version 2.

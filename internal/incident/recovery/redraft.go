@@ -19,7 +19,7 @@ func (r *recovery) reconsider(ctx context.Context) error {
 	if err := r.dropExcluded(); err != nil {
 		return err
 	}
-	if err := r.dropOutdated(); err != nil {
+	if err := r.dropOutdated(ctx); err != nil {
 		return err
 	}
 	record := r.Record
@@ -73,17 +73,53 @@ func (r *recovery) dropExcluded() error {
 
 // dropOutdated drops an unsigned draft unless this release is known to have worked it out. Another's may have
 // a wrong root, or revive a forgery that nobody has seen, and a trustee who has signed it can sign no other.
-func (r *recovery) dropOutdated() error {
+func (r *recovery) dropOutdated(ctx context.Context) error {
 	record := r.Record
-	if record == nil || r.isSigned(record) {
+	if record == nil || r.approved(record) {
 		return nil
 	}
 	if d, err := r.drafts.readDecided(record); err == nil && d != nil && !d.isOutdated {
 		return nil
 	}
-	r.Record = nil
-	r.redraft(record, "since "+r.dir.path(decidedFile(record))+" does not show that this release worked it out")
+	if r.isSigned(record) {
+		return r.checkBeforeKeysSign(ctx)
+	}
+	r.Log.Printf("working the record out again, since %s does not show that this release did", r.dir.path(decidedFile(record)))
+	r.Record, r.outdated = nil, record
+	r.inheritOptions(record)
 	return r.takeRuling()
+}
+
+// checkBeforeKeysSign keeps keys at hand from giving a quorum to a Record with a wrong root. Trustees who sign apart have their own check.
+func (r *recovery) checkBeforeKeysSign(ctx context.Context) error {
+	if len(r.Signatures.AtHand) == 0 {
+		return nil
+	}
+	result, err := r.examineFenced(ctx, r.Record.Fence)
+	if err != nil {
+		return err
+	}
+	r.drafted, r.draftDigest = result, r.Record.Digest()
+	if refusal := result.Findings.Refusal; refusal != nil {
+		return refusal
+	}
+	_, err = r.certifiedState(result)
+	return err
+}
+
+// keepOutdatedDigest gives a new draft the answers of the outdated one, if the two differ in nothing else.
+// Trustees may be signing that one, and a late answer is no reason to strand their copies.
+func (r *recovery) keepOutdatedDigest(result *examined, record *trust.Record) {
+	if r.outdated == nil {
+		return
+	}
+	same := *record
+	if same.Answers = r.outdated.Answers; same.Digest() != r.outdated.Digest() {
+		r.Log.Printf("the record has changed: destroy any copies of the old draft")
+		return
+	}
+	record.Answers = same.Answers
+	result.Prove(r.Chain.Current(), record)
 }
 
 // isSigned reports whether any trustee is known to have signed a record.

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -40,6 +41,8 @@ type Check struct {
 	// Passed are the seals that the replay checked on its way, of those that Unchecked named.
 	Passed []replay.CheckedSeals
 
+	// OnlyRecalled says that Run will not be called.
+	OnlyRecalled bool
 	// Hurried has Run check only a few, for somebody who waits to sign or to follow.
 	Hurried bool
 	// Scan and Overdue each have Run check the seals however long that takes. Overdue is for those that
@@ -94,6 +97,9 @@ func (c *Check) Recall() {
 	if err := workdir.ReadJSON(c.Dir, workdir.SealsFile, &known); err != nil {
 		c.Log.Printf("the seals will be checked afresh: %v", err)
 		c.Overdue = c.Overdue || len(known.False) > 0 // an accusation is settled, and not just dropped
+		if c.OnlyRecalled && len(known.False) > 0 && c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
+			f.Seals.False = known.False
+		}
 	} else if known.Checked.Size > 0 && c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		f.Seals = known.Seals
 	}
@@ -149,6 +155,9 @@ func (c *Check) Run(ctx context.Context) error {
 	} else {
 		return provenlog.ErrSourceChanged
 	}
+	if err := c.endDisprovedAlarms(); err != nil {
+		return err
+	}
 	f.WrongSeal = f.WrongSeal || f.FirstFalseSeal(findings.LatestRecoverySize(c.Chain)) != 0
 	return workdir.UpdateJSON(c.Dir, workdir.SealsFile, func(saved *savedSeals) {
 		// A monitor checks old seals beside its other audits, which may have got further.
@@ -156,6 +165,23 @@ func (c *Check) Run(ctx context.Context) error {
 			*saved = savedSeals{sealsVersion, f.Seals}
 		}
 	})
+}
+
+// endDisprovedAlarms ends those at seals that a whole check has found true. The workers of release 0.11.0 could raise one.
+func (c *Check) endDisprovedAlarms() error {
+	f := c.Findings
+	isDisproved := func(a findings.Alarm) bool {
+		// The alarm must be about this very branch: only escrow leaves one, and a later epoch may have replaced its end.
+		sealedIn := signers.EpochAt(c.Chain, a.Index)
+		return a.Kind == findings.AlarmWrongSeal && a.Index < f.Head.Size && sealedIn.Escrows() && sealedIn.Number <= a.Epoch &&
+			!slices.ContainsFunc(f.Seals.False, func(found replay.FalseSeals) bool { return found.First <= a.Index && a.Index <= found.Last })
+	}
+	if f.Seals.Checked != f.Head || f.Seals.Unknowable > 0 || !slices.ContainsFunc(f.Alarms, isDisproved) {
+		return nil
+	}
+	c.Log.Printf("an earlier alarm at a seal is ended, since that seal has been checked again, and is true")
+	f.Alarms, f.WrongSeal = slices.DeleteFunc(f.Alarms, isDisproved), false
+	return findings.DisproveAlarms(c.Dir, isDisproved)
 }
 
 // checkToRecovery checks the seals from entry first up to the next recovery, or the head, and adds

@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/provenlog"
@@ -29,7 +28,7 @@ type Standing struct {
 	// Heard is what the cosigners of the newest epoch said.
 	Heard cosigners.Heard
 	// retained gives the witnesses' checkpoints, which only the list of cuts needs.
-	retained func() *snapshots.Set
+	retained retainedFunc
 	// pinned is the record that names the head, or nil.
 	pinned *trust.Record
 	// atRisk, if the head is a cut that leaves out answers, is where it may lose saved entries.

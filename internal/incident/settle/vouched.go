@@ -17,13 +17,20 @@ import (
 
 // An intruder can strip the cosignatures from a copy's note. The checkpoints that the witnesses retain still vouch for that copy.
 
-// retainedBy returns a function that fetches those, when a cut first needs them.
-func (q *Search) retainedBy(ctx context.Context, heard cosigners.Heard) func() *snapshots.Set {
-	return sync.OnceValue(func() *snapshots.Set {
-		witnesses := q.Snapshots(heard, nil)
+// A retainedFunc waits for those of a quorum, or of all the witnesses that are up. It also returns how many more may come.
+type retainedFunc func(all bool) (_ *snapshots.Set, outstanding int)
+
+// retainedBy returns one that fetches nothing until a cut needs it.
+func (q *Search) retainedBy(ctx context.Context, heard cosigners.Heard) retainedFunc {
+	set := sync.OnceValue(func() *snapshots.Set { return q.Snapshots(heard, nil) })
+	return func(all bool) (*snapshots.Set, int) {
+		witnesses := set()
+		if !all {
+			return witnesses, witnesses.Quorum(ctx).Outstanding
+		}
 		witnesses.Until(ctx, func(h snapshots.Heard) bool { return h.Complete >= witnesses.Up })
-		return witnesses
-	})
+		return witnesses, 0
+	}
 }
 
 // cuts lists those that the trustees could name.
@@ -33,12 +40,26 @@ func (q *Search) cuts(s *Standing) []head.Cut {
 	if ev.Escrow { // an honest witness cosigns only what a quorum has voted for
 		enough = ev.Credible
 	}
+	witnesses, outstanding := s.retained(false)
 	for source := range s.Copies.Opened {
-		if agreed := lastAgreed(s.Copies, source, s.retained()); len(agreed) >= enough {
+		agreed := lastAgreed(s.Copies, source, witnesses)
+		if mayVouchForMore(agreed, enough, outstanding) { // writes are stopped, so nothing else is worth the wait
+			witnesses, outstanding = s.retained(true)
+			agreed = lastAgreed(s.Copies, source, witnesses)
+		}
+		if len(agreed) >= enough {
 			ev.Vouched = append(ev.Vouched, agreed[enough-1])
 		}
 	}
 	return head.Cuts(ev, s.Copies.Pool)
+}
+
+// mayVouchForMore reports whether some outstanding witnesses could lengthen what enough of them agree with. agreed is longest first.
+func mayVouchForMore(agreed []checkpoint.Tree, enough, outstanding int) bool {
+	if len(agreed) < enough {
+		return len(agreed)+outstanding >= enough
+	}
+	return outstanding >= enough || agreed[enough-1-outstanding] != agreed[enough-1]
 }
 
 // lastAgreed returns each witness's last checkpoint that a source agrees with, longest first. Witnesses need not retain the same ones.

@@ -1,0 +1,101 @@
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/workdir"
+)
+
+// stripEnvelopes leaves the files that match a pattern as release 0.11.0 wrote them.
+func (s *scene) stripEnvelopes(pattern string) {
+	for _, path := range must(filepath.Glob(s.file(pattern))) {
+		s.check(os.WriteFile(path, must(workdir.Unwrap(must(os.ReadFile(path)))), 0o644))
+	}
+}
+
+func TestASoundDraftOfAnEarlierReleaseKeepsTheSignaturesThatAreOnTheirWay(t *testing.T) {
+	s := startOnMirrors(t)
+	trustees := s.options.Signatures.AtHand
+	setDown(true, s.witnesses[0])
+	s.draft()
+	sent := must(os.ReadFile(s.file(recovery.RecordFile)))
+	s.stripEnvelopes("drafts/*.decided")
+	// The witness that was away is needed for a quorum, so its answer is sure to be heard.
+	s.check(os.Remove(s.file(workdir.AnswersFile)))
+	setDown(false, s.witnesses[0])
+	setDown(true, s.witnesses[s.chain.Current().Config.Witnesses.Quorum:]...)
+	s.draft()
+	s.signApart(sent, 3, 4)
+	s.options.Signatures.AtHand = trustees[:1]
+	s.recover()
+	s.checkPlanted()
+}
+
+func TestKeysAtHandAddNothingToAWrongDraftThatATrusteeHasSigned(t *testing.T) {
+	s := startOnMirrors(t)
+	trustees := s.options.Signatures.AtHand
+	s.draftWrongRoot()
+	s.signApart(must(os.ReadFile(s.file(recovery.RecordFile))), 4)
+	s.options.Signatures.AtHand = trustees
+	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "do not follow from the log") {
+		t.Fatalf("the run ends with: %v", err)
+	}
+	s.check(os.Remove(s.file(recovery.RecordFile)))
+	s.options.Signatures.Copies = nil
+	s.recover()
+	s.checkPlanted()
+}
+
+func TestKeysAtHandFinishASoundDraftOfAnEarlierRelease(t *testing.T) {
+	s := startOnMirrors(t)
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	s.stripEnvelopes("drafts/*.decided")
+	s.signApart(must(os.ReadFile(s.file(recovery.RecordFile))), 4)
+	s.options.Signatures.AtHand = trustees[:1]
+	s.waiting(recovery.RecordFile, 2)
+	s.options.Signatures.AtHand = trustees[1:2]
+	s.recover()
+	s.checkPlanted()
+}
+
+// hideFalseSeal logs a false seal and then a true one, and returns the index of the first.
+func hideFalseSeal(t *testing.T) (*scene, uint64) {
+	s, in, _ := breakIn(t)
+	seal := in.Size()
+	s.check(in.Raw(entry.Seal(entry.Hash{1})))
+	must(in.Log(s.rename("after it"), keys(s.Key(history.VictimKey))))
+	s.save(in)
+	s.options = s.attempt("second")
+	return s, seal
+}
+
+func TestARecoveryReportsAFalseSealThatAnEarlierReleaseFound(t *testing.T) {
+	s, seal := hideFalseSeal(t)
+	must(s.audit(t.Context()))
+	s.stripEnvelopes(workdir.SealsFile)
+	if f := s.recover().Findings; !f.WrongSeal || f.FirstFalseSeal(seal) != seal || f.Seals.Checked.Size > 0 {
+		t.Errorf("entry %d is a false seal; wrong_seal is %t, and the seals are %+v", seal, f.WrongSeal, f.Seals)
+	}
+}
+
+func TestACheckOfTheSealsEndsOnlyTheAlarmsThatItDisproves(t *testing.T) {
+	s, seal := hideFalseSeal(t)
+	f := must(s.audit(t.Context())).Findings
+	s.stripEnvelopes(workdir.SealsFile)
+	for _, index := range []uint64{seal, f.Head.Size - 1} {
+		s.check(findings.WrongSealAlarm(index).Record(s.options.Dir, f.Chain()))
+	}
+	for range 2 {
+		if f := must(s.audit(t.Context())).Findings; len(f.Alarms) != 1 || f.Alarms[0].Index != seal || !f.WrongSeal {
+			t.Errorf("only entry %d is a false seal; wrong_seal is %t, and the alarms are %v", seal, f.WrongSeal, f.Alarms)
+		}
+	}
+}
