@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -27,7 +28,15 @@ type watchState struct {
 	file struct {
 		Format    string            `json:"format"`
 		Positions map[string]string `json:"positions"`
+		// Checksum is that of Positions. Releases up to 0.11.0 wrote none.
+		Checksum string `json:"checksum"`
 	}
+}
+
+// checksum catches damage that leaves a position well formed, and could move the watch past a theft.
+func (s *watchState) checksum() string {
+	positions, _ := json.Marshal(s.file.Positions) // strings always encode
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(positions))
 }
 
 func openWatchState(dir string, names []string) (*watchState, error) {
@@ -45,6 +54,9 @@ func openWatchState(dir string, names []string) (*watchState, error) {
 	b, err := os.ReadFile(s.path)
 	if err == nil {
 		err = codec.VersionedJSON(b, watchStateFormat, &s.file)
+	}
+	if err == nil && s.file.Checksum != "" && s.file.Checksum != s.checksum() {
+		err = errors.New("it is damaged, since its checksum is wrong")
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("%s cannot be read, so remove it, and say where to go on with --from: %w", s.path, err), lock.Close())
@@ -76,6 +88,7 @@ func (s *watchState) save(positions []watch.Position) error {
 	for i, p := range positions {
 		s.file.Positions[s.keys[i]] = p.String()
 	}
+	s.file.Checksum = s.checksum()
 	b, err := json.Marshal(s.file)
 	if err == nil {
 		err = durable.Reporting.WriteFile(s.path, append(b, '\n'), 0o600)

@@ -87,3 +87,22 @@ func TestNoFlippedBitHidesThatARecordWasFoundWrong(t *testing.T) {
 		}
 	})
 }
+
+func TestNoZeroedEndOfALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
+	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
+	if err := recoveryAt(t, chain, 10).Sign(key, ledger, agree); err != nil {
+		t.Fatal(err)
+	}
+	second := recoveryAt(t, chain, 11)
+	file, err := os.ReadFile(ledger)
+	for end := len(file) - 1; err == nil && end >= 0; end-- {
+		file[end] = 0
+		if err = os.WriteFile(ledger, file, 0o644); second.Sign(key, ledger, agree) == nil {
+			t.Fatalf("the key signs again with the ledger %q", file)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -11,15 +11,15 @@ import (
 // A trustee may delete a line of the ledger, so each line has a checksum of its own. Those of releases up to 0.11.0 have none.
 var (
 	notedLine = regexp.MustCompile(`^(epoch \d+ after [0-9a-f]{64}: [0-9a-f]{64}(?: in registry [0-9a-f]{64})?|[0-9a-f]{64} (?:right|wrong))( [0-9a-f]{8})?$`)
-	anyDigest = regexp.MustCompile(`[0-9a-f]{32}`)
+	noRemark  = regexp.MustCompile(`[0-9a-f]{32}|\x00`)
 )
 
-// checkNotedLines refuses a ledger, or a list of checks, in which a line is damaged. One that names no digest is a remark.
+// checkNotedLines refuses a ledger, or a list of checks, in which a line is damaged. One with no digest and no zeroed byte is a remark.
 func checkNotedLines(path, file string) error {
 	for i, line := range strings.Split(file, "\n") {
 		line = strings.TrimSpace(line)
 		found := notedLine.FindStringSubmatch(line)
-		if found == nil && anyDigest.MatchString(line) || found != nil && found[2] != "" && durable.Stamp(found[1]) != line+"\n" {
+		if found == nil && noRemark.MatchString(line) || found != nil && found[2] != "" && durable.Stamp(found[1]) != line+"\n" {
 			return fmt.Errorf("line %d of %s is damaged", i+1, path)
 		}
 	}
