@@ -26,9 +26,9 @@ const UploadRoom = 3 * trust.MaxFileBytes
 // Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
 // retained, clock and healthz. Serve them through Uploads.Charge.
 func Routes(mux *http.ServeMux, s *Store) {
-	h := &routes{store: s, parses: NewTurns(2), scans: NewTurns(1)}
-	mux.Handle("POST /fence", Handler(h.fence))
-	mux.Handle("POST /epochs", Handler(h.openEpoch))
+	h := &routes{store: s, parses: NewTurns(2), scans: NewTurns(1), smallBundles: newPace()}
+	mux.Handle("POST /fence", h.withBundle(h.fence))
+	mux.Handle("POST /epochs", h.withBundle(h.openEpoch))
 	mux.Handle("GET /epochs", Handler(h.epochs))
 	mux.Handle("GET /status", Handler(h.status))
 	mux.Handle("GET /retained", Handler(h.retained))
@@ -108,14 +108,34 @@ func ReadRequest(w http.ResponseWriter, r *http.Request) (gate.Request, error) {
 type routes struct {
 	store         *Store
 	parses, scans *Turns // at the work that takes memory
+	smallBundles  *Turns
 	records       recordFiles
 }
 
-func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, error) {
-	body, err := ReadBody(w, r, trust.MaxFileBytes)
-	if err != nil {
-		return trust.Bundle{}, err
+// withBundle serves a call whose body is a bundle. Even a small one may have many signatures to verify.
+// Paced would not do: behind a proxy, large bundles would wait for their turns ahead of a fence order.
+func (h *routes) withBundle(take func(trust.Bundle) ([]byte, error)) Handler {
+	return func(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+		body, err := ReadBody(w, r, trust.MaxFileBytes)
+		if err != nil {
+			return nil, err
+		}
+		if len(body) <= smallBundle {
+			done, err := h.smallBundles.Await(r)
+			if err != nil {
+				return nil, err
+			}
+			defer done()
+		}
+		b, err := h.parseBundle(r, body)
+		if err != nil {
+			return nil, err
+		}
+		return take(b)
 	}
+}
+
+func (h *routes) parseBundle(r *http.Request, body []byte) (trust.Bundle, error) {
 	done, err := h.parses.TakeToParse(r, body)
 	if err != nil {
 		return trust.Bundle{}, err
@@ -136,22 +156,12 @@ func (h *routes) bundle(w http.ResponseWriter, r *http.Request) (trust.Bundle, e
 	return trust.Bundle{}, err
 }
 
-func (h *routes) fence(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	b, err := h.bundle(w, r)
-	if err != nil {
-		return nil, err
-	}
+func (h *routes) fence(b trust.Bundle) ([]byte, error) {
 	a, err := h.store.Fence(b)
 	return a.Marshal(), err
 }
 
-func (h *routes) openEpoch(w http.ResponseWriter, r *http.Request) ([]byte, error) {
-	b, err := h.bundle(w, r)
-	if err != nil {
-		return nil, err
-	}
-	return nil, h.store.Learn(b)
-}
+func (h *routes) openEpoch(b trust.Bundle) ([]byte, error) { return nil, h.store.Learn(b) }
 
 // numbers reads a request's query. The first failure sticks.
 type numbers struct {

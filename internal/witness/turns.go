@@ -44,6 +44,13 @@ type turnTaker struct {
 // NewTurns returns Turns that let so many requests work at once.
 func NewTurns(n int) *Turns { return &Turns{perHost: n, free: n, hosts: map[string]*turnTaker{}} }
 
+// newPace returns Turns at which a host waits only for its own calls.
+func newPace() *Turns {
+	turns := NewTurns(math.MaxInt)
+	turns.perHost = pacedCalls
+	return turns
+}
+
 // Take waits a few seconds for a turn.
 func (t *Turns) Take(r *http.Request) (done func(), _ error) {
 	ctx, cancel := context.WithTimeout(r.Context(), turnPatience)
@@ -130,8 +137,7 @@ func (t *Turns) change(edit func() *turnTaker) {
 // verifies signatures or takes the node's lock. A flood then waits for itself, and not ahead of the leader.
 // A call has no turn while it waits for its body or sends its reply, since behind a proxy all senders are one host.
 func Paced(next http.Handler) http.Handler {
-	turns := NewTurns(math.MaxInt)
-	turns.perHost = pacedCalls
+	turns := newPace()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body := &pacedBody{ReadCloser: r.Body, take: func() (func(), error) { return turns.Await(r) }}
 		defer body.endTurn()

@@ -13,6 +13,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	tt "meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
 )
 
 func requestFrom(ctx context.Context, host int, body io.Reader) *http.Request {
@@ -82,6 +86,25 @@ func TestPacedFloodWaitsOnlyForItself(t *testing.T) {
 		}
 		if send(2, strings.NewReader("a note")); atWork.Load() != pacedCalls+1 {
 			t.Errorf("%d calls are at work, and not %d of the flood and the other host's note", atWork.Load(), pacedCalls)
+		}
+	})
+}
+
+func TestFloodOfSmallBundlesWaitsOnlyForItself(t *testing.T) {
+	chain := tt.Found(t, tt.Founding(4, 3, 3))
+	synctest.Test(t, func(t *testing.T) {
+		var atWork atomic.Int32
+		h := &routes{store: &Store{gate: gate.Gate{Chain: chain}}, parses: NewTurns(1), smallBundles: newPace()}
+		call := h.withBundle(func(trust.Bundle) ([]byte, error) {
+			atWork.Add(1)
+			<-t.Context().Done()
+			return nil, nil
+		})
+		for i := range 3*pacedCalls + 1 {
+			go call.ServeHTTP(httptest.NewRecorder(), requestFrom(t.Context(), 1+i/(3*pacedCalls), strings.NewReader(string(chain.Marshal()))))
+		}
+		if synctest.Wait(); atWork.Load() != pacedCalls+1 {
+			t.Errorf("%d calls are at work, and not %d of the flood and the other host's", atWork.Load(), pacedCalls)
 		}
 	})
 }
