@@ -50,7 +50,10 @@ func setMembersCommand(use, short string, verb draft.Verb) *cobra.Command {
 			return nil
 		}
 		d.fail(d.submitPages(change.NewPages))
-		d.tidy = func() error { return d.submitPages(change.OldPages) }
+		// An order outranks later writes, so a late one would remove a page that a newer list needs.
+		if !hasTrustee(d.client, d.keys) {
+			d.tidy = func() error { return d.submitPages(change.OldPages) }
+		}
 		return change.Values
 	})
 }

@@ -191,3 +191,18 @@ func TestAListIsNotSentOnceItsPagesAreGone(t *testing.T) {
 	d.refuses("change submit "+noted, "would end the set")
 	d.expectMembers(members)
 }
+
+// A late order outranks a contact's write, so it could remove a page that the contact has listed again.
+func TestAnOrderRemovesNoPage(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	d.list("list", 300, "AS200000")
+	d.must(replaceSet)
+	d.list("list", 300, "AS300000")
+	d.abandon(replaceSet)
+	d.beforeEach(func(op *entry.RecordOp) {
+		if !isList(op) {
+			t.Errorf("the trustees' keys also sent: %s", op)
+		}
+	})
+	d.must("route as-set replace " + customers + " AS1" + byTrustees)
+}
