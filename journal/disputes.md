@@ -61,5 +61,5 @@ The manual did not say which key reads a staged history's documents, how to go o
 ## What is left
 
 - A stolen key that only edited records or added a contact leaves no lead. Only its owner's `watch` shows it.
-- Only the way by which a file came can tell a false dispute from a true one, so [most now wait for a person](bugs/suspect-q65-false-dispute-is-taken.md).
+- Only the way by which a file came can tell a false dispute from a true one, so [each now waits for a person](bugs/suspect-q65-false-dispute-is-taken.md).
 - Leads are worked out afresh each time, and a theft that is dated early makes that a read of most of the log.

@@ -11,6 +11,6 @@ holders their keys. Both were taken, and the other holders' changes fell.
 the reason names another party to ask. Looking only at a change's parties would not do: to void one's own `add-contact`, or a sale
 to a suspect who has sold on, undoes an honest buyer's purchase too.
 
-**Test.** `TestADisputeThatWouldHarmAnInnocentWaitsForAPerson` and `TestNoUnconfirmedDisputeHarmsAnyoneButASuspect`.
+**Test.** `TestADisputeThatWouldHarmAnInnocentWaitsForAPerson` and `TestNoUnconfirmedDisputeHarmsAnyone`.
 
 **Cost.** Such a file needs `--accept`.

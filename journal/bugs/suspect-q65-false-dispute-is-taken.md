@@ -11,10 +11,12 @@ to ask. The recovery undid the owner's changes, and left the thief's key as the 
 whoever wrote it, and take back its holder's sale to a suspect who has not moved the numbers. All else waits for `--accept`, and its
 holder goes into the questions. So does a confirmation that would add an exception or close a lead.
 
+That exception for a suspect [was later removed](disputes-forged-gift-takes-an-allocation.md).
+
 Not built: taking an accusation of a key that sold to a suspect. An intruder can make any earlier buyer a suspect with one forged
 gift, and so supply that evidence against the owner's key. For the same reason a suspect's objection holds a file back.
 
-**Test.** `TestADisputeThatWouldHarmAnInnocentWaitsForAPerson`, and `TestNoUnconfirmedDisputeHarmsAnyoneButASuspect`, which replays
+**Test.** `TestADisputeThatWouldHarmAnInnocentWaitsForAPerson`, and `TestNoUnconfirmedDisputeHarmsAnyone`, which replays
 the log under random disputes. The tests that expected true files to be taken now expect them to be held back for no other reason.
 
 **Cost.** Most true disputes need `--accept`, and `rule` exits 6 until they have it. A new theft costs one more pass over the chunks

@@ -26,6 +26,7 @@ type explainFlags struct {
 
 	questions string
 	disputes  []string
+	accept    []string
 }
 
 // allHolders is the question about every holder that the findings touch.
@@ -76,7 +77,8 @@ A bare number is an index, so write AS64496, or holder:21461 for a numeric handl
 	flags.StringVar(&f.rule, "rule", "", "`stolen|except|void`: what the ruling is to say of the selection")
 	flags.StringVar(&f.ruling, "ruling", "", "the ruling's `file`, which --rule makes or adds to")
 	flags.StringVar(&f.questions, "questions", "", "with leads:, write what to ask each holder to this `file`, one a line")
-	flags.StringArrayVar(&f.disputes, "disputes", nil, "with leads:, leave out what the disputes in this `file` or directory confirm (repeatable)")
+	flags.StringArrayVar(&f.disputes, "disputes", nil, "with leads:, leave out what the disputes in this `file` or directory confirm, unless they are held back (repeatable)")
+	flags.StringArrayVar(&f.accept, "accept", nil, "with leads:, take the dispute in this `file` even if it would be held back (repeatable)")
 	command.Require(cmd, "dir")
 	cmd.MarkFlagsRequiredTogether("rule", "ruling")
 	return cmd
@@ -105,8 +107,8 @@ func (f *explainFlags) run(cmd *cobra.Command, question string) error {
 	if question == allLeads {
 		return f.explainLeads(cmd, c)
 	}
-	if f.questions != "" || len(f.disputes) > 0 {
-		return errors.New("only the question " + allLeads + " takes --questions and --disputes")
+	if f.questions != "" || len(f.disputes)+len(f.accept) > 0 {
+		return errors.New("only the question " + allLeads + " takes --questions, --disputes and --accept")
 	}
 	key, isKey := strings.CutPrefix(question, explain.KeyPrefix)
 	if question == allHolders || question == explain.KeyPrefix || f.rule != "" {

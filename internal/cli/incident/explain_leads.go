@@ -44,7 +44,7 @@ func (f *explainFlags) explainLeads(cmd *cobra.Command, c explain.Case) error {
 	if slices.ContainsFunc([]string{"since", "until", "to", "op", "rule"}, cmd.Flags().Changed) {
 		return errors.New(allLeads + " is narrowed only by --from and --holder, and cadastre rule acts on it")
 	}
-	files, err := readDisputes(f.disputes, nil)
+	files, err := readDisputes(f.disputes, f.accept)
 	if err := errors.Join(err, outfile.Check(f.questions), f.checkHasChain(c)); err != nil {
 		return err
 	}

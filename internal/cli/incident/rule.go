@@ -24,7 +24,7 @@ import (
 
 type ruleFlags struct {
 	explainFlags
-	accept, stolen, except, void []string
+	stolen, except, void []string
 }
 
 func ruleCommand() *cobra.Command {
@@ -34,9 +34,8 @@ func ruleCommand() *cobra.Command {
 		Short: "Draft a ruling from members' disputes, keys and entries, and try it",
 		Long: `Add members' disputes, and any keys and entries, to a ruling's file, and audit once under it.
 
-Each dispute is checked against the log. One that is contested, asks for more than its
-signers could, or could harm a holder who is no suspect, is held back until you confirm it
-and give it with --accept. The command shows what the step changed, and what
+Each dispute is checked against the log. A thief could have signed it, so it is held back
+until you confirm it and give it with --accept. The command shows what the step changed, and what
 still stands with those who gained. Nothing is stopped or decided.
 
 --stolen, --except and --void repeat, take lists with commas, and read @FILE.
@@ -149,6 +148,7 @@ func (f *ruleFlags) amend(cmd *cobra.Command, in inquiry, draft *ruling.Draft, t
 	for _, theft := range stolen {
 		draft.SetStolen(theft.Key, theft.Index)
 	}
+	taken.ExceptAccepted(draft)
 	for _, exception := range excepted {
 		theft := draft.TheftOf(exception.Key)
 		if theft == nil {

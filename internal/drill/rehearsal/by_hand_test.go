@@ -1,17 +1,14 @@
 package rehearsal
 
 import (
-	"bytes"
-	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/incident/disputes"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/incidenttest"
 )
@@ -49,26 +46,20 @@ func workOutRuling(t *testing.T, dir string, scene Scene, cast history.Cast) (co
 		if len(answered) == before {
 			return commands
 		}
-		run(0, append([]string{"rule", "--dir", "audit", "--ruling", "ruling.json", "--questions", "questions.txt", "answers"}, confirmAnswers(t, dir)...)...)
+		rule := []string{"rule", "--dir", "audit", "--ruling", "ruling.json", "--questions", "questions.txt", "answers"}
+		run(heldBackStatus, rule...)
+		run(0, append(rule, confirmAnswers(t, dir)...)...)
 	}
 }
 
-// confirmAnswers returns an --accept for each answer that needs one. The operator asked each holder itself, so it needs no command
-// for that. The test runs one, on a copy of the ruling, to see that --accept hides no other objection to a true answer.
+const heldBackStatus = 6
+
+// confirmAnswers returns an --accept for each answer that the questions say only to confirm. One with any fault stays held back.
 func confirmAnswers(t *testing.T, dir string) (flags []string) {
-	if ruling, err := os.ReadFile(filepath.Join(dir, "ruling.json")); err == nil {
-		incidenttest.Check(t, os.WriteFile(filepath.Join(dir, "copy.json"), ruling, 0o644))
-	}
-	cmd := exec.CommandContext(t.Context(), binary, "rule", "--dir", "audit", "--ruling", "copy.json", "--json", "answers")
-	cmd.Dir, cmd.Stderr = dir, t.Output()
-	out, _ := cmd.Output() // its status is 6 if it holds one back
-	var step struct{ Disputes disputes.Statements }
-	incidenttest.Check(t, json.NewDecoder(bytes.NewReader(out)).Decode(&step))
-	for _, st := range step.Disputes.With(disputes.Held) {
-		if slices.ContainsFunc(st.Reasons, func(why string) bool { return !strings.HasPrefix(why, disputes.Unconfirmed) }) {
-			t.Errorf("the true answer %s is held back: %q", st.File, st.Reasons)
-		}
-		flags = append(flags, "--accept", st.File)
+	questions, err := os.ReadFile(filepath.Join(dir, "questions.txt"))
+	incidenttest.Check(t, err)
+	for _, match := range regexp.MustCompile(`; confirm "(.*?)"`).FindAllStringSubmatch(string(questions), -1) {
+		flags = append(flags, "--accept", match[1])
 	}
 	return flags
 }

@@ -50,10 +50,16 @@ func TestOneMembersDisputeLeadsToTheOtherVictimAndToARuling(t *testing.T) {
 	says(6, rule(answers), "0 stolen keys", "1 held back", `ask "SHELL" too`, "Next, ask 1 holder")
 	says(0, rule("--accept", filepath.Join(answers, alice.id.Short())), "1 stolen key and 0 changes voided", "undoes 1 change that stood", "STILL STANDING: 1 transfer of 256", `"BOB": entry `+bob.sale)
 
+	bobs := filepath.Join(answers, bob.id.Short())
+	says(0, dispute(bob, "BOB", "--mine", bob.sale))
+	says(0, explain("leads:", "--disputes", answers), "STILL STANDING", "1 held back")
+	says(0, explain("leads:", "--disputes", answers, "--accept", bobs), "No unconfirmed transfer to a suspect stands")
+	s.Check(os.Remove(bobs))
+
 	s.StopReplicas()
 	says(0, dispute(bob, bob.id.String(), "--offline", "--not-mine", bob.sale, "--note", "forced"))
 	s.Check(os.WriteFile(filepath.Join(answers, "letter\x1b[2J"), []byte("Dear operations"), 0o644))
-	if out := says(6, rule(answers), "2 taken, 0 held back and 1 refused", "It gives back 256 IPv4", "nobody to ask", `it writes: "forced"`); strings.Contains(out, "\x1b") {
+	if out := says(6, rule(answers, "--accept", bobs), "2 taken, 0 held back and 1 refused", "It gives back 256 IPv4", "nobody to ask", `it writes: "forced"`); strings.Contains(out, "\x1b") {
 		t.Errorf("a file's name steers the terminal: %q", out)
 	}
 

@@ -25,7 +25,7 @@ type evidence struct {
 	suspicion *leads.Suspicion
 	// voided has the entries that the ruling so far voids by name.
 	voided map[uint64]bool
-	// lastAtStake has, for a key that a statement calls stolen, its last standing change that is no loot.
+	// lastAtStake has, for a key that a statement calls stolen, its last standing change that has another party to ask.
 	lastAtStake map[sig.PublicKey]*explain.Logged
 }
 
@@ -81,7 +81,7 @@ func (e *evidence) draftFrom(st *Statement) {
 	for _, disowned := range st.dispute.NotMine {
 		change := e.logged[disowned.Index]
 		// What a stolen key only approved does not fall with it.
-		fallsWithKey := slices.Contains(change.Parties(), *st.Holder) && e.byStolenKeys(st, change) && !e.isExcepted(change)
+		fallsWithKey := slices.Contains(change.Parties(), *st.Holder) && e.byStolenKeys(st, change) && !e.isExcepted(change.Index, change.Signers)
 		if !fallsWithKey && !e.fallsByProof(change.Index) {
 			st.Ruling.Void = append(st.Ruling.Void, rules.Void{Index: change.Index, ID: change.ID()})
 		}
@@ -102,6 +102,16 @@ func (e *evidence) exceptConfirmed(st *Statement, key sig.PublicKey, from uint64
 	return theft
 }
 
+func (e *evidence) confirmedByKey(st *Statement) map[sig.PublicKey][]uint64 {
+	byKey := map[sig.PublicKey][]uint64{}
+	for _, index := range st.Confirmed {
+		for _, key := range e.ownKeys(st, e.logged[index]) {
+			byKey[key] = append(byKey[key], index)
+		}
+	}
+	return byKey
+}
+
 // ruledTheft returns a key's theft in the ruling so far, or nil. Unlike the draft's, it is always dated by an entry.
 func (e *evidence) ruledTheft(key sig.PublicKey) *rules.Theft {
 	if i := slices.IndexFunc(e.c.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }); i >= 0 {
@@ -110,11 +120,11 @@ func (e *evidence) ruledTheft(key sig.PublicKey) *rules.Theft {
 	return nil
 }
 
-// isExcepted reports whether the ruling so far lets a stolen key count in a change. No statement takes an exception back.
-func (e *evidence) isExcepted(change *explain.Logged) bool {
-	return slices.ContainsFunc(change.Signers, func(key sig.PublicKey) bool {
+// isExcepted reports whether the ruling so far lets one of some stolen keys count in a change. No statement takes an exception back.
+func (e *evidence) isExcepted(index uint64, keys []sig.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(key sig.PublicKey) bool {
 		theft := e.draft.TheftOf(key)
-		return theft != nil && slices.Contains(theft.Except, change.Index)
+		return theft != nil && slices.Contains(theft.Except, index)
 	})
 }
 

@@ -69,6 +69,8 @@ type Statement struct {
 	speakers []Signer
 	// suspect says that its holder may be the thief's own.
 	suspect bool
+	// genuine has the confirmed changes by each of the holder's keys that signed them, if a person accepted the file.
+	genuine map[sig.PublicKey][]uint64
 }
 
 func (st *Statement) refuse(format string, args ...any) {
@@ -179,8 +181,9 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	}
 	e.findConflicts(standing)
 	for i, st := range all {
-		if st.Outcome == Held && files[i].Accepted {
+		if st.Outcome != Refused && files[i].Accepted {
 			st.Outcome, st.Reasons, st.Cautions = Taken, nil, slices.Concat(st.Reasons, st.Cautions)
+			st.genuine = e.confirmedByKey(st)
 		}
 	}
 	return all, nil

@@ -75,7 +75,6 @@ const unconfirmed Outcome = "unconfirmed"
 
 func want(t *testing.T, st *Statement, outcome Outcome, words string) {
 	t.Helper()
-	isFault := func(why string) bool { return !strings.HasPrefix(why, Unconfirmed) }
 	if outcome == unconfirmed && st.Outcome == Held && !slices.ContainsFunc(st.Reasons, isFault) {
 		st = &Statement{Outcome: unconfirmed, Cautions: st.Cautions}
 	}
@@ -110,7 +109,7 @@ func TestWhatOneFileIsWorth(t *testing.T) {
 		{s.file(s.owner, stolen(s.stolen, s.added)), unconfirmed, ""},
 		{s.file(s.Pool, notMine(s.sale)), unconfirmed, ""},
 		{s.file(s.Pool, stolen(s.Pool, s.sale)), unconfirmed, "a thief could have written it"},
-		{s.file(s.stolen, mine(s.sale)), Taken, "a thief could have written it"},
+		{s.file(s.stolen, mine(s.sale)), unconfirmed, "a thief could have written it"},
 		{s.file(s.owner, notMine(s.honestSale)), Held, `ask "BUYER" too`},
 		{s.file(s.owner, stolen(s.buyer, s.sale)), Taken, "never was this holder's key"},
 		{s.file(s.clerk, stolen(s.stolen, s.sale)), Held, "manage role"},

@@ -5,19 +5,34 @@ import (
 
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/leads"
+	"meridian.example/cadastre/internal/incident/ruling"
 )
 
-// AddQuestions has the holder of each statement that is held back asked, though no lead may point at it.
+// AddQuestions has the holder of each statement that is held back asked about it, though no lead may point at the holder.
 func (all Statements) AddQuestions(found *leads.Leads) {
 	for _, st := range all.With(Held) {
-		if slices.ContainsFunc(found.Ask, func(q *leads.Question) bool { return q.Holder == *st.Holder }) {
-			continue
+		i := slices.IndexFunc(found.Ask, func(q *leads.Question) bool { return q.Holder == *st.Holder })
+		if i < 0 {
+			q := &leads.Question{Holder: *st.Holder, Name: st.Name, Entries: []uint64{st.first()}, Suspect: st.suspect}
+			for _, signer := range st.Signers {
+				q.Keys = append(q.Keys, signer.Key)
+			}
+			i, found.Ask = len(found.Ask), append(found.Ask, q)
 		}
-		q := &leads.Question{Holder: *st.Holder, Name: st.Name, Entries: []uint64{st.first()}, Suspect: st.suspect}
-		for _, signer := range st.Signers {
-			q.Keys = append(q.Keys, signer.Key)
+		file := leads.HeldFile{File: st.File, Faulted: slices.ContainsFunc(st.Reasons, isFault), Remarks: st.remarks()}
+		found.Ask[i].Held = append(found.Ask[i].Held, file)
+	}
+}
+
+// ExceptAccepted excepts what the accepted statements confirm from the thefts that the same step has added to a draft.
+func (all Statements) ExceptAccepted(draft *ruling.Draft) {
+	for _, st := range all {
+		for key, indexes := range st.genuine {
+			if theft := draft.TheftOf(key); theft != nil && theft.From != nil {
+				first, _ := slices.BinarySearch(indexes, *theft.From)
+				theft.AddExceptions(indexes[first:]...)
+			}
 		}
-		found.Ask = append(found.Ask, q)
 	}
 }
 
@@ -27,7 +42,7 @@ func (all Statements) CautionIfFallen(after explain.Case) {
 		verdictAt := after.VerdictFinder()
 		fallen := slices.DeleteFunc(slices.Clone(st.Confirmed), func(index uint64) bool { return verdictAt(index) == nil })
 		if len(fallen) > 0 {
-			st.caution("what it confirms still falls (%s): give the file again if this step ruled the key stolen, or else see cadastre explain", explain.Entries(fallen))
+			st.caution("what it confirms still falls (%s): see cadastre explain", explain.Entries(fallen))
 		}
 	}
 }

@@ -2,8 +2,10 @@ package disputes
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
@@ -13,31 +15,32 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-// A thief may hold any key, also one that nothing points at. So this file lists what a statement can do
-// without harm if it is false, and holds back one that does anything else.
+// A thief may hold any key, also one that nothing points at, and can make any holder a suspect by a forged
+// gift. So no statement adds to the ruling, or closes a lead, until a person has confirmed it.
 
 // Unconfirmed begins each reason that finds no fault with a file, and only asks a person to confirm it.
 const Unconfirmed = "UNCONFIRMED: "
 
-// holdIfHarmful holds a statement back if it could harm a holder that is no suspect, its own included.
-// What the ruling has already is no new harm.
+func isFault(reason string) bool { return !strings.HasPrefix(reason, Unconfirmed) }
+
+// holdIfHarmful holds a statement back if it could do harm, were it false. What the ruling has already is no new harm.
 func (e *evidence) holdIfHarmful(st *Statement) {
 	for _, theft := range st.Ruling.Stolen {
-		// A key that calls itself stolen is right about that, whoever holds it. It may lie about since when.
-		if e.ruledTheft(theft.Key) == nil && !st.signedBy(theft.Key) {
-			st.hold(Unconfirmed+"it would remove %s, which did not sign it", explain.ShortKey(theft.Key))
+		if !e.widens(theft) {
+			continue
 		}
-		if last := e.lastAtStake[theft.Key]; e.widens(theft) && last != nil && last.Index >= theft.From {
-			st.hold(Unconfirmed+"it disowns what %s signed from entry %d on, and entry %d may be honest%s",
-				explain.ShortKey(theft.Key), theft.From, last.Index, e.otherParty(st, last))
+		var ask string
+		if last := e.lastAtStake[theft.Key]; last != nil && last.Index >= theft.From {
+			ask = fmt.Sprintf(", such as entry %d%s", last.Index, e.otherParty(*st.Holder, last))
 		}
+		st.hold(Unconfirmed+"it would remove %s, and undo what that signed from entry %d on%s", explain.ShortKey(theft.Key), theft.From, ask)
 	}
 	var voided []uint64
 	var ask string
 	for _, void := range st.Ruling.Void {
-		if change := e.logged[void.Index]; !e.voided[void.Index] && !e.isLoot(*st.Holder, change) {
+		if !e.voided[void.Index] {
 			if voided = append(voided, void.Index); ask == "" {
-				ask = e.otherParty(st, change)
+				ask = e.otherParty(*st.Holder, e.logged[void.Index])
 			}
 		}
 	}
@@ -56,35 +59,20 @@ func (e *evidence) widens(theft rules.Theft) bool {
 	return ruled == nil || theft.From < ruled.From
 }
 
-// isLoot reports whether a change is a seller's sale to a suspect who has not moved any of the numbers since.
-// Undoing that takes nothing from anybody else.
-func (e *evidence) isLoot(seller entry.HolderID, change *explain.Logged) (loot bool) {
-	sale, isSale := change.Op.(*entry.Transfer)
-	if !isSale || sale.From != seller || !e.suspicion.Suspects(sale.To) {
-		return false
-	}
-	for holding := range e.s.EachHolding(sale.Range) {
-		if loot = holding.Holder == sale.To && holding.Since.Index == change.Index; !loot {
-			return false
-		}
-	}
-	return loot && !signers.Quorum(signers.EpochAt(e.c.Chain(), change.Index), change.Signers)
-}
-
 // wouldClear reports whether to confirm a change would add an exception to the ruling, or could close a lead.
 func (e *evidence) wouldClear(st *Statement, change *explain.Logged) bool {
 	addsException := func(theft rules.Theft) bool {
 		ruled := e.ruledTheft(theft.Key)
 		return slices.Contains(theft.Except, change.Index) && (ruled == nil || !slices.Contains(ruled.Except, change.Index))
 	}
-	mayBeLead := change.Index >= e.suspicion.Start || slices.ContainsFunc(change.Parties(), e.suspicion.Suspects)
-	return slices.ContainsFunc(st.Ruling.Stolen, addsException) || mayBeLead && !e.isExcepted(change)
+	// Any change may be a lead, since the step may find a suspect or an earlier start.
+	return slices.ContainsFunc(st.Ruling.Stolen, addsException) || !e.isExcepted(change.Index, e.ownKeys(st, change))
 }
 
 // otherParty ends a reason with one more holder to ask about a change, if it has any.
-func (e *evidence) otherParty(st *Statement, change *explain.Logged) string {
+func (e *evidence) otherParty(holder entry.HolderID, change *explain.Logged) string {
 	for _, id := range change.Parties() {
-		if id != *st.Holder && !e.suspicion.Suspects(id) {
+		if id != holder && !e.suspicion.Suspects(id) {
 			return ": ask " + e.c.NameIn(e.s, id) + " too"
 		}
 	}
@@ -123,7 +111,7 @@ func (e *evidence) findStakes(ctx context.Context, log explain.Log, all Statemen
 				continue
 			}
 			for _, key := range change.Signers {
-				if slices.ContainsFunc(e.holdersOf[key], func(id entry.HolderID) bool { return !e.isLoot(id, change) }) {
+				if slices.ContainsFunc(e.holdersOf[key], func(id entry.HolderID) bool { return e.otherParty(id, change) != "" }) {
 					e.lastAtStake[key] = change
 				}
 			}

@@ -3,6 +3,7 @@ package disputes
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -88,12 +89,54 @@ func TestADisputeThatWouldHarmAnInnocentWaitsForAPerson(t *testing.T) {
 	}
 }
 
-func TestASaleThatASuspectStillHoldsIsTakenBackUnlessItIsContested(t *testing.T) {
+// The intruder chooses who is a suspect, since it can forge a gift to anybody.
+func TestAForgedGiftDoesNotLetADisputeUndoAPurchase(t *testing.T) {
 	s := newRobbery(t)
 	s.exposeThief()
-	file := s.file(s.owner, notMine(s.sale))
-	want(t, s.weigh(file)[0], Taken, "")
+	file := s.file(s.backdoor, notMine(s.sale))
+	want(t, s.weigh(file)[0], unconfirmed, "")
 	want(t, s.weigh(file, s.file(s.thief, mine(s.sale)))[0], Held, "CONTESTED")
+}
+
+func TestAnUnconfirmedDisputeVoidsNoExceptedSale(t *testing.T) {
+	s := newRobbery(t)
+	s.exposeThief()
+	s.Ruling.Stolen = []rules.Theft{{Key: s.stolen.Key.Public(), From: s.sale, Except: []uint64{s.sale}}}
+	want(t, s.weigh(s.file(s.backdoor, notMine(s.sale)))[0], unconfirmed, "")
+}
+
+func TestAThiefWinsNoConflictByRemovingTheOwnersKey(t *testing.T) {
+	s := newRobbery(t)
+	s.exposeThief()
+	s.Do(&entry.RemoveContact{Holder: s.owner.ID, Key: s.owner.Key.Public()}, s.backdoor.Key)
+	all := s.weigh(s.file(s.backdoor, notMine(s.sale)), s.file(s.owner, mine(s.sale)))
+	want(t, all[0], Held, "CONFLICT")
+	var short strings.Builder
+	if all.WriteText(&short, 1); !strings.Contains(short.String(), "CONFLICT") {
+		t.Errorf("a shortened list hides the conflict:%s", &short)
+	}
+}
+
+func TestAnUnconfirmedDisputeClosesNoLead(t *testing.T) {
+	s := newRobbery(t)
+	lie := s.file(s.stolen, mine(s.sale))
+	want(t, s.weigh(lie)[0], Held, "UNCONFIRMED") // the buyer may become a suspect in this very step
+	s.exposeThief()
+	s.Ruling.Stolen = []rules.Theft{{Key: s.Pool.Key.Public(), From: s.sale, Except: []uint64{s.sale}}}
+	want(t, s.weigh(lie)[0], Held, "UNCONFIRMED")
+}
+
+func TestAnAcceptedConfirmationIsExceptedFromATheftOfTheSameStep(t *testing.T) {
+	s := newRobbery(t)
+	all := s.weigh(accepted(s.file(s.owner, mine(s.honestSale), mine(s.genuine))), s.file(s.stolen, mine(s.sale)))
+	var draft ruling.Draft
+	draft.SetStolen(s.stolen.Key.Public(), s.added)
+	draft.SetStolen(s.buyer.Key.Public(), s.added)
+	all.ExceptAccepted(&draft)
+	own, others := draft.TheftOf(s.stolen.Key.Public()).Except, draft.TheftOf(s.buyer.Key.Public()).Except
+	if !slices.Equal(own, []uint64{s.genuine}) || len(others) > 0 {
+		t.Errorf("the holder's key counts in %v and the buyer's in %v, want only the holder's in %d", own, others, s.genuine)
+	}
 }
 
 func TestAConfirmationSavesAChangeOfAKeyThatIsRuledStolen(t *testing.T) {
@@ -113,8 +156,8 @@ func TestAConfirmationSavesAChangeOfAKeyThatIsRuledStolen(t *testing.T) {
 	}
 }
 
-// The replay is the judge: whoever signs whatever, a file that no person accepted only takes numbers back from a suspect.
-func TestNoUnconfirmedDisputeHarmsAnyoneButASuspect(t *testing.T) {
+// The replay is the judge: whoever signs whatever, a file that no person accepted changes no verdict.
+func TestNoUnconfirmedDisputeHarmsAnyone(t *testing.T) {
 	testenv.Slow(t)
 	s, random := newRobbery(t), rand.New(rand.NewPCG(1, 2))
 	s.Do(&entry.SetFields{Holder: s.owner.ID, Fields: entry.Fields{}.With("name", "Honest")}, s.clerk.Key)
@@ -124,7 +167,7 @@ func TestNoUnconfirmedDisputeHarmsAnyoneButASuspect(t *testing.T) {
 	keys := []actor{s.owner, s.stolen, s.backdoor, s.clerk, s.owner, s.stolen, s.Pool, s.buyer}
 	anyKey := func() actor { return keys[random.IntN(len(keys))] }
 	anyEntry := func() uint64 { return kept - random.Uint64N(1+random.Uint64N(kept)) }
-	changed := 0
+	taken := 0
 	for round := range 200 {
 		s.Ruling = rules.Ruling{}
 		if round%2 == 0 {
@@ -147,23 +190,19 @@ func TestNoUnconfirmedDisputeHarmsAnyoneButASuspect(t *testing.T) {
 		if st.Outcome != Taken {
 			continue
 		}
-		for _, theft := range st.Ruling.Stolen {
-			if ruled := round%2 == 0 && theft.Key == s.stolen.Key.Public(); !ruled && theft.Key != by.Key.Public() && theft.Key != second.Key.Public() {
-				t.Errorf("round %d removes a key that did not sign", round)
-			}
+		if taken++; !new(ruling.DraftOf(s.Ruling)).Covers(st.Ruling) || len(st.Confirmed) > 0 {
+			t.Errorf("round %d asks for %+v, and confirms %v", round, st.Ruling, st.Confirmed)
 		}
 		before, _, _ := s.Audit()
 		s.Ruling = merged(s.Ruling, st)
 		after, _, _ := s.Audit()
 		for index := range s.Next() {
 			if stood, stands := before.Skipped(index) == nil, after.Skipped(index) == nil; stood != stands {
-				if changed++; stands || index != kept || by.ID != s.owner.ID {
-					t.Errorf("round %d: entry %d stood: %t, and stands: %t", round, index, stood, stands)
-				}
+				t.Errorf("round %d: entry %d stood: %t, and stands: %t", round, index, stood, stands)
 			}
 		}
 	}
-	if changed == 0 {
-		t.Error("no dispute took the suspect's numbers back")
+	if taken == 0 {
+		t.Error("no dispute was taken")
 	}
 }

@@ -46,10 +46,23 @@ func (st *Statement) writeText(w io.Writer, most int) {
 		line(fmt.Sprintf("%s is stolen from entry %d, with %s", explain.ShortKey(t.Key), t.From, explain.Plural(len(t.Except), "exception")))
 	})
 	explain.First(w, indent, st.Signers, most, func(s Signer) { line(s.String()) })
-	explain.First(w, indent, slices.Concat(st.Reasons, st.Cautions), most, func(text string) { line("! " + text) })
+	explain.First(w, indent, st.remarks(), most, func(text string) { line("! " + text) })
 	if st.Note != "" {
 		line(fmt.Sprintf("it writes: %q", st.Note))
 	}
+}
+
+// remarks returns the reasons and cautions. Those that nearly every file gets come last, since a list may be shortened.
+func (st *Statement) remarks() []string {
+	var faults, routine []string
+	for _, text := range slices.Concat(st.Reasons, st.Cautions) {
+		if isFault(text) {
+			faults = append(faults, text)
+		} else {
+			routine = append(routine, text)
+		}
+	}
+	return append(faults, routine...)
 }
 
 func (st *Statement) entriesInWords() (words string) {

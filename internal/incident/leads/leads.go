@@ -96,6 +96,16 @@ type Question struct {
 	Direct bool `json:"direct"`
 	// Suspect says that to ask may warn the thief. It is listed all the same, or a forged gift would silence a robbed holder.
 	Suspect bool `json:"suspect,omitempty"`
+	// Held are the disputes in the holder's name that wait for its word.
+	Held []HeldFile `json:"held,omitempty"`
+}
+
+// A HeldFile is a dispute that is held back.
+type HeldFile struct {
+	File string `json:"file"`
+	// Faulted says that more speaks against the file than that nobody has confirmed it.
+	Faulted bool     `json:"faulted,omitempty"`
+	Remarks []string `json:"remarks"`
 }
 
 // Follow finds the leads of a case whose findings are unfolded. s is its legitimate state.

@@ -114,8 +114,16 @@ func (q *Question) label() string {
 // Questions gives each holder to ask one line, which begins with its identity and leaves nothing out.
 func (l *Leads) Questions() (text []byte) {
 	for _, q := range l.Ask {
-		text = fmt.Appendf(text, "%s %s: watch from %d; entries %s; keys %s\n", q.Holder, q.label(), min(l.From, q.Entries[0]),
+		text = fmt.Appendf(text, "%s %s: watch from %d; entries %s; keys %s", q.Holder, q.label(), min(l.From, q.Entries[0]),
 			strings.Trim(fmt.Sprint(q.Entries), "[]"), strings.Trim(fmt.Sprint(q.Keys), "[]"))
+		for _, held := range q.Held {
+			verb := "confirm"
+			if held.Faulted {
+				verb = "DOUBT"
+			}
+			text = fmt.Appendf(text, "; %s %q (%s)", verb, held.File, strings.Join(held.Remarks, " | "))
+		}
+		text = append(text, '\n')
 	}
 	return text
 }
