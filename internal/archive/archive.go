@@ -73,6 +73,7 @@ type Archive struct {
 	following  sync.Mutex // orders followRecords
 	// fillingUnnoted stands in for the file fillingName, if that could not be written.
 	fillingUnnoted atomic.Bool
+	notingFilling  sync.Mutex // orders beginFilling
 
 	others        *otherCopies
 	documentTurns fetch.Turns

@@ -117,9 +117,10 @@ func (a *Archive) findDocuments(ctx context.Context, keys []document.Key, found 
 			}
 		}
 	}
-	for i, k := range slices.Backward(keys) {
-		if !found[i] {
-			return a.heardOut(copies, answers, k.Index)
+	fillingFrom := a.fillingFrom()
+	for i, k := range keys {
+		if !found[i] && !a.heardOut(copies, answers, k.Index, k.Index >= fillingFrom) {
+			return false
 		}
 	}
 	return true

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -186,5 +187,31 @@ func TestDocumentThatIsNowhereDoesNotWaitForRetiredMirrors(t *testing.T) {
 	}
 	if h.successor[2].fault.Store(0); !h.isWhole(wiped) {
 		t.Error("the wiped mirror waits for those that its peers have heard out")
+	}
+}
+
+func TestMirrorsThatCatchUpTogetherDoNotWaitForRetiredOnesAgain(t *testing.T) {
+	t.Parallel()
+	h := newHandover(t, 3, true)
+	for _, m := range h.successor {
+		maintain(t, m.Archive, m.Complete)
+	}
+	for _, m := range h.old {
+		m.fault.Store(http.StatusBadGateway)
+	}
+	earlier := len(h.entries)
+	h.enrol(h.chain.Current(), true)
+	keeper, laggards := h.successor[0], h.successor[1:]
+	must(t, errors.Join(keeper.Documents.Put(h.docs[1]), keeper.Log.Append(h.entries[earlier:])))
+	for _, m := range laggards {
+		m.ExpectEntries()
+		must(t, errors.Join(m.Log.Append(h.entries[earlier:]), m.Close()))
+		h.start(m, m.Dir)
+	}
+	if keeper.fault.Store(http.StatusBadGateway); slices.ContainsFunc(laggards, h.isWhole) {
+		t.Error("the mirrors vouch for a document that they missed")
+	}
+	if keeper.fault.Store(0); !h.isWhole(laggards[0]) || !h.isWhole(laggards[1]) {
+		t.Error("the mirrors wait for those that they have heard out")
 	}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"net/http"
@@ -24,22 +25,41 @@ import (
 
 const (
 	// fillingName exists from when an archive takes entries without their documents until it is next complete.
-	fillingName = "filling"
+	fillingName   = "filling"
+	fillingFormat = "cadastre filling from %d"
+	notFilling    = math.MaxUint64
 	// vouchesHeader, on a pack of documents, is Archive.vouchesFor.
 	vouchesHeader = "Cadastre-Vouches-For"
 )
 
 func (a *Archive) fillingPath() string { return filepath.Join(a.Dir, fillingName) }
 
-// isFilling looks at the disk each time, since an operator may delete the file.
-func (a *Archive) isFilling() bool {
-	_, err := os.Lstat(a.fillingPath())
-	return a.fillingUnnoted.Load() || !errors.Is(err, fs.ErrNotExist)
+// fillingFrom returns the first entry that came without its documents, or notFilling. The copies were heard
+// out on those before it. It looks at the disk each time, since an operator may delete the file.
+func (a *Archive) fillingFrom() uint64 {
+	file, err := readFile(a.fillingPath(), 1<<10)
+	if a.fillingUnnoted.Load() {
+		return 0
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return notFilling
+	}
+	var first uint64
+	if _, err := fmt.Sscanf(string(file), fillingFormat, &first); err != nil || string(file) != fillingStamp(first) {
+		return 0
+	}
+	return first
 }
 
-func (a *Archive) beginFilling() {
-	if a.opts.Saved != nil && !a.isFilling() {
-		a.fillingUnnoted.Store(durable.WriteFile(a.fillingPath(), nil, 0o644) != nil)
+func fillingStamp(first uint64) string { return durable.Stamp(fmt.Sprintf(fillingFormat, first)) }
+
+func (a *Archive) isFilling() bool { return a.fillingFrom() != notFilling }
+
+func (a *Archive) beginFilling(first uint64) {
+	a.notingFilling.Lock()
+	defer a.notingFilling.Unlock()
+	if a.opts.Saved != nil && first < a.fillingFrom() {
+		a.fillingUnnoted.Store(durable.WriteFile(a.fillingPath(), []byte(fillingStamp(first)), 0o644) != nil)
 	}
 }
 
@@ -49,12 +69,7 @@ func (a *Archive) endFilling() {
 }
 
 // vouchesFor returns how many entries the archive has, with every document of theirs that it could get.
-func (a *Archive) vouchesFor() uint64 {
-	if size := a.Log.Size(); !a.isFilling() {
-		return size
-	}
-	return 0
-}
+func (a *Archive) vouchesFor() uint64 { return min(a.Log.Size(), a.fillingFrom()) }
 
 // vouchedIn reads vouchesHeader. A node of release 0.11.0 sends none, and is taken at its answer.
 func vouchedIn(reply *http.Response) uint64 {
@@ -78,9 +93,10 @@ type searched struct {
 	dropped bool          // it is a mirror of earlier epochs only
 }
 
-// heardOut reports whether the answers to a search show that no copy is to be waited for, as to the entries up to index.
-func (a *Archive) heardOut(s *search, answers []document.Answer, index uint64) bool {
-	chain, filling, allAnswered := a.Chain(), a.isFilling(), true
+// heardOut reports whether the answers to a search show that no copy is to be waited for, as to the entry at index.
+// filling says that this entry came without its documents.
+func (a *Archive) heardOut(s *search, answers []document.Answer, index uint64, filling bool) bool {
+	chain, allAnswered := a.Chain(), true
 	vouches := map[sig.PublicKey]bool{}
 	if own := a.others.signer(); own != nil {
 		vouches[own.Public()] = !filling

@@ -72,9 +72,12 @@ func (a *Archive) reportDamage(n uint64) {
 
 // ExpectEntries says that entries are coming without their documents. The archive is not
 // Complete until done is called, and Maintain has checked everything after that.
-func (a *Archive) ExpectEntries() (done func()) {
+func (a *Archive) ExpectEntries() (done func()) { return a.ExpectEntriesFrom(a.Log.Size()) }
+
+// ExpectEntriesFrom is ExpectEntries for entries that may take the place of the log's last.
+func (a *Archive) ExpectEntriesFrom(first uint64) (done func()) {
 	a.request(func(p *progress) { p.expected++ })
-	a.beginFilling()
+	a.beginFilling(first)
 	return func() {
 		a.request(func(p *progress) {
 			p.expected--

@@ -118,7 +118,7 @@ func (a *Archive) adopt(dir string, seed *Proven) error {
 	if err := a.SetCopies(append([]string{dir}, copies...)); err != nil {
 		return err
 	}
-	a.beginFilling()
+	a.beginFilling(0)
 	// Each part takes several flushes, and writes are stopped meanwhile. None counts until markSeeded.
 	var parts errgroup.Group
 	parts.Go(func() error { return a.Log.Adopt(seed.Skeleton) })

@@ -21,8 +21,12 @@ func (m *Mirror) checkDocuments(keys []document.Key) error {
 			return err
 		case !m.notes.Spare(k.Index): // The list of erasures is no excuse, since a seed's may name anything.
 			return gate.Refuse(statusNeedsDocument, "%v; send it to %s first", err, addDocumentsPath)
-		case m.fetchSpared == nil:
-			m.fetchSpared = m.archive.ExpectEntries()
+		case m.fetchSpared == nil || k.Index < m.firstSpared:
+			earlier := m.fetchSpared
+			m.fetchSpared, m.firstSpared = m.archive.ExpectEntriesFrom(k.Index), k.Index
+			if earlier != nil {
+				earlier()
+			}
 		}
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,6 +95,7 @@ type Mirror struct {
 	inherited uint64
 	// fetchSpared is set if documents of saved entries did not come with them, and has the archive look for those.
 	fetchSpared func()
+	firstSpared uint64 // the first of those entries
 	// refilled, if set, lets the archive be complete again once the log has all that was cosigned.
 	refilled func()
 }
@@ -182,11 +184,17 @@ func (m *Mirror) currentPeers() []string {
 	return m.peers()
 }
 
-func (m *Mirror) otherMirrors() []string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	peers := m.peers()
-	return peers[:len(peers)-len(m.epoch.Config.Replicas)]
+// otherMirrors returns the URLs of the other mirrors, and of those that the newest record dropped, which may have been all.
+func (m *Mirror) otherMirrors() (urls []string) {
+	epochs, seen := m.store.Chain().Epochs(), map[sig.PublicKey]bool{m.config.Key.Public(): true}
+	for _, e := range slices.Backward(epochs[max(0, len(epochs)-2):]) {
+		for _, other := range e.Config.Mirrors.Members {
+			if !seen[other.Key] {
+				urls, seen[other.Key] = append(urls, cmp.Or(m.config.Dial[other.URL], other.URL)), true
+			}
+		}
+	}
+	return urls
 }
 
 // peers returns the URLs of the other mirrors and the replicas. It needs m.mu.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/trusttest"
@@ -39,4 +40,20 @@ func TestMirrorThatLostAStatementTakesItFromAPeer(t *testing.T) {
 		f.config.Chain = f.chain.WithAddresses(addresses)
 	})
 	f.eventually("it erases what the trustees passed on", func() bool { return f.copiesOnDisk(data) == 0 })
+}
+
+func TestMirrorAsksThoseThatItReplacedForStatements(t *testing.T) {
+	t.Parallel()
+	const dropped = "https://dropped.example"
+	founding := trusttest.Founding(1, 1, 1)
+	founding.Config.Mirrors.Members[0].URL = dropped
+	chain, key := trusttest.Found(t, founding), trusttest.Key("successor")
+	record := trusttest.Recovery(chain.Current(), trusttest.NewLog(10, 10).Tree(10))
+	record.Config.Mirrors.Members = []trust.Cosigner{{Name: "successor", Key: key.Public()}}
+	m, err := Open(Config{Dir: t.TempDir(), Key: key, Chain: trusttest.Extend(t, chain, record)})
+	must(t, err)
+	defer m.Close()
+	if asked := m.otherMirrors(); !slices.Equal(asked, []string{dropped}) {
+		t.Errorf("it asks %q", asked)
+	}
 }

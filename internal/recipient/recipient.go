@@ -98,7 +98,7 @@ func Handler(self func() (*trust.Chain, *sig.PrivateKey)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		chain, key := self()
 		location := r.FormValue("url")
-		if key == nil || !isSocketOf(r, location) && (chain == nil || !isAt(&chain.Current().Config, key.Public(), location)) {
+		if key == nil || !isSocketOf(r, location) && (chain == nil || !isAt(lastConfigWith(chain, key.Public()), key.Public(), location)) {
 			fmt.Fprintln(w, "none: this node's trust file does not have it at that URL") // An error status could be a proxy's.
 			return
 		}
@@ -110,6 +110,16 @@ func Handler(self func() (*trust.Chain, *sig.PrivateKey)) http.HandlerFunc {
 			http.Error(w, "this node cannot use its key just now", http.StatusServiceUnavailable)
 		}
 	}
+}
+
+// lastConfigWith returns the newest Config, or for a dropped mirror the last that had it: its successors still fetch from it.
+func lastConfigWith(chain *trust.Chain, key sig.PublicKey) *trust.Config {
+	for _, e := range slices.Backward(chain.Epochs()) {
+		if _, role := e.CosignerByKey(key); role == trust.Mirror {
+			return &e.Config
+		}
+	}
+	return &chain.Current().Config
 }
 
 // isSocketOf reports whether location spells out the very socket at which r arrived.

@@ -55,3 +55,22 @@ func TestOnlyASignedURLOrAProvenKeyIsSentDocuments(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppedMirrorProvesOnlyItsLastAddress(t *testing.T) {
+	t.Parallel()
+	const first, moved = "https://first.example", "https://moved.example"
+	founding := trusttest.Founding(1, 1, 1)
+	founding.Config.Mirrors.Members[0].URL = first
+	chain := trusttest.Found(t, founding).WithAddresses(trust.Addresses{Cosigners: map[string]string{"mirror-0": moved}})
+	record := trusttest.Recovery(chain.Current(), trusttest.NewLog(10, 10).Tree(10))
+	record.Config.Mirrors.Members = []trust.Cosigner{{Name: "successor", Key: trusttest.Key("successor").Public()}}
+	chain = trusttest.Extend(t, chain, record)
+	handler := Handler(func() (*trust.Chain, *sig.PrivateKey) { return chain, trusttest.Key("mirror-0") })
+	for location, want := range map[string]bool{moved: true, first: false} {
+		reply := httptest.NewRecorder()
+		handler(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, Path+"?nonce=1&url="+location, nil))
+		if strings.HasPrefix(reply.Body.String(), "none") == want {
+			t.Errorf("for %s it answers %q", location, reply.Body)
+		}
+	}
+}
