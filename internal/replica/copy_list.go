@@ -3,15 +3,19 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
@@ -39,6 +43,11 @@ type copyList struct {
 func (c *copyList) checkMirrors(chain *trust.Chain) error {
 	urls := c.mirrorURLs(chain)
 	exposed, faults := direct.CheckURLs(context.Background(), urls)
+	if spare := len(urls) - exposed - chain.Current().Config.Mirrors.Quorum; spare >= 0 {
+		if err := c.checkMovedMirrors(chain, spare); err != nil {
+			return err
+		}
+	}
 	if exposed == 0 {
 		return nil
 	}
@@ -48,6 +57,53 @@ func (c *copyList) checkMirrors(chain *trust.Chain) error {
 	}
 	c.log.Warn("some mirrors cannot be sent documents: "+remedy, "cause", faults)
 	return nil
+}
+
+// proofPatience is how long a start waits for mirrors at unsigned addresses. A silent one does not stop it: reads need no mirror.
+const proofPatience = 5 * time.Second
+
+// checkMovedMirrors fails if more than spare mirrors are up at unsigned addresses, and do not prove their keys there.
+func (c *copyList) checkMovedMirrors(chain *trust.Chain, spare int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), proofPatience)
+	defer cancel()
+	signed := &chain.Current().Record.Config
+	moved := slices.DeleteFunc(slices.Clone(chain.Current().Config.Mirrors.Members), func(m trust.Cosigner) bool {
+		if c.dial[m.URL] != "" || slices.Contains(signed.Mirrors.Members, m) {
+			return true
+		}
+		exposed, _ := direct.CheckURLs(ctx, []string{m.URL}) // The caller has counted those.
+		return exposed > 0
+	})
+	if len(moved) <= spare {
+		return nil
+	}
+	faults := make([]error, len(moved))
+	var wg sync.WaitGroup
+	for i, m := range moved {
+		wg.Go(func() {
+			if givesNoProof(ctx, archive.NewRemote(m.URL, nil, c.web), signed) {
+				faults[i] = fmt.Errorf("%s at %s: %w", m.Name, m.URL, recipient.ErrUnproven)
+			}
+		})
+	}
+	wg.Wait()
+	if faults = slices.DeleteFunc(faults, func(err error) bool { return err == nil }); len(faults) <= spare {
+		return nil
+	}
+	return fmt.Errorf("too few mirrors can be sent documents: upgrade these first, with their addresses in their own trust files, "+
+		"or vouch for an address with --dial URL=URL:\n%w", errors.Join(faults...))
+}
+
+// givesNoProof reports whether a mirror answers, and yet is not admitted. A proxy may say 404 for one that is down.
+func givesNoProof(ctx context.Context, mirror *archive.Remote, signed *trust.Config) bool {
+	get := func(ctx context.Context, path string) ([]byte, error) {
+		return mirror.Get(ctx, path, recipient.MaxProof)
+	}
+	if err := new(recipient.Pass).Check(ctx, signed, mirror.URL, get); !errors.Is(err, recipient.ErrUnproven) && !fetch.IsAbsent(err) {
+		return false
+	}
+	_, err := get(ctx, "/log/extent")
+	return err == nil
 }
 
 // meet tells the archive where to fetch what it lacks in chain's epoch.
