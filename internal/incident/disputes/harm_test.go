@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/dispute"
+	"meridian.example/cadastre/internal/incident/leads"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
@@ -124,6 +125,20 @@ func TestAnUnconfirmedDisputeClosesNoLead(t *testing.T) {
 	s.exposeThief()
 	s.Ruling.Stolen = []rules.Theft{{Key: s.Pool.Key.Public(), From: s.sale, Except: []uint64{s.sale}}}
 	want(t, s.weigh(lie)[0], Held, "UNCONFIRMED")
+}
+
+func TestTheRegistrarsExceptionSpeaksForNoSellerThatNamesItsKey(t *testing.T) {
+	s := newRobbery(t)
+	s.Do(&entry.AddContact{Holder: s.owner.ID, Contact: entry.Contact{Key: s.Pool.Key.Public(), Roles: entry.RoleEdit}}, s.stolen.Key)
+	sale := s.Sell(s.stolen, s.thief, "10.1.2.0/24")
+	s.exposeThief()
+	s.Ruling.Stolen = []rules.Theft{{Key: s.Pool.Key.Public(), From: sale, Except: []uint64{sale}}}
+	want(t, s.weigh(s.file(s.stolen, mine(sale)))[0], Held, "UNCONFIRMED")
+	c, state, log := s.Audit()
+	found, err := leads.Follow(t.Context(), c, state, log, leads.Options{})
+	if err != nil || found.Open != 2 {
+		t.Errorf("the leads are %+v (%v), want both sales to the thief open", found, err)
+	}
 }
 
 func TestAnAcceptedConfirmationIsExceptedFromATheftOfTheSameStep(t *testing.T) {

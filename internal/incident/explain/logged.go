@@ -60,6 +60,14 @@ func KeysOf(s *state.State, id entry.HolderID, keys []sig.PublicKey) []sig.Publi
 	return slices.DeleteFunc(slices.Clone(keys), func(key sig.PublicKey) bool { return s.Contact(id, key) == rules.Contact{} })
 }
 
+// VouchingKeysOf is KeysOf without the pool's keys, unless id is the pool. A thief can make the registrar's
+// key its victim's contact, and the registrar's approval is still not the victim's word.
+func VouchingKeysOf(s *state.State, id entry.HolderID, keys []sig.PublicKey) []sig.PublicKey {
+	return slices.DeleteFunc(KeysOf(s, id, keys), func(key sig.PublicKey) bool {
+		return id != entry.Pool && s.Contact(entry.Pool, key) != rules.Contact{}
+	})
+}
+
 // HoldersOf returns, for each of some keys, the holders that have it as a contact in s, or have removed it.
 // Nobody's consent is needed to add a key, so that does not show who has its secret.
 func HoldersOf(s *state.State, keys map[sig.PublicKey]bool) map[sig.PublicKey][]entry.HolderID {
