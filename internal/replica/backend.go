@@ -20,7 +20,7 @@ import (
 )
 
 func (r *Replica) servePublic(ctx context.Context, srv *server.Server) error {
-	srv.HandleArchive(r.archive.Dir, r.archiveHandler(r.readiness.serving.Load, r.newestCheckpoint))
+	srv.HandleArchive(r.archive.Dir, r.archiveHandler(r.knowsErasures, r.newestCheckpoint))
 	srv.HandleDisk(certificates.Path, certificates.Handler(r.cfg.Dir, r.knownChain))
 	return srv.Serve(ctx, r.cfg.Public)
 }
@@ -33,6 +33,8 @@ func (r *Replica) newestCheckpoint() ([]byte, *trust.Chain) {
 	}
 	return r.archive.Stored()
 }
+
+func (r *Replica) knowsErasures() bool { return r.readiness.serving.Load() && !r.lag.lags.Load() }
 
 // archiveHandler serves the archive, but no document until current says so. Only
 // the state knows which were erased while this replica was away.
@@ -82,7 +84,7 @@ func (r *Replica) Document(index int64, hash [32]byte) ([]byte, error) {
 	if err != nil {
 		return nil, server.NotHeld(err)
 	}
-	if r.savedLog().Erases(key, logged) {
+	if r.lag.lags.Load() || r.savedLog().Erases(key, logged) {
 		return nil, server.ErrNotHeld
 	}
 	data, err := r.archive.Document(key)

@@ -88,8 +88,7 @@ func (r *Replica) newLagWatch() *lagWatch {
 		p := r.line.Load().base()
 		// A replica that keeps up slowly publishes often, but what it publishes was cosigned long ago.
 		fresh := p.note == nil || !r.stale() && time.Since(p.epoch().ClaimedTime(p.note)) < mostLag
-		// One with a full disk is not catching up, and the manual promises its reads.
-		return p.size(), fresh || disk.isFull()
+		return p.size(), fresh
 	}
 	current := func(ctx context.Context) uint64 {
 		if o := r.surveyor.newest(ctx, nil); o != nil {
@@ -97,7 +96,7 @@ func (r *Replica) newLagWatch() *lagWatch {
 		}
 		return 0
 	}
-	return &lagWatch{held: held, current: current, log: r.log}
+	return &lagWatch{held: held, current: current, diskIsFull: disk.isFull, log: r.log}
 }
 
 // vouches reports whether a starting peer may take this replica's checkpoint for the newest.

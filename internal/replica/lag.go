@@ -20,9 +20,12 @@ type lagWatch struct {
 	held func() (size uint64, enough bool)
 	// current returns the saved size of the peers, if one of them is current, or else 0.
 	current func(context.Context) uint64
-	log     *slog.Logger
+	// diskIsFull excuses a lag: such a replica is not catching up, and the manual promises its reads.
+	diskIsFull func() bool
+	log        *slog.Logger
 
-	behind atomic.Bool
+	// lags withholds documents, since the entries that the replica lacks may erase them. behind withholds all reads.
+	lags, behind atomic.Bool
 }
 
 type sighting struct {
@@ -33,9 +36,9 @@ type sighting struct {
 func (w *lagWatch) run(ctx context.Context) {
 	var lacked []sighting
 	for sleep.For(ctx, time.Second) {
-		var shown uint64
+		shown, diskIsFull := uint64(0), false
 		if _, enough := w.held(); !enough {
-			shown = w.current(ctx)
+			shown, diskIsFull = w.current(ctx), w.diskIsFull()
 		}
 		held, _ := w.held()
 		lacked = slices.DeleteFunc(append(lacked, sighting{shown, time.Now()}), func(s sighting) bool { return s.size <= held })
@@ -44,7 +47,9 @@ func (w *lagWatch) run(ctx context.Context) {
 		for len(lacked) > 1 && time.Since(lacked[1].at) >= mostLag {
 			lacked = lacked[1:]
 		}
-		behind := shown > held && time.Since(lacked[0].at) >= mostLag
+		lags := shown > held && time.Since(lacked[0].at) >= mostLag
+		w.lags.Store(lags)
+		behind := lags && !diskIsFull
 		if was := w.behind.Swap(behind); behind && !was {
 			w.log.Warn("leaving reads to the other replicas until this one has caught up", "size", held, "saved", shown)
 		} else if was && !behind {

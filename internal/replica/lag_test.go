@@ -13,10 +13,12 @@ import (
 func TestALaggingReplicaLeavesReadsOnlyToCurrentPeersInReach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var held, current atomic.Uint64
+		var full atomic.Bool
 		w := &lagWatch{
-			held:    func() (uint64, bool) { return held.Load(), false },
-			current: func(context.Context) uint64 { return current.Load() },
-			log:     slog.New(slog.DiscardHandler),
+			held:       func() (uint64, bool) { return held.Load(), false },
+			current:    func(context.Context) uint64 { return current.Load() },
+			diskIsFull: full.Load,
+			log:        slog.New(slog.DiscardHandler),
 		}
 		go w.run(t.Context())
 		time.Sleep(time.Second / 2)
@@ -41,6 +43,13 @@ func TestALaggingReplicaLeavesReadsOnlyToCurrentPeersInReach(t *testing.T) {
 		pass(1, 48, false, false, "no current peer is in reach")
 		pass(1, 48, true, true, "one is in reach again")
 		pass(1, 1, true, false, "it has caught up")
+		full.Store(true)
+		if pass(30, 48, true, false, "its disk is full"); !w.lags.Load() {
+			t.Error("with a full disk, it serves documents that may have been erased")
+		}
+		if pass(1, 48, false, false, "it is alone with a full disk"); w.lags.Load() {
+			t.Error("it withholds documents that no peer can give")
+		}
 	})
 }
 
