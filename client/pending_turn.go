@@ -36,6 +36,7 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 	// It polls, since a wait in flock cannot be ended.
 	for pauses := retry.Doubling(time.Millisecond, 50*time.Millisecond); ; {
 		if err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			_ = os.WriteFile(p.signOfLife(), nil, 0o600) // see showLife
 			go p.showLife(ended)
 			return end, nil
 		}
@@ -50,12 +51,16 @@ func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err 
 	}
 }
 
-// showLife keeps changing the directory's time, by which others tell a slow process from one that is stopped.
+// signOfLife names an empty file. The directory's own time would not do, since every command's notes change that.
+func (p Pending) signOfLife() string { return p.dir + ".turn" }
+
+// showLife keeps changing a file's time, by which others tell a slow process from one that is stopped.
+// If that fails, at worst another run gives up, and sends nothing.
 func (p Pending) showLife(ended <-chan struct{}) {
 	for beats := time.Tick(200 * time.Millisecond); ; {
 		select {
 		case now := <-beats:
-			_ = os.Chtimes(p.dir, now, now) // at worst another run gives up, and sends nothing
+			_ = os.Chtimes(p.signOfLife(), now, now)
 		case <-ended:
 			return
 		}
@@ -66,7 +71,7 @@ func (p Pending) watchForLife() (hasStopped func() bool) {
 	var shown time.Time
 	since := time.Now()
 	return func() bool {
-		if info, err := os.Stat(p.dir); err == nil && !info.ModTime().Equal(shown) {
+		if info, err := os.Stat(p.signOfLife()); err == nil && !info.ModTime().Equal(shown) {
 			shown, since = info.ModTime(), time.Now()
 		}
 		return time.Since(since) > p.patience

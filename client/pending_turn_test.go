@@ -35,5 +35,19 @@ func TestATurnIsAwaitedOnlyWhileItsHolderRuns(t *testing.T) {
 		if _, err := p.TakeTurn(ctx, func() {}); err == nil || ctx.Err() != nil {
 			t.Errorf("behind a stopped run: %v", err)
 		}
+
+		go func() { // as other commands do by noting their changes
+			for {
+				select {
+				case now := <-time.After(10 * time.Second):
+					_ = os.Chtimes(p.dir, now, now)
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+		if _, err := p.TakeTurn(ctx, func() {}); err == nil || ctx.Err() != nil {
+			t.Errorf("behind a stopped run, while others write: %v", err)
+		}
 	})
 }
