@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,5 +80,38 @@ func TestAMembersOwnRoutingIsNotKeptForAClassThatIsLeftOut(t *testing.T) {
 	plan := r.planWith(importer.Options{AcceptLoss: []string{"route", "as-set"}}, transitRows, customer+own)
 	if len(r.routing()) != 2 || len(plan.Refused)+len(plan.Alarms) > 0 {
 		t.Errorf("the member has %q; refused: %q; alarms: %q", r.routing(), plan.Refused, plan.Alarms)
+	}
+}
+
+func TestARouteStaysUntilItsSuccessorIsMade(t *testing.T) {
+	const parts = "route: 10.0.2.0/24\norigin: AS1\n\nroute: 10.0.3.0/24\norigin: AS1\n\n"
+	halfSold := strings.NewReplacer("|256|", "|512|", "10.0.1.0|768", "10.0.2.0|512").Replace(soldRows)
+	for name, list := range map[string]holds.List{
+		"pause": {Pause: &api.Pause{}},
+		"hold":  {Holds: []api.Hold{{Range: new(parse("10.0.3.0/24")), Until: time.Unix(1, 0)}}},
+	} {
+		r := newCustodial(t, transitRows, parts+"route: 10.0.2.0/25\norigin: AS666\n")
+		plan := r.plan(halfSold, "route: 10.0.2.0/23\norigin: AS1\n")
+		plan.Heed(list, reconcilers, time.Time{})
+		r.take(plan.Steps)
+		if got, want := r.routing(), newCustodial(t, transitRows, parts).routing(); !slices.Equal(got, want) {
+			t.Errorf("%s: the routes are %q, want %q", name, got, want)
+		}
+	}
+}
+
+func TestASellersRefusedRecordHoldsBackNoneOfTheBuyers(t *testing.T) {
+	large := "inetnum: 10.0.1.0 - 10.0.3.255\n"
+	for _, field := range []string{"import", "export", "mp-import", "mp-export", "remarks"} {
+		large += field + ": " + strings.Repeat("x", 7000) + "\n"
+	}
+	const neighbour, bought = "inetnum: 10.0.2.0/23\n\n", "inetnum: 10.0.0.0/24\nnetname: BUYER\n\ninetnum: 10.0.0.0/25\nnetname: CAFE\n\n"
+	for name, refused := range map[string]string{"too large": large, "not nested": "inetnum: 10.0.1.0 - 10.0.2.255\n"} {
+		r := newCustodial(t, transitRows, neighbour+"inetnum: 10.0.0.0/23\n")
+		plan := r.plan(soldRows, neighbour+bought+refused)
+		r.take(plan.Steps)
+		if got := r.objects(); !strings.Contains(got, "BUYER") || !strings.Contains(got, "CAFE") || plan.Waiting != 1 {
+			t.Errorf("%s: %d changes wait, and the export has\n%s", name, plan.Waiting, got)
+		}
 	}
 }

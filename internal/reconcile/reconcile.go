@@ -102,9 +102,9 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	(&recordWriter{t, holders, disputed, moved}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
-	t.plan.withhold(0, t.refused[:refusedMoves], nil)
+	t.plan.withhold(tiedTo(t.refused[:refusedMoves], t.plan.Steps), nil)
 	// A record that the rules refuse is refused in every run, so a transfer that waited for it would never be made.
-	t.plan.withhold(t.plan.Moves, t.refused[refusedMoves:], nil)
+	t.plan.withhold(t.plan.tiedOnceMoved(t.refused[refusedMoves:]), nil)
 	return &t.plan, t.lacksKey
 }
 

@@ -24,21 +24,25 @@ const (
 	remnantLayer              // the same, for assignments that had lost a part already
 	pageLayer                 // the pages of AS sets, and the sets that name them
 	movedLayer                // the numbers of a transfer, whose records are all written for the new holder
+	gainedLayer               // the routes and domains that a record gains
+	lostLayer                 // those that it loses
 	layers
 )
 
 type tie struct {
 	layer
 	number.Range
+	// field is that of a route or domain. One of another origin is no successor.
+	field string
 }
 
 // tiesOf returns the ties of an operation that is about to be tried.
 func (t *trial) tiesOf(op entry.Op) []tie {
 	switch op := op.(type) {
 	case *entry.Transfer:
-		return []tie{{rowLayer, op.Range}, {movedLayer, op.Range}}
+		return []tie{{layer: rowLayer, Range: op.Range}, {layer: movedLayer, Range: op.Range}}
 	case *entry.AddNumbers:
-		return []tie{{rowLayer, op.Range}, {movedLayer, op.Range}}
+		return []tie{{layer: rowLayer, Range: op.Range}, {layer: movedLayer, Range: op.Range}}
 	case *entry.RecordOp:
 		if op.Name.Kind == entry.KindHolding {
 			return t.tiesOfOwnRecord(op)
@@ -53,14 +57,14 @@ func (t *trial) tiesOfAssignment(op *entry.RecordOp) []tie {
 		return nil
 	}
 	if op.Action == entry.CodeCreateRecord {
-		return []tie{{createdLayer, op.Name.Range}}
+		return []tie{{layer: createdLayer, Range: op.Name.Range}}
 	}
-	ties := []tie{{remnantLayer, op.Name.Range}}
+	ties := []tie{{layer: remnantLayer, Range: op.Name.Range}}
 	if _, whole := t.wholeRecord(op.Name); whole {
 		ties[0].layer = deletedLayer
 	}
 	if !t.hasMoved { // the deletion only makes way for a transfer
-		ties = append(ties, tie{rowLayer, op.Addresses})
+		ties = append(ties, tie{layer: rowLayer, Range: op.Addresses})
 	}
 	return ties
 }
@@ -78,13 +82,19 @@ func (t *trial) tiesOfOwnRecord(op *entry.RecordOp) (ties []tie) {
 	wasRow := len(t.liveIn(op.Name, numbers)) > 0 && !t.Record(op.Name).OnlyRouting(op.Name)
 	isRow := op.Action != entry.CodeDeleteRecord && !routes.IsRoutingRecord(op.Name.Kind, maps.Keys(after))
 	if wasRow != isRow || isRow && op.Action == entry.CodeCreateRecord {
-		ties = append(ties, tie{rowLayer, numbers})
+		ties = append(ties, tie{layer: rowLayer, Range: numbers})
 	}
 	for field, value := range difference(before, after) {
-		if routes.IsPageField(field) {
-			ties = append(ties, tie{pageLayer, numbers})
-		} else if numbers.Family == number.ASN && routes.IsField(field) {
+		switch {
+		case !routes.IsField(field):
+		case routes.IsPageField(field):
+			ties = append(ties, tie{layer: pageLayer, Range: numbers})
+		case numbers.Family == number.ASN:
 			ties = slices.Concat(ties, pagesIn(numbers, field, before[field]), pagesIn(numbers, field, value))
+		case value == "":
+			ties = append(ties, tie{lostLayer, numbers, field})
+		default:
+			ties = append(ties, tie{gainedLayer, numbers, field})
 		}
 	}
 	return ties
@@ -93,7 +103,7 @@ func (t *trial) tiesOfOwnRecord(op *entry.RecordOp) (ties []tie) {
 func pagesIn(owner number.Range, field, value string) (ties []tie) {
 	for _, set := range routingOf(owner, map[string]string{field: value}).Sets {
 		for _, page := range set.AllPages() {
-			ties = append(ties, tie{pageLayer, page.At})
+			ties = append(ties, tie{layer: pageLayer, Range: page.At})
 		}
 	}
 	return ties
@@ -102,8 +112,17 @@ func pagesIn(owner number.Range, field, value string) (ties []tie) {
 // stuckBehind returns a test of whether a tie must wait for those of changes that are not made.
 func stuckBehind(refused []tie) func(tie) bool {
 	var ranges [layers][]number.Range
+	gained := map[string][]number.Range{}
 	for _, t := range refused {
-		ranges[t.layer] = append(ranges[t.layer], t.Range)
+		if t.layer == gainedLayer {
+			gained[t.field] = append(gained[t.field], t.Range)
+		} else if t.layer != lostLayer { // a route that stays is in nobody's way
+			ranges[t.layer] = append(ranges[t.layer], t.Range)
+		}
+	}
+	successors := map[string][]holding{}
+	for field, numbers := range gained {
+		successors[field] = unionOf(numbers)
 	}
 	var stuck [layers][]holding
 	for l := range stuck {
@@ -117,6 +136,8 @@ func stuckBehind(refused []tie) func(tie) bool {
 			return meets(remnantLayer) || meets(deletedLayer) && slices.ContainsFunc(ranges[deletedLayer], crosses)
 		case deletedLayer, remnantLayer:
 			return meets(createdLayer) || meets(deletedLayer) || meets(remnantLayer)
+		case lostLayer:
+			return len(spans.Overlapping(successors[t.field], t.Range)) > 0
 		default:
 			return meets(t.layer)
 		}
@@ -131,7 +152,7 @@ func tiedTo(refused []tie, steps []Step) []bool {
 		refused = nil
 		for i, step := range steps {
 			record, isRecord := step.Op.(*entry.RecordOp)
-			if !tied[i] && (slices.ContainsFunc(step.ties, isStuck) || isRecord && isStuck(tie{movedLayer, record.Name.Range})) {
+			if !tied[i] && (slices.ContainsFunc(step.ties, isStuck) || isRecord && isStuck(tie{layer: movedLayer, Range: record.Name.Range})) {
 				tied[i], refused = true, append(refused, step.ties...)
 			}
 		}
@@ -139,11 +160,27 @@ func tiedTo(refused []tie, steps []Step) []bool {
 	return tied
 }
 
-// withhold takes out the steps that are refused, and all from the first on that are tied to those or to other refused changes.
-func (p *Plan) withhold(first int, refused []tie, isRefused map[int]bool) {
+// tiedOnceMoved is tiedTo for a plan whose transfers are all made. What a sale has left
+// of a record then lies only at the numbers where it is deleted.
+func (p *Plan) tiedOnceMoved(refused []tie) []bool {
+	var steps []Step
+	for _, step := range p.Steps[p.Moves:] {
+		if op, ok := step.Op.(*entry.RecordOp); ok && op.Action == entry.CodeDeleteRecord {
+			step.ties = slices.Clone(step.ties)
+			for i := range step.ties {
+				step.ties[i].Range = op.Addresses
+			}
+		}
+		steps = append(steps, step)
+	}
+	return append(make([]bool, p.Moves), tiedTo(refused, steps)...)
+}
+
+// withhold takes out the steps that are refused or must wait.
+func (p *Plan) withhold(waits []bool, isRefused map[int]bool) {
 	var steps []Step
 	moves := 0
-	for i, tied := range append(make([]bool, first), tiedTo(refused, p.Steps[first:])...) {
+	for i, tied := range waits {
 		switch {
 		case isRefused[i]:
 		case tied:
@@ -176,5 +213,5 @@ func (p *Plan) Heed(holds Holds, keys []*sig.PrivateKey, now time.Time) {
 			ties, isRefused[i] = append(ties, step.ties...), true
 		}
 	}
-	p.withhold(0, ties, isRefused)
+	p.withhold(tiedTo(ties, p.Steps), isRefused)
 }
