@@ -38,6 +38,8 @@ type Change struct {
 	// Replaces that it may. Neither is signed, and a program that signs a file may drop them: see MayReplace.
 	// On a transfer, Keeps says that the drafter saw no assignments, and so chose nothing for any. The leader then refuses it over one.
 	Keeps, Replaces bool
+	// mayReplace is set by LetReplace, and is in no file.
+	mayReplace bool
 	// Handles name imported parties. A Review uses only one that hashes to a
 	// party's id, so they need not be believed.
 	Handles []string
@@ -165,7 +167,22 @@ func (c *Change) Document(hash entry.Hash) entry.Document {
 
 // MayReplace reports whether the change may take fields from a record, or roles from a contact. Only a note
 // allows that, so that a copy which has lost its notes is checked and loses nothing.
-func (c *Change) MayReplace() bool { return c.Replaces && !c.Keeps }
+func (c *Change) MayReplace() bool { return c.mayReplace || c.Replaces && !c.Keeps }
+
+// LetReplace is the submitter's word that the change MayReplace. The notes of one that
+// WritesHoldingByName stay, since there Replaces says that the drafter meant the whole record.
+func (c *Change) LetReplace() {
+	c.mayReplace = true
+	if !c.WritesHoldingByName() {
+		c.Keeps, c.Replaces = false, true
+	}
+}
+
+// WritesHoldingByName reports whether the change writes a holding's record, and leaves the fields that it does not name.
+func (c *Change) WritesHoldingByName() bool {
+	op, ok := c.Op.(*entry.RecordOp)
+	return ok && op.Name.Kind == entry.KindHolding && !op.Replaces()
+}
 
 // Merge adds the good signatures on a copy of the change that was signed apart.
 func (c *Change) Merge(other *Change) error {

@@ -14,9 +14,21 @@ import (
 	"meridian.example/cadastre/internal/signers"
 )
 
+// FitsAnOrder refuses the deletion or replacement of a holding's record that only removes
+// fields by name, since the holder could outrun it. One that was sent before must be settled, and passes.
+func FitsAnOrder(change *client.Change) error {
+	if change.Replaces && change.WritesHoldingByName() && !change.InDoubt {
+		return fmt.Errorf("change %s would leave the fields that are written after its drafting, so it is unfit for an order: have it drafted again with --whole", change.ID().Short())
+	}
+	return nil
+}
+
 // Objection returns why a change with this loss should not be sent, or nil. If a transfer
 // is not AsSeen, its submitter has accepted whatever it drops.
 func Objection(c *client.Client, change *client.Change, loss client.Loss) error {
+	if err := FitsAnOrder(change); err != nil && signers.Quorum(c.Chain().Current(), signers.Of(change.Change)) {
+		return err
+	}
 	switch {
 	case loss.Rebinding != "":
 		return fmt.Errorf("%s: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"", loss.Rebinding)

@@ -14,6 +14,7 @@ import (
 type Signer struct {
 	Client
 	KeyFiles []string
+	keys     []*sig.PrivateKey
 }
 
 func (f *Signer) Add(cmd *cobra.Command) {
@@ -21,7 +22,13 @@ func (f *Signer) Add(cmd *cobra.Command) {
 	AddKey(cmd, &f.KeyFiles)
 }
 
-func (f *Signer) ReadKeys() ([]*sig.PrivateKey, error) { return input.ReadSigningKeys(f.KeyFiles) }
+// ReadKeys reads the files only once, since one may be a pipe.
+func (f *Signer) ReadKeys() (_ []*sig.PrivateKey, err error) {
+	if f.keys == nil {
+		f.keys, err = input.ReadSigningKeys(f.KeyFiles)
+	}
+	return f.keys, err
+}
 
 func AddKey(cmd *cobra.Command, keyFiles *[]string) {
 	cmd.Flags().StringArrayVar(keyFiles, "key", nil, "sign with this key `file` (repeatable)")

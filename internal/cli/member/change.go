@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/outfile"
@@ -78,8 +77,8 @@ func extractDocuments(b client.Bundle, dir string) error {
 	return err
 }
 
-func (d draftFile) signWith(keyFiles []string) error {
-	keys, err := input.ReadSigningKeys(keyFiles)
+func (d draftFile) signWith(flags *flagset.Signer) error {
+	keys, err := flags.ReadKeys()
 	err = errors.Join(err, sig.UseEach(keys, d.Sign))
 	for _, change := range d.Bundle {
 		err = cmp.Or(err, change.Check())
@@ -117,7 +116,7 @@ func changeSignCommand() *cobra.Command {
 			if err := yes.Confirm(cmd); err != nil {
 				return err
 			}
-			if err := d.signWith(flags.KeyFiles); err != nil {
+			if err := d.signWith(&flags); err != nil {
 				return err
 			}
 			return d.save(cmd, args[0])
@@ -158,14 +157,14 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err := checkToSubmit(cmd, &flags.Signer, c, d.Bundle); err != nil {
 				return err
 			}
-			if err := d.signWith(flags.KeyFiles); err != nil {
+			if err := d.signWith(&flags.Signer); err != nil {
 				return err
 			}
 			for _, change := range d.Bundle {
 				if change.Op.Code() == entry.CodeTransfer {
 					change.Keeps = change.Keeps && !keep
 				} else if replace {
-					change.Keeps, change.Replaces = false, true
+					change.LetReplace()
 				}
 			}
 			if d.isBundle {

@@ -81,7 +81,7 @@ Without KEY it is the present custodian, or the one that the import named. Runni
 			if err != nil {
 				return err
 			}
-			return passOnCustody(cmd, &flags.Client, file, flags.KeyFiles, out)
+			return signCustody(cmd, &flags.Signer, file, out)
 		},
 	}
 	flags.Add(cmd)
@@ -125,7 +125,7 @@ If the key is the holder's already, leave out --out: it finishes the claim alone
 			if err != nil {
 				return err
 			}
-			return passOnCustody(cmd, &flags.Client, file, nil, flags.out)
+			return passOnCustody(cmd, &flags.Client, file, flags.out)
 		},
 	}
 	flags.Signer.Add(cmd)
@@ -189,7 +189,7 @@ func custodyFileCommand(cmd *cobra.Command, out func(path string) string) {
 		if err != nil {
 			return err
 		}
-		return passOnCustody(cmd, &flags.Client, file, flags.KeyFiles, out(args[0]))
+		return signCustody(cmd, &flags, file, out(args[0]))
 	}
 }
 
@@ -234,15 +234,20 @@ func settleCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File
 	return errors.Join(heldBack(file.Changes, objection), err)
 }
 
-// passOnCustody signs a file, and then writes it to out or, if that is empty, submits it.
-func passOnCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File, keyFiles []string, out string) error {
-	keys, err := input.ReadSigningKeys(keyFiles)
+// signCustody signs a file, and passes it on.
+func signCustody(cmd *cobra.Command, flags *flagset.Signer, file *custody.File, out string) error {
+	keys, err := flags.ReadKeys()
 	if err != nil {
 		return err
 	}
 	if err := sig.UseEach(keys, file.Sign); err != nil {
 		return err
 	}
+	return passOnCustody(cmd, &flags.Client, file, out)
+}
+
+// passOnCustody writes a file to out or, if that is empty, submits it.
+func passOnCustody(cmd *cobra.Command, flags *flagset.Client, file *custody.File, out string) error {
 	if out == "" {
 		c, err := flags.Open(cmd)
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/fields"
@@ -68,12 +67,6 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		}
 		return op
 	})
-}
-
-// wipesOnlySeen reports whether wipeOnlySeen made a change.
-func wipesOnlySeen(change *client.Change) bool {
-	op, ok := change.Op.(*entry.RecordOp)
-	return ok && op.Name.Kind == entry.KindHolding && change.Replaces && !op.Replaces()
 }
 
 // wipeOnlySeen turns the replacement or deletion of a holding's record into a write that removes by name each field which it has.

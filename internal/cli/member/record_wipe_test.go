@@ -3,7 +3,9 @@ package member
 import (
 	"testing"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/trusttest"
 )
 
 func TestDeletingARecordEndsASetThatHasOnlyEdits(t *testing.T) {
@@ -47,4 +49,36 @@ func TestTrusteesSignNoWipeThatAHolderCanOutrun(t *testing.T) {
 		d.refuses("change submit draft.change"+byTrustees, "--whole")
 		d.must("change submit draft.change --key ALICE.key")
 	}
+}
+
+func TestTrusteesSignNoSuchWipeBehindOneThatWasSent(t *testing.T) {
+	d := newDesk(t)
+	for name, block := range map[string]string{"ALICE": "10.1.0.0/16", "BOB": "10.2.0.0/16"} {
+		d.must("route add " + block + " AS64501 --key " + name + ".key")
+		d.must("record delete " + block + " --holding --out " + name + ".change")
+	}
+	d.must("change bundle ALICE.change BOB.change --out both.change")
+	d.refuses("change submit both.change --key ALICE.key", "Saved 1 of 2")
+	d.refuses("change sign both.change"+byTrustees, "--whole")
+	d.must("change submit both.change --key BOB.key")
+}
+
+func TestSuchAWipeIsNotSentOnceTrusteesHaveSignedIt(t *testing.T) {
+	d := newDesk(t)
+	d.must("route add 10.1.0.0/16 AS64501 --key ALICE.key")
+	d.must("record delete 10.1.0.0/16 --holding --out order.change")
+	for _, name := range trustees {
+		d.alter("order.change", func(c *client.Change) { c.Sign(trusttest.Key(name)) })
+	}
+	d.refuses("change submit order.change", "--whole")
+}
+
+func TestSubmittingWithReplaceLeavesABundleFitForAnOrder(t *testing.T) {
+	d := newDesk(t)
+	d.must("route add 10.1.0.0/16 AS64501 --out route.change")
+	d.must("record create 10.2.0.0/16 --holding descr=new --out record.change")
+	d.must("record create 10.2.0.0/16 --holding remarks=late --key BOB.key")
+	d.must("change bundle route.change record.change --out order.change")
+	d.refuses("change submit order.change --replace --key trustee-0.key", "Saved 0 of 2")
+	d.must("change submit order.change --replace" + byTrustees)
 }

@@ -10,6 +10,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
@@ -29,8 +30,10 @@ func checkToSign(cmd *cobra.Command, flags *flagset.Signer, c *client.Client, b 
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(b, wipesOnlySeen); i >= 0 && !b[i].InDoubt && hasTrustee(c, keys) {
-		return fmt.Errorf("change %s would leave the fields that are written after its drafting, so it is unfit for an order: have it drafted again with --whole", b[i].ID().Short())
+	for _, change := range b {
+		if err := precheck.FitsAnOrder(change); err != nil && hasTrustee(c, keys) {
+			return err
+		}
 	}
 	return checkStamps(cmd, flags, c, b)
 }
