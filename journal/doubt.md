@@ -22,5 +22,5 @@ A true last seal proves nothing, since the intruder can put the true state back.
 ## What it costs
 
 - Once the replicas have applied a forgery, every later seal is false, and `void` leaves every later irregular change but a bad handle to the trustees. They can still void a flood with one `void_irregular` line.
-- A log with irregular changes has those seals checked, which can take as long as replaying up to the last of them. A log with none, and `--irregular keep`, pay nothing.
+- A log with irregular changes has those seals checked, which can take as long as replaying up to the last of them. A log with none pays nothing, and nor does a recovery with `--irregular keep`.
 - The replay without the ruling tests each change for irregularity, as the first replay does. That was not measured.

@@ -141,7 +141,12 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	if a.Report != nil && documentsErr == nil && err == nil {
 		saving.Go(func() error { return a.Report(a.Dir, r.Findings) })
 	}
-	return r, errors.Join(documentsErr, err, r.Findings.Write(a.Dir), saving.Wait(), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
+	write := r.Findings.Write
+	// A recovery goes on to its fence past any refusal that is not of the ruling.
+	if refusal := r.Findings.Refusal; a.Purpose.isMonitors() || a.Purpose == BeforeFence && refusal != nil && !refusal.IsOfRuling() {
+		write = r.Findings.WriteUnread
+	}
+	return r, errors.Join(documentsErr, err, write(a.Dir), saving.Wait(), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
 }
 
 // KeepProgressBeforeLoss keeps the progress in dir if this audit lacks entries that it had. Call it before Save.

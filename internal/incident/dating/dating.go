@@ -112,6 +112,16 @@ func (k Book) Around(index uint64) *Brackets {
 	return k.split(func(m Mark) bool { return m.Size <= index })
 }
 
+// CosignedSince returns a time from which on an honest witness cosigned n checkpoints that end before the entry at index, or zero.
+func (k Book) CosignedSince(n int, index uint64) time.Time {
+	return timeOf(largest(k.Group.Credible(), k.Witnesses, func(marks []Mark) uint32 {
+		if before := sort.Search(len(marks), func(i int) bool { return marks[i].Size > index }); before >= n {
+			return marks[before-n].second
+		}
+		return 0
+	}))
+}
+
 // smallest returns the nth smallest of the items' values, counting from 1, or zero if they are fewer.
 func smallest[T any, V cmp.Ordered](n int, items []T, value func(T) V) (zero V) {
 	if n < 1 || len(items) < n {

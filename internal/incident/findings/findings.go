@@ -332,7 +332,12 @@ type Document struct {
 }
 
 // Write saves the findings in an audit's directory.
-func (f *Findings) Write(dir string) error {
+func (f *Findings) Write(dir string) error { return f.write(dir, true) }
+
+// WriteUnread is Write for findings that nobody is sent to read. Keep covers nothing for being in those.
+func (f *Findings) WriteUnread(dir string) error { return f.write(dir, false) }
+
+func (f *Findings) write(dir string, isShown bool) error {
 	// The files can be long. They are written at once, but the findings appear last.
 	lists := sync.OnceValue(func() error { return cmp.Or(f.writeLedger(dir), f.writeReview(dir)) })
 	go lists() //nolint:errcheck // it is asked again below
@@ -346,7 +351,7 @@ func (f *Findings) Write(dir string) error {
 			return cmp.Or(codec.WriteJSONWithLists(w, rest, codec.ListOf("review", f.Review), codec.ListOf("quarantine", f.Quarantine)), lists())
 		})
 	})
-	return cmp.Or(lists(), err, f.noteIrregular(dir))
+	return cmp.Or(lists(), err, f.noteIrregular(dir, isShown))
 }
 
 // NoteUntold sets UntoldFrom as the notices of the recovery that follows chain will have it.

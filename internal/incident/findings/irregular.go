@@ -1,11 +1,9 @@
 package findings
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -111,9 +109,13 @@ type lastIrregular struct {
 	Index uint64 `json:"index"`
 	// Listed is the size of the log that the latest findings were about. Releases up to 0.11.0 noted none.
 	Listed uint64 `json:"listed,omitempty"`
+	// Shown has the indexes, in order, in the latest list that a person was given.
+	Shown []uint64 `json:"shown,omitempty"`
+	// Counted is the size of the log if that list was full. A count is then all that any audit shows of the rest.
+	Counted uint64 `json:"counted,omitempty"`
 }
 
-func (f *Findings) noteIrregular(dir string) error {
+func (f *Findings) noteIrregular(dir string, isShown bool) error {
 	if !f.Replayed {
 		return nil
 	}
@@ -121,20 +123,38 @@ func (f *Findings) noteIrregular(dir string) error {
 		if last.Listed = f.Head.Size; len(f.Irregular) > 0 {
 			last.Index = f.Irregular[len(f.Irregular)-1].Index
 		}
+		if !isShown {
+			return
+		}
+		last.Shown, last.Counted = nil, 0
+		for i := range f.Irregular {
+			last.Shown = append(last.Shown, f.Irregular[i].Index)
+		}
+		if f.Irregulars.Found > len(f.Irregular) {
+			last.Counted = f.Head.Size
+		}
 	})
 }
 
-// FirstUnlisted returns the first entry that the findings in dir know nothing of. If they know of none since the
-// latest recovery, the trustees have read some other list, and it returns an index beyond any.
-func FirstUnlisted(dir string, chain *trust.Chain) uint64 {
+// NoteIrregularFrom tells KnowsOfIrregular of a change, at entry first or later, that is in no findings and raised no alarm.
+func NoteIrregularFrom(dir string, first uint64) error {
+	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) { last.Index = max(last.Index, first) })
+}
+
+// WasShown returns a test of whether the latest findings that a person was given in dir had an irregular change.
+// If dir has no findings since the latest recovery, the trustees have read some other list, and every change passes.
+func WasShown(dir string, chain *trust.Chain) func(index uint64) bool {
 	var last lastIrregular
 	if workdir.ReadJSON(dir, workdir.IrregularFile, &last) != nil {
-		return 0
+		return func(uint64) bool { return false }
 	}
-	if since := LatestRecoverySize(chain); last.Listed > since || last.Index >= max(since, 1) {
-		return cmp.Or(last.Listed, last.Index+1)
+	if since := LatestRecoverySize(chain); last.Listed <= since && last.Index < max(since, 1) {
+		return func(uint64) bool { return true }
 	}
-	return math.MaxUint64
+	return func(index uint64) bool {
+		_, isListed := slices.BinarySearch(last.Shown, index)
+		return isListed || index < last.Counted
+	}
 }
 
 // KnowsOfIrregular reports whether an audit or a monitor in dir has met an irregular

@@ -34,8 +34,9 @@ func Start(c explain.Case) uint64 {
 }
 
 func isIntruders(irregular *findings.Change) bool {
-	// Nearly every seal after a forgery is false, and a lead undoes nothing.
-	return (!irregular.Doubtful || irregular.Doubt == findings.DoubtSeal) && irregular.Decision != findings.Keep
+	// A lead undoes nothing. Nearly every seal after a forgery is false, and no honest leader logs a change twice on a true state.
+	isSuspect := !irregular.Doubtful || irregular.Doubt == findings.DoubtSeal || irregular.Doubt == findings.DoubtCopy
+	return isSuspect && irregular.Decision != findings.Keep
 }
 
 // suspects are the holders and keys that something points at.

@@ -61,6 +61,9 @@ func followsTrueSeal(found replay.FalseSeals, entries [][]byte, start uint64) bo
 func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first uint64) *findings.Alarm {
 	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), r, first, m.auditor.Dir)
 	if quiet > 0 {
+		if err := findings.NoteIrregularFrom(m.auditor.Dir, first); err != nil {
+			m.auditor.Log.Printf("WARNING: run an audit before any recovery here, since an irregular change could not be noted: %v", err)
+		}
 		m.auditor.Log.Printf("WARNING: the witnesses do not show that %d transfers were saved before they lapsed. A stalled round or an outage explains that, and an audit lists them", quiet)
 	}
 	if c == nil {

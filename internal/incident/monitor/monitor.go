@@ -119,7 +119,7 @@ func (m *monitor) follow(ctx context.Context, audited func()) error {
 			sleep.For(ctx, withheldAfter)
 			continue
 		}
-		// Without a quorum no forgery can be saved either, so that is worth waiting out. Irregular changes have had their alarm.
+		// Without a quorum no forgery can be saved either, so that is worth waiting out. Irregular changes have had any alarm.
 		if refusal := r.Findings.Refusal; refusal != nil && refusal.Cause != findings.NoQuorum && refusal.Cause != findings.UndecidedIrregular {
 			return refusal
 		}
@@ -292,7 +292,7 @@ func (m *monitor) keepAuditing(ctx context.Context) error {
 		if alarm := m.alarmAfter(ctx, r, err, &partial); alarm != nil {
 			return alarm
 		}
-		if err == nil && r.Findings.Refusal != nil {
+		if err == nil && r.Findings.Refusal != nil && r.Findings.Refusal.Cause != findings.UndecidedIrregular {
 			err = r.Findings.Refusal
 			if r.Findings.Refusal.Cause == findings.NoQuorum {
 				log.Printf(wouldBeRefused, r.Findings.Refusal.Reason)

@@ -54,11 +54,11 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 			kept[index] = true
 		}
 	}
-	var keptUntil uint64
+	isCovered := func(uint64) bool { return decision == findings.Keep }
 	switch decision {
 	case findings.Keep:
-		if keptUntil = math.MaxUint64; h.ForRecord && !drafted {
-			keptUntil = findings.FirstUnlisted(h.Dir, h.Chain)
+		if h.ForRecord && !drafted {
+			isCovered = findings.WasShown(h.Dir, h.Chain)
 		}
 	case findings.Void:
 		v := voiding{h: h, find: func() iter.Seq[irregular] { return doubts.mark(list()) }}
@@ -66,7 +66,7 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 			return nil, err
 		}
 	}
-	listIrregular(f, all, decisionOn(kept, keptUntil), h.Replay, h.Undecided, asLogged)
+	listIrregular(f, all, decisionOn(kept, isCovered), h.Replay, h.Undecided, asLogged)
 	return cmp.Or(unmatchedKeep(named, all), refuseUndecided(f, decision, unanswered)), nil
 }
 
@@ -88,12 +88,12 @@ func (h *Hearing) asLogged(ctx context.Context) (_ *replay.Result, end uint64, e
 }
 
 // decisionOn gives what became of each change, once Void has taken what it may.
-func decisionOn(kept map[uint64]bool, keptUntil uint64) func(irregular) findings.Decision {
+func decisionOn(kept map[uint64]bool, isCovered func(index uint64) bool) func(irregular) findings.Decision {
 	return func(c irregular) findings.Decision {
 		switch {
 		case c.voided:
 			return findings.Void
-		case kept[c.index] || c.index < keptUntil:
+		case kept[c.index] || isCovered(c.index):
 			return findings.Keep
 		}
 		return ""
@@ -173,7 +173,7 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswere
 	}
 	switch {
 	case decision == findings.Keep:
-		r.WayOn = fmt.Sprintf(`These were logged after the last audit here, so --irregular keep did not cover them. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
+		r.WayOn = fmt.Sprintf(`The last audit here did not list these, so --irregular keep did not cover them. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
 	case onlyUndated && unanswered:
 		r.Cause = findings.NoQuorum
 		r.Reason = fmt.Sprintf("too few witnesses showed their checkpoints to tell whether %d transfers had lapsed when they were logged: entries %s", n.Undecided, findings.FirstFew(first))

@@ -26,8 +26,8 @@ type doubts struct {
 	lastCopy *spill.Map[entry.ID, uint64]
 }
 
-// findDoubts checks seals only if some change has no other doubt, and then only if asked to.
-func (h *Hearing) findDoubts(ctx context.Context, all iter.Seq[irregular], checkSeals bool) (d *doubts, err error) {
+// findDoubts checks seals only if some change has no other doubt. decides is as in Hearing.TrueUntil.
+func (h *Hearing) findDoubts(ctx context.Context, all iter.Seq[irregular], decides bool) (d *doubts, err error) {
 	d = &doubts{lost: findings.FirstNewGap(h.Replay.Gaps, h.Findings.Lost), lastCopy: spill.NewMap[entry.ID, uint64](h.Dir)}
 	first, last, none := uint64(math.MaxUint64), uint64(0), true
 	for c := range all {
@@ -44,8 +44,12 @@ func (h *Hearing) findDoubts(ctx context.Context, all iter.Seq[irregular], check
 			d.lastCopy.Set(v.ID, v.Index)
 		}
 	}
-	if checkSeals && first <= last {
-		d.trueUntil, err = h.TrueUntil(ctx, first, last+1)
+	if first <= last {
+		d.trueUntil, err = h.TrueUntil(ctx, first, last+1, decides)
+	}
+	if err != nil && !decides { // saved progress may stand in for entries that no source has any more
+		h.Log.Printf("the seals before the irregular changes stay unchecked: %v", err)
+		return d, ctx.Err()
 	}
 	return d, err
 }

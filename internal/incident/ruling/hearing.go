@@ -29,7 +29,7 @@ type Hearing struct {
 	Findings  *findings.Findings
 	Witnesses *snapshots.Set
 	// TrueUntil is seals.Check.TrueUntil.
-	TrueUntil func(ctx context.Context, first, end uint64) (uint64, error)
+	TrueUntil func(ctx context.Context, first, end uint64, decides bool) (uint64, error)
 
 	// Job gave Replay, by reading Entries. Decide replaces Replay if it voids more.
 	Job     replay.Job

@@ -14,6 +14,13 @@ import (
 // openRounds is the most rounds that a leader has sealed, and not yet saved, while it admits changes to the next.
 const openRounds = 2
 
+// staleCheckpoints is more than a witness can cosign between a change's admission and its round, however it lags. A leader makes
+// one such call at a time, with its newest note. So those are the last saved round, the open ones, and one held-up call for each replica.
+const staleCheckpoints = 10
+
+// lookBack is how many entries those may span.
+const lookBack = 1 << 20
+
 // admissions tells when entries can have been admitted, from the witnesses' checkpoints.
 type admissions struct {
 	witnesses *snapshots.Set
@@ -30,25 +37,29 @@ func (a *admissions) earliest(ctx context.Context, index uint64) time.Time {
 	if a.round != nil && a.round.Covers(index) {
 		return a.answer
 	}
-	a.round, a.answer = a.around(ctx, index), time.Time{}
-	saved := a.round
-	for range openRounds + 1 {
-		size := saved.Reached()
-		if size == 0 {
-			return a.answer
-		}
-		saved = a.around(ctx, size-1)
-	}
-	a.answer = saved.Sure().After
-	return a.answer
-}
-
-func (a *admissions) around(ctx context.Context, index uint64) *dating.Brackets {
-	if index < a.witnesses.From { // a monitor asks only for its newest rounds
-		a.witnesses, a.heard = snapshots.From(a.witnesses.Client, a.witnesses.Chain, index), nil
+	if from := index - min(index, lookBack); from < a.witnesses.From { // a monitor asks only for its newest rounds
+		a.witnesses, a.heard = snapshots.From(a.witnesses.Client, a.witnesses.Chain, from), nil
 	}
 	if a.heard == nil {
 		a.heard = new(a.witnesses.Quorum(ctx))
 	}
-	return a.heard.Around(index)
+	a.round, a.answer = a.heard.Around(index), a.heard.CosignedSince(staleCheckpoints, index)
+	if saved := a.lastSaved(); saved.After(a.answer) {
+		a.answer = saved
+	}
+	return a.answer
+}
+
+// lastSaved returns a time before which the round ahead of the open ones was not saved, or zero.
+// That is the closer bound, but it takes a whole quorum of true answers, which liars can deny it in an outage.
+func (a *admissions) lastSaved() time.Time {
+	saved := a.round
+	for range openRounds + 1 {
+		size := saved.Reached()
+		if size == 0 {
+			return time.Time{}
+		}
+		saved = a.heard.Around(size - 1)
+	}
+	return saved.Sure().After
 }

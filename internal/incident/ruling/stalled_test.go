@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -34,6 +36,38 @@ func TestNoStallMakesAnHonestSaleRaiseAnAlarm(t *testing.T) {
 		for _, from := range []uint64{0, last} { // as an audit and a monitor ask
 			if c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), r, from, t.TempDir()); c == nil || c.Index != last || c.Irregular != rules.Lapsed {
 				t.Errorf("seed %d: from entry %d, want an alarm at entry %d, and got %+v", seed, from, last, c)
+			}
+		}
+	}
+}
+
+// Of forty witnesses, 12 show nothing and 9 say that every round before the sale came in time.
+func TestLiarsAndAnOutageSilenceNoAlarmForALongLapsedSale(t *testing.T) {
+	const expiry = 100
+	var l incidenttest.Log
+	key := trusttest.Key("buyer")
+	buyer, block := l.Enrol("BUYER", key), number.Prefix(number.IPv4, number.From64(1<<24), 24)
+	l.Add(&entry.AddNumbers{Range: block}, incidenttest.RegistrarsKey)
+	for len(l.Entries) < 20 {
+		l.Entries = append(l.Entries, entry.Seal(entry.Hash{}))
+	}
+	sale, _ := l.Add(&entry.Transfer{To: buyer, Range: block, Expires: uint64(incidenttest.Dawn.Unix()) + expiry}, key, incidenttest.RegistrarsKey)
+	r := l.Replay(t)
+	for late, wantAlarm := range map[uint64]bool{9: false, 10: true} {
+		up := incidenttest.Retaining(t, incidenttest.Forty(t), func(witness int) (seen []incidenttest.Sighting) {
+			for size := uint64(1); size <= sale+1 && witness >= 12; size++ {
+				second := expiry + late + size - sale
+				if witness < 21 && size <= sale {
+					second = size
+				}
+				seen = append(seen, incidenttest.Sighting{Epoch: 1, Size: size, Second: second, Adjacent: true})
+			}
+			return seen
+		}, func(int, *http.Request) {})
+		for _, from := range []uint64{0, sale} {
+			c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), r, from, t.TempDir())
+			if (c != nil) != wantAlarm {
+				t.Errorf("after %d late checkpoints, the alarm from entry %d is %+v", late, from, c)
 			}
 		}
 	}

@@ -13,8 +13,15 @@ import (
 // TrueUntil tells on which states some changes were admitted. Those from entry first up to the one that
 // it returns, which is at most end, follow only true seals. They must all lie after the latest recovery, and before
 // any lost entry. A true last seal would not show that, since an intruder can put the true state back. Call it after Recall.
-func (c *Check) TrueUntil(ctx context.Context, first, end uint64) (uint64, error) {
+// Unless the answer decides what is voided, a Hurried check goes only by the seals that are checked already.
+func (c *Check) TrueUntil(ctx context.Context, first, end uint64, decides bool) (uint64, error) {
 	job, since := c.stretchAt(first)
+	if known := c.knownSince(since)[0]; c.Hurried && !decides {
+		if known.False.Count > 0 {
+			end = min(end, known.False.First)
+		}
+		return min(end, known.End), nil
+	}
 	first, err := c.sealBefore(first, since)
 	if err != nil {
 		return 0, err

@@ -22,7 +22,7 @@ const ReviewFile = "review.jsonl"
 const AlarmsFile = "alarms.json"
 
 // IrregularFile, in an audit's directory, has the index of the last irregular change
-// that an audit there found. A recovery reads it sooner than it could the findings.
+// that an audit there found, and those that were shown. A recovery reads it sooner than it could the findings.
 const IrregularFile = "irregular.json"
 
 // SealsFile, in an audit's directory, holds what is known of the seals, as JSON.
