@@ -164,7 +164,9 @@ func TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead(t *testing.T) {
 			l.save(l.in)
 			look(l, theft.Index)
 			l.options.Ruling, l.options.Irregular = nil, findings.Keep
-			l.refused(findings.UndecidedIrregular)
+			if _, f := l.refused(findings.UndecidedIrregular); !lists(f.Irregular, theft.Index) {
+				t.Errorf("the refusal lists %+v", f.Irregulars)
+			}
 			if kept := l.recover().Record.KeptIrregular; kept != 1 {
 				t.Errorf("once it has been listed, the record keeps %d", kept)
 			}
