@@ -31,7 +31,7 @@ const (
 	WhoisVersion = newestVersion
 	RDAPVersion  = newestVersion
 
-	newestVersion = AgreeingVersion
+	newestVersion = edgeZonesVersion
 )
 
 // insideVersion is the first wording that lists the objects inside a range rightly.
@@ -45,6 +45,9 @@ const endingVersion = 8
 
 // AgreeingVersion is the first wording whose lists have routes, and whose answers all agree on which holdings are objects.
 const AgreeingVersion = 9
+
+// edgeZonesVersion is the first wording whose lists have the zones of a prefix that reaches over one end of their range.
+const edgeZonesVersion = 10
 
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.

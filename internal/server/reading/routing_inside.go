@@ -27,8 +27,8 @@ func (r *Reading) RoutingInside(l RoutingList) (objects []routes.Object, next *s
 	if r.listedAll && len(r.routed) == 0 {
 		return nil, nil
 	}
-	if l.After == "" { // a prefix around the range can have zones inside it
-		for _, d := range r.routingAt(l.Range) {
+	if l.After == "" {
+		for _, d := range r.routingBeyond(l.Range) {
 			objects = append(objects, r.listedOf(l, d, nil)...)
 		}
 	}
@@ -52,6 +52,21 @@ func (r *Reading) RoutingInside(l RoutingList) (objects []routes.Object, next *s
 			return objects, continued(l.Query, cursor(step.After))
 		}
 	}
+}
+
+// routingBeyond returns the records that reach out of a range, since those can have zones inside it.
+func (r *Reading) routingBeyond(within number.Range) (beyond []routes.Data) {
+	if r.Version < edgeZonesVersion || within.IsPrefix() { // only a prefix around it reaches out of a prefix
+		return r.routingAt(within)
+	}
+	for _, end := range []number.Number{within.First, within.Last} {
+		for _, d := range r.routingAt(number.Single(within.Family, end)) {
+			if !isInside(d.Numbers, within) && !slices.ContainsFunc(beyond, func(e routes.Data) bool { return e.Numbers == d.Numbers }) {
+				beyond = append(beyond, d)
+			}
+		}
+	}
+	return beyond
 }
 
 func routingNames(pieces []state.Record) (names []entry.Name) {

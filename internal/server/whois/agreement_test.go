@@ -131,6 +131,30 @@ func TestEveryFlagAgreesWithTheExactLookups(t *testing.T) {
 	}
 }
 
+func TestAListHasTheZonesOfPrefixesThatReachOverItsEnds(t *testing.T) {
+	r := servertest.New(t)
+	r.Member("ALPHA", "10.1.0.0/16")
+	for _, prefix := range []string{"10.1.0.0/22", "10.1.4.0/22", "10.1.4.0/23"} {
+		r.Describe("ALPHA", entry.KindHolding, prefix, routes.FieldNameServers, "ns"+prefix[len(prefix)-2:]+".example")
+	}
+	s := serveFrom(t, r, server.Limits{})
+	var all []shownObject
+	for third := range 8 {
+		all = append(all, s.objects(fmt.Sprintf("%d.1.10.in-addr.arpa", third))...)
+	}
+	for last := range 9 {
+		for first := range last {
+			asked := servertest.Range(fmt.Sprintf("10.1.%d.0-10.1.%d.255", first, last))
+			want := textsOf(all, func(o shownObject) bool { return asked.Contains(o.numbers) })
+			for _, flags := range []string{"-m ", "-M -T domain "} {
+				if got := textsOf(s.objects(flags+asked.String()), func(o shownObject) bool { return o.class == "domain" }); !slices.Equal(got, want) {
+					t.Errorf("%s%s gives %d zones, want %d", flags, asked, len(got), len(want))
+				}
+			}
+		}
+	}
+}
+
 func TestNothingThatExistsIsProvenAbsentUnderAnotherKey(t *testing.T) {
 	r := servertest.Sample(t)
 	r.Describe("ALPHA", entry.KindHolding, "10.1.65.0/24", routes.FieldNameServers, "ns.shop.example")
