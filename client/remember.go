@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -31,11 +33,29 @@ func (c *Client) Remember(ctx context.Context, chain *trust.Chain, signed *check
 	if err := c.heads.catchUpWithMemory(); err != nil || hasSeen() {
 		return err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go c.heads.memory.cancelIfBlocked(ctx, cancel)
 	err := c.heads.remember(ctx, chain, signed, log)
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	if !fatal(err) && hasSeen() { // another call has gone further meanwhile, perhaps beyond this copy's end
 		return nil
 	}
 	return err
+}
+
+// lockPatience is how long Remember waits for another process, which may be stopped, to release the memory.
+const lockPatience = 2 * time.Second
+
+// cancelIfBlocked stands in for a deadline, with which a slow copy of the log could keep a checkpoint out of the memory.
+func (m *memory) cancelIfBlocked(ctx context.Context, cancel context.CancelCauseFunc) {
+	for sleep.For(ctx, lockPatience) {
+		if err := m.Blocked(); err != nil {
+			cancel(err)
+		}
+	}
 }
 
 func (k *headKeeper) remember(ctx context.Context, shown *trust.Chain, signed *checkpoint.Signed, log LogCopy) error {

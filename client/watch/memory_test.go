@@ -1,6 +1,10 @@
 package watch
 
 import (
+	"context"
+	"os"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,14 +39,41 @@ func TestNoLookupGoesBackBehindAnEvent(t *testing.T) {
 	}
 }
 
-func TestTheClientHasSeenAsFarAsAWatchThatStopsAtThePresent(t *testing.T) {
+// A follower that has raised an alarm trails until the recovery.
+func TestAWatchThatShowsNothingShutsOutNoServerThatTrails(t *testing.T) {
 	r, _, _, now := aliceAndThief(t)
 	c := open(t, r.Clone())
 	r.Pad(3)
 	options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Once: true}
 	options.Resume(now)
 	end, err := Follow(t.Context(), c, "ALICE", options, func(Event) error { return nil })
-	if err != nil || c.Head().Tree.Size != end.Next {
+	logtest.Must(t, err)
+	if _, err := c.Find(t.Context(), "10.1.5.0/24"); err != nil || end.Next <= now.Next {
 		t.Errorf("the watch is at entry %d, and its client at %s: %v", end.Next, c.Head().Number, err)
+	}
+}
+
+func TestAStoppedProcessWithTheMemorysLockHoldsNoEventBack(t *testing.T) {
+	t.Parallel()
+	r, alice, thief, now := aliceAndThief(t)
+	c := open(t, r.Clone())
+	_, err := c.Refresh(t.Context())
+	logtest.Must(t, err)
+	steal(r, alice, thief, "10.1.5.0/24")
+	dir, err := os.Open(c.Dir())
+	logtest.Must(t, err)
+	defer dir.Close()
+	logtest.Must(t, syscall.Flock(int(dir.Fd()), syscall.LOCK_EX))
+
+	events, warned := 0, false
+	options := Options{Mirrors: []string{new(mirror).serve(t, r)}, Trouble: func(err error) {
+		warned = warned || strings.Contains(err.Error(), "holds the lock")
+	}}
+	options.Resume(now)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	_, err = Follow(ctx, c, "ALICE", options, func(Event) error { events++; stop(); return nil })
+	if events != 1 || !warned {
+		t.Errorf("%d events, warned %v: %v", events, warned, err)
 	}
 }

@@ -264,13 +264,10 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 			}
 		}
 		if first == size {
-			break
+			w.feed.Reached(head)
+			return nil
 		}
 	}
-	if w.feed.Reached(head); w.options.Once { // its caller is shown the position
-		return w.feed.Remember(ctx, head)
-	}
-	return nil
 }
 
 func (w *watcher) save() error {

@@ -6,9 +6,9 @@
 
 **Cause.** The watch verified the mirrors' checkpoints by itself. It read the client's memory, and never wrote it.
 
-**Fix.** Before it reports an event, and before `--once` ends, the watch gives the checkpoint to `Client.Remember`. That proves the seal and the link to the last head from the mirror's tiles, and then takes the path of a replica's head.
+**Fix.** Before it reports an event, the watch gives the checkpoint to `Client.Remember`. That proves the seal and the link to the last head from the mirror's tiles, and then takes the path of a replica's head.
 
-**Test.** `TestNoLookupGoesBackBehindAnEvent` and `TestTheClientHasSeenAsFarAsAWatchThatStopsAtThePresent`.
+**Test.** `TestNoLookupGoesBackBehindAnEvent`.
 
 **Cost.** A few tiles and one synced write for each checkpoint that has an event. A lookup at a server that trails now waits or fails.
 

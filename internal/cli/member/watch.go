@@ -104,6 +104,9 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 			return err
 		}
 	}
+	if err != nil && f.options.Once {
+		return errors.New("the watch was stopped before it had reached the present: run it again")
+	}
 	return nil
 }
 

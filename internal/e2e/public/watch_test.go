@@ -197,3 +197,9 @@ func TestAWatchHandsEveryFlaggedEventToItsHookAcrossFailuresAndACrash(t *testing
 	}
 	r.says(1, []string{"watch", "VICTIM", "--exec", "echo $HOME"}, "--exec takes one program")
 }
+
+func TestAWatchThatIsStoppedShortOfThePresentFails(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	r.says(1, []string{"watch", "VICTIM", "--once", "--from", "0", "--exec", "sh", "--exec-arg=-c", "--exec-arg", "kill -TERM $PPID; exec sleep 50"}, "was stopped before")
+}
