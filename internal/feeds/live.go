@@ -33,10 +33,15 @@ type Live struct {
 	Options
 
 	current atomic.Pointer[Feed]
+	// caughtUp is set once no file is known to be of a later checkpoint than the state.
+	caughtUp atomic.Bool
 }
 
 // Current returns the newest feed, or nil while there is no current state.
 func (l *Live) Current() *Feed { return l.current.Load() }
+
+// IsAhead reports whether the files that an earlier run left may be newer than any state so far. l may be nil.
+func (l *Live) IsAhead() bool { return l != nil && !l.caughtUp.Load() }
 
 // A feedFile is one file, and what it was last written from.
 type feedFile struct {
@@ -75,15 +80,17 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 	var index *Index
 	files := l.files()
 	written := floorOf(l.Dir, files)
+	l.caughtUp.Store(written.Size == 0)
 	for sleep.For(ctx, lookEvery) {
 		s, from := newest()
-		switch {
-		case s == nil, written.holdsBack(from, log):
+		if s == nil || written.holdsBack(from, log) {
 			l.current.Store(nil)
 			continue
-		case index == nil:
+		}
+		l.caughtUp.Store(true)
+		if index == nil {
 			index = NewIndex(s)
-		default:
+		} else {
 			index = index.Next(s)
 		}
 		feed := Feed{index, from, l.Options}

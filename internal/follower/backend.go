@@ -23,12 +23,13 @@ type backend struct {
 	log       *slog.Logger
 	// floor is the newest checkpoint that an earlier run may have shown.
 	floor checkpoint.Number
+	feeds *feeds.Live
 
 	standing atomic.Pointer[standing]
 	view     atomic.Pointer[server.View]
 	// seeking says that a later true seal may yet be found before the alarm.
 	seeking atomic.Bool
-	// near says that the legitimate state is current, and answering that readers are served. They differ only after an alarm.
+	// near says that the legitimate state is current, and answering that readers are served. They differ after an alarm, or behind the feeds.
 	near, answering atomic.Bool
 }
 
@@ -151,6 +152,7 @@ func (b *backend) keepCurrent(ctx context.Context) {
 		is = best.note != nil && (is || b.upstreams.seemCurrent()) && meter.isCurrent(is, s.legitimate.number, best.number, time.Now())
 		is = is && !s.legitimate.number.Less(b.floor)
 		b.near.Store(is)
+		is = is && !b.feeds.IsAhead()
 		if s.alarm != nil && !best.recoveredSince(s.legitimate.cosigned) {
 			is = was || !b.seeking.Load() // no newer checkpoint would change its answers
 		}

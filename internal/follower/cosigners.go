@@ -58,6 +58,27 @@ func (u *upstreams) survey(ctx context.Context) {
 	}
 }
 
+// longestSeekPause bounds the pause between two searches for a last round, which doubles since a recovery needs the cosigners too.
+const longestSeekPause = time.Minute
+
+// keepSeekingLastRound puts together a last checkpoint that no upstream was given, if readers may have seen it
+// all the same: in a fenced epoch, where a watch does likewise, or in the feeds of an earlier run.
+func (u *upstreams) keepSeekingLastRound(ctx context.Context, feedsAreAhead func() bool) {
+	for pause := pollEvery; sleep.For(ctx, pause); {
+		best, _ := u.newest()
+		if best.note == nil || !u.quiet() || u.fenceOf(best.chain.Current()) == nil && !feedsAreAhead() {
+			pause = pollEvery
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, callLimit)
+		if last := u.lastRetained(asking, best.chain, best.number.Size+1, checkpoint.MaxSize); last.note != nil {
+			u.consider(asking, "", last.note.Bytes())
+		}
+		cancel()
+		pause = min(2*pause, longestSeekPause)
+	}
+}
+
 // areBehind reports whether the witnesses prove a later checkpoint saved than any upstream has shown.
 func (u *upstreams) areBehind() bool {
 	u.mu.Lock()

@@ -69,7 +69,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	up := newUpstreams(cfg, a.Chain(), web, cosigners)
 	index := logindex.New(cfg.Dir, a.Log.Local())
 	shown := disk.loadShown()
-	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, floor: shown.number, log: cfg.Logger}
+	readers := &backend{LogReader: server.LogReader{Log: a.Log}, upstreams: up, floor: shown.number, feeds: cfg.Feeds, log: cfg.Logger}
 	c := &checker{archive: a, upstreams: up, disk: disk, index: index, readers: readers, shown: shown, log: cfg.Logger}
 
 	cfg.Server.Logger, cfg.Server.Index = cfg.Logger, index
@@ -86,6 +86,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { up.keepPolling(ctx) })
 	tasks.Go(func() { up.keepSurveying(ctx) })
+	tasks.Go(func() { up.keepSeekingLastRound(ctx, cfg.Feeds.IsAhead) })
 	tasks.Go(func() { follow(ctx, c, up, cfg.StartFrom) })
 	tasks.Go(func() { readers.keepCurrent(ctx) })
 	tasks.Go(func() { a.Maintain(ctx) })

@@ -38,6 +38,9 @@ func (d *store) readShown() (cosigned, error) {
 
 // noteShown stores the legitimate checkpoint. On a full disk readers get it all the same, for stale routes are worse.
 func (c *checker) noteShown() {
+	if c.sealed.number != c.legitimate.number { // a replay to the legitimate checkpoint would pass the sealed one by
+		c.disk.save(&c.standing, snapshotEvery)
+	}
 	if !c.shown.number.Less(c.legitimate.number) {
 		return
 	}

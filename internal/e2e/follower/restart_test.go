@@ -3,13 +3,19 @@ package follower
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/internal/witness/cosign"
 )
 
 func TestAKilledFollowerComesBackNoEarlierThanItHadServed(t *testing.T) {
@@ -42,5 +48,73 @@ func TestAKilledFollowerComesBackNoEarlierThanItHadServed(t *testing.T) {
 	s.Check(s.Start(t.Context(), s.first))
 	if st := s.await(s.first, "serving", func(st api.Status) bool { return st.Serving }); st.Checkpoint != served {
 		t.Errorf("it serves %s, after %s", st.Checkpoint, served)
+	}
+}
+
+func TestAFollowerThatIsKilledInAnAlarmKeepsItsLastTrueSeal(t *testing.T) {
+	testenv.Slow(t)
+	s := newScene(t)
+	s.await(s.first, "past its first save", func(api.Status) bool {
+		_, err := os.Stat(archive.StatePath(s.first.Dir))
+		return err == nil
+	})
+	s.Enrol(s.Client(), "BEFORE")
+	lastTrue := s.retainNewest()
+	s.StopReplicas()
+	in := site.Must(intruder.Break(s.Disk, s.Founding, s.LogKey))
+	s.Check(in.Raw(entry.Seal(entry.Hash{1})))
+	site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
+	s.Check(in.Close())
+	s.StartReplicas()
+	s.awaitHeld(s.first, lastTrue, lastTrue.Size)
+	for _, n := range s.Witnesses {
+		s.Check(s.Kill(n))
+	}
+	s.restart(s.first, unharmed)
+	if st := s.await(s.first, "serving", func(st api.Status) bool { return st.Serving }); st.Checkpoint != lastTrue {
+		t.Errorf("it serves %s, after %s", st.Checkpoint, lastTrue)
+	}
+}
+
+// saveUnpublished kills the followers, saves a round, and kills the replica before the mirrors are likely to have its note.
+func (s *scene) saveUnpublished() checkpoint.Number {
+	s.Enrol(s.Client(), "EARLIER")
+	s.awaitCurrent()
+	for _, n := range s.Followers {
+		s.Check(s.Kill(n))
+	}
+	c := s.Client()
+	s.Enrol(c, "LAST")
+	s.Check(s.Kill(s.Replicas[0]))
+	return c.Head().Number
+}
+
+func TestAFollowerReachesAFencedEpochsLastRound(t *testing.T) {
+	testenv.Slow(t)
+	s := newScene(t)
+	last := s.saveUnpublished()
+	order, cosigners := s.Founding.Current().Fence("recovery"), cosign.NewClient(nil)
+	defer cosigners.Close()
+	for _, key := range s.Trustees() {
+		order.Sign(key)
+	}
+	for _, w := range s.Founding.Current().Config.Witnesses.Members {
+		site.Must(cosigners.Fence(t.Context(), w, s.Founding, order))
+	}
+	s.Check(s.Start(t.Context(), s.first))
+	s.await(s.first, "at "+last.String(), func(st api.Status) bool { return st.Serving && st.Checkpoint == last })
+}
+
+func TestAFollowerWithALostDirectoryAnswersNoEarlierThanItsFeeds(t *testing.T) {
+	testenv.Slow(t)
+	s := newScene(t)
+	last, feeds := s.saveUnpublished(), s.first.Dir+"-feeds"
+	s.Check(os.RemoveAll(s.first.Dir))
+	s.Check(os.Mkdir(feeds, 0o700))
+	s.Check(os.WriteFile(filepath.Join(feeds, "delegations.zone"), []byte("; checkpoint "+last.String()+"\n"), 0o600))
+	s.flags = []string{"--feeds", feeds}
+	s.Check(s.Start(t.Context(), s.first))
+	if st := s.await(s.first, "serving", func(st api.Status) bool { return st.Serving }); st.Checkpoint != last {
+		t.Errorf("it serves %s, with feeds of %s", st.Checkpoint, last)
 	}
 }
