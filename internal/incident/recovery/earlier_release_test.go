@@ -20,6 +20,13 @@ func (s *scene) stripEnvelopes(pattern string) {
 	}
 }
 
+// hearFirstWitness brings that one back, and has a quorum need it, so that its answer is sure to be heard.
+func (s *scene) hearFirstWitness() {
+	s.check(os.Remove(s.file(workdir.AnswersFile)))
+	setDown(false, s.witnesses[0])
+	setDown(true, s.witnesses[s.chain.Current().Config.Witnesses.Quorum:]...)
+}
+
 func TestASoundDraftOfAnEarlierReleaseKeepsTheSignaturesThatAreOnTheirWay(t *testing.T) {
 	s := startOnMirrors(t)
 	trustees := s.options.Signatures.AtHand
@@ -27,15 +34,44 @@ func TestASoundDraftOfAnEarlierReleaseKeepsTheSignaturesThatAreOnTheirWay(t *tes
 	s.draft()
 	sent := must(os.ReadFile(s.file(recovery.RecordFile)))
 	s.stripEnvelopes("drafts/*.decided")
-	// The witness that was away is needed for a quorum, so its answer is sure to be heard.
-	s.check(os.Remove(s.file(workdir.AnswersFile)))
-	setDown(false, s.witnesses[0])
-	setDown(true, s.witnesses[s.chain.Current().Config.Witnesses.Quorum:]...)
+	s.hearFirstWitness()
 	s.draft()
 	s.signApart(sent, 3, 4)
 	s.options.Signatures.AtHand = trustees[:1]
 	s.recover()
 	s.checkPlanted()
+}
+
+// finishEarlierDraft has two trustees sign a draft of release 0.11.0, and runs once more before their copies arrive.
+func (s *scene) finishEarlierDraft(meanwhile func()) {
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	sent := must(os.ReadFile(s.file(recovery.RecordFile)))
+	s.stripEnvelopes("drafts/*.decided")
+	meanwhile()
+	s.draft()
+	s.signApart(sent, 3, 4)
+	s.options.Signatures.AtHand = trustees[:1]
+	s.recover()
+	s.certified()
+}
+
+func TestADraftOfAnEarlierReleaseKeepsItsVersionWhoeverIsUp(t *testing.T) {
+	s := generateOld(t, history.Standard, history.MinChanges)
+	s.startWitnesses()
+	s.startUpgradedMirrors()
+	s.finishEarlierDraft(func() { setDown(true, s.mirrors[0]) })
+}
+
+func TestACutOfAnEarlierReleaseStaysTheSameAfterALateAnswer(t *testing.T) {
+	s := generateOld(t, history.Standard, history.MinChanges)
+	s.startWitnesses()
+	base := s.planted()
+	s.grow(s.grow(base, "lost", 11, s.witnesses...), "also lost", 11, s.witnesses[1:]...)
+	s.loseMirrors()
+	s.options.CutAt, s.options.Sources.Locations = &base.Tree, []string{base.dir}
+	setDown(true, s.witnesses[0])
+	s.finishEarlierDraft(s.hearFirstWitness)
 }
 
 func TestKeysAtHandAddNothingToAWrongDraftThatATrusteeHasSigned(t *testing.T) {
@@ -46,6 +82,8 @@ func TestKeysAtHandAddNothingToAWrongDraftThatATrusteeHasSigned(t *testing.T) {
 	s.options.Signatures.AtHand = trustees
 	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "do not follow from the log") {
 		t.Fatalf("the run ends with: %v", err)
+	} else if !strings.Contains(err.Error(), "--ruling") {
+		t.Errorf("the way on loses the ruling with the draft: %v", err)
 	}
 	s.check(os.Remove(s.file(recovery.RecordFile)))
 	s.options.Signatures.Copies = nil

@@ -137,7 +137,8 @@ func (r *recovery) certifiedState(result *examined) (*state.State, error) {
 	recovered := recheck.Recovered(result.Replay.State, r.Record)
 	if recovered.Root() != r.Record.StateRoot || result.Findings.QuarantineRoot != r.Record.QuarantineRoot {
 		return nil, fmt.Errorf("the roots in %s do not follow from the log, so it will not be used: unless an earlier release drafted it on workers, find out who changed that file. "+
-			"If no quorum has signed it, move it and its copies away, run this again, and have the other trustees sign the new draft", r.dir.path(RecordFile))
+			"If no quorum has signed it, move it and its copies away. The options that it was drafted with go with it, so run this again with all of them, "+
+			"such as --ruling, --irregular, --roster and --replica, and have the other trustees sign the new draft", r.dir.path(RecordFile))
 	}
 	return recovered, nil
 }

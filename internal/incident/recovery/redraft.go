@@ -107,18 +107,22 @@ func (r *recovery) checkBeforeKeysSign(ctx context.Context) error {
 	return err
 }
 
-// keepOutdatedDigest gives a new draft the answers of the outdated one, if the two differ in nothing else.
+// keepOutdatedDigest gives a new draft the answers of the outdated one, and the branches that those name, if the two differ in nothing else.
 // Trustees may be signing that one, and a late answer is no reason to strand their copies.
 func (r *recovery) keepOutdatedDigest(result *examined, record *trust.Record) {
 	if r.outdated == nil {
 		return
 	}
 	same := *record
-	if same.Answers = r.outdated.Answers; same.Digest() != r.outdated.Digest() {
+	same.Answers, same.Unsaved = r.outdated.Answers, r.outdated.Unsaved
+	if len(record.Abandoned) > 0 && len(r.outdated.Abandoned) > 0 { // whether it is a cut at all must not differ
+		same.Abandoned = r.outdated.Abandoned
+	}
+	if same.Digest() != r.outdated.Digest() {
 		r.Log.Printf("the record has changed: destroy any copies of the old draft")
 		return
 	}
-	record.Answers = same.Answers
+	*record = same
 	result.Prove(r.Chain.Current(), record)
 }
 
