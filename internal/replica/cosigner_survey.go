@@ -148,30 +148,30 @@ func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, er
 			return found, err
 		}
 		// Fenced witnesses may have been replaced, and never told so.
-		if chain = v.chainAtMirrors(ctx, found); chain == found.Chain {
+		limited, cancel := context.WithTimeout(ctx, max(min(2*found.took, longestLimit/2), v.group.Patience(surveyTimeout)))
+		chain, _ = v.chainAtMirrors(limited, found.Chain)
+		if cancel(); chain == found.Chain {
 			return found, nil
 		}
 	}
 }
 
-// chainAtMirrors returns the witnesses' chain with any later records that one of its mirrors has.
-func (v *surveyor) chainAtMirrors(ctx context.Context, found witnessSurvey) *trust.Chain {
-	ctx, cancel := context.WithTimeout(ctx, max(min(2*found.took, longestLimit/2), v.group.Patience(surveyTimeout)))
-	defer cancel()
-	mirrors := found.Chain.Current().Config.Mirrors
+// chainAtMirrors returns known with any later records that one of its mirrors has, and whether a quorum of those answered.
+func (v *surveyor) chainAtMirrors(ctx context.Context, known *trust.Chain) (_ *trust.Chain, quorum bool) {
+	mirrors := known.Current().Config.Mirrors
 	poll := cosigners.Ask(ctx, mirrors.Members, func(ctx context.Context, m trust.Cosigner) (*trust.Chain, error) {
-		bundle, err := v.cosigners.Statements(ctx, m, found.Chain)
-		longer, _ := found.Chain.Salvage(bundle.Records...) // a bad record costs only its source
+		bundle, err := v.cosigners.Statements(ctx, m, known)
+		longer, _ := known.Salvage(bundle.Records...) // a bad record costs only its source
 		return longer, err
 	})
 	poll.Wait(func() bool { return len(poll.Replies) >= mirrors.Quorum }, cosigners.Grace)
-	longest := found.Chain
+	longest := known
 	for _, chain := range poll.Replies {
 		if chain.Current().Number > longest.Current().Number {
 			longest = chain
 		}
 	}
-	return longest
+	return longest, len(poll.Replies) >= mirrors.Quorum
 }
 
 // completeSurvey asks the mirrors and the cosigners in also, and draws the conclusions.

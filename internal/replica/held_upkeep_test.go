@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -99,6 +100,19 @@ func TestPauseIsNotConfirmedInAnEpochWhoseSuccessorHasOpened(t *testing.T) {
 	g.pause(0, true)
 	g.hold(saved, g.save(0, g.fresh()))
 	g.wantRefused(sale, "an alarm")
+}
+
+func TestNewLeaderOfAFencedEpochAwaitsSlowMirrorsForAPause(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	g.fenceForNewWitnesses()
+	g.stop(0)
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		return name != "mirror" || sleep.For(r.Context(), 3*newestTimeout/2)
+	}))
+	g.start(0)
+	g.pause(0, true)
 }
 
 func (g *registry) fenceForNewWitnesses() *trust.Record {

@@ -70,13 +70,18 @@ func (l *leader) mayLackRound(ctx context.Context) bool {
 	if err != nil {
 		return true
 	}
-	// The list of an epoch that this leader has missed will take the place of the one that it keeps.
-	// Only the mirrors may know of that epoch.
-	if s.chain.Current().Number > l.keeper.Load().Chain.Current().Number || s.fenced && !s.mirrorsHeard {
-		return true
-	}
 	// Until a fence, the requests of a lost round may still be on their way.
-	return len(l.missingTrees(s)) > 0 || racing && !s.fenced
+	return len(l.missingTrees(s)) > 0 || racing && !s.fenced || l.mayHaveMissedUpkeep(ctx, s)
+}
+
+// mayHaveMissedUpkeep reports whether a later epoch's list of holds may take the place of the one that this leader keeps.
+func (l *leader) mayHaveMissedUpkeep(ctx context.Context, s *shown) bool {
+	chain, quorum := s.chain, true
+	if s.fenced { // Only the mirrors may know of that epoch, and a survey does not wait for slow ones.
+		chain, quorum = l.replica.surveyor.chainAtMirrors(ctx, chain)
+	}
+	next := chain.Epoch(l.keeper.Load().Chain.Current().Number + 1)
+	return !quorum || next != nil && next.Record.Kind == trust.Upkeep
 }
 
 // missingTrees returns the shown trees that the line lacks.
