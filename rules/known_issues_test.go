@@ -1,0 +1,146 @@
+package rules_test
+
+import (
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+)
+
+// A recovery skips a forgery, so these tests apply what a misled holder signed to a state that never had it.
+
+// holdsUnder requires a property under the newest rules, and skips the test while an old version lacks it.
+func holdsUnder(t *testing.T, old uint64, issue string, holds func(*leader) bool) {
+	t.Helper()
+	if !holds(newLeader(t)) {
+		t.Fatalf("under the newest rules, %s", issue)
+	}
+	if !holds(newLeader(t).under(old)) {
+		t.Skipf("known issue: under version %d, %s", old, issue)
+	}
+}
+
+// apply is a replay's step, which asks for no admission.
+func (l *leader) apply(a *rules.Act) rules.Outcome {
+	a.Index = l.size
+	l.size++
+	return rules.Apply(l.txn, a)
+}
+
+func (l *leader) fieldsOf(name entry.Name) map[string]string {
+	if pieces := state.ShowRecord(name, l.txn.Record(name)); len(pieces) > 0 {
+		return pieces[0].Fields
+	}
+	return nil
+}
+
+const setOwner, editedSet = "AS64496", "AS64496:AS-EDITED"
+
+func (l *leader) allocateSetOwner() {
+	l.want("", l.draft(&entry.AddNumbers{Range: block(setOwner)}, registrar))
+	l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block(setOwner)}, registrar, alice))
+}
+
+func (l *leader) addToSet(slot uint8, member string) routes.Edit {
+	edit := routes.Edit{Slot: slot, List: routes.Set{Name: editedSet, Members: []string{member}}}
+	l.apply(l.draft(merging(l.write(entry.CodeCreateRecord, entry.KindHolding, setOwner, map[string]string{edit.Field(): edit.Value()})), alice))
+	if !l.setHas(member) {
+		l.t.Fatalf("%s was not added", member)
+	}
+	return edit
+}
+
+func (l *leader) setHas(member string) bool {
+	data := routes.Data{Numbers: block(setOwner)}
+	for name, value := range entry.NewFields(l.fieldsOf(entry.Name{Kind: entry.KindHolding, Range: data.Numbers})).All() {
+		if err := data.Read(name, value); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	set, _ := data.Set(editedSet)
+	members, err := set.AllMembers(nil)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	return slices.Contains(members, member)
+}
+
+func TestKnownIssueOldRulesOverwriteAHiddenEdit(t *testing.T) {
+	holdsUnder(t, 5, "a set loses the member whose slot a later edit took", func(l *leader) bool {
+		l.allocateSetOwner()
+		l.addToSet(0, "AS1")
+		l.addToSet(0, "AS2") // a forgery made the slot seem free
+		return l.setHas("AS1")
+	})
+}
+
+func TestKnownIssueOldRulesWipeAHiddenRecord(t *testing.T) {
+	holdsUnder(t, 4, "a new route wipes the one that a forged deletion hid", func(l *leader) bool {
+		saved := l.route(entry.CodeCreateRecord, "10.0.4/24", "as64500=max-length 24")
+		l.want("", l.draft(saved, alice))
+		l.apply(l.draft(merging(l.route(entry.CodeCreateRecord, "10.0.4/24", "as64501=max-length 24")), alice))
+		fields := l.fieldsOf(saved.Name)
+		if fields["route-as64501"] == "" {
+			t.Fatalf("the new route is not among %v", fields)
+		}
+		return fields["route-as64500"] != ""
+	})
+}
+
+func TestKnownIssueAnEarlierProgramsEndedSetComesBack(t *testing.T) {
+	l := newLeader(t)
+	l.allocateSetOwner()
+	l.addToSet(0, "AS1") // which a forgery hides
+	shown := routes.Set{Name: editedSet, Edits: []routes.Edit{l.addToSet(1, "AS2")}}
+	// Releases up to 0.10.0 end a set by emptying the fields that they are shown.
+	l.want("", l.draft(l.write(entry.CodeEditRecord, entry.KindHolding, setOwner, shown.Blank()), alice))
+	if l.setHas("AS2") {
+		t.Fatal("the edit that was shown is not ended")
+	}
+	if l.setHas("AS1") {
+		t.Skip("known issue: the ended set has the member that a forgery hid")
+	}
+}
+
+func TestKnownIssueALateOrderPassesOneOfOldRules(t *testing.T) {
+	holdsUnder(t, 4, "the leader saves a held-back order after a later one", func(l *leader) bool {
+		held := l.holdBackAcrossASale(entry.CodeCreateRecord, entry.CodeCreateRecord)
+		if l.txn.Meta().Version < rules.Version {
+			held.RanksSharedFrom = l.size
+			l.under(rules.Version)
+		}
+		// This takes the later order's stamp, by which admission knows of it, out of the record.
+		l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.0/23", "later"), alice))
+		held.Index = l.size
+		return rules.Admit(l.txn, held, now) != nil || !l.apply(held).Effect
+	})
+}
+
+func TestKnownIssueOldRulesListNoUnapprovedName(t *testing.T) {
+	holdsUnder(t, 4, "a new name that the leader refuses takes effect, and no audit lists it", func(l *leader) bool {
+		renaming := l.draft(l.set(map[string]string{"name": "A Central Bank"}), alice)
+		if renaming.Index = l.size; rules.Admit(l.txn, renaming, now) == nil {
+			t.Fatal("the leader takes a new name without the registrar")
+		}
+		return l.wouldList(renaming) || !l.apply(renaming).Effect
+	})
+}
+
+func TestKnownIssueAnOrderForSeveralHoldersFallsWithOne(t *testing.T) {
+	l, heir := newLeader(t), sig.PublicKey{9}
+	bindsBeside := func(other entry.HolderID) bool {
+		l.apply(l.draft(&entry.BindKeys{Bindings: []entry.Binding{{Holder: l.a, Key: heir}, {Holder: other, Key: heir}}}, trustee))
+		return l.txn.Contact(l.a, heir).Roles == entry.AllRoles
+	}
+	if !bindsBeside(l.b) {
+		t.Fatal("an order for two holders binds no key")
+	}
+	l = newLeader(t)
+	if voided := l.draft(enrol("GAMMA", bob), bob, registrar); !bindsBeside(voided.ID) {
+		t.Skip("known issue: a holder gets no key, since the order also names one whose enrolment was voided")
+	}
+}
