@@ -91,6 +91,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
+| [cluster-far-mirrors-fail-a-pause](cluster-far-mirrors-fail-a-pause.md) | With mirrors that took 0.7 s, a new leader of a fenced epoch confirmed no pause |
+| [cluster-flood-of-bundles-stops-writes](cluster-flood-of-bundles-stops-writes.md) | One address that posted the trust file to two mirrors stopped writes |
+| [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
+| [cluster-slow-witness-strands-an-upkeep](cluster-slow-witness-strands-an-upkeep.md) | With a needed witness that took 6 s, an upkeep fenced the epoch and could never finish |
+| [cluster-unread-replies-stop-writes](cluster-unread-replies-stop-writes.md) | Four connections that read no reply stopped writes |
+| [cluster-untold-witnesses-hide-an-upkeep](cluster-untold-witnesses-hide-an-upkeep.md) | Restored replicas believed replaced witnesses, served an old state and lost a confirmed pause |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
 | [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit did not see its memory limit |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
@@ -186,13 +192,45 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-seeded-mirror-revives-erased-data](disk-seeded-mirror-revives-erased-data.md) | Personal data that every mirror had erased came back with a mirror's seed |
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
+| [disputes-borrowed-registrar-key-hides-a-theft](disputes-borrowed-registrar-key-hides-a-theft.md) | A thief hid a sale from the leads by making the registrar's key the victim's contact |
+| [disputes-confirmation-needs-a-second-run](disputes-confirmation-needs-a-second-run.md) | A confirmed change fell in the run that ruled its key stolen |
+| [disputes-early-confirmation-hides-a-theft](disputes-early-confirmation-hides-a-theft.md) | A thief's confirmation closed the lead to a second victim |
+| [disputes-forged-gift-takes-an-allocation](disputes-forged-gift-takes-an-allocation.md) | A thief's dispute undid an honest member's allocation |
+| [disputes-late-tidying-ends-a-set](disputes-late-tidying-ends-a-set.md) | An order's late removal of a page ended a saved AS set |
+| [disputes-locked-out-owner-is-overruled](disputes-locked-out-owner-is-overruled.md) | A thief won a conflict of disputes by removing the owner's key |
+| [disputes-registrars-exception-clears-a-theft](disputes-registrars-exception-clears-a-theft.md) | An exception for the registrar's approval let a thief confirm the sale |
+| [disputes-rehearsal-leaves-a-command-uncounted](disputes-rehearsal-leaves-a-command-uncounted.md) | The rehearsal of a ruling left a needed command uncounted |
+| [disputes-true-confirmation-closes-no-lead](disputes-true-confirmation-closes-no-lead.md) | `explain leads: --disputes` closed no lead |
+| [disputes-void-overrides-the-trustees-exception](disputes-void-overrides-the-trustees-exception.md) | An unconfirmed dispute voided a sale that the trustees had excepted |
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
+| [documents-moved-mirrors-cannot-hand-over](documents-moved-mirrors-cannot-hand-over.md) | A mirror that had moved could not hand its documents to its successors |
+| [documents-new-mirrors-revive-erased-data](documents-new-mirrors-revive-erased-data.md) | Erased personal data came back when seeded mirrors replaced all the old ones |
+| [documents-retired-mirrors-are-awaited-again](documents-retired-mirrors-are-awaited-again.md) | Mirrors waited for ever for retired ones that they had already heard out |
+| [documents-upgrade-stops-writes-at-moved-mirrors](documents-upgrade-stops-writes-at-moved-mirrors.md) | An upgraded leader stopped all writes at the first document, if most mirrors had moved |
 | [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that was tried once left a closed epoch's seals to a scan |
 | [dragging-mirror-gets-the-replicas-second-try](dragging-mirror-gets-the-replicas-second-try.md) | A mirror that dragged got the second try that is meant for slow replicas |
 | [drill-misses-slow-nodes-and-skips-faults](drill-misses-slow-nodes-and-skips-faults.md) | The fault drill had no narrow link or slow cosigner, and could skip faults unnoticed |
 | [drill-takes-a-second-copy-for-a-new-change](drill-takes-a-second-copy-for-a-new-change.md) | The fault drill could end a calm before any new change was saved |
 | [drills-run-out-of-descriptors](drills-run-out-of-descriptors.md) | The fault tests ran out of file descriptors on a busy machine |
 | [dripping-mirror-holds-a-scan](dripping-mirror-holds-a-scan.md) | A mirror that dripped its tiles held a scan for eight minutes, and was then called rewritten |
+| [dump-cut-loses-an-object-that-spans-rows](dump-cut-loses-an-object-that-spans-rows.md) | A cut dump deleted an object that spans rows |
+| [dump-cut-loses-assignments-in-a-sold-block](dump-cut-loses-assignments-in-a-sold-block.md) | A cut dump deleted the assignments in a sold block |
+| [dump-hold-withdraws-a-route-before-its-successor](dump-hold-withdraws-a-route-before-its-successor.md) | A hold left its neighbour with no route |
+| [dump-large-aut-num-blocks-its-transfer](dump-large-aut-num-blocks-its-transfer.md) | A record that no leader takes kept sold numbers with their seller |
+| [dump-left-out-object-of-a-member-fails-the-job](dump-left-out-object-of-a-member-fails-the-job.md) | A member's own route or set failed the nightly run |
+| [dump-left-out-set-holds-its-namesakes](dump-left-out-set-holds-its-namesakes.md) | A set that was never imported failed every run |
+| [dump-new-organisation-turns-off-the-omit-check](dump-new-organisation-turns-off-the-omit-check.md) | One new organisation let a forgotten `--omit` publish every holder's field |
+| [dump-no-rpsl-file-counts-as-whole](dump-no-rpsl-file-counts-as-whole.md) | A run with no RPSL file deleted imported objects |
+| [dump-older-file-undoes-a-return-to-the-pool](dump-older-file-undoes-a-return-to-the-pool.md) | An older file undid a return to the pool |
+| [dump-one-remark-turns-off-the-omit-check](dump-one-remark-turns-off-the-omit-check.md) | One remark let a forgotten `--omit remarks` publish all others |
+| [dump-other-commands-hide-a-stopped-sync](dump-other-commands-hide-a-stopped-sync.md) | Other writes kept a sync waiting behind a stopped one |
+| [dump-pause-holds-back-unrelated-routes](dump-pause-holds-back-unrelated-routes.md) | A pause of transfers kept a withdrawn route published |
+| [dump-pause-withdraws-a-route-before-its-successor](dump-pause-withdraws-a-route-before-its-successor.md) | A pause left unsold numbers with no route |
+| [dump-refused-assignment-blocks-its-neighbours](dump-refused-assignment-blocks-its-neighbours.md) | One refused assignment kept sound new ones out |
+| [dump-sellers-bad-assignment-keeps-the-buyers-out](dump-sellers-bad-assignment-keeps-the-buyers-out.md) | A seller's refused assignment kept the buyer's out |
+| [dump-sellers-large-object-keeps-the-buyers-out](dump-sellers-large-object-keeps-the-buyers-out.md) | A seller's refused record left the buyer with no record or route |
+| [dump-stopped-sync-hangs-all-later-ones](dump-stopped-sync-hangs-all-later-ones.md) | A stopped `record sync` hung all later ones |
+| [dump-sync-through-a-follower-prunes-under-a-hold](dump-sync-through-a-follower-prunes-under-a-hold.md) | `record sync` pruned for a held row if it could not ask the leader |
 | [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
 | [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
 | [engine-decoy-hides-irregular-records](engine-decoy-hides-irregular-records.md) | One decoy hid any number of irregular records |
@@ -450,6 +488,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-explain-calls-a-revived-forgery-clean](ops-explain-calls-a-revived-forgery-clean.md) | explain said nothing of a revived forgery |
 | [ops-failed-resume-undoes-confirmed-pause](ops-failed-resume-undoes-confirmed-pause.md) | A resume that had failed was carried out later, and undid a confirmed pause |
 | [ops-forged-erasure-hides-a-lost-document](ops-forged-erasure-hides-a-lost-document.md) | A forged erasure after an audit's head hid a lost document |
+| [ops-full-disk-serves-erased-document](ops-full-disk-serves-erased-document.md) | A replica with a full disk served and kept an erased document |
 | [ops-given-up-entries-make-seal-false](ops-given-up-entries-make-seal-false.md) | Given-up entries made the final findings call a true seal false |
 | [ops-given-up-entry-revives-a-forgery](ops-given-up-entry-revives-a-forgery.md) | Giving up the entry that removed a key made that key's forgery valid |
 | [ops-interrupted-recover-fences-old-epoch](ops-interrupted-recover-fences-old-epoch.md) | After Ctrl-C, or a run without the network, the same `recover` was refused for good |
@@ -543,12 +582,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recover-prints-replicas-at-superseded-addresses](recover-prints-replicas-at-superseded-addresses.md) | `recover` started replicas at an address that an upkeep had replaced |
 | [recover-remakes-registrar-key-before-copies-are-read](recover-remakes-registrar-key-before-copies-are-read.md) | A registrar's key that left while the trustees signed was made anew |
 | [recovery-adopted-list-can-be-made-up](recovery-adopted-list-can-be-made-up.md) | A ruling could adopt any list of verdicts |
+| [recovery-advice-drops-the-ruling](recovery-advice-drops-the-ruling.md) | The way on from a wrong root led to a recovery without its ruling |
 | [recovery-after-unopened-upkeep-drops-replicas-entries](recovery-after-unopened-upkeep-drops-replicas-entries.md) | After an upkeep that did not open, a recovery kept too few of the replicas' entries |
 | [recovery-alarm-outlives-its-branch](recovery-alarm-outlives-its-branch.md) | An alarm on a branch that a recovery left out stopped the monitor for good |
 | [recovery-await-seed-exits-during-copy](recovery-await-seed-exits-during-copy.md) | A waiting replica exited while the seed was being copied to it |
 | [recovery-check-passes-held-branch](recovery-check-passes-held-branch.md) | `trustee check` passed a record that dropped a saved branch which it could read |
 | [recovery-check-passes-unwitnessed-head](recovery-check-passes-unwitnessed-head.md) | `trustee check` passed a head with entries that no witness saw |
 | [recovery-damaged-source-called-no-quorum](recovery-damaged-source-called-no-quorum.md) | A damaged source was reported as too few cosigners |
+| [recovery-disproved-alarm-stands](recovery-disproved-alarm-stands.md) | A false alarm that the workers of 0.11.0 had raised outlived their fix |
 | [recovery-drops-order-signature-made-in-place](recovery-drops-order-signature-made-in-place.md) | `recover` dropped a signature on the members' order |
 | [recovery-explain-answers-from-old-seed](recovery-explain-answers-from-old-seed.md) | `explain` named a holder from the previous recovery's state |
 | [recovery-fence-under-load-is-refused](recovery-fence-under-load-is-refused.md) | A recovery of a busy, healthy registry was refused after its fence |
@@ -557,15 +598,23 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-found-copy-still-given-up](recovery-found-copy-still-given-up.md) | An unsigned draft kept giving up saved updates after their copies had turned up |
 | [recovery-handle-shadows-key-digits](recovery-handle-shadows-key-digits.md) | A handle that looked like a key's digits made `explain` rule another key stolen |
 | [recovery-hole-makes-void-take-honest-sale](recovery-hole-makes-void-take-honest-sale.md) | After entries were given up, `--irregular void` took honest changes |
+| [recovery-keys-at-hand-sign-a-wrong-draft](recovery-keys-at-hand-sign-a-wrong-draft.md) | Keys at hand gave a quorum to a record that the same run then found wrong |
 | [recovery-kill-leaves-empty-new-key](recovery-kill-leaves-empty-new-key.md) | A kill left an empty key file, on which the same command failed for ever |
+| [recovery-killed-audit-becomes-a-trial](recovery-killed-audit-becomes-a-trial.md) | A first audit with a ruling became a mere trial if it was killed and run again |
 | [recovery-live-audit-false-refusal](recovery-live-audit-false-refusal.md) | An audit of a healthy registry was refused |
 | [recovery-monitor-false-withheld](recovery-monitor-false-withheld.md) | The monitor raised `withheld` on a healthy registry |
+| [recovery-needless-redraft-strands-signatures](recovery-needless-redraft-strands-signatures.md) | A sound draft of an earlier release was thrown away while trustees were signing it |
 | [recovery-new-mirrors-never-get-documents](recovery-new-mirrors-never-get-documents.md) | A recovery that replaced every mirror left the documents behind |
 | [recovery-notices-repeat-old-incident](recovery-notices-repeat-old-incident.md) | After another audit, `notices` sent out earlier incidents as new |
+| [recovery-one-bit-moves-a-watch](recovery-one-bit-moves-a-watch.md) | One flipped bit moved a watch past a theft |
+| [recovery-one-slow-witness-delays-a-cut](recovery-one-slow-witness-delays-a-cut.md) | One witness that withheld its clock added 20 seconds to each run that offered or took a cut |
 | [recovery-order-signatures-lost-on-retry](recovery-order-signatures-lost-on-retry.md) | A refused run dropped the trustees' signatures on the members' order |
 | [recovery-order-understates-lost-keys](recovery-order-understates-lost-keys.md) | Trustees were told that an order removes one key, however many it removed |
 | [recovery-padded-signature-hides-theft](recovery-padded-signature-hides-theft.md) | A padded list of signatures hid a thief's changes from the ruling |
 | [recovery-publishes-address-of-replaced-mirror](recovery-publishes-address-of-replaced-mirror.md) | A recovery sent everyone to the old address of a mirror that it replaced |
+| [recovery-recover-forgets-a-known-false-seal](recovery-recover-forgets-a-known-false-seal.md) | A recovery dropped the false seal that an earlier release had found in its directory |
+| [recovery-redraft-changes-the-epochs-kind](recovery-redraft-changes-the-epochs-kind.md) | One mirror that went down changed a sound draft of an earlier release |
+| [recovery-redraft-of-a-cut-strands-signatures](recovery-redraft-of-a-cut-strands-signatures.md) | A late answer changed a sound cut that an earlier release had drafted |
 | [recovery-restart-takes-rival-opening-as-floor](recovery-restart-takes-rival-opening-as-floor.md) | A restarted cosigner takes another record's opening as its floor |
 | [recovery-resumed-audit-wrong-on-documents](recovery-resumed-audit-wrong-on-documents.md) | A resumed audit skipped a new source's documents, and blamed a clean one for an old one's |
 | [recovery-rival-minority-stranded-for-good](recovery-rival-minority-stranded-for-good.md) | Cosigners on the losing record never follow |
@@ -577,6 +626,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-takes-a-key-that-the-intruder-gave-the-registrar](recovery-takes-a-key-that-the-intruder-gave-the-registrar.md) | A recovery took a key that the intruder had given the registrar |
 | [recovery-verify-takes-mirror-for-witness](recovery-verify-takes-mirror-for-witness.md) | `verify` took one mirror's answer as proof that a head was witnessed |
 | [recovery-waits-for-a-silent-witness](recovery-waits-for-a-silent-witness.md) | One silent witness held a signed recovery three times over |
+| [recovery-zeroed-ledger-signs-twice](recovery-zeroed-ledger-signs-twice.md) | A ledger whose end was zeroed let a trustee sign a second record |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
@@ -687,8 +737,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [signing-deletion-leaves-a-set](signing-deletion-leaves-a-set.md) | `record delete --holding` said that it ends an AS set, and the set stayed |
 | [signing-deletion-order-is-outrun](signing-deletion-order-is-outrun.md) | A holder kept a route past an order that deleted its holding's record |
 | [signing-half-saved-bundle-locks-out](signing-half-saved-bundle-locks-out.md) | A bundle that was half saved left a holder to a key that never signed |
+| [signing-old-trust-file-signs-a-post-dated-order](signing-old-trust-file-signs-a-post-dated-order.md) | Trustees with a trust file from before a recovery signed a post-dated order |
+| [signing-old-trustees-sign-a-deletion-by-name](signing-old-trustees-sign-a-deletion-by-name.md) | A holder kept a route past a deletion order that trustees signed with 0.11.0 |
+| [signing-piped-key-is-read-twice](signing-piped-key-is-read-twice.md) | A key that came through a pipe could not sign a file |
+| [signing-recovery-order-is-refused-offline](signing-recovery-order-is-refused-offline.md) | Trustees could not sign a recovery's order on members' keys offline |
+| [signing-replace-flag-blocks-an-order](signing-replace-flag-blocks-an-order.md) | Trustees could not sign routes in a bundle that was refused under `--replace` |
 | [signing-sale-takes-a-late-assignment-along](signing-sale-takes-a-late-assignment-along.md) | A sale with neither flag gave the buyer an assignment that no signer saw |
 | [signing-saved-claim-is-called-unsent](signing-saved-claim-is-called-unsent.md) | `custodian submit` called a saved claim unsent |
+| [signing-second-deletion-order-is-outrun](signing-second-deletion-order-is-outrun.md) | A holder kept a route past a deletion order that was second in its bundle |
 | [signing-sound-copy-is-called-undersigned](signing-sound-copy-is-called-undersigned.md) | A route with every needed key got status 4 when it was sent again with one more |
 | [signing-submit-signs-a-post-dated-order](signing-submit-signs-a-post-dated-order.md) | `change submit --key` signed a post-dated order when no replica answered |
 | [silent-leader-costs-over-2-s](silent-leader-costs-over-2-s.md) | Updates took over 2 s when a leader among far cosigners went silent |
@@ -793,6 +849,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
+| [verdicts-keep-covers-what-no-audit-listed](verdicts-keep-covers-what-no-audit-listed.md) | `--irregular keep` certified a theft that no list had shown |
+| [verdicts-keep-excuses-a-proven-forgery](verdicts-keep-excuses-a-proven-forgery.md) | Under `keep`, a proven intruder's change was said to be perhaps honest |
+| [verdicts-late-sale-upsets-the-monitor](verdicts-late-sale-upsets-the-monitor.md) | After one honest late sale, the monitor reported failure and audited again without end |
+| [verdicts-monitor-forgets-a-lapsed-sale](verdicts-monitor-forgets-a-lapsed-sale.md) | The monitor kept no note of a lapsed sale, so a recovery was refused after its fence |
+| [verdicts-one-liar-silences-a-lapsed-sale](verdicts-one-liar-silences-a-lapsed-sale.md) | In an outage, one lying witness stopped every alarm for a lapsed sale |
+| [verdicts-second-copy-hides-a-thief-from-leads](verdicts-second-copy-hides-a-thief-from-leads.md) | A theft that was logged twice was in no lead |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |
 | [verify-accepts-malformed-receipts](verify-accepts-malformed-receipts.md) | `verify` accepted receipts that the specs forbid |
 | [verify-misses-a-voided-piece](verify-misses-a-voided-piece.md) | `verify --certificate` misses a voided piece that WHOIS `-M` shows |
@@ -828,6 +890,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
 | [watch-stalls-on-a-batch-of-sales](watch-stalls-on-a-batch-of-sales.md) | `watch` takes quadratic time over sales that were drafted together |
+| [watchers-fenced-watch-stops-lookups](watchers-fenced-watch-stops-lookups.md) | After a `watch` in a fenced epoch, no follower could answer that client |
+| [watchers-follower-goes-back-under-an-intruder](watchers-follower-goes-back-under-an-intruder.md) | A follower that was killed after an intruder's round came back at an older checkpoint |
+| [watchers-held-feeds-fail-filter-queries](watchers-held-feeds-fail-filter-queries.md) | A follower that was behind its own feeds called itself healthy, and dropped every query for a filter |
+| [watchers-locked-memory-silences-the-watch](watchers-locked-memory-silences-the-watch.md) | A stopped process that held the memory's lock kept `watch` from reporting a sale |
+| [watchers-quiet-watch-shuts-out-an-alarmed-follower](watchers-quiet-watch-shuts-out-an-alarmed-follower.md) | A `watch --once` that showed nothing cut its client off from a follower with an alarm |
+| [watchers-stopped-once-passes-for-a-clean-check](watchers-stopped-once-passes-for-a-clean-check.md) | `watch --once` exited 0 when it was stopped before it had read anything |
+| [watchers-whois-proves-an-edges-zones-absent](watchers-whois-proves-an-edges-zones-absent.md) | WHOIS proved zones absent from a range that is no prefix |
 | [whois-M-too-long-at-split-records](whois-M-too-long-at-split-records.md) | WHOIS had no list of a range whose edge many large split records crossed |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |
 | [whois-hides-pieces-of-a-split-record](whois-hides-pieces-of-a-split-record.md) | WHOIS said "no entries found" for a range that had a piece of a record in it |
