@@ -103,6 +103,24 @@ func TestAFlippedBitInARecoverysDirectoryChangesNoRedraft(t *testing.T) {
 	}
 }
 
+func TestARulingOutlivesItsDeletedDraft(t *testing.T) {
+	s := ruledSince(t)
+	s.draft()
+	drafted := func() *trust.Record { return must(trust.ParseRecord(must(os.ReadFile(s.file(recovery.RecordFile))))) }
+	want := drafted().Ruling
+	s.options.Ruling = nil
+	s.check(os.Remove(s.file(recovery.RecordFile)))
+	if _, err := recovery.Run(t.Context(), s.options); !reflect.DeepEqual(drafted().Ruling, want) {
+		t.Errorf("the new draft has the ruling %+v: %v", drafted().Ruling, err)
+	}
+
+	s.check(os.Remove(s.file(recovery.RecordFile)))
+	s.check(os.WriteFile(s.file("record.ruling"), []byte("{"), 0o600))
+	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "--ruling") {
+		t.Errorf("the kept ruling is damaged too, and the run ends with: %v", err)
+	}
+}
+
 // draftWrongRoot leaves a draft as the workers of release 0.11.0 could.
 func (s *scene) draftWrongRoot() {
 	s.draft()

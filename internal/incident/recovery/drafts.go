@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/durable"
@@ -65,6 +66,17 @@ func (ds drafts) rulingOf(record *trust.Record) ruling.Draft {
 	ruling.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	ruling.AdoptQuarantine = record.Adopted
 	return ruling
+}
+
+// lastRuling returns the ruling of the latest draft, or nil if there has been none.
+func (ds drafts) lastRuling() (*ruling.Draft, error) {
+	return durable.Load(ds.dir.path(rulingFile), func(file []byte) (*ruling.Draft, error) {
+		kept, err := parseKeptRuling(file)
+		if err != nil {
+			return nil, fmt.Errorf("%w: give the ruling again with --ruling", err)
+		}
+		return &kept, nil
+	})
 }
 
 func parseKeptRuling(file []byte) (ruling.Draft, error) {

@@ -38,6 +38,11 @@ func (r *recovery) readDraft() error {
 			return r.checkUnchanged(record)
 		}
 		r.redraft(record, "with the new "+what)
+	} else if r.Ruling == nil {
+		// A draft that is damaged or excluded is deleted, and the next must not lose its ruling.
+		if r.Ruling, err = r.drafts.lastRuling(); err != nil {
+			return err
+		}
 	}
 	return r.takeRuling()
 }
