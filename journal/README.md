@@ -7,7 +7,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 `reserved-tombstones`, which are lost, so their figures in [signatures](signatures.md) and [replay](replay.md) cannot be reproduced.
 "The design" is the plan from which the first version was built. It is not in the repository, and an entry that departs from it says what it asked.
 
-[Bugs](bugs/README.md) has an entry for each bug that testers found in releases 0.4.0 and 0.5.0, or in their fixes. [Leads](leads.md) has what they had no time to follow.
+[Bugs](bugs/README.md) has an entry for each bug that testers found in a release, or in its fixes. [Leads](leads.md) and [later leads](leads-0.12.md) have what they had no time to follow.
 
 ## Rules and state
 

@@ -215,6 +215,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dripping-mirror-holds-a-scan](dripping-mirror-holds-a-scan.md) | A mirror that dripped its tiles held a scan for eight minutes, and was then called rewritten |
 | [dump-cut-loses-an-object-that-spans-rows](dump-cut-loses-an-object-that-spans-rows.md) | A cut dump deleted an object that spans rows |
 | [dump-cut-loses-assignments-in-a-sold-block](dump-cut-loses-assignments-in-a-sold-block.md) | A cut dump deleted the assignments in a sold block |
+| [dump-forgotten-omit-passes-in-new-objects](dump-forgotten-omit-passes-in-new-objects.md) | A forgotten `--omit` publishes a field that only new objects have (open) |
 | [dump-hold-withdraws-a-route-before-its-successor](dump-hold-withdraws-a-route-before-its-successor.md) | A hold left its neighbour with no route |
 | [dump-large-aut-num-blocks-its-transfer](dump-large-aut-num-blocks-its-transfer.md) | A record that no leader takes kept sold numbers with their seller |
 | [dump-left-out-object-of-a-member-fails-the-job](dump-left-out-object-of-a-member-fails-the-job.md) | A member's own route or set failed the nightly run |
@@ -230,7 +231,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dump-sellers-bad-assignment-keeps-the-buyers-out](dump-sellers-bad-assignment-keeps-the-buyers-out.md) | A seller's refused assignment kept the buyer's out |
 | [dump-sellers-large-object-keeps-the-buyers-out](dump-sellers-large-object-keeps-the-buyers-out.md) | A seller's refused record left the buyer with no record or route |
 | [dump-stopped-sync-hangs-all-later-ones](dump-stopped-sync-hangs-all-later-ones.md) | A stopped `record sync` hung all later ones |
+| [dump-sync-prunes-for-a-crowded-row](dump-sync-prunes-for-a-crowded-row.md) | `record sync --prune` deletes for a row that the limit of 32 records refuses (open) |
 | [dump-sync-through-a-follower-prunes-under-a-hold](dump-sync-through-a-follower-prunes-under-a-hold.md) | `record sync` pruned for a held row if it could not ask the leader |
+| [dump-transfer-ends-an-imported-set-name](dump-transfer-ends-an-imported-set-name.md) | A sale of its AS number ends an imported set's name (open) |
 | [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
 | [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
 | [engine-decoy-hides-irregular-records](engine-decoy-hides-irregular-records.md) | One decoy hid any number of irregular records |
@@ -589,6 +592,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-check-passes-held-branch](recovery-check-passes-held-branch.md) | `trustee check` passed a record that dropped a saved branch which it could read |
 | [recovery-check-passes-unwitnessed-head](recovery-check-passes-unwitnessed-head.md) | `trustee check` passed a head with entries that no witness saw |
 | [recovery-damaged-source-called-no-quorum](recovery-damaged-source-called-no-quorum.md) | A damaged source was reported as too few cosigners |
+| [recovery-deleted-draft-drops-the-ruling](recovery-deleted-draft-drops-the-ruling.md) | Deleting a damaged draft, as told, completed the recovery without its ruling |
 | [recovery-disproved-alarm-stands](recovery-disproved-alarm-stands.md) | A false alarm that the workers of 0.11.0 had raised outlived their fix |
 | [recovery-drops-order-signature-made-in-place](recovery-drops-order-signature-made-in-place.md) | `recover` dropped a signature on the members' order |
 | [recovery-explain-answers-from-old-seed](recovery-explain-answers-from-old-seed.md) | `explain` named a holder from the previous recovery's state |
@@ -737,11 +741,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [signing-deletion-leaves-a-set](signing-deletion-leaves-a-set.md) | `record delete --holding` said that it ends an AS set, and the set stayed |
 | [signing-deletion-order-is-outrun](signing-deletion-order-is-outrun.md) | A holder kept a route past an order that deleted its holding's record |
 | [signing-half-saved-bundle-locks-out](signing-half-saved-bundle-locks-out.md) | A bundle that was half saved left a holder to a key that never signed |
+| [signing-note-settled-elsewhere-swallows-a-removal](signing-note-settled-elsewhere-swallows-a-removal.md) | `contact remove` exits 0 and removes nothing, after its earlier run was settled from another memory (open) |
 | [signing-old-trust-file-signs-a-post-dated-order](signing-old-trust-file-signs-a-post-dated-order.md) | Trustees with a trust file from before a recovery signed a post-dated order |
 | [signing-old-trustees-sign-a-deletion-by-name](signing-old-trustees-sign-a-deletion-by-name.md) | A holder kept a route past a deletion order that trustees signed with 0.11.0 |
 | [signing-piped-key-is-read-twice](signing-piped-key-is-read-twice.md) | A key that came through a pipe could not sign a file |
 | [signing-recovery-order-is-refused-offline](signing-recovery-order-is-refused-offline.md) | Trustees could not sign a recovery's order on members' keys offline |
 | [signing-replace-flag-blocks-an-order](signing-replace-flag-blocks-an-order.md) | Trustees could not sign routes in a bundle that was refused under `--replace` |
+| [signing-restart-hides-a-conflict](signing-restart-hides-a-conflict.md) | After a leader's restart, a key that a colleague removed unseen is added again (open) |
 | [signing-sale-takes-a-late-assignment-along](signing-sale-takes-a-late-assignment-along.md) | A sale with neither flag gave the buyer an assignment that no signer saw |
 | [signing-saved-claim-is-called-unsent](signing-saved-claim-is-called-unsent.md) | `custodian submit` called a saved claim unsent |
 | [signing-second-deletion-order-is-outrun](signing-second-deletion-order-is-outrun.md) | A holder kept a route past a deletion order that was second in its bundle |
@@ -849,10 +855,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
+| [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (open) |
+| [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, keep certifies a theft that no audit listed (open) |
 | [verdicts-keep-covers-what-no-audit-listed](verdicts-keep-covers-what-no-audit-listed.md) | `--irregular keep` certified a theft that no list had shown |
 | [verdicts-keep-excuses-a-proven-forgery](verdicts-keep-excuses-a-proven-forgery.md) | Under `keep`, a proven intruder's change was said to be perhaps honest |
 | [verdicts-late-sale-upsets-the-monitor](verdicts-late-sale-upsets-the-monitor.md) | After one honest late sale, the monitor reported failure and audited again without end |
 | [verdicts-monitor-forgets-a-lapsed-sale](verdicts-monitor-forgets-a-lapsed-sale.md) | The monitor kept no note of a lapsed sale, so a recovery was refused after its fence |
+| [verdicts-named-void-takes-the-signed-copy](verdicts-named-void-takes-the-signed-copy.md) | Voiding a stripped copy by its index voids the fully signed sale (open) |
 | [verdicts-one-liar-silences-a-lapsed-sale](verdicts-one-liar-silences-a-lapsed-sale.md) | In an outage, one lying witness stopped every alarm for a lapsed sale |
 | [verdicts-second-copy-hides-a-thief-from-leads](verdicts-second-copy-hides-a-thief-from-leads.md) | A theft that was logged twice was in no lead |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |

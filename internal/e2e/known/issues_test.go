@@ -22,6 +22,14 @@ func TestKnownIssueAnAuditBelievesItsOwnDirectory(t *testing.T) {
 	)
 }
 
+func TestKnownIssueACopyIsSilentlyIncomplete(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"documents-delivered-seeds-miss-late-documents",
+		"disk-backup-lacks-older-verdicts",
+	)
+}
+
 func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -44,6 +52,8 @@ func TestKnownIssueATrusteeSignsAnotherRuling(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"incident-check-ignores-the-agreed-ruling",
+		"recovery-overwritten-ledger-signs-twice",
+		"verdicts-keep-excuses-a-proven-forgery",
 	)
 }
 
@@ -54,6 +64,8 @@ func TestKnownIssueTheWatchPassesATheft(t *testing.T) {
 		"suspect-q26-watch-passes-a-replayed-route",
 		"suspect-q24-watch-judges-by-todays-demand",
 		"reader-watch-forgets-its-place-under-another-name",
+		"watchers-claims-country-has-no-mark",
+		"watchers-unapproved-purchase-has-no-mark",
 	)
 }
 
@@ -73,8 +85,18 @@ func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 	expectToFail(t,
 		"suspect-q53-import-publishes-an-address",
 		"ops-full-disk-serves-erased-document",
+		"documents-retired-trustee-revives-erased-data",
 		"member-voided-holders-data-cannot-be-erased",
 		"suspect-q54-new-keys-are-plain",
+	)
+}
+
+func TestKnownIssueAReaderGetsAnOldState(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"cluster-slow-mirrors-hide-an-upkeep",
+		"watchers-unsealed-round-lets-a-lookup-go-back",
+		"cluster-thawed-follower-serves-ended-routes",
 	)
 }
 
@@ -138,6 +160,7 @@ func TestKnownIssueWorkTakesNoTurn(t *testing.T) {
 		"stress-filter-queries-have-no-turns",
 		"stress-q49-parcels-exhaust-memory",
 		"stress-q50-private-port-waits-for-ever",
+		"cluster-flood-behind-a-proxy",
 	)
 }
 
@@ -199,5 +222,12 @@ func TestKnownIssueTheMonitorAlarmsAtAnOutage(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"incident-monitor-alarms-at-a-mirror-outage",
+	)
+}
+
+func TestKnownIssueAnOlderProgramsLateRequestUndoesAPause(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"cluster-late-resume-of-an-old-program",
 	)
 }
