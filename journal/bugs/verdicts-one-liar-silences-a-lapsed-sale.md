@@ -11,4 +11,4 @@ Dating a single earlier round by so few witnesses was rejected: paused ones cosi
 
 **Test.** `TestLiarsAndAnOutageSilenceNoAlarmForALongLapsedSale`.
 
-**Cost.** At a lapsed sale, the monitor fetches the dates of the last million entries.
+**Cost.** At a lapsed sale, the monitor fetches all the dates. It first took only those of a million entries, [which was too few](verdicts-long-round-hides-a-lapsed-sale.md).

@@ -18,9 +18,6 @@ const openRounds = 2
 // one such call at a time, with its newest note. So those are the last saved round, the open ones, and one held-up call for each replica.
 const staleCheckpoints = 10
 
-// lookBack is how many entries those may span.
-const lookBack = 1 << 20
-
 // admissions tells when entries can have been admitted, from the witnesses' checkpoints.
 type admissions struct {
 	witnesses *snapshots.Set
@@ -37,8 +34,8 @@ func (a *admissions) earliest(ctx context.Context, index uint64) time.Time {
 	if a.round != nil && a.round.Covers(index) {
 		return a.answer
 	}
-	if from := index - min(index, lookBack); from < a.witnesses.From { // a monitor asks only for its newest rounds
-		a.witnesses, a.heard = snapshots.From(a.witnesses.Client, a.witnesses.Chain, from), nil
+	if a.witnesses.From > 0 { // a monitor asks only for its newest rounds, and the earlier ones can be of any length
+		a.witnesses, a.heard = snapshots.From(a.witnesses.Client, a.witnesses.Chain, 0), nil
 	}
 	if a.heard == nil {
 		a.heard = new(a.witnesses.Quorum(ctx))

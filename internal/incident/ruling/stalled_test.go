@@ -72,3 +72,20 @@ func TestLiarsAndAnOutageSilenceNoAlarmForALongLapsedSale(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLongRoundHidesTheEarlierOnesFromAMonitor(t *testing.T) {
+	const rounds, sale = 20, 1 << 30
+	up := incidenttest.Retaining(t, incidenttest.Forty(t), func(int) (seen []incidenttest.Sighting) {
+		for size := uint64(1); size <= rounds; size++ {
+			seen = append(seen, incidenttest.Sighting{Epoch: 1, Size: size, Second: size, Adjacent: true})
+		}
+		for i := range uint64(2) {
+			seen = append(seen, incidenttest.Sighting{Epoch: 1, Size: sale + i, Second: rounds + 1 + i, Adjacent: true})
+		}
+		return seen
+	}, func(int, *http.Request) {})
+	audit, monitor := admissions{witnesses: up.SnapshotsFrom(0)}, admissions{witnesses: up.SnapshotsFrom(sale)}
+	if want, got := audit.earliest(t.Context(), sale), monitor.earliest(t.Context(), sale); want.IsZero() || !got.Equal(want) {
+		t.Errorf("the sale was admitted after %v for an audit, and after %v for a monitor", want, got)
+	}
+}
