@@ -31,6 +31,8 @@ type copyList struct {
 	index   *logindex.Index
 	logKeys *logKeys
 	log     *slog.Logger
+	// othersGoOn reports whether the registry can do without this replica, in a chain's epoch.
+	othersGoOn func(*trust.Chain) bool
 
 	mu sync.Mutex
 	// keyless is the chain of the last meet, if that found no log key.
@@ -44,8 +46,12 @@ func (c *copyList) checkMirrors(chain *trust.Chain) error {
 	urls := c.mirrorURLs(chain)
 	exposed, faults := direct.CheckURLs(context.Background(), urls)
 	if spare := len(urls) - exposed - chain.Current().Config.Mirrors.Quorum; spare >= 0 {
+		// What mirrors answer can change while all replicas run, and a later epoch may have other mirrors.
 		if err := c.checkMovedMirrors(chain, spare); err != nil {
-			return err
+			if c.othersGoOn(chain) {
+				return err
+			}
+			c.log.Warn("starting all the same, since no majority of replicas serves this epoch", "cause", err)
 		}
 	}
 	if exposed == 0 {

@@ -220,6 +220,7 @@ func (r *Replica) openArchive() (err error) {
 		progress: &r.progress, trustFile: r.cfg.Trust, group: r.group, cosigners: r.cosigners, web: r.web,
 		limits: &r.limits, copies: r.copies, operators: &r.operators, log: r.log,
 	}
+	r.copies.othersGoOn = r.surveyor.othersGoOn
 	chain := r.archive.Chain() // a peer will supply any records that are damaged
 	// An empty or old disk is in an epoch whose mirrors may be long gone.
 	if err := r.copies.checkMirrors(r.surveyor.withTrustFile(chain)); err != nil {

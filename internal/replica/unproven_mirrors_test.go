@@ -41,7 +41,11 @@ func TestReplicaDoesNotStartIfMostMirrorsCannotProveTheirAddresses(t *testing.T)
 		"one more that is busy":  {map[string]string{"mirror-0": older, "mirror-1": answering(http.StatusServiceUnavailable, http.StatusOK)}, nil},
 	} {
 		chain := trusttest.Found(t, founding).WithAddresses(trust.Addresses{Cosigners: c.moved})
-		copies := &copyList{log: slog.New(slog.DiscardHandler)}
+		copies := &copyList{log: slog.New(slog.DiscardHandler), othersGoOn: func(*trust.Chain) bool { return false }}
+		if err := copies.checkMirrors(chain); err != nil {
+			t.Errorf("with %s, and no other replicas: %v", name, err)
+		}
+		copies.othersGoOn = func(*trust.Chain) bool { return true }
 		if err := copies.checkMirrors(chain); !errors.Is(err, c.want) {
 			t.Errorf("with %s: %v", name, err)
 		}
