@@ -25,6 +25,8 @@ type evidence struct {
 	suspicion *leads.Suspicion
 	// voided has the entries that the ruling so far voids by name.
 	voided map[uint64]bool
+	// accepted has the entries that accepted files confirm, and so may except in this step.
+	accepted map[uint64]bool
 	// lastAtStake has, for a key that a statement calls stolen, its last standing change that has another party to ask.
 	lastAtStake map[sig.PublicKey]*explain.Logged
 }
@@ -68,20 +70,22 @@ func (e *evidence) draftFrom(st *Statement) {
 			st.caution("%s is left out: it never was this holder's key, or only by a change that falls", explain.ShortKey(claimed.Key))
 			continue
 		}
-		st.Ruling.Stolen = append(st.Ruling.Stolen, e.exceptConfirmed(st, claimed.Key, claimed.From))
+		st.Ruling.Stolen = append(st.Ruling.Stolen, e.exceptConfirmed(st.Confirmed, claimed.Key, claimed.From))
 	}
+	byKey := e.confirmedByKey(st)
 	for _, ruled := range e.c.Ruling.Stolen {
-		if st.theftOf(ruled.Key) != nil || !slices.Contains(e.holdersOf[ruled.Key], *st.Holder) {
+		if st.theftOf(ruled.Key) != nil {
 			continue
 		}
-		if theft := e.exceptConfirmed(st, ruled.Key, ruled.From); len(theft.Except) > 0 {
+		if theft := e.exceptConfirmed(byKey[ruled.Key], ruled.Key, ruled.From); len(theft.Except) > 0 {
 			st.Ruling.Stolen = append(st.Ruling.Stolen, theft)
 		}
 	}
 	for _, disowned := range st.dispute.NotMine {
 		change := e.logged[disowned.Index]
+		mayBeExcepted := e.isExcepted(change.Index, change.Signers) || e.accepted[change.Index]
 		// What a stolen key only approved does not fall with it.
-		fallsWithKey := slices.Contains(change.Parties(), *st.Holder) && e.byStolenKeys(st, change) && !e.isExcepted(change.Index, change.Signers)
+		fallsWithKey := slices.Contains(change.Parties(), *st.Holder) && e.byStolenKeys(st, change) && !mayBeExcepted
 		if !fallsWithKey && !e.fallsByProof(change.Index) {
 			st.Ruling.Void = append(st.Ruling.Void, rules.Void{Index: change.Index, ID: change.ID()})
 		}
@@ -89,12 +93,12 @@ func (e *evidence) draftFrom(st *Statement) {
 }
 
 // exceptConfirmed returns a key's theft, with an exception for each confirmed change that would fall by it or by the ruling so far.
-func (e *evidence) exceptConfirmed(st *Statement, key sig.PublicKey, from uint64) rules.Theft {
+func (e *evidence) exceptConfirmed(confirmed []uint64, key sig.PublicKey, from uint64) rules.Theft {
 	theft := rules.Theft{Key: key, From: from}
 	if ruled := e.ruledTheft(key); ruled != nil {
 		from = min(from, ruled.From)
 	}
-	for _, index := range st.Confirmed {
+	for _, index := range confirmed {
 		if index >= from && slices.Contains(e.logged[index].Signers, key) {
 			theft.Except = append(theft.Except, index)
 		}
@@ -102,14 +106,25 @@ func (e *evidence) exceptConfirmed(st *Statement, key sig.PublicKey, from uint64
 	return theft
 }
 
+// confirmedByKey returns the changes that a statement confirms, by each key for which its holder alone speaks in them.
+// A buyer can make the seller's key its contact, and its word is still not the seller's.
 func (e *evidence) confirmedByKey(st *Statement) map[sig.PublicKey][]uint64 {
 	byKey := map[sig.PublicKey][]uint64{}
 	for _, index := range st.Confirmed {
-		for _, key := range e.ownKeys(st, e.logged[index]) {
-			byKey[key] = append(byKey[key], index)
+		change := e.logged[index]
+		for _, key := range e.ownKeys(st, change) {
+			sharesKey := func(id entry.HolderID) bool { return id != *st.Holder && e.s.Contact(id, key) != rules.Contact{} }
+			if e.isPoolsRegistrar(st, key) || !slices.ContainsFunc(append(change.Parties(), entry.Pool), sharesKey) {
+				byKey[key] = append(byKey[key], index)
+			}
 		}
 	}
 	return byKey
+}
+
+// isPoolsRegistrar reports whether a statement is the pool's, and the trustees gave the pool a key.
+func (e *evidence) isPoolsRegistrar(st *Statement, key sig.PublicKey) bool {
+	return *st.Holder == entry.Pool && slices.ContainsFunc(e.c.Chain().Registrars().Contacts, func(c entry.Contact) bool { return c.Key == key })
 }
 
 // ruledTheft returns a key's theft in the ruling so far, or nil. Unlike the draft's, it is always dated by an entry.

@@ -76,6 +76,7 @@ func conflict(st, against *Statement, contested []uint64) string {
 
 // oppose does not let a key that is known to be stolen hold the owner's statement back.
 func oppose(st, by *Statement, why string) {
+	st.opposed = true
 	if by.discredited {
 		st.caution("CONFLICT: %s", why)
 	} else {

@@ -69,6 +69,8 @@ type Statement struct {
 	speakers []Signer
 	// suspect says that its holder may be the thief's own.
 	suspect bool
+	// opposed says that another file of its holder conflicts with it, if only one by a key that a thief may have removed.
+	opposed bool
 	// genuine has the confirmed changes by each of the holder's keys that signed them, if a person accepted the file.
 	genuine map[sig.PublicKey][]uint64
 }
@@ -159,12 +161,19 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	if err != nil {
 		return nil, err
 	}
-	e := &evidence{c: c, s: s, draft: draft, logged: logged, holdersOf: explain.HoldersOf(s, stolen), suspicion: suspicion, voided: map[uint64]bool{}}
+	e := &evidence{c: c, s: s, draft: draft, logged: logged, holdersOf: explain.HoldersOf(s, stolen), suspicion: suspicion, voided: map[uint64]bool{}, accepted: map[uint64]bool{}}
 	for _, void := range c.Ruling.Void {
 		e.voided[void.Index] = true
 	}
 	for _, st := range all.With(Taken) {
 		e.checkEntries(st)
+	}
+	for i, st := range all {
+		if st.Outcome != Refused && files[i].Accepted {
+			for _, mine := range st.dispute.Mine {
+				e.accepted[mine.Index] = true
+			}
+		}
 	}
 	standing := all.With(Taken)
 	for _, st := range standing {

@@ -61,7 +61,7 @@ func (e *evidence) confirmsItself(st *Statement, s Signer) bool {
 // contact, and a theft discounts the key's signatures for every holder.
 func (e *evidence) holdIfShared(st *Statement, theft rules.Theft) {
 	holders := e.holdersOf[theft.Key]
-	if *st.Holder == entry.Pool && slices.ContainsFunc(e.c.Chain().Registrars().Contacts, func(c entry.Contact) bool { return c.Key == theft.Key }) {
+	if e.isPoolsRegistrar(st, theft.Key) {
 		return
 	}
 	if other := slices.IndexFunc(holders, func(id entry.HolderID) bool { return id != *st.Holder }); other >= 0 {

@@ -19,7 +19,7 @@ func (all Statements) AddQuestions(found *leads.Leads) {
 			}
 			i, found.Ask = len(found.Ask), append(found.Ask, q)
 		}
-		file := leads.HeldFile{File: st.File, Faulted: slices.ContainsFunc(st.Reasons, isFault), Remarks: st.remarks()}
+		file := leads.HeldFile{File: st.File, Faulted: st.opposed || slices.ContainsFunc(st.Reasons, isFault), Remarks: st.remarks()}
 		found.Ask[i].Held = append(found.Ask[i].Held, file)
 	}
 }

@@ -154,6 +154,49 @@ func TestAnAcceptedConfirmationIsExceptedFromATheftOfTheSameStep(t *testing.T) {
 	}
 }
 
+func TestAConfirmationExceptsNoOtherPartysKey(t *testing.T) {
+	s := newRobbery(t)
+	for _, borrowed := range []actor{s.stolen, s.Pool} {
+		s.Do(&entry.AddContact{Holder: s.buyer.ID, Contact: entry.Contact{Key: borrowed.Key.Public(), Roles: entry.RoleEdit}}, s.buyer.Key)
+	}
+	sale := s.Sell(s.stolen, s.buyer, "10.1.2.0/24")
+	thefts := []rules.Theft{{Key: s.stolen.Key.Public(), From: sale}, {Key: s.Pool.Key.Public(), From: sale}}
+	for _, ruled := range [][]rules.Theft{nil, thefts} {
+		s.Ruling.Stolen = ruled
+		draft := ruling.DraftOf(rules.Ruling{Stolen: thefts})
+		exceptionsAfter := func(by actor) (sellers, pools int) {
+			all := s.weigh(accepted(s.file(by, mine(sale))))
+			draft.Merge(all[0].Ruling, s.Ruling)
+			all.ExceptAccepted(&draft)
+			return len(draft.TheftOf(thefts[0].Key).Except), len(draft.TheftOf(thefts[1].Key).Except)
+		}
+		if sellers, pools := exceptionsAfter(s.buyer); sellers+pools > 0 {
+			t.Errorf("with %d thefts ruled before, the buyer's word excepts another's key", len(ruled))
+		}
+		if _, pools := exceptionsAfter(s.Pool); pools != 1 {
+			t.Errorf("with %d thefts ruled before, the pool cannot confirm its own approval", len(ruled))
+		}
+	}
+}
+
+func TestADisownedChangeIsVoidedThoughAnAcceptedFileConfirmsIt(t *testing.T) {
+	s := newRobbery(t)
+	all := s.weigh(accepted(s.file(s.owner, stolen(s.stolen, s.sale), notMine(s.sale))), accepted(s.file(s.owner, mine(s.sale))))
+	if void := all[0].Ruling.Void; len(void) != 1 || void[0].Index != s.sale {
+		t.Errorf("the exception lets the disowned sale stand: the dispute asks for %+v", all[0].Ruling)
+	}
+}
+
+func TestAFileThatARemovedKeyContradictsIsDoubted(t *testing.T) {
+	s := newRobbery(t)
+	s.Do(&entry.RemoveContact{Holder: s.owner.ID, Key: s.owner.Key.Public()}, s.backdoor.Key)
+	var found leads.Leads
+	s.weigh(s.file(s.backdoor, notMine(s.genuine)), s.file(s.owner, mine(s.genuine))).AddQuestions(&found)
+	if questions := string(found.Questions()); strings.Count(questions, "; DOUBT ") != 2 {
+		t.Errorf("only one side of the conflict is doubted: %s", questions)
+	}
+}
+
 func TestAConfirmationSavesAChangeOfAKeyThatIsRuledStolen(t *testing.T) {
 	s := newRobbery(t)
 	ruled := rules.Ruling{Stolen: []rules.Theft{{Key: s.stolen.Key.Public(), From: s.added}}}

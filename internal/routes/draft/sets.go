@@ -360,7 +360,7 @@ func (p *pagePlacer) place(fields entry.Fields) (number.Range, error) {
 		}
 	}
 	return number.Range{}, fmt.Errorf(`%s is too large for the record of its AS number, and its holder has no address left for a page of members; `+
-		`a shorter "cadastre route as-set replace" frees those that its earlier and unfinished lists took`, p.set)
+		`a shorter "cadastre route as-set replace" frees those that its earlier and unfinished lists took, unless an order wrote them`, p.set)
 }
 
 func isOnlyPageOf(set string, fields map[string]string) bool {
