@@ -6,10 +6,12 @@
 
 **Cause.** A run took the earlier ruling only by way of the draft, although the directory keeps it apart.
 
-**Fix.** With no draft and no `--ruling`, a run takes `record.ruling`. If that is damaged too, it stops and names it.
+**Fix.** With no draft and no `--ruling`, a run stops if the last draft's ruling named anything, and asks for one.
 
-**Left.** A roster, keys and operators are kept only in the draft, and must be given again.
+**A failed fix.** 5fcf9d75 took the kept ruling unasked, which [brought back one that was withdrawn](recovery-withdrawn-ruling-comes-back.md).
+
+**Left.** A roster, keys and operators are kept only in the draft, and must be given again. `recovery-deleted-draft-revives-an-older-one` and `recovery-resumed-fence-drops-the-ruling` are open.
 
 **Cost.** None.
 
-**Test.** `TestARulingOutlivesItsDeletedDraft`, seen failing.
+**Test.** `TestTheRulingOfADeletedDraftIsNeitherDroppedNorKeptUnasked`, seen failing.

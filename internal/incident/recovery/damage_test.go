@@ -103,21 +103,21 @@ func TestAFlippedBitInARecoverysDirectoryChangesNoRedraft(t *testing.T) {
 	}
 }
 
-func TestARulingOutlivesItsDeletedDraft(t *testing.T) {
+func TestTheRulingOfADeletedDraftIsNeitherDroppedNorKeptUnasked(t *testing.T) {
 	s := ruledSince(t)
 	s.draft()
-	drafted := func() *trust.Record { return must(trust.ParseRecord(must(os.ReadFile(s.file(recovery.RecordFile))))) }
-	want := drafted().Ruling
 	s.options.Ruling = nil
 	s.check(os.Remove(s.file(recovery.RecordFile)))
-	if _, err := recovery.Run(t.Context(), s.options); !reflect.DeepEqual(drafted().Ruling, want) {
-		t.Errorf("the new draft has the ruling %+v: %v", drafted().Ruling, err)
+	for _, kept := range []string{"whole", "damaged"} {
+		_, err := recovery.Run(t.Context(), s.options)
+		if _, absent := os.Stat(s.file(recovery.RecordFile)); absent == nil || err == nil || !strings.Contains(err.Error(), "--ruling") {
+			t.Fatalf("the kept ruling is %s, and the run ends with: %v", kept, err)
+		}
+		s.check(os.WriteFile(s.file("record.ruling"), []byte("{"), 0o600))
 	}
-
-	s.check(os.Remove(s.file(recovery.RecordFile)))
-	s.check(os.WriteFile(s.file("record.ruling"), []byte("{"), 0o600))
-	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "--ruling") {
-		t.Errorf("the kept ruling is damaged too, and the run ends with: %v", err)
+	s.options.Ruling = &ruling.Draft{}
+	if outcome, err := recovery.Run(t.Context(), s.options); outcome.Record == nil || len(outcome.Record.Ruling.Stolen) > 0 {
+		t.Errorf("an empty ruling does not withdraw it: %v", err)
 	}
 }
 

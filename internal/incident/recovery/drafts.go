@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -68,15 +69,14 @@ func (ds drafts) rulingOf(record *trust.Record) ruling.Draft {
 	return ruling
 }
 
-// lastRuling returns the ruling of the latest draft, or nil if there has been none.
-func (ds drafts) lastRuling() (*ruling.Draft, error) {
-	return durable.Load(ds.dir.path(rulingFile), func(file []byte) (*ruling.Draft, error) {
-		kept, err := parseKeptRuling(file)
-		if err != nil {
-			return nil, fmt.Errorf("%w: give the ruling again with --ruling", err)
-		}
-		return &kept, nil
-	})
+// checkNoRulingIsLeft fails if a draft that is gone had a ruling. Only the
+// operator knows whether it was deleted for its damage, or to withdraw that.
+func (ds drafts) checkNoRulingIsLeft() error {
+	kept, err := durable.Load(ds.dir.path(rulingFile), parseKeptRuling)
+	if err == nil && len(kept.Stolen)+len(kept.Void) == 0 && kept.VoidIrregular == nil {
+		return nil // for want of its other decisions, a run stops by itself
+	}
+	return errors.Join(err, fmt.Errorf("%s was drafted under a ruling, and is gone: give --ruling again, or withdraw it with a file that has only {}", ds.dir.path(RecordFile)))
 }
 
 func parseKeptRuling(file []byte) (ruling.Draft, error) {

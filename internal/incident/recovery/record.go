@@ -39,8 +39,7 @@ func (r *recovery) readDraft() error {
 		}
 		r.redraft(record, "with the new "+what)
 	} else if r.Ruling == nil {
-		// A draft that is damaged or excluded is deleted, and the next must not lose its ruling.
-		if r.Ruling, err = r.drafts.lastRuling(); err != nil {
+		if err := r.drafts.checkNoRulingIsLeft(); err != nil {
 			return err
 		}
 	}
