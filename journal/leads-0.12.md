@@ -82,6 +82,13 @@ From reading, and not tried, unless said otherwise.
 lib-record, with all nodes upgraded from 0.11.0 in a shuffled order: `-staff -erasure -faults upgrade-storm,restore-mirror,roster,recovery`, 3 runs, 0 violations in 34,652 operations.
 A mirror replaced at the same URL. A recovery with no mirrors, `--deliver` and 12 MB of evidence.
 
+### From reading 877ef7e2, 405d5af2 and 5170d047 (not tried)
+
+- A leader should refuse a document at admission while too few mirrors prove their addresses. That would replace the check at the start.
+- `erasureKeeper.learn` waits for all its peers, now dropped ones too. One that hangs may stretch "within a minute" to two.
+- After two upkeeps in quick succession, the mirrors that the first dropped are not asked for statements.
+- A replica with a full disk serves erased documents again once no current peer is in reach.
+
 ## Leads: importer, reconcile, record sync
 1. Seen once: since b77f7498 a killed sync leaves its unsent steps noted too. A `--prune` rerun with a shorter file logged a create and a delete for each of 6,000 rows that were never sent (22,000 changes; 0.11.0: 10,000). The result is right, but those ranges become public.
 2. Seen once: `reconcile later.manifest` stops at any deletion and advises an end mark, which a manifest does not carry. By reading, with `missing-objects` it then deletes what the import left out.
@@ -186,6 +193,15 @@ From reading, unless said otherwise.
 - With 10 or more of 40 witnesses slow, an EMPTY source still makes a cut wait for all of them (`mayVouchForMore`).
 - RUN: 0.11.0 refuses a new `positions` and says to remove it, which loses the place. It takes a downgrade, and the journal admits it.
 
+### Third pass (c-recovery), from reading unless said otherwise
+- RUN once: after `record` is deleted, a resumed run drops `--replica` and exits 0. A `--roster` would go the same way. The journal admits it.
+- RUN once, right: 0.11.0's `record.ruling` is taken up, and a directory's next incident does not inherit it.
+- `keepOutdatedDigest` puts back all of `Abandoned`, so it also drops a rival head that was learned since, which cosigners need in order to follow.
+- `lastRuling` brings back `give_up` and `adopt_quarantine` without `reconsider`.
+- 0.11.0's `record.ruling` has no checksum, so with no draft a flipped digit voids another change.
+- A new `--ruling` whose run is refused or killed before it drafts is forgotten: the next run without the flag takes the older one.
+- Not done, for want of time: a cluster under load and faults with a recorder.
+
 ## Leads on 4d3bc031
 
 Passed: the four finds that it fixes, `lib-feeds/oracle` (one seed), and `editors` on a /24, and on a /28 under rules 5 and 6.
@@ -249,6 +265,13 @@ Load: lib-history for 3 minutes, before my fixes: 62,045 operations, 0 violation
 - 18 random intruders' logs on real programs, 7 rulings each, some with floods or across a chunk. Fresh, resumed, worker and 0.11.0 directories agreed. Nothing that was irregular as logged stood unlisted. Old and new trustees and verifiers accepted each other's records.
 - A country set with a zero stamp is refused. After a false seal, `void` asks and keeps nothing.
 
+### Leads on c50640db (from reading; not shown)
+- A `recover` that is refused for `unmatched-ruling` or revived forgeries marks every new irregular change as shown, though it names only the first five.
+- A trustee's check or standby in the recovery's directory may also count as shown.
+- `shown` has indexes and no IDs, so after a cut it may cover another change at the same index.
+- `staleCheckpoints` = 10 was reasoned for five replicas. More replicas, with held-up calls, might raise a false alarm.
+- `later-copy` also masks the doubts `ruling` and `lost-entry` in the leads.
+
 ## Leads on the watch, followers and WHOIS (read, not run, unless said)
 
 1. `takeRecoveries` skips the entry at a recovery's head. No script: it needs an epoch that opens with something other than its record.
@@ -261,3 +284,12 @@ Load: lib-history for 3 minutes, before my fixes: 62,045 operations, 0 violation
 8. A field written between the drafting and saving of an honest lowering of routing-threshold makes later one-key routes `foreign` until --relist (admitted cost of 78cda783).
 9. Run: `verify` exits 3 for 28 of 36 `-M` answers of 0.11.0 in a registry dense with routes; plain and `-L` answers all gave 0.
 10. The feeds' floor lifts at once if the machine's clock is over a minute behind the witnesses'.
+
+From c-record, at 1950bdac (read, not run, unless said):
+
+11. A fenced follower that learns the last round from the cosigners, and then cannot fetch its entries, may give 503 after 5 s, against F5. Run: with only its `--from` mirror down it answers on.
+12. `keepSeekingLastRound` backs off to a minute, so a follower behind its feeds may give 503 for that long after the cosigners return.
+13. Lookups now wait for `floorOf`, so a hung feeds disk at a start stops them all. A damaged number in a feed stops them for a minute, or for a whole outage.
+14. `seekTrueSeal` is not retried if the follower has any sealed state, so one that went back while the witnesses were down stays there when they return.
+15. Run once: with two of three mirrors hung, a new leader of a fenced epoch fails a pause by blaming an earlier change that does not exist.
+16. The earlier WHOIS fuzz, run once, found no disagreement. In it `verify` exited 3 for answers of 0.11.0: 11 of 12 with `-M`, and 2 of 12 with `-L` (lead 9 had none for `-L`). Not looked into.

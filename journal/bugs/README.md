@@ -193,7 +193,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
 | [disputes-borrowed-registrar-key-hides-a-theft](disputes-borrowed-registrar-key-hides-a-theft.md) | A thief hid a sale from the leads by making the registrar's key the victim's contact |
+| [disputes-buyers-confirmation-keeps-a-theft](disputes-buyers-confirmation-keeps-a-theft.md) | A buyer's confirmation excepted the seller's stolen key |
 | [disputes-confirmation-needs-a-second-run](disputes-confirmation-needs-a-second-run.md) | A confirmed change fell in the run that ruled its key stolen |
+| [disputes-contradicted-file-is-not-doubted](disputes-contradicted-file-is-not-doubted.md) | The questions doubted a locked-out owner, and not the thief |
+| [disputes-corrected-answer-keeps-a-theft](disputes-corrected-answer-keeps-a-theft.md) | A holder's earlier confirmation outweighed its accepted dispute |
 | [disputes-early-confirmation-hides-a-theft](disputes-early-confirmation-hides-a-theft.md) | A thief's confirmation closed the lead to a second victim |
 | [disputes-forged-gift-takes-an-allocation](disputes-forged-gift-takes-an-allocation.md) | A thief's dispute undid an honest member's allocation |
 | [disputes-late-tidying-ends-a-set](disputes-late-tidying-ends-a-set.md) | An order's late removal of a page ended a saved AS set |
@@ -205,7 +208,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
 | [documents-moved-mirrors-cannot-hand-over](documents-moved-mirrors-cannot-hand-over.md) | A mirror that had moved could not hand its documents to its successors |
 | [documents-new-mirrors-revive-erased-data](documents-new-mirrors-revive-erased-data.md) | Erased personal data came back when seeded mirrors replaced all the old ones |
+| [documents-rekeyed-mirrors-shut-out-a-replica](documents-rekeyed-mirrors-shut-out-a-replica.md) | A replica could not start after it missed the replacement of two moved mirrors |
 | [documents-retired-mirrors-are-awaited-again](documents-retired-mirrors-are-awaited-again.md) | Mirrors waited for ever for retired ones that they had already heard out |
+| [documents-stale-addresses-stop-all-reads](documents-stale-addresses-stop-all-reads.md) | No replica started, and so all reads stopped, if two mirrors' addresses were out of date |
 | [documents-upgrade-stops-writes-at-moved-mirrors](documents-upgrade-stops-writes-at-moved-mirrors.md) | An upgraded leader stopped all writes at the first document, if most mirrors had moved |
 | [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that was tried once left a closed epoch's seals to a scan |
 | [dragging-mirror-gets-the-replicas-second-try](dragging-mirror-gets-the-replicas-second-try.md) | A mirror that dragged got the second try that is meant for slow replicas |
@@ -630,6 +635,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-takes-a-key-that-the-intruder-gave-the-registrar](recovery-takes-a-key-that-the-intruder-gave-the-registrar.md) | A recovery took a key that the intruder had given the registrar |
 | [recovery-verify-takes-mirror-for-witness](recovery-verify-takes-mirror-for-witness.md) | `verify` took one mirror's answer as proof that a head was witnessed |
 | [recovery-waits-for-a-silent-witness](recovery-waits-for-a-silent-witness.md) | One silent witness held a signed recovery three times over |
+| [recovery-withdrawn-ruling-comes-back](recovery-withdrawn-ruling-comes-back.md) | A ruling that was deleted with its draft came back unannounced |
 | [recovery-zeroed-ledger-signs-twice](recovery-zeroed-ledger-signs-twice.md) | A ledger whose end was zeroed let a trustee sign a second record |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
@@ -860,6 +866,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [verdicts-keep-covers-what-no-audit-listed](verdicts-keep-covers-what-no-audit-listed.md) | `--irregular keep` certified a theft that no list had shown |
 | [verdicts-keep-excuses-a-proven-forgery](verdicts-keep-excuses-a-proven-forgery.md) | Under `keep`, a proven intruder's change was said to be perhaps honest |
 | [verdicts-late-sale-upsets-the-monitor](verdicts-late-sale-upsets-the-monitor.md) | After one honest late sale, the monitor reported failure and audited again without end |
+| [verdicts-long-round-hides-a-lapsed-sale](verdicts-long-round-hides-a-lapsed-sale.md) | One long round stopped the monitor's alarm for a lapsed sale |
 | [verdicts-monitor-forgets-a-lapsed-sale](verdicts-monitor-forgets-a-lapsed-sale.md) | The monitor kept no note of a lapsed sale, so a recovery was refused after its fence |
 | [verdicts-named-void-takes-the-signed-copy](verdicts-named-void-takes-the-signed-copy.md) | Voiding a stripped copy by its index voids the fully signed sale (open) |
 | [verdicts-one-liar-silences-a-lapsed-sale](verdicts-one-liar-silences-a-lapsed-sale.md) | In an outage, one lying witness stopped every alarm for a lapsed sale |

@@ -30,12 +30,32 @@ func TestKnownIssueACopyIsSilentlyIncomplete(t *testing.T) {
 	)
 }
 
+func TestKnownIssueAHoldUpsetsReconciledRoutes(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"last-sale-cuts-a-route-whose-successor-is-held",
+		"last-late-hold-loses-a-rows-route",
+		"last-waiting-route-keeps-a-withdrawn-origin",
+	)
+}
+
 func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"sets-refused-appointment-takes-a-claimed-holder",
 		"feeds-order-on-a-set-is-outrun",
 		"suspect-q59-deletion-stops-an-order",
+		"last-doubt-lets-trustees-sign-a-deletion-by-name",
+	)
+}
+
+func TestKnownIssueARecoveryCertifiesWhatNobodyDecided(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"recovery-resumed-fence-drops-the-ruling",
+		"recovery-deleted-draft-revives-an-older-one",
+		"verdicts-keep-covers-what-rule-met",
+		"recovery-replaced-draft-keeps-the-old-kind",
 	)
 }
 
@@ -97,6 +117,7 @@ func TestKnownIssueAReaderGetsAnOldState(t *testing.T) {
 		"cluster-slow-mirrors-hide-an-upkeep",
 		"watchers-unsealed-round-lets-a-lookup-go-back",
 		"cluster-thawed-follower-serves-ended-routes",
+		"watchers-follower-killed-first-goes-back",
 	)
 }
 
@@ -173,6 +194,7 @@ func TestKnownIssueAnOrdinaryFaultStopsWrites(t *testing.T) {
 		"disk-restore-ignores-the-dropped-mirrors",
 		"disk-damaged-checkpoint-shuts-out-the-seed",
 		"disk-full-and-torn-disk-stops-the-start",
+		"documents-silent-mirror-lets-an-upgrade-stop-writes",
 	)
 }
 
@@ -205,6 +227,7 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 		"suspect-q102-sparse-allocations-are-refused",
 		"suspect-q99-ended-sets-fill-an-as-number",
 		"ops-each-start-rechecks-all-certificates",
+		"disputes-orders-pages-fill-a-small-holder",
 	)
 }
 
@@ -229,5 +252,19 @@ func TestKnownIssueAnOlderProgramsLateRequestUndoesAPause(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"cluster-late-resume-of-an-old-program",
+	)
+}
+
+func TestKnownIssueAReplayedSaleMakesItsBuyerASuspect(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"verdicts-copy-makes-an-honest-buyer-a-lead",
+	)
+}
+
+func TestKnownIssueABorrowedKeyHidesATheftFromTheLeads(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"disputes-borrowed-buyers-key-hides-a-theft",
 	)
 }

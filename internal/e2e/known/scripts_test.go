@@ -45,7 +45,7 @@ var environment = sync.OnceValues(func() ([]string, error) {
 	if out, err := build.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%s: %w\n%s", build, err, out)
 	}
-	return append(os.Environ(), "PATH="+programs+":"+os.Getenv("PATH")+":/usr/sbin", "CADASTRE_SRC="+source, "PYTHONDONTWRITEBYTECODE=1"), nil
+	return append(os.Environ(), "PATH="+programs+":"+os.Getenv("PATH")+":/usr/sbin", "CADASTRE_SRC="+source, "CADASTRE_RELEASES="+programs, "PYTHONDONTWRITEBYTECODE=1"), nil
 })
 
 var hasPython = sync.OnceValue(func() bool {
@@ -83,6 +83,7 @@ func run(t *testing.T, name string) (status int, out []byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	buildReleasesFor(t, path)
 	ctx, cancel := context.WithTimeout(t.Context(), hung)
 	defer cancel()
 	script := exec.CommandContext(ctx, path)
