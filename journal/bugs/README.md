@@ -337,6 +337,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
 | [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
+| [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |

@@ -143,7 +143,9 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	}
 	write := r.Findings.Write
 	// A recovery goes on to its fence past any refusal that is not of the ruling.
-	if refusal := r.Findings.Refusal; a.Purpose.isMonitors() || a.Purpose == BeforeFence && refusal != nil && !refusal.IsOfRuling() {
+	if refusal := r.Findings.Refusal; a.Purpose == BeforeFence && refusal != nil && !refusal.IsOfRuling() {
+		write = r.Findings.WritePassing
+	} else if a.Purpose.isMonitors() {
 		write = r.Findings.WriteUnread
 	}
 	return r, errors.Join(documentsErr, err, write(a.Dir), saving.Wait(), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
