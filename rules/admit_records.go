@@ -60,14 +60,8 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 	case swellsProofs(m.d, op.Name, len(was), len(is)):
 		return refuse(RefusedLimit, "the records that one answer within %s must show would take more than %d bytes: make %s smaller, or delete others around it", CoveringPrefix(op.Name.Range), MaxPath, op.Name)
 	}
-	if is.OnlyRouting(op.Name) {
-		return nil
-	}
-	var before []number.Range
-	if !was.OnlyRouting(op.Name) { // which never had to nest
-		before = liveRuns(op.Name, was)
-	}
-	for _, extent := range liveRuns(op.Name, is) {
+	before := describedRuns(op.Name, was)
+	for _, extent := range describedRuns(op.Name, is) {
 		if slices.Contains(before, extent) {
 			continue
 		}
@@ -93,10 +87,10 @@ func (m admission) nests(own entry.Name, extent number.Range, before []number.Ra
 		others = recordsAtEnds(m.d, extent)
 	}
 	for name, rec := range others {
-		if name == own || name.Kind != own.Kind || assignment && extent.Contains(name.Range) || rec.OnlyRouting(name) {
+		if name == own || name.Kind != own.Kind || assignment && extent.Contains(name.Range) {
 			continue
 		}
-		for _, run := range liveRuns(name, rec) {
+		for _, run := range describedRuns(name, rec) {
 			if clash(run, extent) && (cutFrom < 0 || !clash(run, before[cutFrom])) {
 				return refuse(RefusedOverlap, "%s would overlap %s at %s", own, name, run)
 			}
@@ -117,6 +111,16 @@ func recordsAtEnds(d Reader, r number.Range) iter.Seq2[entry.Name, Record] {
 			}
 		}
 	}
+}
+
+// describedRuns are the parts of a record that have to nest.
+func describedRuns(name entry.Name, rec Record) (runs []number.Range) {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Describes(name.Kind) {
+			runs = number.Extend(runs, p.Range)
+		}
+	}
+	return runs
 }
 
 func liveRuns(name entry.Name, rec Record) (runs []number.Range) {

@@ -20,6 +20,18 @@ func (t Table) HasRouting() bool {
 	return false
 }
 
+// Describes reports whether c is live, and is more than routing. A route makes
+// its record live in the whole prefix, even where a sale has ended the description.
+func (c Cell) Describes(kind entry.Kind) bool {
+	return c.Live() && (kind != entry.KindHolding || !routes.IsRoutingRecord(kind, func(yield func(string) bool) {
+		for f := range c.Open().Fields.Rows() {
+			if len(f.Value) > 0 && !yield(string(f.Name)) {
+				return
+			}
+		}
+	}))
+}
+
 // OnlyRouting reports whether rec has such fields and no others, and so describes no network.
 func (rec Record) OnlyRouting(name entry.Name) bool {
 	return name.Kind == entry.KindHolding && routes.IsRoutingRecord(name.Kind, func(yield func(string) bool) {

@@ -102,11 +102,11 @@ func ownRecords(s *state.State, f number.Family, holdings []rules.Holding) []row
 	for i, part := range parts {
 		searches.Go(func() {
 			for name, rec := range part {
-				if name.Kind != entry.KindHolding || rec.OnlyRouting(name) {
+				if name.Kind != entry.KindHolding {
 					continue
 				}
 				for p := range rec.Pieces(name) {
-					if p.Cell.Live() {
+					if p.Cell.Describes(name.Kind) {
 						c := p.Cell.Open()
 						found[i] = append(found[i], row{
 							Range:      p.Range,

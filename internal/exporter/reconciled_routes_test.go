@@ -47,7 +47,7 @@ func TestWhatOnlyAnImportCanWriteOfASetIsRefusedByItself(t *testing.T) {
 	r.take(plan.Steps)
 	s := r.txn.Commit()
 	for name, want := range map[string]int{"AS1:AS-OLD": 2, "AS1:AS-GONE": 0, "AS1:AS-NEW": 3, "AS1:AS-LARGE": 4000} {
-		if members, found := inforce.Members(s, name); len(members) != want || found != (want > 0) {
+		if members, err := inforce.Members(s, name); len(members) != want || (err == nil) != (want > 0) {
 			t.Errorf("%s has %d members, want %d", name, len(members), want)
 		}
 	}

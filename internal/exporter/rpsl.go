@@ -65,11 +65,11 @@ func (p *rpslWriter) routing(s *state.State) {
 			sets := d.Sets
 			d.Sets = nil
 			for _, set := range sets {
-				members, found := inforce.Members(s, set.Name)
+				members, err := inforce.Members(s, set.Name)
 				if slices.Contains(inforce.Aliases(s, d.Numbers), set.Name) {
 					set.Name = routes.ShortName(set.Name)
 				}
-				if found {
+				if err == nil {
 					d.Sets = append(d.Sets, routes.Set{Name: set.Name, Members: members})
 				}
 			}

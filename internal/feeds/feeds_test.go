@@ -142,8 +142,8 @@ func TestNoHolderTakesAnothersSetName(t *testing.T) {
 	w.apply(op)
 	index := NewIndex(w.State)
 	for name, want := range map[string]bool{own.Name: true, others.Name: false, "AS-X": false} {
-		if _, found := index.Members(name); found != want {
-			t.Errorf("%s is found: %t", name, found)
+		if _, err := index.Members(name); (err == nil) != want {
+			t.Errorf("%s is found: %t", name, err == nil)
 		}
 	}
 	var file strings.Builder

@@ -122,8 +122,8 @@ func (x *Index) AppendPrefixes(prefixes []netip.Prefix, origin routes.ASN) []net
 	return prefixes
 }
 
-// Members returns the members of the set with this parsed name, which may be one that it was imported with.
-func (x *Index) Members(name string) (members []string, found bool) {
+// Members is [inforce.Members], and also knows a set by the name that it was imported with.
+func (x *Index) Members(name string) ([]string, error) {
 	if imported, ok := x.aliases.Get(name); ok && name == routes.ShortName(name) {
 		name = imported
 	}

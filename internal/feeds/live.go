@@ -5,6 +5,8 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +24,12 @@ const (
 	// refreshAfter is the age of cosignatures at which a file whose data is unchanged gets newer ones.
 	refreshAfter = 10 * time.Minute
 	retryAfter   = 2 * time.Second
+	// lateAfter is how long a file may take before it is reported.
+	lateAfter = 10 * time.Second
+	// stopWithin is how long Run waits at its end for writes, which may never return.
+	stopWithin = 5 * time.Second
+	// warnEvery keeps strangers' queries from filling the log.
+	warnEvery = 10 * time.Second
 )
 
 // A Live keeps feeds up with a changing state.
@@ -35,6 +43,29 @@ type Live struct {
 	current atomic.Pointer[Feed]
 	// caughtUp is set once no file is known to be of a later checkpoint than the state.
 	caughtUp atomic.Bool
+	// unwritten has, by name, the time since which each file has waited for a write to succeed.
+	unwritten sync.Map
+	withheld  atomic.Pointer[error]
+}
+
+// NoteWithheld has Run log why a filter was not given.
+func (l *Live) NoteWithheld(cause error) { l.withheld.Store(&cause) }
+
+// Problem names the files that are late, if any is. l may be nil.
+func (l *Live) Problem(now time.Time) string {
+	if l == nil {
+		return ""
+	}
+	var late []string
+	for name, since := range l.unwritten.Range {
+		if now.Sub(since.(time.Time)) > lateAfter {
+			late = append(late, name.(string))
+		}
+	}
+	if slices.Sort(late); len(late) == 0 {
+		return ""
+	}
+	return "writing these feeds fails or hangs, so they are out of date: " + strings.Join(late, ", ")
 }
 
 // Current returns the newest feed, or nil while there is no current state.
@@ -75,13 +106,22 @@ func (l *Live) files() (files []*feedFile) {
 }
 
 // Run works until ctx ends. While newest returns no state, or one older than theirs, the files stay as they are.
-// A file that cannot be written stays as it was, and is tried again.
+// A file that cannot be written stays as it was, and is tried again. It holds up neither the others nor Current.
 func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), log *slog.Logger) {
 	var index *Index
 	files := l.files()
 	written := floorOf(l.Dir, files)
 	l.caughtUp.Store(written.Size == 0)
+	var writers sync.WaitGroup
+	for _, file := range files {
+		writers.Go(func() { l.keepWritten(ctx, file, log) })
+	}
+	var warned time.Time
 	for sleep.For(ctx, lookEvery) {
+		if l.withheld.Load() != nil && time.Since(warned) > warnEvery {
+			log.Warn("closed a connection, since its filter would lack members", "cause", *l.withheld.Swap(nil))
+			warned = time.Now()
+		}
 		s, from := newest()
 		if s == nil || written.holdsBack(from, log) {
 			l.current.Store(nil)
@@ -93,18 +133,27 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 		} else {
 			index = index.Next(s)
 		}
-		feed := Feed{index, from, l.Options}
-		l.current.Store(&feed)
-		var writers sync.WaitGroup
-		for _, file := range files {
-			writers.Go(func() {
-				if err := file.update(l.Dir, feed); err != nil {
-					log.Error("cannot write a feed, which stays as it was", "file", file.name, "cause", err)
-					sleep.For(ctx, retryAfter)
-				}
-			})
+		l.current.Store(&Feed{index, from, l.Options})
+	}
+	ending, ended := context.WithCancel(context.WithoutCancel(ctx))
+	go func() { writers.Wait(); ended() }()
+	sleep.For(ending, stopWithin)
+}
+
+// keepWritten brings one file up to the newest feed, until ctx ends.
+func (l *Live) keepWritten(ctx context.Context, file *feedFile, log *slog.Logger) {
+	for sleep.For(ctx, lookEvery/4) {
+		feed := l.Current()
+		if feed == nil {
+			continue
 		}
-		writers.Wait()
+		l.unwritten.LoadOrStore(file.name, time.Now())
+		if err := file.update(l.Dir, *feed); err != nil {
+			log.Error("cannot write a feed, which stays as it was", "file", file.name, "cause", err)
+			sleep.For(ctx, retryAfter)
+		} else {
+			l.unwritten.Delete(file.name)
+		}
 	}
 }
 

@@ -37,6 +37,9 @@ func floorOf(dir string, files []*feedFile) *floor {
 
 // writtenAt returns the zero number for a file that is absent, or names no checkpoint.
 func writtenAt(path string) (at checkpoint.Number) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to open a pipe would wait for a writer
+		return at
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return at

@@ -103,6 +103,8 @@ func (b *backend) Status() api.Status {
 		status.Problem = "the witnesses have signed later rounds than any upstream shows"
 	case b.Stalled():
 		status.Problem = "no upstream shows a fresh checkpoint"
+	default:
+		status.Problem = b.feeds.Problem(time.Now())
 	}
 	return status
 }

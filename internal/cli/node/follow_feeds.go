@@ -36,6 +36,6 @@ func (f *liveFeedFlags) open(public *publicFlags, registry string) (*feeds.Live,
 		return nil, err
 	}
 	live := &feeds.Live{Dir: f.dir, Zones: zones, Options: options}
-	public.irr = irr.Dialect(registry, live.Current)
+	public.irr = irr.Dialect(registry, live.Current, live.NoteWithheld)
 	return live, nil
 }

@@ -7,7 +7,6 @@ func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 	expectToFail(t,
 		"feeds-recovery-ends-an-innocent-set",
 		"suspect-q17-sale-ends-an-unrelated-set",
-		"suspect-q23-broken-set-shortens-a-filter",
 		"spec-reconcile-empties-large-set-meanwhile",
 		"history-set-shown-as-broken-during-a-replace",
 		"feeds-restored-set-is-not-listed",
@@ -95,7 +94,6 @@ func TestKnownIssueAFollowerCallsItselfHealthy(t *testing.T) {
 		"suspect-q31-follower-feeds-an-irregular-route",
 		"reader-unsealed-rounds-freeze-followers",
 		"reader-old-checkpoints-hide-a-fence-from-followers",
-		"feeds-stuck-file-freezes-filters",
 		"suspect-q66-past-alarms-miss-a-second-false-state",
 	)
 }
@@ -118,13 +116,6 @@ func TestKnownIssueAReaderGetsAnOldState(t *testing.T) {
 		"watchers-unsealed-round-lets-a-lookup-go-back",
 		"cluster-thawed-follower-serves-ended-routes",
 		"watchers-follower-killed-first-goes-back",
-	)
-}
-
-func TestKnownIssueACustomerEmptiesAFilter(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"spec-customer-empties-upstream-filter",
 	)
 }
 
@@ -236,7 +227,6 @@ func TestKnownIssueASoundRequestIsRefused(t *testing.T) {
 	expectToFail(t,
 		"history-balancer-fails-reads-at-a-new-epoch",
 		"history-balancer-with-a-lagging-follower",
-		"feeds-whole-prefix-cannot-be-routed-again",
 		"ops-slow-agent-fails-pause-and-backup",
 	)
 }

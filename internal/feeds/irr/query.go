@@ -3,7 +3,7 @@
 package irr
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/internal/feeds"
 	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/routes/inforce"
 )
 
 // The replies that have no data.
@@ -21,8 +22,23 @@ const (
 	noSetName = "F Missing required set name for A query\n"
 )
 
-// answer returns the reply to a query. It never repeats the query's text.
-func answer(x *feeds.Index, source, query string) string {
+// answer returns the reply to a query. It never repeats the query's text. An error means that a set cannot
+// be given whole. No reply can say so: after "D" or "F", bgpq4 prints an empty filter, and exits with status 0.
+func answer(x *feeds.Index, source, query string) (reply string, err error) {
+	if name, found := strings.CutPrefix(query, "!a"); found {
+		reply, err = setPrefixes(x, name)
+	} else if name, found := strings.CutPrefix(query, "!i"); found {
+		reply, err = setMembers(x, name)
+	} else {
+		reply = answerWithoutSets(x, source, query)
+	}
+	if errors.Is(err, inforce.ErrNoSet) {
+		return notFound, nil
+	}
+	return reply, err
+}
+
+func answerWithoutSets(x *feeds.Index, source, query string) string {
 	query, isCommand := strings.CutPrefix(query, "!")
 	if !isCommand || query == "" {
 		return "F Send a command that begins with !\n"
@@ -42,10 +58,6 @@ func answer(x *feeds.Index, source, query string) string {
 			return "F Invalid AS number\n"
 		}
 		return prefixes(x, []routes.ASN{origin}, verb == 'g', verb == '6')
-	case verb == 'a':
-		return setPrefixes(x, argument)
-	case verb == 'i':
-		return setMembers(x, argument)
 	}
 	return "F Unrecognised command\n"
 }
@@ -76,44 +88,41 @@ func texts[T fmt.Stringer](values []T) []string {
 	return words
 }
 
-func setPrefixes(x *feeds.Index, argument string) string {
+func setPrefixes(x *feeds.Index, argument string) (string, error) {
 	argument, only4 := strings.CutPrefix(argument, "4")
 	argument, only6 := strings.CutPrefix(argument, "6")
 	if argument == "" {
-		return noSetName
+		return noSetName, nil
 	}
 	name, _ := routes.ParseMember(argument)
-	origins, failure := expand(x.Members, name)
-	return cmp.Or(failure, prefixes(x, origins, !only6, !only4))
+	origins, err := expand(x.Members, name)
+	return prefixes(x, origins, !only6, !only4), err
 }
 
-func setMembers(x *feeds.Index, argument string) string {
+func setMembers(x *feeds.Index, argument string) (string, error) {
 	argument, deep := strings.CutSuffix(argument, ",1")
 	name, _ := routes.ParseMember(argument)
 	if deep {
-		origins, failure := expand(x.Members, name)
-		return cmp.Or(failure, data(texts(origins)))
+		origins, err := expand(x.Members, name)
+		return data(texts(origins)), err
 	}
-	if members, found := x.Members(name); found {
-		return data(members)
-	}
-	return notFound
+	members, err := x.Members(name)
+	return data(members), err
 }
 
 // mostExpanded bounds the members that one query reads, repeats included. The Internet has under 200,000 AS numbers.
 const mostExpanded = 10_000_000
 
-// expand returns the AS numbers in a set and in those that it leads to, which may form
-// a cycle or be another registry's. Otherwise it returns the reply that says why not.
-func expand(membersOf func(string) ([]string, bool), name string) (origins []routes.ASN, failure string) {
+// expand returns the AS numbers in a set and in those that it leads to, which may form a cycle or be another registry's.
+func expand(membersOf func(string) ([]string, error), name string) (origins []routes.ASN, _ error) {
 	seen, read := map[string]bool{name: true}, 0
 	for waiting := []string{name}; len(waiting) > 0; waiting = waiting[1:] {
-		members, found := membersOf(waiting[0])
-		if !found && waiting[0] == name {
-			return nil, notFound
+		members, err := membersOf(waiting[0])
+		if err != nil && (waiting[0] == name || !errors.Is(err, inforce.ErrNoSet)) {
+			return nil, err
 		}
 		if read += len(members); read > mostExpanded {
-			return nil, "F The set leads to too many members\n"
+			return nil, fmt.Errorf("%s leads to over %d members, the last of them in %s", name, mostExpanded, waiting[0])
 		}
 		for _, member := range members {
 			if seen[member] {
@@ -127,5 +136,5 @@ func expand(membersOf func(string) ([]string, bool), name string) (origins []rou
 		}
 	}
 	slices.Sort(origins)
-	return origins, ""
+	return origins, nil
 }

@@ -30,7 +30,7 @@ func FuzzAnswer(f *testing.F) {
 	}
 	framed := regexp.MustCompile(`^(?:A(\d+)\n(.*\n)C|C|D|F .*)\n$`)
 	f.Fuzz(func(t *testing.T, query string) {
-		reply := answer(index, "T", query)
+		reply, _ := answer(index, "T", query)
 		parts := framed.FindStringSubmatch(reply)
 		if want := known[query]; parts == nil || parts[1] != "" && parts[1] != strconv.Itoa(len(parts[2])) || want != "" && reply != want {
 			t.Errorf("%q gets %q", query, reply)

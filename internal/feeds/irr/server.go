@@ -14,11 +14,12 @@ import (
 )
 
 // Dialect answers for a registry on its WHOIS port, as IRRd does. Current returns nil while there is nothing to answer from.
-func Dialect(registry string, current func() *feeds.Feed) whois.Dialect {
+// Withheld is told why a query for a set got no reply.
+func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) whois.Dialect {
 	source := strings.ToUpper(rpsl.RegistryName(registry))
 	// One filter can take a query for each AS number, so a rate would cut it short. Half the cores are left for the rest.
 	cores := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
-	inTurn := func(feed *feeds.Feed, query string) string {
+	inTurn := func(feed *feeds.Feed, query string) (string, error) {
 		cores <- struct{}{}
 		defer func() { <-cores }()
 		return answer(feed.Index, source, query)
@@ -36,8 +37,14 @@ func Dialect(registry string, current func() *feeds.Feed) whois.Dialect {
 			case query == "!!":
 				stays = true
 			case query == "":
-			case !send(c, inTurn(feed, query), limits) || !stays:
-				return
+			default:
+				reply, err := inTurn(feed, query)
+				if err != nil {
+					withheld(err)
+				}
+				if err != nil || !send(c, reply, limits) || !stays {
+					return
+				}
 			}
 		}
 	}
