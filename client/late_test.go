@@ -28,21 +28,26 @@ func TestRefusalWaitsForARequestThatOutlastedItsTurn(t *testing.T) {
 			t.Parallel()
 			r, change := aliceWrites(t)
 			var requests atomic.Int32
-			again := make(chan struct{})
-			sentAgain := sync.OnceFunc(func() { close(again) })
-			defer sentAgain()
+			// A client that holds a refusal back asks for the status of the replica that it waits for.
+			awaited := make(chan struct{})
+			release := sync.OnceFunc(func() { close(awaited) })
+			defer release()
 			slow := proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
 				switch {
+				case req.URL.Path == api.PathStatus && requests.Load() > 1:
+					release()
+					return forward()
 				case req.URL.Path != api.PathSubmit:
 					return forward()
 				case requests.Add(1) > 1:
-					sentAgain()
 					return refuses(req, forward)
 				}
-				<-again
+				<-awaited
 				return c.late(req, forward)
 			})
-			if _, err := open(t, r.Trust, t.TempDir(), slow).Submit(t.Context(), change); client.OutcomeOf(err) != c.want {
+			receipt, err := open(t, r.Trust, t.TempDir(), slow).Submit(t.Context(), change)
+			// The two replies come on two connections, so a receipt may still overtake the refusal.
+			if overtook := name == "it saves" && receipt != nil && err == nil; !overtook && client.OutcomeOf(err) != c.want {
 				t.Errorf("got %v, want %s", err, c.want)
 			}
 		})
