@@ -833,6 +833,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
 | [test-faults-miss-the-first-worker](test-faults-miss-the-first-worker.md) | The workers' tests failed when their fault missed |
 | [test-group-leaps-at-its-first-start](test-group-leaps-at-its-first-start.md) | Two tests of consensus failed when their group's first start was slow |
+| [test-of-a-late-request-raced](test-of-a-late-request-raced.md) | A test of late requests failed now and then, on a right answer |
 | [test-of-wide-changes-allocates-near-its-limit](test-of-wide-changes-allocates-near-its-limit.md) | A test's limit on allocation lay within its noise |
 | [test-offer-ends-before-it-is-sealed](test-offer-ends-before-it-is-sealed.md) | A test's two seconds for a round ran while it was being sealed |
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
