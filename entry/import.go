@@ -1,9 +1,11 @@
 package entry
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -39,6 +41,7 @@ const (
 	ImportHolder  What = 1 // Holder and Fields
 	ImportHolding What = 2 // Holder and Name.Range
 	ImportRecord  What = 3 // Name and Fields
+	ImportSet     What = 4 // Name.Range and Set, from version 7 of the rules
 )
 
 // Imported is one item of the import manifest.
@@ -47,6 +50,14 @@ type Imported struct {
 	Holder HolderID
 	Name   Name
 	Fields Fields
+	Set    *ImportedSet
+}
+
+// ImportedSet is one list of an AS set's members.
+type ImportedSet struct {
+	Name     string
+	Position uint32
+	Text     string
 }
 
 // Manifest packs items into the import chunks that follow the founding record.
@@ -67,6 +78,9 @@ func (m *Manifest) Add(item Imported) error {
 		b = item.Name.Range.Append(append(b, item.Holder[:]...))
 	case ImportRecord:
 		b = codec.AppendBytes(item.Name.Append(b), item.Fields)
+	case ImportSet:
+		b = codec.AppendBytes(item.Name.Range.Append(b), item.Set.Name)
+		b = codec.AppendBytes(binary.AppendUvarint(b, uint64(item.Set.Position)), item.Set.Text)
 	}
 	m.item = b
 	r := codec.NewReader(b)
@@ -162,6 +176,13 @@ func readUnchecked(r *codec.Reader) Imported {
 	case ImportRecord:
 		item.Name.read(r)
 		item.Fields = r.Bytes()
+	case ImportSet:
+		item.Name.Range = r.Range()
+		name, position, text := r.Bytes(), r.Uint(), r.Bytes()
+		if position > math.MaxUint32 || !validText(name) || !validText(text) {
+			r.Fail(fmt.Errorf("set %.40q needs a position below 2^32, and UTF-8 with no control character but the newline", name))
+		}
+		item.Set = &ImportedSet{string(name), uint32(position), string(text)}
 	default:
 		r.Fail(fmt.Errorf("unknown kind of item %d", item.What))
 	}

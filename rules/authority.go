@@ -27,7 +27,7 @@ func authorityOf(r Reader) authority {
 // Upper is all that the record layer reads of the layers above it.
 type Upper interface {
 	authority
-	// Orders is asked only about Adoption and about records, and told only of records.
+	// Orders is asked only about Adoption, SetsAdoption, records and sets, and told only of the last two.
 	Orders
 	// Held appends, in ascending order, ranges of which the part within r is
 	// exactly what id holds of r.

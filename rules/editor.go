@@ -112,7 +112,7 @@ func (e *Editor) writeWhole(a *Act, op *entry.RecordOp, old Record, order bool) 
 // name. It reports false if the record is split, or if the change does not succeed.
 func (e *Editor) WriteWhole(old Record, action entry.Code, kind entry.Kind, fields entry.Fields, stamp entry.Stamp, w Write, meta *Meta) (Record, bool) {
 	was := old.whole()
-	if len(was) == 0 && len(old) > 0 {
+	if len(was) == 0 && len(old) > 0 || meta.bars(kind, fields) {
 		return nil, false
 	}
 	e.meta = meta
@@ -146,6 +146,9 @@ func (e *Editor) endWhole() Record {
 // written is the cell that a change makes of old, or nil if it edits what is not
 // there. fresh is false if its stamp is too low.
 func (e *Editor) written(action entry.Code, kind entry.Kind, fields entry.Fields, stamp entry.Stamp, w Write, old Cell) (cell Cell, fresh bool) {
+	if e.meta.bars(kind, fields) {
+		return nil, false
+	}
 	if MayDisplace(kind, fields) && old.Live() && e.meta.movesAside() {
 		old = movedAside(old, fields, action == entry.CodeCreateRecord) // a change that replaces the cell drops the copies too
 	}

@@ -37,11 +37,28 @@ func (e *Epoch) IsRecovery() bool { return e.Pool != nil && e.Index > 0 }
 // OpenEpoch applies a record that the caller has verified. The record's own
 // entries, like seals, do nothing further.
 func OpenEpoch(s Store, e Epoch) {
-	wasRanked := s.Meta().ranked()
+	if OpenEpochUpper(s, e) {
+		ConvertSets(s, e.Index)
+	}
+}
+
+// OpenEpochUpper is OpenEpoch, but touches no record or set. It reports whether ConvertSets must follow.
+func OpenEpochUpper(s Store, e Epoch) (converts bool) {
+	wasRanked, hadSets := s.Meta().ranked(), s.Meta().HasSets()
 	s.PutMeta(Meta{Version: e.Version, Context: e.Context, Trustees: e.Trustees, NextImport: e.Import})
 	if e.Index > 0 && !wasRanked && s.Meta().ranked() {
 		s.PutOrdered(Adoption, highestAt(e.Index))
 	}
+	converts = e.Index > 0 && !hadSets && s.Meta().HasSets()
+	if converts {
+		s.PutOrdered(SetsAdoption, entry.Stamp{Seen: e.Index})
+	}
+	replaceKeys(s, e)
+	return converts
+}
+
+// replaceKeys removes the contacts that an epoch rules stolen, and gives the pool its new ones.
+func replaceKeys(s Store, e Epoch) {
 	stamp := entry.Stamp{Seen: e.Index}
 	if len(e.Ruling.Stolen) > 0 {
 		for id := range maps.Collect(s.Holders()) {
@@ -80,29 +97,32 @@ func OpenEpoch(s Store, e Epoch) {
 func Import(s Store, index uint64, b []byte) Fault {
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
-	return ImportUpper(s, index, b, func(item entry.Imported) {
-		s.PutRecord(item.Name, e.Import(item, s.Record(item.Name), index))
-	})
+	return ImportRuns(s, index, b, func(run []entry.Imported) {
+		for _, item := range run {
+			s.PutRecord(item.Name, e.Import(item, s.Record(item.Name), index))
+		}
+	}, func(item entry.Imported) { ImportSet(s, item, index) })
 }
 
-// ImportUpper is Import, but hands each record to the caller.
+// ImportUpper is Import, but hands each record to the caller, and leaves out the sets.
 func ImportUpper(s Store, index uint64, b []byte, record func(entry.Imported)) Fault {
 	return ImportRuns(s, index, b, func(run []entry.Imported) {
 		for _, item := range run {
 			record(item)
 		}
-	})
+	}, func(entry.Imported) {})
 }
 
-// ImportRuns is ImportUpper for a caller that takes neighbouring records together.
-func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported)) Fault {
+// ImportRuns is Import, but hands the caller each run of neighbouring records, and each item for ImportSet.
+func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported), sets func(entry.Imported)) Fault {
 	meta := *s.Meta()
 	if entry.ImportHash(b) != meta.NextImport {
 		return Malformed
 	}
 	const usualItem = 40 // bytes
 	next, items, err := entry.AppendImport(make([]entry.Imported, 0, len(b)/usualItem+1), b)
-	if err != nil {
+	isSet := func(item entry.Imported) bool { return item.What == entry.ImportSet }
+	if err != nil || !meta.HasSets() && slices.ContainsFunc(items, isSet) {
 		return Malformed
 	}
 	meta.NextImport = next
@@ -112,12 +132,16 @@ func ImportRuns(s Store, index uint64, b []byte, records func([]entry.Imported))
 	run := 0 // where the present run of records starts
 	for i, item := range items {
 		if item.What == entry.ImportRecord {
+			items[i].Fields = ImportedFields(&meta, item)
 			if i+1 == len(items) || items[i+1].What != entry.ImportRecord {
 				records(items[run : i+1])
 			}
 			continue
 		}
 		run = i + 1
+		if isSet(item) && mayImportSet(s, item) {
+			sets(item)
+		}
 		_, exists := s.Holder(item.Holder)
 		if item.What == entry.ImportHolder && !exists {
 			holder := Holder{Fields: appendTable(nil, item.Fields), Floor: stamp, LastResort: true, Imported: true}
@@ -161,12 +185,17 @@ func ImportOfRecords(hash, next entry.Hash) *UpperImport { return &UpperImport{h
 
 // Apply is ImportUpper, but leaves the records to the caller. u may be nil.
 func (u *UpperImport) Apply(s Store, index uint64) Fault {
+	return u.ApplyWith(s, index, func(entry.Imported) {})
+}
+
+// ApplyWith is Apply, and hands the caller each item for ImportSet.
+func (u *UpperImport) ApplyWith(s Store, index uint64, sets func(entry.Imported)) Fault {
 	meta := *s.Meta()
 	switch {
 	case u == nil || u.hash != meta.NextImport:
 		return Malformed
 	case u.mixed != nil:
-		return ImportRuns(s, index, u.mixed, func([]entry.Imported) {})
+		return ImportRuns(s, index, u.mixed, func([]entry.Imported) {}, sets)
 	}
 	meta.NextImport = u.next
 	s.PutMeta(meta)

@@ -59,7 +59,7 @@ func (u *update) setFields(op *entry.SetFields) {
 			h.Floor = h.Floor.Max(highestAt(u.a.Stamp.Seen - 1))
 			h.Fields = h.Fields.withoutEmptied(h.Floor)
 		}
-		h.Last = u.a.write(u.Order)
+		h.Last = u.writeOver(h.Last)
 		u.s.PutHolder(op.Holder, h)
 	}
 }
@@ -76,7 +76,7 @@ func (u *update) setThreshold(op *entry.SetThreshold) {
 	u.Effect = u.over(threshold.Stamp)
 	if u.Effect {
 		*threshold = Threshold{op.Need, u.a.Stamp}
-		h.Last = u.a.write(u.Order)
+		h.Last = u.writeOver(h.Last)
 		u.s.PutHolder(op.Holder, h)
 	}
 }
@@ -115,9 +115,10 @@ func (u *update) addable(id entry.HolderID, key sig.PublicKey) bool {
 // add replaces a contact. A higher stamp on its details stays, so that the
 // change which wrote them cannot apply again.
 func (u *update) add(id entry.HolderID, c entry.Contact) {
-	added := newContact(c, u.a.Stamp, u.a.write(u.Order))
-	if details := u.s.Contact(id, c.Key).DetailsStamp; u.a.Stamp.Less(details) {
-		added.DetailsStamp = details
+	was := u.s.Contact(id, c.Key)
+	added := newContact(c, u.a.Stamp, u.writeOver(was.Last))
+	if u.a.Stamp.Less(was.DetailsStamp) {
+		added.DetailsStamp = was.DetailsStamp
 	}
 	u.s.PutContact(id, c.Key, added)
 }
@@ -138,7 +139,7 @@ func (u *update) removeContact(op *entry.RemoveContact) {
 	if u.Effect {
 		tombstone := Contact{Floor: u.a.Stamp.Max(c.DetailsStamp)}
 		if u.s.Meta().since4() {
-			tombstone.Last = u.a.write(u.Order)
+			tombstone.Last = u.writeOver(c.Last)
 		}
 		u.s.PutContact(op.Holder, op.Key, tombstone)
 	}
@@ -157,7 +158,7 @@ func (u *update) setRole(op *entry.SetRole) {
 		if op.Grant {
 			c.Roles |= op.Role
 		}
-		*stamp, c.Last = u.a.Stamp, u.a.write(u.Order)
+		*stamp, c.Last = u.a.Stamp, u.writeOver(c.Last)
 		u.s.PutContact(op.Holder, op.Key, c)
 	}
 }
@@ -171,7 +172,7 @@ func (u *update) setDetails(op *entry.SetDetails) {
 	c := u.s.Contact(op.Holder, op.Key)
 	u.Effect = u.over(c.Floor.Max(c.DetailsStamp)) && u.require(c.Live, NoContact)
 	if u.Effect {
-		c.Details, c.DetailsStamp, c.Last = refer(op.Details, u.a.Index), u.a.Stamp, u.a.write(u.Order)
+		c.Details, c.DetailsStamp, c.Last = refer(op.Details, u.a.Index), u.a.Stamp, u.writeOver(c.Last)
 		u.s.PutContact(op.Holder, op.Key, c)
 	}
 }

@@ -114,6 +114,9 @@ func (i *Irregularity) UnmarshalText(text []byte) error {
 // would have no effect is regular, and so is an order, which is the trustees' own
 // act. Unless a is a record change, Irregular reads no record.
 func Irregular(d Directory, a *Act) Irregularity {
+	if IsSetChange(d.Meta(), a.Op) {
+		return IrregularSet(readOnly(d, a), keyringOf(d), d, a)
+	}
 	if op, ok := a.Op.(*entry.RecordOp); ok {
 		return irregularInState(d, a, op)
 	}

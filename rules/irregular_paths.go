@@ -55,7 +55,7 @@ func Swells(r Reader, a *Act) bool {
 		was := r.Record(op.Name)
 		e := editors.Get().(*Editor)
 		defer editors.Put(e)
-		is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
+		is, out := e.Write(readOnly(r, a), a, op, was)
 		return out.Effect && !out.Order && swellsProofs(r, op.Name, len(was), len(is))
 	case *entry.Transfer:
 		return transferSwells(r, a, op)
@@ -76,7 +76,7 @@ func MaySwell(r Reader, a *Act) (moved []number.Range, may bool) {
 		create.Action = entry.CodeCreateRecord
 		e := editors.Get().(*Editor)
 		defer editors.Put(e)
-		_, out := e.Write(upper{&trial{Reader: r, act: a}}, a, &create, nil)
+		_, out := e.Write(readOnly(r, a), a, &create, nil)
 		return nil, out.Effect && !out.Order
 	case *entry.Transfer:
 		if !isOrder(authorityOf(r), a, op.From) {

@@ -73,7 +73,7 @@ func judgeWrite(r Reader, a *Act, judge func(RecordWrite) Irregularity) Irregula
 	was := r.Record(op.Name)
 	e := editors.Get().(*Editor)
 	defer editors.Put(e)
-	is, out := e.Write(upper{&trial{Reader: r, act: a}}, a, op, was)
+	is, out := e.Write(readOnly(r, a), a, op, was)
 	return judge(RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &out, Meta: r.Meta(), Keys: keyringOf(r)})
 }
 

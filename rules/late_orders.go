@@ -30,7 +30,10 @@ func IsLateOrder(order, logged *entry.Change) bool {
 	if op.Holder == other.Holder || logged.Stamp.Less(order.Stamp) || !op.Addresses.Overlaps(other.Addresses) {
 		return false
 	}
-	newest := &Meta{Version: Version}
+	newest := &Meta{Version: SetsVersion}
+	if IsSetChange(newest, op) { // sets were always ranked whoever held them
+		return false
+	}
 	rivals := recordScope(newest, entry.Pool, op).rivals
 	return slices.ContainsFunc(recordScope(newest, entry.Pool, other).writes, func(s Subject) bool { return slices.Contains(rivals, s) })
 }

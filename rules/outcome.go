@@ -96,6 +96,8 @@ type Outcome struct {
 	Misses []Miss
 	// Moved are the addresses, ascending, that a transfer or addition moved.
 	Moved []number.Range
+	// LackedPages are the hashes behind a set change's fault NoRecord.
+	LackedPages []entry.Hash
 }
 
 // Miss is a run of addresses that failed for one reason.

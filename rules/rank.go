@@ -52,6 +52,8 @@ const (
 	subjectRecordEdits
 	// subjectReplaced has the highest stamp at the latest replacement's index, and not an order's own.
 	subjectReplaced
+	subjectSet
+	subjectSetsAdoption
 )
 
 func subject(kind byte, holder entry.HolderID, detail ...byte) Subject {
@@ -63,6 +65,10 @@ func subject(kind byte, holder entry.HolderID, detail ...byte) Subject {
 // Adoption is the subject that every order must be later than. Orders applied
 // before rank began left no stamp here, and would otherwise apply a second time.
 var Adoption = subject(subjectAdoption, entry.Pool)
+
+// SetsAdoption is the subject whose Seen is the index at which a registry of an earlier version adopted
+// version 7. That version took the bytes of a set change for an edit, which must not apply a second time.
+var SetsAdoption = subject(subjectSetsAdoption, entry.Pool)
 
 // highestAt is above every stamp that is valid at index, and below that of any
 // change whose signer has seen the entry there.
@@ -127,6 +133,20 @@ func recordScope(meta *Meta, id entry.HolderID, op *entry.RecordOp) (s scope) {
 	return s
 }
 
+// setScope lets orders on single members pass each other. An AS number can change hands, so its sets have the pool's subjects.
+func setScope(holder entry.HolderID, id entry.ID, c SetChange) (s scope) {
+	whole, own := subject(subjectSet, entry.Pool, []byte(c.Name)...), subject(subjectChange, holder, id[:]...)
+	switch c.Action {
+	case SetReplace, SetEnd:
+		s.write(whole)
+	case SetAdd, SetRemove:
+		s.write(own, whole)
+	case SetPage:
+		s.write(own)
+	}
+	return s
+}
+
 // scopeOf is empty for a change that no stamp can stop.
 func scopeOf(meta *Meta, a *Act) (s scope) {
 	switch op := a.Op.(type) {
@@ -162,6 +182,9 @@ func scopeOf(meta *Meta, a *Act) (s scope) {
 	case *entry.AddEvidence:
 		s.write(subject(subjectChange, op.Holder, a.ID[:]...), subject(subjectNumbers, op.Holder))
 	case *entry.RecordOp:
+		if c, ok := SetChangeOf(meta.Version, op); ok {
+			return setScope(op.Holder, a.ID, c)
+		}
 		s = recordScope(meta, op.Holder, op)
 		if meta.since5() {
 			// A record can change hands and come back, so the orders of all its holders share the pool's subjects.

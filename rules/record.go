@@ -124,8 +124,10 @@ func (c Cell) parts() (floor entry.Stamp, last Write, fields Table) {
 	return floor, last, fields
 }
 
-// expiry is the first period in which every valid stamp exceeds the tombstone's.
-func (c Cell) expiry() uint64 { return Period(c.Open().Floor.Seen) + Period(Window) + 1 }
+// expiryOf is the first period in which every valid stamp of a record change exceeds this one.
+func expiryOf(stamp entry.Stamp) uint64 { return Period(stamp.Seen) + Period(Window) + 1 }
+
+func (c Cell) expiry() uint64 { return expiryOf(c.Open().Floor) }
 
 func (c Content) highest() entry.Stamp { return c.Fields.highest(c.Floor) }
 

@@ -6,9 +6,9 @@
 // allows, because every condition is a way for an innocent change to depend on
 // a forged one. Admission (Admit) is stricter, and only a live leader runs it.
 //
-// The state has three layers: holders, holdings and records. An operation
-// reads only its own layer and those above, so a replay can run the first two
-// in order (ApplyUpper) and the records side by side (Editor).
+// The state has four layers: holders, holdings, records and AS sets. An operation
+// reads only its own layer and the first two, so a replay can run those in
+// order (ApplyUpper), and the records (Editor) and sets (WriteSet) side by side.
 package rules
 
 import (
@@ -41,6 +41,7 @@ func Outdated(version uint64) string {
 
 func (m *Meta) since4() bool { return m.Version >= 4 }
 func (m *Meta) since5() bool { return m.Version >= 5 }
+func (m *Meta) since7() bool { return m.Version >= 7 }
 
 // Act is a change at its place in the log, after its signatures were checked.
 type Act struct {
@@ -95,17 +96,23 @@ var editors = sync.Pool{New: func() any { return new(Editor) }}
 // Apply does whatever part of a is valid, and says what was not.
 func Apply(s Store, a *Act) Outcome {
 	Prune(s, a.Index)
-	e := editors.Get().(*Editor)
-	defer editors.Put(e)
+	if IsSetChange(s.Meta(), a.Op) {
+		return WriteSet(upper{s}, s, a)
+	}
 	if op, ok := a.Op.(*entry.RecordOp); ok {
-		rec, out := e.Write(upper{s}, a, op, s.Record(op.Name))
-		if out.Effect {
-			s.PutRecord(op.Name, rec)
+		out := writeRecord(s, a, op)
+		if s.Meta().HasSets() {
+			DropOrderedSets(s, a, &out)
 		}
 		return out
 	}
 	out := ApplyUpper(s, a)
 	if op, ok := a.Op.(*entry.Transfer); ok && out.Effect {
+		if s.Meta().HasSets() {
+			DropSets(s, out.Moved, a.Index)
+		}
+		e := editors.Get().(*Editor)
+		defer editors.Put(e)
 		var names []entry.Name
 		for name := range s.Records(op.Range) {
 			if Drops(op, name.Kind) {
@@ -122,11 +129,24 @@ func Apply(s Store, a *Act) Outcome {
 	return out
 }
 
-// Prune drops the tombstones that have expired by the change at index.
+func writeRecord(s Store, a *Act, op *entry.RecordOp) Outcome {
+	e := editors.Get().(*Editor)
+	defer editors.Put(e)
+	rec, out := e.Write(upper{s}, a, op, s.Record(op.Name))
+	if out.Effect {
+		s.PutRecord(op.Name, rec)
+	}
+	return out
+}
+
+// Prune drops the tombstones, and the rows of sets, that have expired by the change at index.
 func Prune(s Store, index uint64) {
 	var e Editor
 	for _, name := range s.Expired(Period(index)) {
 		s.PutRecord(name, e.Prune(name, s.Record(name), index))
+	}
+	if s.Meta().HasSets() {
+		PruneSets(s, index)
 	}
 }
 
@@ -138,7 +158,7 @@ func Drops(op *entry.Transfer, kind entry.Kind) bool {
 // ApplyUpper is Apply for the layers of holders and holdings. It touches no
 // record: after a transfer, the caller drops records from Outcome.Moved.
 func ApplyUpper(s Store, a *Act) Outcome {
-	u := update{s: s, a: a}
+	u := update{s: s, a: a, drafted: a.Stamp}
 	u.Fault = a.screen(s.Meta())
 	if u.Fault != None {
 		return u.Outcome
@@ -185,7 +205,13 @@ type update struct {
 	s    Store
 	a    *Act
 	rank rank
+	// drafted is the change's own stamp. Its rank may give a another.
+	drafted entry.Stamp
 	Outcome
+}
+
+func (u *update) writeOver(last Write) Write {
+	return u.a.write(u.Order).Over(last, u.drafted, u.s.Meta())
 }
 
 // allowed checks the signatures for one role of one holder.

@@ -12,6 +12,7 @@ import (
 // Reader is the state as validity sees it. Callers do not modify what it
 // returns, and finish an iteration before they write.
 type Reader interface {
+	SetReader
 	// Meta is never nil. It is the zero Meta before the founding.
 	Meta() *Meta
 	Holder(id entry.HolderID) (Holder, bool)
@@ -39,6 +40,7 @@ type Reader interface {
 // a Record after PutRecord returns. Other values are never modified again.
 type Store interface {
 	Reader
+	SetStore
 	PutMeta(m Meta)
 	PutHolder(id entry.HolderID, h Holder)
 	PutContact(id entry.HolderID, key sig.PublicKey, c Contact)
@@ -65,10 +67,20 @@ type Meta struct {
 type Write struct {
 	Index uint64
 	// Signer is the first four bytes, big-endian, of its first valid signer's
-	// key. Admission tells a pipeline of edits from a lost update by it.
+	// key. Admission tells a pipeline of edits from a lost update by it. See Over for 0.
 	Signer uint32
 	// Order is set when the trustees acted for the holder.
 	Order bool
+}
+
+// Over returns w as it replaces last, the write of a holder or a contact, for a change with this stamp.
+// A threshold, a removal or a revocation is admitted over another key's write that its signer had not seen. From
+// version 7 it then names no signer, so that it does not vouch for that signer's next change.
+func (w Write) Over(last Write, drafted entry.Stamp, meta *Meta) Write {
+	if meta.since7() && last != (Write{}) && last.Index >= drafted.Seen && last.Signer != w.Signer {
+		w.Signer = 0
+	}
+	return w
 }
 
 // Holder is an organization that can hold numbers.

@@ -26,11 +26,18 @@ func Try(r Reader, a *Act) Outcome {
 }
 
 func (t *trial) run() Outcome {
-	if _, ok := t.act.Op.(*entry.RecordOp); ok {
-		return Apply(t, t.act)
+	op, ok := t.act.Op.(*entry.RecordOp)
+	if !ok {
+		return ApplyUpper(t, t.act)
 	}
-	return ApplyUpper(t, t.act)
+	if IsSetChange(t.Meta(), op) {
+		return TrySet(upper{t}, t, t.act)
+	}
+	return writeRecord(t, t.act, op)
 }
+
+// readOnly is the upper layers of r, for trying a.
+func readOnly(r Reader, a *Act) Upper { return upper{&trial{Reader: r, act: a}} }
 
 // Try is that function for a record change.
 func (e *Editor) Try(up Upper, a *Act, op *entry.RecordOp, old Record) Outcome {
@@ -48,11 +55,17 @@ type keyedContact struct {
 	Contact
 }
 
-func (*trial) Expired(uint64) []entry.Name     { return nil }
 func (*trial) PutMeta(Meta)                    {}
 func (*trial) PutMark(Mark)                    {}
 func (*trial) PutOrdered(Subject, entry.Stamp) {}
 func (*trial) DeleteHolding(Holding)           {}
+
+func (*trial) PutSetHead(SetID, SetHead)    {}
+func (*trial) PutSetList(SetID, SetList)    {}
+func (*trial) DeleteSetList(SetID, ListKey) {}
+func (*trial) PutWaitingPage(WaitingPage)   {}
+func (*trial) DeleteWaitingPage(PageKey)    {}
+func (*trial) PutSetSizes(uint32, SetSizes) {}
 
 func (t *trial) PutHolder(id entry.HolderID, h Holder) {
 	was, _ := t.Holder(id)

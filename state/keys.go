@@ -15,6 +15,12 @@ import (
 // put numbers and holders, which every lookup reads, nearest to the root.
 const (
 	spaceHolder    = 0x80 // id
+	spaceSetHead   = 0xa0 // AS number, SHA-256 of the set's name
+	spaceSetEnded  = 0xa1 // the same, for a head with no list
+	spaceSetList   = 0xa2 // the same, stamp, ID, position
+	spaceSetPage   = 0xa3 // order flag, AS number, SHA-256 of the name, stamp, link
+	spaceSetExpiry = 0xa4 // period, a key of spaceSetEnded or spaceSetPage
+	spaceSetSizes  = 0xa5 // AS number
 	spaceContact   = 0xc0 // id, key
 	spaceHandle    = 0xd0 // SHA-256 of the folded handle, id
 	spaceHeld      = 0xd8 // id, range
@@ -26,7 +32,7 @@ const (
 )
 
 // A keyBuffer holds any key, and lives on its user's stack.
-type keyBuffer [1 + 32 + 33]byte
+type keyBuffer [setExpiryPrefix + setPageKeySize]byte
 
 func (b *keyBuffer) join(space byte, first, second []byte) trie.Key {
 	b[0] = space

@@ -15,7 +15,9 @@ type Txn struct {
 	txn *trie.Txn
 	// earliest is at most the earliest expiry of any record.
 	earliest uint64
-	buf      []byte
+	// earliestOfSets is the same for the heads and pages of sets.
+	earliestOfSets uint64
+	buf            []byte
 	// heldBack has records that are not yet in their crowded buckets, in name order.
 	// An empty one is to be removed.
 	heldBack []item

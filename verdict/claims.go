@@ -108,6 +108,7 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 		j.seats = spill.NewMap[seat, [4]claim](j.Scratch)
 		j.holdings = spill.NewMap[entry.HolderID, stretches](j.Scratch)
 		j.records = spill.NewMap[entry.Name, stretches](j.Scratch)
+		j.pages = spill.NewMap[claimedPage, claim](j.Scratch)
 		j.trees = newClaimTrees(j.Scratch)
 		j.replaced = map[entry.HolderID]replacement{}
 	}
@@ -134,6 +135,7 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 		if op.Action == entry.CodeCreateRecord {
 			j.records.Set(op.Name, j.records.Get(op.Name).with(j.trees, op.Addresses, v))
 		}
+		j.claimPage(op, v)
 	}
 }
 

@@ -36,6 +36,7 @@ type Judge struct {
 	seats    *spill.Map[seat, [4]claim]
 	holdings *spill.Map[entry.HolderID, stretches]
 	records  *spill.Map[entry.Name, stretches]
+	pages    *spill.Map[claimedPage, claim]
 	trees    *claimTrees
 	// replaced grows only by the trustees' orders.
 	replaced map[entry.HolderID]replacement
@@ -141,6 +142,10 @@ func (j *Judge) makeUp(s rules.Shortfall, skip *Skip, v *Verdict, shadowed bool)
 // explainMisses sets v.Fault to that of the lowest address that was not merely
 // superseded, and reports whether all such addresses are claimed.
 func (j *Judge) explainMisses(s *Skip, v *Verdict) bool {
+	if len(s.Outcome.LackedPages) > 0 {
+		v.Fault = rules.NoRecord
+		return j.explainPages(s, v)
+	}
 	v.Fault = rules.Superseded
 	explained := true
 	for _, m := range s.Outcome.Misses {

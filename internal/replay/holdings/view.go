@@ -15,6 +15,8 @@ import (
 // A view is one goroutine's rules.Store of the tables. It notes, as effects, each write
 // that the records can see.
 type view struct {
+	// SetStore is nil, since the upper layers touch no set.
+	rules.SetStore
 	tables *Tables
 	// alone says that no other goroutine uses the tables. Otherwise the view keeps to its
 	// own shard or family, and leaves a renaming to whoever joins the results.
