@@ -78,6 +78,12 @@ func admit(d *meter, a *Act, now time.Time) error {
 	if key, signed := stolenSigner(d, a); signed {
 		return refuse(StolenKey.String(), "the trustees ruled that key %s was stolen: sign the change again without it", key)
 	}
+	if err := checkSetForm(d.Meta(), a.Op); err != nil {
+		return err
+	}
+	if IsSetChange(d.Meta(), a.Op) {
+		return admitSet(d, a)
+	}
 	if err := checkEffort(d, a); err != nil {
 		return err
 	}
@@ -190,7 +196,7 @@ func (m admission) outgrown() error {
 // Only the last write is known, and highest, the object's highest stamp. The signer's own write
 // shows that nobody else wrote since, but only if it was drafted no later than this change.
 func (m admission) unseen(last Write, highest entry.Stamp) error {
-	pipelined := last.Signer == m.a.write(false).Signer && highest.Seen <= m.a.Stamp.Seen
+	pipelined := last.isBy(m.a) && highest.Seen <= m.a.Stamp.Seen
 	if !m.order && last != (Write{}) && last.Index >= m.a.Stamp.Seen && !pipelined {
 		return refuse(RefusedConflict, "entry %d changed the same object after this change was drafted: look again and sign afresh", last.Index)
 	}
@@ -288,5 +294,5 @@ func (m admission) transfer(op *entry.Transfer, now time.Time) error {
 	if err := m.approved("a transfer"); err != nil {
 		return err
 	}
-	return m.dropsOnlySeen(op)
+	return cmp.Or(m.dropsOnlySeen(op), m.dropsOnlySeenSets(op))
 }

@@ -7,7 +7,7 @@ import (
 
 // Overlooked is a leader's memory of the writes that a holder or a contact no longer names as its last, though the
 // key that wrote over them had not seen them. A threshold, a removal or a revocation is admitted all the same, but
-// must not vouch for that key's next change, as its other writes do. The state has no room for this.
+// must not vouch for that key's next change, as its other writes do. From version 7 the state says so itself: see Write.Over.
 type Overlooked map[contactOrHolder]Write
 
 // contactOrHolder has the zero key for the holder itself.
@@ -18,6 +18,9 @@ type contactOrHolder struct {
 
 // Note is called for each admitted change, before it is applied to r.
 func (o Overlooked) Note(r Reader, a *Act) {
+	if r.Meta().since7() {
+		return
+	}
 	var object contactOrHolder
 	switch op := a.Op.(type) {
 	case *entry.SetThreshold:
@@ -36,7 +39,7 @@ func (o Overlooked) Note(r Reader, a *Act) {
 		holder, _ := r.Holder(object.holder)
 		last = holder.Last
 	}
-	if last != (Write{}) && last.Index >= a.Stamp.Seen && last.Signer != a.write(false).Signer {
+	if a.write(false).overlooks(last, a.Stamp) {
 		o[object] = last
 	}
 }

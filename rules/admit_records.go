@@ -53,6 +53,7 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
 	case m.order:
 		return m.lateOrder(op, was)
+	case m.d.Meta().isMarker(op, was):
 	case outgrowsWhole(op.Name, m.a.Index, was, is):
 		return refuse(RefusedLimit, "the parts of %s, each with its own copy of the fields, would take more than %d bytes: make them records of their own", op.Name, MaxRecord)
 	case !exists && isCrowded(op.Name, m.a.Index, crowdOf(m.d, op.Name)):

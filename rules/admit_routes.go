@@ -131,8 +131,11 @@ func (m admission) routing() error {
 			return refuse(RefusedValue, "%v", err)
 		}
 	}
-	keys := keyringOf(m.d)
-	if d := demandOn(keys, m.a.Op, was); d.isUnmet(keys, m.a) && !isOrder(authorityOf(m.d), m.a, d.holder) {
+	return m.meets(demandOn(keyringOf(m.d), m.a.Op, was))
+}
+
+func (m admission) meets(d demand) error {
+	if keys := keyringOf(m.d); d.isUnmet(keys, m.a) && !isOrder(authorityOf(m.d), m.a, d.holder) {
 		return refuse(RefusedRoutingKeys, "%s needs %d of the holder's keys, and has %d: give another --key, or pass a draft on with --out",
 			d.what, d.need, countSigners(keys, m.a, d.holder, entry.AllRoles))
 	}
@@ -146,7 +149,11 @@ func (m admission) routingRecord(op *entry.RecordOp) error {
 			continue
 		}
 		writes = true
-		if err := routes.Check(op.Name, string(name), string(value)); err != nil {
+		if string(name) == routes.FieldAliases && len(givesAliases(op)) > 0 && m.d.Meta().since7() {
+			if err := m.aliases(op); err != nil {
+				return err
+			}
+		} else if err := routes.Check(op.Name, string(name), string(value)); err != nil {
 			return refuse(RefusedValue, "%v", err)
 		}
 		if len(value) > 0 && op.Holder == entry.Pool {

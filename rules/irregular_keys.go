@@ -83,6 +83,8 @@ func (w RecordWrite) irregularKeys() Irregularity {
 	case w.Op.Name.Kind != entry.KindHolding || !w.Meta.CountsKeys():
 	case w.statement().Changed != 0 && !isApproved(w.Keys, w.Act):
 		return UnapprovedFact
+	case w.Meta.since7() && len(givesAliases(w.Op)) > 0 && !isApproved(w.Keys, w.Act):
+		return UnapprovedFact
 	case demandOn(w.Keys, w.Op, w.Was).isUnmet(w.Keys, w.Act):
 		return TooFewKeys
 	}

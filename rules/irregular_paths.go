@@ -56,7 +56,7 @@ func Swells(r Reader, a *Act) bool {
 		e := editors.Get().(*Editor)
 		defer editors.Put(e)
 		is, out := e.Write(readOnly(r, a), a, op, was)
-		return out.Effect && !out.Order && swellsProofs(r, op.Name, len(was), len(is))
+		return out.Effect && !out.Order && swellsProofs(r, op.Name, len(was), len(is)) && !r.Meta().isMarker(op, was)
 	case *entry.Transfer:
 		return transferSwells(r, a, op)
 	}

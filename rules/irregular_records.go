@@ -50,6 +50,9 @@ func (w RecordWrite) Irregular(others iter.Seq2[entry.Name, Record]) Irregularit
 
 // Besides is the function of that name for a record change.
 func (w RecordWrite) Besides() Irregularity {
+	if len(w.Is) > MaxTable && w.Meta.isMarker(w.Op, w.Was) {
+		return w.irregularKeys()
+	}
 	if recordOutgrows(w.Op, w.Was, w.Is) {
 		return TooLarge
 	}

@@ -13,7 +13,7 @@ import (
 func MayNeedApproval(op entry.Op) bool {
 	switch op := op.(type) {
 	case *entry.RecordOp:
-		return op.Holder != entry.Pool && (fields.NamesAFact(op.Fields) || replacesHolding(op))
+		return op.Holder != entry.Pool && (fields.NamesAFact(op.Fields) || replacesHolding(op) || len(givesAliases(op)) > 0)
 	case *entry.SetFields:
 		return fields.NamesAHoldersFact(op.Fields) || namesGuardedField(op.Fields)
 	case *entry.AddContact:

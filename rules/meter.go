@@ -73,6 +73,37 @@ func (m *meter) Records(r number.Range) iter.Seq2[entry.Name, Record] {
 	}
 }
 
+func (m *meter) SetHeads(r number.Range) iter.Seq2[SetID, SetHead] {
+	return func(yield func(SetID, SetHead) bool) {
+		for id, head := range m.Registry.SetHeads(r) {
+			m.count(int(head.Size)) // only a transfer asks, and it removes all those lists
+			if m.exhausted() || !yield(id, head) {
+				return
+			}
+		}
+	}
+}
+
+func (m *meter) SetLists(id SetID, from entry.Stamp) iter.Seq[SetList] {
+	return metered(m, m.Registry.SetLists(id, from))
+}
+
+func (m *meter) WaitingPages(from SetID) iter.Seq[WaitingPage] {
+	return metered(m, m.Registry.WaitingPages(from))
+}
+
+// metered counts one read for each row, since admission does not read their texts.
+func metered[T any](m *meter, rows iter.Seq[T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for row := range rows {
+			m.count(0)
+			if m.exhausted() || !yield(row) {
+				return
+			}
+		}
+	}
+}
+
 // known returns those of a trial's misses that lie among the holdings that it was shown.
 // Past those, the trial took every number for nobody's.
 func (m *meter) known(misses []Miss) (known []Miss) {

@@ -1,10 +1,6 @@
 package rules
 
-import (
-	"slices"
-
-	"meridian.example/cadastre/entry"
-)
+import "slices"
 
 // Limits that admission sets on the sizes of AS sets.
 const (
@@ -64,9 +60,5 @@ func EndsUnseenList(r Reader, a *Act) bool {
 // EndsUnseenListIn is EndsUnseenList for a set change.
 func EndsUnseenListIn(up Upper, sets SetReader, a *Act) bool {
 	t := trySet(up, sets, a)
-	return t.Effect && !t.Order && t.removesSince(a.Stamp)
-}
-
-func (e *setEdit) removesSince(drafted entry.Stamp) bool {
-	return slices.ContainsFunc(e.removedLists, func(l SetList) bool { return l.Index >= drafted.Seen })
+	return t.Effect && !t.Order && slices.ContainsFunc(t.removedLists, func(l SetList) bool { return l.isSigned() && l.Index >= a.Stamp.Seen })
 }

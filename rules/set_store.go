@@ -96,6 +96,9 @@ type SetList struct {
 	Text   []byte
 }
 
+// isSigned reports whether a change added l, and not the import or the conversion.
+func (l SetList) isSigned() bool { return l.ID != entry.ID{} }
+
 // Size is what l counts for in every limit.
 func (l SetList) Size() uint64 { return rowSize + uint64(len(l.Text)) }
 

@@ -77,11 +77,18 @@ type Write struct {
 // A threshold, a removal or a revocation is admitted over another key's write that its signer had not seen. From
 // version 7 it then names no signer, so that it does not vouch for that signer's next change.
 func (w Write) Over(last Write, drafted entry.Stamp, meta *Meta) Write {
-	if meta.since7() && last != (Write{}) && last.Index >= drafted.Seen && last.Signer != w.Signer {
+	if meta.since7() && w.overlooks(last, drafted) {
 		w.Signer = 0
 	}
 	return w
 }
+
+func (w Write) overlooks(last Write, drafted entry.Stamp) bool {
+	return last != (Write{}) && last.Index >= drafted.Seen && last.Signer != w.Signer
+}
+
+// isBy reports whether w names a's signer. The signer 0 is nobody's, whatever a key begins with.
+func (w Write) isBy(a *Act) bool { return w.Signer != 0 && w.Signer == a.write(false).Signer }
 
 // Holder is an organization that can hold numbers.
 type Holder struct {

@@ -91,7 +91,7 @@ func (t *trial) PutRecord(name entry.Name, rec Record) {
 		return
 	}
 	t.record = slices.Clone(rec)
-	if len(rec) > MaxTable && recordOutgrows(op, t.Record(name), rec) {
+	if len(rec) > MaxTable && recordOutgrows(op, t.Record(name), rec) && !t.Meta().isMarker(op, t.Record(name)) {
 		t.outgrown = TooLarge
 	}
 }

@@ -25,7 +25,7 @@ func TestSyncSignsNoValueThatItsFileLacks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSyncer(t)
-			s.change(entry.CodeCreateRecord, whole, whole, entry.NewFields(map[string]string{"netname": "A", "descr": forged, "remarks": forged, markerField: forged}))
+			s.change(entry.CodeCreateRecord, whole, whole, entry.NewFields(map[string]string{"netname": "A", "descr": forged, "remarks": forged, "sync-marker": forged}))
 			prepare(s)
 			plan := s.plan(whole+",A,\n", Options{EmptyCells: KeepFields})
 			for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
@@ -34,7 +34,7 @@ func TestSyncSignsNoValueThatItsFileLacks(t *testing.T) {
 				}
 			}
 			s.deliver()
-			for _, field := range []string{"descr", "remarks", markerField} {
+			for _, field := range []string{"descr", "remarks", "sync-marker"} {
 				if got := s.field("10.1.0.1", field); got != forged {
 					t.Errorf("%s was not left alone: it is %q", field, got)
 				}

@@ -9,7 +9,6 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -19,16 +18,9 @@ import (
 // It outranks an earlier deletion or creation. After it the leader also refuses, as a conflict,
 // every edit that was drafted at an earlier head.
 
-// markerField is the field that a step removes when it must leave a stamp and change nothing.
-const markerField = fields.Marker
-
 // marker returns the removal of a field that the piece lacks.
 func marker(piece state.Record) map[string]string {
-	name := markerField
-	for n := 2; piece.Fields[name] != ""; n++ {
-		name = fmt.Sprintf("%s-%d", markerField, n)
-	}
-	return map[string]string{name: ""}
+	return map[string]string{fields.FreeMarker(piece.Fields): ""}
 }
 
 // A kept piece stays in the registry. Its columns are those of the row that lists it, if one does.
@@ -60,20 +52,20 @@ func (p *Plan) guard(sent unsettled, pieces []kept, coming []Step) {
 			if !ok {
 				continue
 			}
-			at, _ := piece.Range.Intersect(late.op.Addresses)
-			step := p.markerStep(piece, at)
+			step := p.markerStep(piece)
 			p.Steps, overtaking[name] = append(p.Steps, step), append(overtaking[name], step.Op)
 			// The head may still be that of the late edit. The first marker then moves it on for a second.
 			if late.op.Action == entry.CodeEditRecord && late.Stamp.Seen >= p.head.Tree.Size {
-				again = append(again, p.markerStep(piece, at, step.Op))
+				again = append(again, p.markerStep(piece, step.Op))
 			}
 		}
 	}
 	p.Steps = append(p.Steps, again...)
 }
 
-func (p *Plan) markerStep(piece kept, at number.Range, needs ...*entry.RecordOp) Step {
-	step := p.step(piece.row.Line, entry.CodeEditRecord, piece.Name, at, marker(piece.Record))
+// markerStep covers the whole piece, since only such a marker passes the limits on a record's size.
+func (p *Plan) markerStep(piece kept, needs ...*entry.RecordOp) Step {
+	step := p.step(piece.row.Line, entry.CodeEditRecord, piece.Name, piece.Range, marker(piece.Record))
 	step.Precaution, p.special[step.Op] = true, special{isMarker: true, isListed: piece.row.Line > 0, needs: needs}
 	return step
 }
