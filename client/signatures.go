@@ -105,19 +105,15 @@ func (p pastKeys) Demand(id entry.HolderID) int { return p.demands[id] }
 
 // isEnough reports whether keys may sign op for a holder.
 func isEnough(holder *state.Holder, op entry.Op, keys []sig.PublicKey) bool {
-	switch op := op.(type) {
-	case *entry.RecordOp, *entry.SetFields, *entry.AddEvidence:
-		return countSigned(holder, entry.RoleEdit, keys) > 0
-	case *entry.Withdraw:
-		return countSigned(holder, entry.RoleTransfer, keys) > 0
-	case *entry.Transfer, *entry.AddNumbers:
-		return countSigned(holder, entry.RoleTransfer, keys) >= holder.TransferThreshold
-	case *entry.SetDetails:
-		if slices.Contains(keys, op.Key) {
-			return true
+	listed := func(key sig.PublicKey) (entry.Roles, bool) {
+		for _, contact := range holder.Contacts {
+			if contact.Key == key {
+				return contact.Roles, true
+			}
 		}
+		return 0, false
 	}
-	return countSigned(holder, entry.RoleManage, keys) >= holder.ManageThreshold
+	return rules.Party{Transfer: holder.TransferThreshold, Manage: holder.ManageThreshold, Contact: listed}.Authorizes(op, keys)
 }
 
 func countSigned(holder *state.Holder, role entry.Roles, keys []sig.PublicKey) (n int) {

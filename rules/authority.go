@@ -57,18 +57,60 @@ func (u upper) Held(id entry.HolderID, r number.Range, dst []number.Range) []num
 	return dst
 }
 
-// authorize reports whether a's signers may act in one role for a holder, and
-// if not records why.
-func (o *Outcome) authorize(up authority, a *Act, id entry.HolderID, role entry.Roles) bool {
-	return o.authorizeBy(up, a, id, role, role == entry.RoleEdit)
+// roleFor returns the role in which a party's contacts sign op, and whether one of them is enough.
+func roleFor(op entry.Op) (role entry.Roles, alone bool) {
+	switch op.(type) {
+	case *entry.RecordOp, *entry.SetFields, *entry.AddEvidence:
+		return entry.RoleEdit, true
+	case *entry.Transfer, *entry.AddNumbers:
+		return entry.RoleTransfer, false
+	case *entry.Withdraw:
+		return entry.RoleTransfer, true
+	case *entry.BindKeys: // only an order binds keys
+		return 0, true
+	}
+	return entry.RoleManage, false
 }
 
-// authorizeBy is authorize where, if alone is set, one contact is enough.
-func (o *Outcome) authorizeBy(up authority, a *Act, id entry.HolderID, role entry.Roles, alone bool) bool {
+// A Party is a holder's thresholds and contacts, for a caller that has no whole state.
+type Party struct {
+	Transfer, Manage int
+	Contact          func(sig.PublicKey) (roles entry.Roles, live bool)
+}
+
+// Authorizes reports whether signers have the authority that the rules ask of the party's own contacts for op.
+func (p Party) Authorizes(op entry.Op, signers []sig.PublicKey) bool {
+	if details, ok := op.(*entry.SetDetails); ok && slices.Contains(signers, details.Key) {
+		if _, live := p.Contact(details.Key); live {
+			return true
+		}
+	}
+	return new(Outcome).authorize(soleParty{p}, &Act{Signers: signers}, entry.HolderID{}, op)
+}
+
+// soleParty is the authority of a state with one holder and no trustees.
+type soleParty struct{ Party }
+
+func (soleParty) Meta() *Meta { return new(Meta) }
+
+func (p soleParty) Holder(entry.HolderID) (Holder, bool) {
+	return Holder{Transfer: Threshold{Need: uint8(p.Transfer)}, Manage: Threshold{Need: uint8(p.Manage)}}, true
+}
+
+func (p soleParty) Roles(_ entry.HolderID, key sig.PublicKey) entry.Roles {
+	if roles, live := p.Contact(key); live {
+		return roles
+	}
+	return 0
+}
+
+// authorize reports whether a's signers may do op for a holder, and if not records why.
+func (o *Outcome) authorize(up authority, a *Act, id entry.HolderID, op entry.Op) bool {
 	if isOrder(up, a, id) {
 		o.Order = true
 		return true
 	}
+	role, alone := roleFor(op)
 	have := 0
 	for _, key := range a.Signers {
 		if up.Roles(id, key)&role != 0 {

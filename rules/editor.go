@@ -85,7 +85,7 @@ func (o *Outcome) screenRecordChange(up Upper, a *Act, op *entry.RecordOp) bool 
 	if o.Fault == None && late(a.Index, a.Stamp) {
 		o.Fault = Expired
 	}
-	return o.Fault == None && o.authorize(up, a, op.Holder, entry.RoleEdit)
+	return o.Fault == None && o.authorize(up, a, op.Holder, op)
 }
 
 // IsJudgedByNumber reports whether Write will read the record and the holdings. If not, the

@@ -43,7 +43,7 @@ func setUp(s Store, id entry.HolderID, h Holder, setup entry.Setup, stamp entry.
 }
 
 func (u *update) setFields(op *entry.SetFields) {
-	if !u.allowed(op.Holder, entry.RoleEdit) {
+	if !u.allowed(op.Holder) {
 		return
 	}
 	h, _ := u.s.Holder(op.Holder)
@@ -65,7 +65,7 @@ func (u *update) setFields(op *entry.SetFields) {
 }
 
 func (u *update) setThreshold(op *entry.SetThreshold) {
-	if !u.allowed(op.Holder, entry.RoleManage) {
+	if !u.allowed(op.Holder) {
 		return
 	}
 	h, _ := u.s.Holder(op.Holder)
@@ -124,14 +124,14 @@ func (u *update) add(id entry.HolderID, c entry.Contact) {
 }
 
 func (u *update) addContact(op *entry.AddContact) {
-	u.Effect = u.allowed(op.Holder, entry.RoleManage) && u.addable(op.Holder, op.Contact.Key)
+	u.Effect = u.allowed(op.Holder) && u.addable(op.Holder, op.Contact.Key)
 	if u.Effect {
 		u.add(op.Holder, op.Contact)
 	}
 }
 
 func (u *update) removeContact(op *entry.RemoveContact) {
-	if !u.allowed(op.Holder, entry.RoleManage) {
+	if !u.allowed(op.Holder) {
 		return
 	}
 	c := u.s.Contact(op.Holder, op.Key)
@@ -146,7 +146,7 @@ func (u *update) removeContact(op *entry.RemoveContact) {
 }
 
 func (u *update) setRole(op *entry.SetRole) {
-	if !u.allowed(op.Holder, entry.RoleManage) {
+	if !u.allowed(op.Holder) {
 		return
 	}
 	c := u.s.Contact(op.Holder, op.Key)
@@ -165,7 +165,7 @@ func (u *update) setRole(op *entry.SetRole) {
 
 func (u *update) setDetails(op *entry.SetDetails) {
 	_, exists := u.s.Holder(op.Holder)
-	if own := exists && slices.Contains(u.a.Signers, op.Key); !own && !u.allowed(op.Holder, entry.RoleManage) {
+	if own := exists && slices.Contains(u.a.Signers, op.Key); !own && !u.allowed(op.Holder) {
 		u.deny(u.a, func(key sig.PublicKey) bool { return exists && key == op.Key })
 		return
 	}
@@ -212,7 +212,7 @@ func (u *update) bindKeys(op *entry.BindKeys) {
 }
 
 func (u *update) erase(op *entry.Erase) {
-	if u.allowed(op.Holder, entry.RoleManage) {
+	if u.allowed(op.Holder) {
 		u.mark(Erasure(op, u.Order))
 	}
 }

@@ -89,7 +89,7 @@ func (u *update) give(id entry.HolderID, evidence []entry.Hash) {
 }
 
 func (u *update) addNumbers(op *entry.AddNumbers) {
-	if !u.allowed(entry.Pool, entry.RoleTransfer) {
+	if !u.allowed(entry.Pool) {
 		return
 	}
 	u.Moved, _ = u.sift(op.Range, func(h *Holding) Fault {
@@ -103,7 +103,7 @@ func (u *update) addNumbers(op *entry.AddNumbers) {
 
 func (u *update) transfer(op *entry.Transfer) {
 	// Both are checked, so that the outcome names every party that fell short.
-	from, to := u.allowed(op.From, entry.RoleTransfer), u.allowed(op.To, entry.RoleTransfer)
+	from, to := u.allowed(op.From), u.allowed(op.To)
 	if !from || !to {
 		return
 	}
@@ -117,7 +117,7 @@ func (u *update) transfer(op *entry.Transfer) {
 }
 
 func (u *update) addEvidence(op *entry.AddEvidence) {
-	if !u.allowed(op.Holder, entry.RoleEdit) {
+	if !u.allowed(op.Holder) {
 		return
 	}
 	valid, holdings := u.sift(op.Range, func(h *Holding) Fault {
@@ -143,7 +143,7 @@ func (u *update) withdrawnBy(id entry.HolderID) bool {
 }
 
 func (u *update) withdraw(op *entry.Withdraw) {
-	if !u.authorizeBy(authorityOf(u.s), u.a, op.Holder, entry.RoleTransfer, true) {
+	if !u.allowed(op.Holder) {
 		return
 	}
 	m := Mark{Kind: MarkWithdrawn, Holder: op.Holder, Hash: op.Transfer}

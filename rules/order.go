@@ -19,5 +19,5 @@ func (a *Act) Counts(context entry.Hash) bool { return a.screen(&Meta{Context: c
 
 // MayErase reports whether the signers of a, whose operation is op, may erase for its holder.
 func MayErase(r Reader, a *Act, op *entry.Erase) bool {
-	return new(Outcome).authorize(authorityOf(r), a, op.Holder, entry.RoleManage)
+	return new(Outcome).authorize(authorityOf(r), a, op.Holder, op)
 }

@@ -214,9 +214,9 @@ func (u *update) writeOver(last Write) Write {
 	return u.a.write(u.Order).Over(last, u.drafted, u.s.Meta())
 }
 
-// allowed checks the signatures for one role of one holder.
-func (u *update) allowed(id entry.HolderID, role entry.Roles) bool {
-	return u.authorize(authorityOf(u.s), u.a, id, role)
+// allowed checks the signatures for one of the change's parties.
+func (u *update) allowed(id entry.HolderID) bool {
+	return u.authorize(authorityOf(u.s), u.a, id, u.a.Op)
 }
 
 // require records fault unless ok, and returns ok.

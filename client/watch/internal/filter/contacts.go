@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 )
@@ -110,23 +111,10 @@ func (c *Contacts) signing(signers []sig.PublicKey, roles entry.Roles) (n int) {
 	return n
 }
 
-// authorize reports whether signers have the authority that the rules ask of the holder for op.
+// authorize reports whether the signers that count have the authority that the rules ask of the holder for op.
 func (c *Contacts) authorize(op entry.Op, signers []sig.PublicKey) bool {
-	switch op := op.(type) {
-	case *entry.BindKeys: // only an order has it
-		return false
-	case *entry.Transfer, *entry.AddNumbers:
-		return c.signing(signers, entry.RoleTransfer) >= c.Transfer.Need
-	case *entry.Withdraw:
-		return c.signing(signers, entry.RoleTransfer) > 0
-	case *entry.RecordOp, *entry.SetFields, *entry.AddEvidence:
-		return c.signing(signers, entry.RoleEdit) > 0
-	case *entry.SetDetails:
-		if c.Keys[op.Key].Counts && slices.Contains(signers, op.Key) {
-			return true
-		}
-	}
-	return c.signing(signers, entry.RoleManage) >= c.Manage.Need
+	counted := func(key sig.PublicKey) (entry.Roles, bool) { return c.Keys[key].Roles, c.Keys[key].Counts }
+	return rules.Party{Transfer: c.Transfer.Need, Manage: c.Manage.Need, Contact: counted}.Authorizes(op, signers)
 }
 
 // enrol takes the holder's enrolment, if it is the first that holds. Its id is the holder's own, so nobody else can
