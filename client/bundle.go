@@ -42,7 +42,7 @@ func (b Bundle) Check() error {
 		if size += change.size(); size > MaxBundleBytes {
 			return fmt.Errorf("the changes, each with its documents, pass %d MiB: make several bundles, or attach a document to fewer of them", MaxBundleBytes>>20)
 		}
-		err := cmp.Or(change.Check(), rules.CheckNewKeys(change.Op))
+		err := cmp.Or(change.Check(), change.checkPages(), rules.CheckNewKeys(change.Op))
 		if change.Context != b[0].Context {
 			err = errors.New("it is for another registry than the first, or a recovery lies between them")
 		} else if seen[change.ID()] {
@@ -55,6 +55,9 @@ func (b Bundle) Check() error {
 	}
 	return nil
 }
+
+// IsOneList reports whether b is one change to an AS set, whose file is a bundle only for the sake of its pages.
+func (b Bundle) IsOneList() bool { return len(b) == 1 && len(b[0].Pages) > 0 }
 
 // Newest returns the change whose stamp has seen the most. If the log has reached that stamp, it has reached them all.
 func (b Bundle) Newest() *Change {
@@ -87,9 +90,11 @@ type bundleFile struct {
 func (b Bundle) Marshal() []byte {
 	f := bundleFile{Format: bundleFormat, Documents: b.Documents(), PartyProofs: b.partyProofs(), Checkpoint: b.Newest().Checkpoint}
 	for _, change := range b {
-		own := change.file()
-		own.Format, own.Documents, own.PartyProofs, own.Checkpoint = "", nil, nil, nil
-		f.Changes = append(f.Changes, own)
+		for _, part := range change.withPages() {
+			own := part.file()
+			own.Format, own.Documents, own.PartyProofs, own.Checkpoint = "", nil, nil, nil
+			f.Changes = append(f.Changes, own)
+		}
 	}
 	return marshalFile(f)
 }
@@ -126,7 +131,7 @@ func ParseBundle(file []byte) (Bundle, error) {
 	for _, d := range f.Documents {
 		documents[d.Hash()] = d
 	}
-	b := Bundle(f.Changes)
+	b := attachPages(f.Changes)
 	for i, change := range b {
 		if change.Checkpoint = f.Checkpoint; i == 0 {
 			change.PartyProofs = f.PartyProofs

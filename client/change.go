@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,8 @@ const maxSubmission = api.MaxRequest / 8 * 5
 type Change struct {
 	*entry.Change
 	Documents []entry.Document
+	// Pages hold the members of a change to an AS set, if they are too many for one entry. Submit saves them first.
+	Pages []*entry.Change
 	// InDoubt says that another client has sent the change with an unknown
 	// outcome. Submit then never reports it as refused.
 	InDoubt bool
@@ -192,18 +195,29 @@ func (c *Change) Merge(other *Change) error {
 	}
 	c.InDoubt = c.InDoubt || other.InDoubt
 	c.Keeps, c.Replaces = c.Keeps || other.Keeps, c.Replaces || other.Replaces
+	for i, page := range c.Pages[:min(len(c.Pages), len(other.Pages))] {
+		addGoodSignatures(page, other.Pages[i])
+	}
+	addGoodSignatures(c.Change, other.Change)
+	return nil
+}
+
+func addGoodSignatures(c, other *entry.Change) {
+	id := c.ID()
 	for _, s := range other.Signatures {
 		if sig.Verify(s.Key, id, s.Value) {
 			c.Signatures = append(slices.DeleteFunc(c.Signatures, func(old entry.Signature) bool { return old.Key == s.Key }), s)
 		}
 	}
-	return nil
 }
 
 func (c *Change) size() int {
 	size := len(c.Bytes())
 	for _, d := range c.Documents {
 		size += len(d)
+	}
+	for _, page := range c.Pages {
+		size += len(page.Bytes())
 	}
 	return size
 }
@@ -243,8 +257,13 @@ func (f *changeFile) change() (*Change, error) {
 	}, nil
 }
 
-// Marshal returns the change as a file.
-func (c *Change) Marshal() []byte { return marshalFile(c.file()) }
+// Marshal returns the change as a file. With Pages, that has the form of a bundle.
+func (c *Change) Marshal() []byte {
+	if len(c.Pages) > 0 {
+		return Bundle{c}.Marshal()
+	}
+	return marshalFile(c.file())
+}
 
 func marshalFile(content any) []byte {
 	file, err := json.MarshalIndent(content, "", "  ")
@@ -260,6 +279,15 @@ func ParseChange(file []byte) (*Change, error) {
 	if err := json.Unmarshal(bytes.TrimPrefix(file, []byte("\ufeff")), &f); err != nil {
 		return nil, fmt.Errorf("not a change file: %w", err)
 	}
+	if f.Format == bundleFormat {
+		b, err := ParseBundle(file)
+		if err != nil {
+			return nil, err
+		}
+		if b.IsOneList() {
+			return b[0], nil
+		}
+	}
 	if f.Format != changeFormat {
 		return nil, fmt.Errorf("its format is %.40q, and this program reads only %q", f.Format, changeFormat)
 	}
@@ -267,7 +295,7 @@ func ParseChange(file []byte) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Check(); err != nil {
+	if err := cmp.Or(c.Check(), c.checkPages()); err != nil {
 		return nil, err
 	}
 	return c, nil

@@ -25,6 +25,8 @@ type Review struct {
 	Parties   []Party      `json:"parties"`
 	Documents []entry.Hash `json:"documents"`
 	Signers   []Signer     `json:"signers"`
+	// PagedMembers are the members of an AS set that the change names by the hashes of its pages.
+	PagedMembers []string `json:"paged_members,omitempty"`
 	// Bindings are the keys that an order gives every role.
 	Bindings []Binding `json:"bindings,omitempty"`
 	// Dated is the day that the statistics will give a transfer, if its stamp has one.
@@ -118,6 +120,11 @@ func (c *Change) Review() *Review {
 		}
 	case *entry.BindKeys:
 		r.listBindings(op)
+	}
+	if err := c.checkPages(); err != nil {
+		r.warn("%v", err)
+	} else if len(c.Pages) > 0 {
+		r.PagedMembers, _ = c.SetMembers()
 	}
 	if err := rules.CheckNewKeys(c.Op); err != nil {
 		r.warn("%v", err)
@@ -278,7 +285,13 @@ func (r *Review) labelContacts(holder *state.Holder) (transferors int) {
 
 func (r *Review) String() string {
 	var s strings.Builder
+	for some := range slices.Chunk(r.PagedMembers, 8) { // first, so that the rest stays on the screen
+		fmt.Fprintf(&s, "members   %+q\n", strings.Join(some, " "))
+	}
 	fmt.Fprintf(&s, "change    %s\nsays      %s\nstamp     after %d entries of the log\n", r.ID, r.Says, r.Seen)
+	if len(r.PagedMembers) > 0 {
+		fmt.Fprintf(&s, "pages     have the %d members above\n", len(r.PagedMembers))
+	}
 	keys := map[entry.HolderID][]sig.PublicKey{}
 	for _, binding := range r.Bindings {
 		keys[binding.Holder] = append(keys[binding.Holder], binding.Key)

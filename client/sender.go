@@ -64,6 +64,7 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 		if _, doubtful := s.doubtful.Load(w.id); doubtful {
 			w.doubt = true
 		}
+		s.sendPages(ctx, w)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
 	defer cancel()
@@ -82,7 +83,7 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 // pursue asks the replicas in turn, until each write has a result.
 func (s *sender) pursue(ctx context.Context, writes []*write) {
 	t := failover{client: s.client, began: time.Now()}
-	open := slices.Clone(writes)
+	open := slices.DeleteFunc(slices.Clone(writes), (*write).settled)
 	for len(open) > 0 && ctx.Err() == nil {
 		e := t.next()
 		if e == nil {

@@ -113,6 +113,12 @@ func (c *Client) SubmitMany(ctx context.Context, changes []*Change) []Result {
 
 func (c *Client) submitInBatches(ctx context.Context, changes []*Change, send func(context.Context, []*write)) []Result {
 	noted, _ := c.Pending().notes() // as for forgetOvertaken below
+	results := sendInBatches(ctx, changes, send)
+	_ = c.Pending().forgetOvertaken(noted, changes, results) // the outcomes stand, and Settle reports such a failure
+	return results
+}
+
+func sendInBatches(ctx context.Context, changes []*Change, send func(context.Context, []*write)) []Result {
 	results := make([]Result, len(changes))
 	var batch []*write
 	var size, keys int
@@ -122,7 +128,8 @@ func (c *Client) submitInBatches(ctx context.Context, changes []*Change, send fu
 			continue
 		}
 		newKeys := len(rules.NewKeys(change.Op))
-		if len(batch) == api.MaxBulkChanges || size+change.size() > maxSubmission || keys+newKeys > maxNewKeys {
+		// Pages are sent before their whole batch, and may rest on the changes that precede their list.
+		if len(batch) == api.MaxBulkChanges || len(batch) > 0 && len(change.Pages) > 0 || size+change.size() > maxSubmission || keys+newKeys > maxNewKeys {
 			send(ctx, batch)
 			batch, size, keys = nil, 0, 0
 		}
@@ -130,6 +137,5 @@ func (c *Client) submitInBatches(ctx context.Context, changes []*Change, send fu
 		size, keys = size+change.size(), keys+newKeys
 	}
 	send(ctx, batch)
-	_ = c.Pending().forgetOvertaken(noted, changes, results) // the outcomes stand, and Settle reports such a failure
 	return results
 }

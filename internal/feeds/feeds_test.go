@@ -27,10 +27,12 @@ type world struct {
 
 var block = servertest.Range
 
-func newWorld(numbers string) *world {
+func newWorld(numbers string) *world { return newWorldUnder(rules.Version, numbers) }
+
+func newWorldUnder(version uint64, numbers string) *world {
 	w := &world{size: 1, holders: []entry.HolderID{entry.Pool}}
 	txn, setup := state.Empty().Begin(), entry.Setup{Contacts: []entry.Contact{{Key: sig.PublicKey{1}, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
-	rules.OpenEpoch(txn, rules.Epoch{Version: rules.Version, Pool: &setup})
+	rules.OpenEpoch(txn, rules.Epoch{Version: version, Pool: &setup})
 	w.State = txn.Commit()
 	for range 2 {
 		w.holders = append(w.holders, entry.HolderID{byte(w.size)})
@@ -135,7 +137,7 @@ func TestAS0IsNoCustomerInAFeed(t *testing.T) {
 }
 
 func TestNoHolderTakesAnothersSetName(t *testing.T) {
-	w := newWorld("AS1")
+	w := newWorldUnder(6, "AS1")
 	own, others := routes.Set{Name: "AS1:AS-X", Members: []string{"AS1"}}, routes.Set{Name: "AS2:AS-X", Members: []string{"AS1"}}
 	op := w.create(1, block("AS1"), "", "")
 	op.Fields = entry.NewFields(map[string]string{own.Field(): own.Value(), others.Field(): others.Value(), routes.FieldAliases: own.Name, routes.FieldProviders: "3 AS2"})

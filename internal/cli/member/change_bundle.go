@@ -38,6 +38,7 @@ type draftFile struct {
 func parseDraft(file []byte) (d draftFile, err error) {
 	if d.isBundle = client.IsBundle(file); d.isBundle {
 		d.Bundle, err = client.ParseBundle(file)
+		d.isBundle = !d.IsOneList()
 		return d, err
 	}
 	if len(file) > api.MaxRequest {

@@ -11,7 +11,7 @@ import (
 
 	"meridian.example/cadastre/internal/feeds"
 	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/state"
 )
 
 // The replies that have no data.
@@ -32,7 +32,7 @@ func answer(x *feeds.Index, source, query string) (reply string, err error) {
 	} else {
 		reply = answerWithoutSets(x, source, query)
 	}
-	if errors.Is(err, inforce.ErrNoSet) {
+	if errors.Is(err, state.ErrNoSet) {
 		return notFound, nil
 	}
 	return reply, err
@@ -118,7 +118,7 @@ func expand(membersOf func(string) ([]string, error), name string) (origins []ro
 	seen, read := map[string]bool{name: true}, 0
 	for waiting := []string{name}; len(waiting) > 0; waiting = waiting[1:] {
 		members, err := membersOf(waiting[0])
-		if err != nil && (waiting[0] == name || !errors.Is(err, inforce.ErrNoSet)) {
+		if err != nil && (waiting[0] == name || !errors.Is(err, state.ErrNoSet)) {
 			return nil, err
 		}
 		if read += len(members); read > mostExpanded {

@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzAnswer(f *testing.F) {
-	r := servertest.Sample(f)
+	r := servertest.SampleUnder(f, 6)
 	a := routes.Set{Name: "AS64496:AS-A", Members: []string{"AS0", "AS1", "AS64496:AS-B"}}
 	b := routes.Set{Name: "AS64496:AS-B", Members: []string{"AS-ELSEWHERE", "AS2", a.Name}}
 	r.Describe("ALPHA", entry.KindHolding, "AS64496", a.Field(), a.Value(), b.Field(), b.Value())

@@ -3,7 +3,6 @@
 package inforce
 
 import (
-	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -150,22 +149,6 @@ func firstCell(name entry.Name, rec rules.Record) rules.Content {
 		}
 	}
 	return rules.Content{}
-}
-
-// ErrNoSet means that a set does not exist.
-var ErrNoSet = errors.New("there is no such set")
-
-// Members returns the members of the set with this parsed name. Any error but ErrNoSet means that it has lost a page.
-func Members(s *state.State, name string) ([]string, error) {
-	_, owner, err := routes.ParseSetName(name)
-	if err != nil {
-		return nil, ErrNoSet
-	}
-	set, found := At(s, owner.Range()).Set(name)
-	if !found {
-		return nil, ErrNoSet
-	}
-	return set.AllMembers(func(at number.Range) map[string]string { return firstCell(Name(at), s.Record(Name(at))).Fields.Map() })
 }
 
 // Aliases returns the sets of an AS number that also go by their short names. Anyone could

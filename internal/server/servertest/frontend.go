@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/rules"
 )
 
 // Front serves another protocol for backend on loopback, and returns its host:port.
@@ -68,8 +69,11 @@ func (r *Registry) Store(op entry.Op, written entry.Fields, signers ...string) {
 
 // Sample returns a registry with something of everything that readers show.
 // ALPHA has 10.1.0.0/16, 2001:db8::/32 and AS64496-AS64499, and BETA 10.2.0.0/16.
-func Sample(t testing.TB) *Registry {
-	r := New(t)
+func Sample(t testing.TB) *Registry { return SampleUnder(t, rules.Version) }
+
+// SampleUnder is Sample, under a version of the rules.
+func SampleUnder(t testing.TB, version uint32) *Registry {
+	r := NewUnder(t, version)
 	alpha := r.Member("ALPHA", "10.1.0.0/16")
 	r.Member("BETA", "10.2.0.0/16")
 	for _, numbers := range []string{"2001:db8::/32", "AS64496-AS64499"} {

@@ -1,0 +1,19 @@
+package client
+
+import (
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+)
+
+// HasSets reports whether the rules at h keep AS sets apart from records. Set and DraftSetAt need that.
+func (h *Head) HasSets() bool { return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.SetsVersion }
+
+// DraftSetAt is DraftAt for a change to an AS set, of any size. The name and
+// the members must be in their one spelling. A replacement with no members ends the set.
+func (c *Client) DraftSetAt(head *Head, holder entry.HolderID, action rules.SetAction, name string, members []string) (_ *Change, err error) {
+	change := c.DraftAt(head, nil)
+	if change.Change, change.Pages, err = rules.DraftSet(change.Context, change.Stamp, holder, action, name, members); err != nil {
+		return nil, err
+	}
+	return change, nil
+}
