@@ -1,9 +1,11 @@
 package incident
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,7 @@ func ruleCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rule --dir DIR --ruling FILE [DISPUTE | DIRECTORY]...",
 		Short: "Draft a ruling from members' disputes, keys and entries, and try it",
-		Long: `Add members' disputes, and any keys and entries, to a ruling's file, and audit once under it.
+		Long: `Add members' disputes, and any keys and entries, to a ruling's file, and audit under it.
 
 Each dispute is checked against the log. A thief could have signed it, so it is held back
 until you confirm it and give it with --accept. The command shows what the step changed, and what
@@ -80,22 +82,13 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 		return err
 	}
 	var step rulingStep
-	if step.Disputes, err = disputes.Weigh(cmd.Context(), before.Case, before.state, before.log, draft, files); err != nil {
-		return err
-	}
-	voids, err := f.amend(cmd, before, draft, step.Disputes.With(disputes.Taken))
+	after, err := f.settle(cmd, &step, before, draft, files)
 	if err != nil {
 		return err
 	}
-	if step.triedRuling, err = f.tryRuling(cmd, before.Case, draft, voids); err != nil {
-		return err
-	}
-	if !step.after.Replayed {
-		return step.Refusal
-	}
 	step.Disputes.CautionIfFallen(step.after)
 	step.QuarantineRoot, step.Step = step.after.QuarantineRoot, explain.StepBetween(before.Case, step.after)
-	if step.Leads, err = f.followLeads(cmd, &step); err != nil {
+	if step.Leads, err = f.followLeads(cmd, after, &step); err != nil {
 		return fmt.Errorf("%s is written, but its leads could not be followed: %w", f.ruling, err)
 	}
 	if err := output.Print(cmd, step, func(w io.Writer) { f.writeStep(w, &step) }); err != nil {
@@ -105,6 +98,43 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 		return command.Unfinished("the ruling leaves out " + explain.Plural(left, "dispute") + ", held back or refused")
 	}
 	return nil
+}
+
+// settle amends the draft and tries it, until the files add nothing under it, and returns the last case. One pass is not
+// enough: an exception can bring back a key that a file calls stolen, and a disowned change can outlast its key's theft.
+func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, draft *ruling.Draft, files []disputes.File) (inquiry, error) {
+	for tried := map[string]bool{}; ; {
+		weighed, err := disputes.Weigh(cmd.Context(), in.Case, in.state, in.log, draft, files)
+		if err != nil {
+			return in, err
+		}
+		if step.Disputes == nil {
+			step.Disputes = weighed
+		}
+		for i, st := range weighed {
+			if st.Outcome == disputes.Taken && !draft.Covers(st.Ruling) {
+				step.Disputes[i] = st
+			}
+		}
+		voids, err := f.amend(cmd, in, draft, weighed.With(disputes.Taken))
+		if err != nil {
+			return in, err
+		}
+		text, err := json.Marshal(draft)
+		if err != nil || tried[string(text)] {
+			return in, err
+		}
+		tried[string(text)] = true
+		if step.triedRuling, err = f.tryRuling(cmd, in.Case, draft, voids); err != nil {
+			return in, err
+		}
+		if !step.after.Replayed {
+			return in, step.Refusal
+		}
+		if in, err = f.inquire(cmd, step.after); err != nil {
+			return in, fmt.Errorf("%s is written, but may be incomplete, so run this again: %w", f.ruling, err)
+		}
+	}
 }
 
 // open returns the ruling so far, and the case under it. The last audit may have tried another
@@ -142,12 +172,16 @@ func (f *ruleFlags) amend(cmd *cobra.Command, in inquiry, draft *ruling.Draft, t
 		return nil, err
 	}
 	for _, st := range taken {
+		for _, exception := range excepted {
+			st.Ruling.Void = slices.DeleteFunc(st.Ruling.Void, func(v rules.Void) bool { return v.Index == exception.Index && st.CallsStolen(exception.Key) })
+		}
 		draft.Merge(st.Ruling, in.Ruling)
 		voids = append(voids, st.Ruling.Void...)
 	}
 	for _, theft := range stolen {
 		draft.SetStolen(theft.Key, theft.Index)
 	}
+	draft.KeepCertified(in.Chain().Effects(), in.Ruling)
 	taken.ExceptAccepted(draft)
 	for _, exception := range excepted {
 		theft := draft.TheftOf(exception.Key)
@@ -179,11 +213,7 @@ func (f *ruleFlags) voids(cmd *cobra.Command, in inquiry) ([]rules.Void, error) 
 	return voids, nil
 }
 
-func (f *ruleFlags) followLeads(cmd *cobra.Command, step *rulingStep) (*leads.Leads, error) {
-	in, err := f.inquire(cmd, step.after)
-	if err != nil {
-		return nil, err
-	}
+func (f *ruleFlags) followLeads(cmd *cobra.Command, in inquiry, step *rulingStep) (*leads.Leads, error) {
 	step.Claimed = findClaimedLosses(in)
 	found, err := leads.Follow(cmd.Context(), in.Case, in.state, in.log, leads.Options{Confirmed: step.Disputes.Confirmed()})
 	if err != nil {

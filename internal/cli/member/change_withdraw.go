@@ -15,7 +15,7 @@ import (
 
 // warnOfOrder says if the transfer is an order for a party, and the keys at hand cannot withdraw one.
 // Their withdrawal is still of use: it stops any copy that lacks the trustees' signatures.
-func (d *drafting) warnOfOrder(transfer *client.Change, party entry.HolderID) {
+func (d *drafting) warnOfOrder(transfer *client.Change, party entry.HolderID) (warned bool) {
 	var keys []sig.PublicKey
 	for _, key := range d.keys {
 		keys = append(keys, key.Public())
@@ -24,13 +24,15 @@ func (d *drafting) warnOfOrder(transfer *client.Change, party entry.HolderID) {
 	effect := epoch.Record.Effect()
 	stands := effect.IsRanked() && transfer.Context == epoch.Context && signers.Quorum(epoch, signers.Of(transfer.Change))
 	if d.err != nil || !stands || signers.Quorum(epoch, keys) {
-		return
+		return false
 	}
 	holder, err := d.client.Holder(d.ctx, party.String())
 	d.fail(err)
-	if err == nil && holder.LastResort {
-		fmt.Fprintf(d.stderr, "Warning: %s is an order, and still stands unless %d trustees sign a withdrawal of it.\n", d.args[0], epoch.Config.TrusteeQuorum)
+	if err != nil || !holder.LastResort {
+		return false
 	}
+	fmt.Fprintf(d.stderr, "Warning: transfer %s is an order, and still stands unless %d trustees sign a withdrawal of it.\n", transfer.ID().Short(), epoch.Config.TrusteeQuorum)
+	return true
 }
 
 // withdrawMany writes a bundle that withdraws each of another's transfers to which a holder is party.
@@ -46,13 +48,11 @@ func (f *draftFlags) withdrawMany(cmd *cobra.Command, b client.Bundle, holder st
 	if d.err != nil {
 		return d.err
 	}
-	withdrawals := draftFile{isBundle: true}
+	withdrawals, warned := draftFile{isBundle: true}, false
 	for _, change := range b {
 		if change.Op.Code() == entry.CodeTransfer && slices.Contains(change.Parties(), party) {
 			withdrawals.Bundle = append(withdrawals.Bundle, d.client.DraftAt(d.head, &entry.Withdraw{Holder: party, Transfer: change.ID()}))
-			if len(withdrawals.Bundle) == 1 {
-				d.warnOfOrder(change, party)
-			}
+			warned = warned || d.warnOfOrder(change, party)
 		}
 	}
 	if len(withdrawals.Bundle) == 0 {

@@ -25,8 +25,8 @@ type evidence struct {
 	suspicion *leads.Suspicion
 	// voided has the entries that the ruling so far voids by name.
 	voided map[uint64]bool
-	// accepted has the entries that accepted files confirm, and so may except in this step.
-	accepted map[uint64]bool
+	// accepted has the statements that a person has found true, by their holders.
+	accepted map[entry.HolderID]Statements
 	// lastAtStake has, for a key that a statement calls stolen, its last standing change that has another party to ask.
 	lastAtStake map[sig.PublicKey]*explain.Logged
 }
@@ -59,12 +59,20 @@ func (e *evidence) ownKeys(st *Statement, change *explain.Logged) []sig.PublicKe
 	return explain.KeysOf(e.s, *st.Holder, change.Signers)
 }
 
-// draftFrom works out the shortest ruling that gives a statement what it asks for. Every client fetches a ruling.
-func (e *evidence) draftFrom(st *Statement) {
+// indexClaims sets Confirmed and named.
+func (st *Statement) indexClaims() {
 	for _, mine := range st.dispute.Mine {
 		st.Confirmed = append(st.Confirmed, mine.Index)
 	}
 	slices.Sort(st.Confirmed)
+	st.named = map[uint64]bool{}
+	for _, disowned := range st.dispute.NotMine {
+		st.named[disowned.Index] = true
+	}
+}
+
+// draftFrom works out the shortest ruling that gives a statement what it asks for. Every client fetches a ruling.
+func (e *evidence) draftFrom(st *Statement) {
 	for _, claimed := range st.dispute.Stolen {
 		if !slices.Contains(e.holdersOf[claimed.Key], *st.Holder) {
 			st.caution("%s is left out: it never was this holder's key, or only by a change that falls", explain.ShortKey(claimed.Key))
@@ -83,13 +91,31 @@ func (e *evidence) draftFrom(st *Statement) {
 	}
 	for _, disowned := range st.dispute.NotMine {
 		change := e.logged[disowned.Index]
-		mayBeExcepted := e.isExcepted(change.Index, change.Signers) || e.accepted[change.Index]
-		// What a stolen key only approved does not fall with it.
-		fallsWithKey := slices.Contains(change.Parties(), *st.Holder) && e.byStolenKeys(st, change) && !mayBeExcepted
-		if !fallsWithKey && !e.fallsByProof(change.Index) {
+		if !e.fallsWithKey(st, change) && !e.fallsByProof(change.Index) {
 			st.Ruling.Void = append(st.Ruling.Void, rules.Void{Index: change.Index, ID: change.ID()})
 		}
 	}
+}
+
+// fallsWithKey reports whether a statement's thefts should undo a change. That is a guess, since an order needs no key
+// of its holder. So the statement is weighed again under the ruling that has them, where the verdict tells.
+func (e *evidence) fallsWithKey(st *Statement, change *explain.Logged) bool {
+	// What a stolen key only approved does not fall with it.
+	if !slices.Contains(change.Parties(), *st.Holder) || !e.byStolenKeys(st, change) || e.isExcepted(change.Index, change.Signers) {
+		return false
+	}
+	stillCounts := func(key sig.PublicKey) bool {
+		ruled := e.ruledTheft(key)
+		return ruled == nil || ruled.From > change.Index
+	}
+	v := e.c.VerdictFinder()(change.Index)
+	return v != nil && !v.Partly() || slices.ContainsFunc(e.ownKeys(st, change), stillCounts)
+}
+
+// disowns reports whether a statement disowns a change, by name or by its keys.
+func (e *evidence) disowns(st *Statement, change *explain.Logged) bool {
+	_, confirms := slices.BinarySearch(st.Confirmed, change.Index)
+	return st.named[change.Index] || !confirms && e.byStolenKeys(st, change)
 }
 
 // exceptConfirmed returns a key's theft, with an exception for each confirmed change that would fall by it or by the ruling so far.
@@ -107,11 +133,15 @@ func (e *evidence) exceptConfirmed(confirmed []uint64, key sig.PublicKey, from u
 }
 
 // confirmedByKey returns the changes that a statement confirms, by each key for which its holder alone speaks in them.
-// A buyer can make the seller's key its contact, and its word is still not the seller's.
+// A buyer can make the seller's key its contact, and its word is still not the seller's. It leaves out what
+// another accepted file of the holder disowns: the trustees can still except that, and no dispute takes an exception back.
 func (e *evidence) confirmedByKey(st *Statement) map[sig.PublicKey][]uint64 {
 	byKey := map[sig.PublicKey][]uint64{}
 	for _, index := range st.Confirmed {
 		change := e.logged[index]
+		if slices.ContainsFunc(e.accepted[*st.Holder], func(other *Statement) bool { return e.disowns(other, change) }) {
+			continue
+		}
 		for _, key := range e.ownKeys(st, change) {
 			sharesKey := func(id entry.HolderID) bool { return id != *st.Holder && e.s.Contact(id, key) != rules.Contact{} }
 			if e.isPoolsRegistrar(st, key) || !slices.ContainsFunc(append(change.Parties(), entry.Pool), sharesKey) {
@@ -151,6 +181,9 @@ func (e *evidence) byStolenKeys(st *Statement, change *explain.Logged) bool {
 		return theft == nil || theft.From > change.Index
 	})
 }
+
+// CallsStolen reports whether the statement calls a key stolen.
+func (st *Statement) CallsStolen(key sig.PublicKey) bool { return st.theftOf(key) != nil }
 
 func (st *Statement) theftOf(key sig.PublicKey) *dispute.Theft {
 	if i := slices.IndexFunc(st.dispute.Stolen, func(t dispute.Theft) bool { return t.Key == key }); i >= 0 {

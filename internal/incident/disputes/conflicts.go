@@ -12,12 +12,8 @@ import (
 // decide between them, since a thief may have stolen the oldest. Where two holders disagree, the one that would undo a change waits.
 func (e *evidence) findConflicts(all Statements) {
 	byHolder := map[entry.HolderID]Statements{}
-	disowned := map[*Statement]map[uint64]bool{}
 	for _, st := range all {
-		byHolder[*st.Holder], disowned[st] = append(byHolder[*st.Holder], st), map[uint64]bool{}
-		for _, named := range st.dispute.NotMine {
-			disowned[st][named.Index] = true
-		}
+		byHolder[*st.Holder] = append(byHolder[*st.Holder], st)
 	}
 	for _, st := range all {
 		// contested has, for each other statement, what that one disowns and this one confirms.
@@ -26,7 +22,7 @@ func (e *evidence) findConflicts(all Statements) {
 			change := e.logged[index]
 			for _, id := range append(slices.DeleteFunc(change.Parties(), entry.Hash.IsZero), entry.Pool) {
 				for _, other := range byHolder[id] {
-					if _, confirms := slices.BinarySearch(other.Confirmed, index); disowned[other][index] || !confirms && e.byStolenKeys(other, change) {
+					if e.disowns(other, change) {
 						contested[other] = append(contested[other], index)
 					}
 				}

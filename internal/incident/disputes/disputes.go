@@ -63,6 +63,8 @@ type Statement struct {
 
 	dispute *dispute.Dispute
 	digest  entry.Hash
+	// named has the entries that it disowns by name.
+	named map[uint64]bool
 	// discredited says that each of its signers is ruled stolen, signed a forgery or is removed.
 	discredited bool
 	// speakers are the Signers without those, unless it is discredited.
@@ -161,7 +163,7 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	if err != nil {
 		return nil, err
 	}
-	e := &evidence{c: c, s: s, draft: draft, logged: logged, holdersOf: explain.HoldersOf(s, stolen), suspicion: suspicion, voided: map[uint64]bool{}, accepted: map[uint64]bool{}}
+	e := &evidence{c: c, s: s, draft: draft, logged: logged, holdersOf: explain.HoldersOf(s, stolen), suspicion: suspicion, voided: map[uint64]bool{}, accepted: map[entry.HolderID]Statements{}}
 	for _, void := range c.Ruling.Void {
 		e.voided[void.Index] = true
 	}
@@ -169,10 +171,11 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 		e.checkEntries(st)
 	}
 	for i, st := range all {
-		if st.Outcome != Refused && files[i].Accepted {
-			for _, mine := range st.dispute.Mine {
-				e.accepted[mine.Index] = true
-			}
+		if st.Outcome == Refused {
+			continue
+		}
+		if st.indexClaims(); files[i].Accepted {
+			e.accepted[*st.Holder] = append(e.accepted[*st.Holder], st)
 		}
 	}
 	standing := all.With(Taken)

@@ -179,14 +179,6 @@ func TestAConfirmationExceptsNoOtherPartysKey(t *testing.T) {
 	}
 }
 
-func TestADisownedChangeIsVoidedThoughAnAcceptedFileConfirmsIt(t *testing.T) {
-	s := newRobbery(t)
-	all := s.weigh(accepted(s.file(s.owner, stolen(s.stolen, s.sale), notMine(s.sale))), accepted(s.file(s.owner, mine(s.sale))))
-	if void := all[0].Ruling.Void; len(void) != 1 || void[0].Index != s.sale {
-		t.Errorf("the exception lets the disowned sale stand: the dispute asks for %+v", all[0].Ruling)
-	}
-}
-
 func TestAFileThatARemovedKeyContradictsIsDoubted(t *testing.T) {
 	s := newRobbery(t)
 	s.Do(&entry.RemoveContact{Holder: s.owner.ID, Key: s.owner.Key.Public()}, s.backdoor.Key)

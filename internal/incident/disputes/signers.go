@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // A Signer is a key that signed a dispute, and spoke for its holder at the time that it is about.
@@ -43,6 +44,9 @@ func findSigners(ctx context.Context, c explain.Case, s *state.State, log explai
 			} else if contact != (rules.Contact{}) {
 				rewritten[st] = append(rewritten[st], signature.Key)
 				holders[*st.Holder], end = true, max(end, min(first, c.Head.Size))
+				if contact.Live { // the trustees may have given it later
+					end = c.Head.Size
+				}
 			}
 		}
 	}
@@ -55,6 +59,13 @@ func findSigners(ctx context.Context, c explain.Case, s *state.State, log explai
 			signer.Removed = !s.Contact(*st.Holder, signer.Key).Live
 			st.Signers = append(st.Signers, signer)
 		}
+		for _, signer := range contactsBefore(c.Head.Size, *st.Holder, rewritten[st], c.Chain().Effects(), steps[*st.Holder]) {
+			isListed := slices.ContainsFunc(st.Signers, func(old Signer) bool { return old.Key == signer.Key })
+			if !isListed && s.Contact(*st.Holder, signer.Key).Live && isOrdered(c.Chain(), steps[*st.Holder], signer.Since) {
+				signer.Ordered = true
+				st.Signers = append(st.Signers, signer)
+			}
+		}
 		for i := range st.Signers {
 			st.Signers[i].When = c.Calendar.When(st.Signers[i].Since)
 		}
@@ -63,6 +74,17 @@ func findSigners(ctx context.Context, c explain.Case, s *state.State, log explai
 		}
 	}
 	return nil
+}
+
+// isOrdered reports whether a quorum of its epoch's trustees signed the step at an entry.
+func isOrdered(chain *trust.Chain, steps []keyring.Step, index uint64) bool {
+	i := slices.IndexFunc(steps, func(step keyring.Step) bool { return step.Index == index })
+	for _, epoch := range slices.Backward(chain.Epochs()) {
+		if epoch.Record.Head.Size <= index {
+			return i >= 0 && signers.Quorum(epoch, steps[i].Signers)
+		}
+	}
+	return false
 }
 
 // readSteps returns the standing changes to some holders' contacts, below an entry. Only their own keys and the trustees can have signed those.

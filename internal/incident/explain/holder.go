@@ -76,7 +76,7 @@ func (c Case) Named(s *state.State, text string) []entry.HolderID {
 func (c Case) holder(s *state.State, whole func() (*state.State, error), id entry.HolderID) (_ *Account, err error) {
 	a := &Account{Holder: id}
 	if _, a.Exists = s.Holder(id); a.Exists {
-		a.Stands = estateOf(s, id)
+		a.Stands = c.estateOf(s, id)
 	}
 	var undone []*findings.Change
 	undone, a.More = matching(c.Where, verdict.MaxListed, func(change *findings.Change) bool { return slices.Contains(change.Parties, id) }, c.Unwitnessed)

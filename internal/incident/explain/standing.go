@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -77,7 +78,8 @@ type Contact struct {
 	Index uint64        `json:"index"`
 }
 
-func estateOf(s *state.State, id entry.HolderID) *Estate {
+// estateOf leaves out the keys that the ruling calls stolen. The state is from before the record that removes them.
+func (c Case) estateOf(s *state.State, id entry.HolderID) *Estate {
 	e := &Estate{Holdings: []Holding{}, Contacts: []Contact{}}
 	for r := range s.EachHeld(id) {
 		e.Numbers = append(e.Numbers, r)
@@ -86,7 +88,9 @@ func estateOf(s *state.State, id entry.HolderID) *Estate {
 		}
 	}
 	for key, contact := range s.Contacts(id) {
-		e.Contacts = append(e.Contacts, Contact{key, contact.Roles, contact.Last.Index})
+		if !slices.ContainsFunc(c.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }) {
+			e.Contacts = append(e.Contacts, Contact{key, contact.Roles, contact.Last.Index})
+		}
 	}
 	slices.SortStableFunc(e.Holdings, func(a, b Holding) int { return cmp.Compare(b.Index, a.Index) })
 	slices.SortStableFunc(e.Contacts, func(a, b Contact) int { return cmp.Compare(b.Index, a.Index) })
