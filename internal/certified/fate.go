@@ -50,6 +50,8 @@ func (h History) Standing(epoch, index uint64, id entry.ID) (history.Standing, *
 type Fate struct {
 	Standing history.Standing `json:"standing,omitempty"`
 	Verdict  *verdict.Verdict `json:"verdict,omitempty"`
+	// Outdated says that a later recovery than the certificate's has judged it again.
+	Outdated bool `json:"certificate_outdated,omitempty"`
 }
 
 // Undone reports whether it lost any of its effect.
@@ -63,6 +65,7 @@ func (h History) FateOf(p *receipt.Proven) (f Fate) {
 		return h.FateOfAnswers(p.Checkpoint.Epoch, true, p.Answer)
 	}
 	f.Standing, f.Verdict = h.Standing(p.Checkpoint.Epoch, p.Index, p.ID)
+	f.Outdated = h.Recovery != nil && history.RecoveredBetween(h.Chain, max(p.Checkpoint.Epoch, h.Recovery.Epoch), h.Chain.Current().Number)
 	return f
 }
 

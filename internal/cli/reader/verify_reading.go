@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -100,15 +101,21 @@ func verifyHistory(cmd *cobra.Command, known certified.History, file []byte) err
 		return err
 	}
 	known.Chain = h.Chain()
+	var judged []certified.Fate // by the certificate. What the history itself shows as set aside is no surprise.
 	for i := range h.Items {
 		item := &h.Items[i]
 		if known.HasLaterWord(h.Checkpoint.Epoch, item) {
 			item.Standing, item.Verdict = known.Standing(h.Checkpoint.Epoch, item.Index, item.ID)
+			judged = append(judged, certified.Fate{Standing: item.Standing})
 		}
 	}
-	return output.Print(cmd, struct {
+	err = output.Print(cmd, struct {
 		Valid bool   `json:"valid"`
 		Kind  string `json:"kind"`
 		*history.History
 	}{true, "history", h}, func(w io.Writer) { printHistory(w, h) })
+	if err = cmp.Or(err, errorOfFates(known, judged...)); err == nil && slices.ContainsFunc(h.Items, func(item history.Item) bool { return item.Standing == history.Unknown }) {
+		return undecidedError{}
+	}
+	return err
 }

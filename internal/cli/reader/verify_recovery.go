@@ -32,6 +32,9 @@ const statusUndecided = 3
 type undecidedError struct{ epoch uint64 }
 
 func (e undecidedError) Error() string {
+	if e.epoch == 0 {
+		return "the proof is genuine, but does not show what a recovery made of each entry: give that recovery's --certificate"
+	}
 	return fmt.Sprintf("the proof is genuine, but the certificate of epoch %d cannot tell whether what it shows still stands: ask the registry again", e.epoch)
 }
 
@@ -42,7 +45,7 @@ func errorOfFates(h certified.History, fates ...certified.Fate) error {
 	switch {
 	case slices.ContainsFunc(fates, certified.Fate.Undone):
 		return undoneError{h.Recovery.Epoch}
-	case slices.ContainsFunc(fates, func(f certified.Fate) bool { return f.Standing == history.Unknown }):
+	case slices.ContainsFunc(fates, func(f certified.Fate) bool { return f.Standing == history.Unknown || f.Outdated }):
 		return undecidedError{h.Recovery.Epoch}
 	}
 	return nil

@@ -1,0 +1,56 @@
+package reader
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/certified"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+func TestACertificateCannotTellWhatALaterRecoveryKept(t *testing.T) {
+	r := servertest.Sample(t)
+	r.Recover(func(*trust.Record) {})
+	known := certified.History{Chain: r.View().Chain, Recovery: r.View().Chain.Current().Record, Verdicts: verdict.List{}.Store()}
+	receipts := []*receipt.Proven{{Checkpoint: checkpoint.Number{Epoch: 1}, Index: 3}, {Checkpoint: checkpoint.Number{Epoch: 2}, Index: known.Recovery.Head.Size + 5}}
+	for _, wantUndecided := range []bool{false, true} {
+		for _, p := range receipts {
+			if err := errorOfFates(known, known.FateOf(p)); errors.As(err, new(undecidedError)) != wantUndecided {
+				t.Errorf("entry %d, with %d epochs known: %v", p.Index, known.Chain.Current().Number, err)
+			}
+		}
+		r.Recover(func(*trust.Record) {})
+		known.Chain = r.View().Chain
+	}
+}
+
+func TestAHistoryWithoutAVerdictIsUndecided(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	r.Recover(func(record *trust.Record) { record.QuarantineRoot = verdict.List{{Index: 3}}.Root() })
+	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{servertest.Serve(t, r, server.Config{Index: r.Index()})}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	h, err := c.History(t.Context(), history.Subject{Holder: alice}, 1<<40, 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, _ := h.Marshal()
+	cmd := new(cobra.Command)
+	cmd.SetOut(io.Discard)
+	if err := verifyHistory(cmd, certified.History{Chain: r.Trust}, file); !errors.As(err, new(undecidedError)) {
+		t.Errorf("it ends with: %v", err)
+	}
+}
