@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/trust"
 )
 
 // balancer is one URL for the servers that choose names.
@@ -107,6 +108,27 @@ func TestALookupIsAskedAgainIfTheNextServerHasNotHeardOfTheFence(t *testing.T) {
 		return aware
 	}))
 	if answer, err := c.Find(t.Context(), "holder:ALICE"); err != nil || answer.Fence == nil {
+		t.Fatalf("got %+v, %v", answer, err)
+	}
+}
+
+func TestAReadIsAskedAgainIfTheNextServerLacksTheNewEpoch(t *testing.T) {
+	r := servertest.New(t)
+	r.Member("ALICE", "10.1.0.0/16")
+	founding, old := r.Trust, r.Clone().URL()
+	r.Recover(func(*trust.Record) {})
+	current := r.URL()
+	var asked atomic.Int32
+	c := open(t, founding, t.TempDir(), balancer(t, func(request *http.Request) string {
+		if request.URL.Path == api.PathLookup {
+			asked.Add(1)
+		}
+		if request.URL.Path == api.PathEpochs && asked.Load() < 3 {
+			return old
+		}
+		return current
+	}))
+	if answer, err := c.Find(t.Context(), "holder:ALICE"); err != nil || answer.Holder == nil {
 		t.Fatalf("got %+v, %v", answer, err)
 	}
 }

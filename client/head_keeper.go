@@ -136,7 +136,7 @@ func (k *headKeeper) checkHead(ctx context.Context, e *endpoint, wire api.Head) 
 	var later trust.Bundle
 	if n.Epoch > chain.Current().Number {
 		var err error
-		if later, err = fetchStatements(ctx, e, api.PathEpochs, chain); err != nil {
+		if later, err = fetchStatements(ctx, e, api.PathEpochs, chain, n.Epoch); err != nil {
 			return nil, err
 		}
 	}
@@ -165,9 +165,13 @@ func (k *headKeeper) follow(chain *trust.Chain, s *checkpoint.Signed, records []
 }
 
 // fetchStatements returns the records that a node has beyond chain, and a cosigner's fence order, all unchecked.
-func fetchStatements(ctx context.Context, e *endpoint, path string, chain *trust.Chain) (bundle trust.Bundle, err error) {
+// If the node has named a later epoch, a reply that lacks its record comes from another server behind the same proxy.
+func fetchStatements(ctx context.Context, e *endpoint, path string, chain *trust.Chain, named uint64) (bundle trust.Bundle, err error) {
 	err = e.Exchange(e.Records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, transport.Deadline(ctx, 0), func(body []byte) (err error) {
 		bundle, err = trust.ParseBundle(slices.Clone(body))
+		if err == nil && e.Claims.Proxied.Load() && chain.Current().Number+uint64(len(bundle.Records)) < named {
+			return &api.Error{Code: api.CodeBehind, Message: fmt.Sprintf("it lacks the record of epoch %d, which it named", named)}
+		}
 		return err
 	})
 	return bundle, err

@@ -34,6 +34,7 @@ type write struct {
 	late   []lateWrite // attempts that may land too, unless they end in refusals
 	last   error       // why the latest attempt did not settle it
 	result *Result
+	head   *Head // of its receipt
 	copy   *loggedCopy
 	// earlier is the same change in a call that had not ended when this one began.
 	earlier *write
@@ -68,9 +69,14 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
 	defer cancel()
+	began := time.Now()
 	s.pursue(ctx, writes)
 	var again []*write
 	for _, w := range writes {
+		if s.recoveredSinceReceipt(ctx, w, began) {
+			*w.result, w.copy, w.doubt, again = Result{}, nil, true, append(again, w)
+			continue
+		}
 		// Even a busy replica gives the receipt for what a late request or an earlier call has saved meanwhile.
 		savedLate := w.copy == nil && OutcomeOf(w.result.Err) == api.Unknown && slices.ContainsFunc(w.late, lateWrite.saysSaved)
 		if (s.awaitEarlier(ctx, w) || savedLate) && ctx.Err() == nil {
@@ -78,6 +84,16 @@ func (s *sender) send(ctx context.Context, writes []*write) {
 		}
 	}
 	s.pursue(ctx, again)
+}
+
+// recoveredSinceReceipt reports whether a write's receipt is from before a recovery, which may have undone the
+// change. A replica that the recovery left behind gives its old receipts for ever, so only the others can tell.
+func (s *sender) recoveredSinceReceipt(ctx context.Context, w *write, began time.Time) bool {
+	if w.head == nil || !w.head.mayBeStale(began) {
+		return false
+	}
+	s.client.surveys.awaitSurvey(ctx)
+	return s.client.Head().context() != w.head.context()
 }
 
 // pursue asks the replicas in turn, until each write has a result.
@@ -162,7 +178,7 @@ func (s *sender) settle(w *write, head *Head, r api.Result) error {
 		w.copy = &loggedCopy{head, r.Index, copied}
 	}
 	s.doubtful.Delete(w.id)
-	w.result.Receipt = head.receipt(r.Index, logged, r.Proof)
+	w.head, w.result.Receipt = head, head.receipt(r.Index, logged, r.Proof)
 	return nil
 }
 

@@ -123,7 +123,7 @@ func (sv *surveyor) runSurvey(s *survey) {
 	if len(sv.client.options.Replicas) == 0 {
 		chain := sv.client.Chain()
 		askAll(&open, sv.someCosigners(chain), readAttempt, func(e *endpoint) bool {
-			bundle, err := fetchStatements(ctx, e, "/epochs", chain)
+			bundle, err := fetchStatements(ctx, e, "/epochs", chain, 0)
 			if err != nil {
 				return false
 			}

@@ -19,7 +19,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/trust"
 )
 
@@ -181,7 +183,31 @@ func (n *Node) PostOn(ctx context.Context, pool *fasthttp.HostClient, target str
 	}
 }
 
+// Exchange makes a request, and passes the reply's body to use. A proxy may deal each request to another server, and
+// one read takes several requests, so a request that met a server which is behind is repeated alone, until time runs out.
 func (n *Node) Exchange(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
+	err := n.exchangeOnce(pool, target, body, until, use)
+	if err == nil || pool == n.Writes || pool == n.Documents || !n.Claims.Proxied.Load() {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), until)
+	defer cancel()
+	for pauses := retry.Doubling(time.Millisecond, 250*time.Millisecond); isBehind(err) && pauses.Wait(ctx); {
+		next := n.exchangeOnce(pool, target, body, until, use)
+		if IsTimeout(next) { // the last reply says more
+			break
+		}
+		err = next
+	}
+	return err
+}
+
+func isBehind(err error) bool {
+	reply, ok := errors.AsType[*api.Error](err)
+	return ok && reply.Code == api.CodeBehind
+}
+
+func (n *Node) exchangeOnce(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {
 	req := fasthttp.AcquireRequest()
 	resp := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(req)
