@@ -49,6 +49,11 @@ func Custodians(r Reader) []sig.PublicKey {
 	return fields.Custodians(pool.Fields.Get(fields.CustodianKeys))
 }
 
+// InCustody reports whether only the custodians sign for a holder. Its mark alone does not tell: a member with a key can keep that.
+func InCustody(r Reader, id entry.HolderID, h Holder, custodians []sig.PublicKey) bool {
+	return h.Custodial() && !HasOwnKey(r, id, custodians)
+}
+
 // HasOwnKey reports whether a holder has a contact that is none of the custodians.
 func HasOwnKey(r Reader, id entry.HolderID, custodians []sig.PublicKey) bool {
 	for key := range r.Contacts(id) {

@@ -87,10 +87,13 @@ func ParseQuery(s string) (Query, error) {
 			text = strings.TrimSpace(text[i+1:])
 		}
 	}
+	if q.Kind == 0 && readID(&q.Holder, text) { // first, since the pool's id also spells AS0
+		q.Kind = QueryHolder
+	}
 	if q.Kind == 0 || q.Kind == QueryInside {
 		if q.Range, err = number.ParseQuery(text); err == nil {
 			q.Kind = max(q.Kind, QueryNumbers)
-		} else if q.Kind == QueryInside || !readID(&q.Holder, text) && looksNumeric.MatchString(text) {
+		} else if q.Kind == QueryInside || looksNumeric.MatchString(text) {
 			return Query{}, err
 		} else if !looksLikeHandle.MatchString(text) || startsAsAddress.MatchString(text) {
 			return Query{}, fmt.Errorf("query %+q is neither numbers nor an ordinary handle; correct it, or put holder: before a handle", text)

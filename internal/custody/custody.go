@@ -61,7 +61,7 @@ func Appoint(s rules.Reader, key sig.PublicKey) (orders []entry.Op, err error) {
 		switch {
 		case !h.Custodial() && isContact(key):
 			return nil, fmt.Errorf("%s is a key of %q, which signs for itself: give the custodian one of its own", key, h.Handle())
-		case !h.Custodial() || rules.HasOwnKey(s, id, custodians) || s.Contact(id, key).Roles == entry.AllRoles:
+		case !rules.InCustody(s, id, h, custodians) || s.Contact(id, key).Roles == entry.AllRoles:
 		case !h.Imported: // an order falls whole if a recovery voids the enrolment of one of its holders
 			alone = append(alone, entry.Appointing(bindings))
 		case bindings[0].Replaces():

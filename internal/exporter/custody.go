@@ -20,10 +20,11 @@ type standing struct {
 }
 
 func standingOf(s *state.State) standing {
-	hasCustodian := len(rules.Custodians(s)) > 0
+	custodians := rules.Custodians(s)
+	hasCustodian := len(custodians) > 0
 	st := standing{hasCustodian, map[entry.HolderID]bool{entry.Pool: hasCustodian}, map[entry.HolderID]string{}}
 	for id, h := range s.Holders() {
-		if hasCustodian && h.Custodial() {
+		if hasCustodian && rules.InCustody(s, id, h, custodians) {
 			st.mirrored[id] = true
 		}
 		if registry := h.OtherRegistry(); registry != "" && id != entry.Pool {
@@ -33,8 +34,8 @@ func standingOf(s *state.State) standing {
 	return st
 }
 
-func (st standing) holderSource(h rules.Holder) source {
-	return source{fields: h.Fields, imported: h.Imported, mirrored: st.hasCustodian && h.Custodial()}
+func (st standing) holderSource(id entry.HolderID, h rules.Holder) source {
+	return source{fields: h.Fields, imported: h.Imported, mirrored: id != entry.Pool && st.mirrored[id]}
 }
 
 // chosenID is the id that a holder has in delegated files, if no other holder has it too.

@@ -10,6 +10,7 @@ package exporter
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -253,15 +254,19 @@ func (t *table) findAssigned(s *state.State) {
 }
 
 // nameRegistries gives each row the registry that it was imported with, or else its holder's, since
-// an import lets no two registries use one id. The rest get the name that most rows were imported with.
+// an import lets no two registries use one id. The rest get the name that most rows had at the founding.
+// If none had any, it is that of most records, which a sale of a part does not multiply as it does rows.
 func (t *table) nameRegistries(otherwise string) {
-	ofHolder := map[entry.HolderID]string{}
+	ofHolder, ofRecord := map[entry.HolderID]string{}, map[number.Range]string{}
 	for i, r := range t.rows {
 		if name := r.registryValue(rpsl.FieldRegistry); rpsl.IsRegistryName(name) {
-			t.rows[i].registry, ofHolder[r.holder] = name, name
+			t.rows[i].registry, ofHolder[r.holder], ofRecord[r.named] = name, name, name
 		}
 	}
-	t.registry = cmp.Or(rpsl.CommonRegistry(t.rows, func(r row) string { return r.registry }), rpsl.RegistryName(otherwise))
+	t.registry = cmp.Or(
+		rpsl.CommonRegistry(t.founding.rows, func(s span) string { return s.registry }),
+		rpsl.CommonRegistry(slices.Collect(maps.Values(ofRecord)), func(name string) string { return name }),
+		rpsl.RegistryName(otherwise))
 	for i := range t.rows {
 		r := &t.rows[i]
 		if r.registry == "" && r.holder != entry.Pool {
@@ -280,7 +285,7 @@ func (t *table) nameHolders(s *state.State) {
 			handles[name]++
 			labels[name]++
 		}
-		if org := rules.FoldHandle(t.importedLabel(h)); org != rules.FoldHandle(t.chosenID(h)) {
+		if org := rules.FoldHandle(t.importedLabel(id, h)); org != rules.FoldHandle(t.chosenID(h)) {
 			labels[org]++
 		}
 	}
@@ -289,7 +294,7 @@ func (t *table) nameHolders(s *state.State) {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
-		if org := t.importedLabel(h); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
+		if org := t.importedLabel(id, h); importer.CheckID(org) == nil && labels[rules.FoldHandle(org)] == 1 {
 			t.orgs[id] = org
 		}
 		t.labelled[rules.FoldHandle(t.ids[id])] = id
@@ -299,6 +304,6 @@ func (t *table) nameHolders(s *state.State) {
 
 // importedLabel is the key of the holder's organisation object in the import. Any editor
 // can write that field, so a later value names nobody.
-func (t *table) importedLabel(h rules.Holder) string {
-	return t.holderSource(h).importedValue(rpsl.FieldOrganisation)
+func (t *table) importedLabel(id entry.HolderID, h rules.Holder) string {
+	return t.holderSource(id, h).importedValue(rpsl.FieldOrganisation)
 }

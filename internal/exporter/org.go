@@ -34,7 +34,10 @@ type founding struct {
 	rows []span
 }
 
-type span struct{ number.Range }
+type span struct {
+	number.Range
+	registry string
+}
 
 // ImportedRows returns the holdings of the founding import, in order.
 func (v View) ImportedRows() (rows []number.Range) {
@@ -44,7 +47,7 @@ func (v View) ImportedRows() (rows []number.Range) {
 	return rows
 }
 
-// readFounding reads the manifest's holders and holdings, which come before its records.
+// readFounding reads the manifest's holders, holdings and their own records, which come before its assignments.
 func (l *Log) readFounding() (founding, error) {
 	f := founding{names: map[string]entry.HolderID{}}
 	reader := l.proven.Tree.NewReader()
@@ -65,10 +68,14 @@ func (l *Log) readFounding() (founding, error) {
 		}
 		for _, item := range items {
 			if item.What == entry.ImportRecord {
-				return f, nil
+				if item.Name.Kind != entry.KindHolding {
+					return f, nil
+				}
+				f.noteRegistry(item)
+				continue
 			}
 			if item.What == entry.ImportHolding {
-				f.rows = append(f.rows, span{item.Name.Range})
+				f.rows = append(f.rows, span{Range: item.Name.Range})
 			}
 			for name, value := range item.Fields.All() {
 				if name == entry.FieldHandle || name == rpsl.FieldOrganisation {
@@ -78,6 +85,18 @@ func (l *Log) readFounding() (founding, error) {
 		}
 	}
 	return f, nil
+}
+
+// noteRegistry gives the rows that an imported record describes its registry.
+func (f founding) noteRegistry(record entry.Imported) {
+	for name, value := range record.Fields.All() {
+		if name == rpsl.FieldRegistry {
+			rows := spans.Overlapping(f.rows, record.Name.Range)
+			for i := range rows {
+				rows[i].registry = value
+			}
+		}
+	}
 }
 
 // today returns an imported line of org in today's names. It fails if the line

@@ -61,6 +61,10 @@ func writeRPSL(w io.Writer, v View) (int, error) {
 // routing writes the route, domain and as-set objects. A set has all its members, and the name that it was imported with.
 func (p *rpslWriter) routing(s *state.State) {
 	for _, family := range number.Families {
+		zones := routes.Delegations{}
+		for d := range inforce.Overlapping(s, family.All()) {
+			zones.Add(d)
+		}
 		for d := range inforce.Overlapping(s, family.All()) {
 			sets := d.Sets
 			d.Sets = nil
@@ -74,6 +78,9 @@ func (p *rpslWriter) routing(s *state.State) {
 				}
 			}
 			for _, o := range d.Objects() {
+				if o.Class == "domain" && zones[o.Numbers].Numbers != d.Numbers {
+					continue
+				}
 				p.attrs = p.attrs[:0]
 				for _, a := range o.Attributes {
 					p.attrs = append(p.attrs, attr(a.Name, a.Value))
@@ -140,7 +147,7 @@ func (p *rpslWriter) organisations(v View) {
 	}
 	for id, h := range v.State.Holders() {
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
-		p.load(p.holderSource(h), append(p.standingFields(id, h), entry.FieldHandle, rpsl.FieldOrganisation)...)
+		p.load(p.holderSource(id, h), append(p.standingFields(id, h), entry.FieldHandle, rpsl.FieldOrganisation)...)
 		if len(p.attrs) > 0 || described || referred[id] {
 			p.object("organisation", p.orgs[id])
 		}

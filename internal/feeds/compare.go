@@ -51,16 +51,17 @@ type Unsigned struct {
 	Holder string `json:"holder"`
 }
 
-// Compare returns those of the published routes that no route of s implies. It passes over those that lie
+// Compare returns those of the published routes that allow more than the routes of s. It passes over those that lie
 // outside the registry, and those from AS0 for the free pool, and returns how many it compared.
 func Compare(s *state.State, published []routes.Route) (unsigned []Unsigned, compared int) {
 	unsigned = []Unsigned{}
 	for _, route := range published {
 		for holding := range s.EachHolding(route.Range()) {
-			if holding.Holder == entry.Pool && route.Origin == 0 {
+			holder, _ := s.Holder(holding.Holder)
+			if isFree := holding.Holder == entry.Pool; isFree && route.Origin == 0 || !isFree && holder.OtherRegistry() != "" {
 				continue
 			}
-			if compared++; !isImplied(s, route) {
+			if compared++; !route.IsAllowed(func(part routes.Route) bool { return isImplied(s, part) }) {
 				unsigned = append(unsigned, Unsigned{route, s.ShowHolding(holding).Handle})
 			}
 			break
@@ -71,7 +72,7 @@ func Compare(s *state.State, published []routes.Route) (unsigned []Unsigned, com
 
 func isImplied(s *state.State, route routes.Route) bool {
 	for d := range inforce.Overlapping(s, number.FromAddr(route.Prefix.Addr())) {
-		if slices.ContainsFunc(d.Routes, func(r routes.Route) bool { return r.Implies(route) }) {
+		if routes.AnyImplies(d.Routes, route) {
 			return true
 		}
 	}

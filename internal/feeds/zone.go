@@ -40,15 +40,13 @@ func (f Feed) WriteZone(w io.Writer, apex number.Range) (int, error) {
 }
 
 // zonesBelow gives each zone to the most specific prefix that delegates it.
-func (x *Index) zonesBelow(apex number.Range) map[number.Range]*routes.Data {
-	zones := map[number.Range]*routes.Data{}
+func (x *Index) zonesBelow(apex number.Range) routes.Delegations {
+	zones := routes.Delegations{}
 	x.delegations.Ascend(routes.Data{Numbers: apex}, func(d routes.Data) bool {
 		if apex.Valid() && !apex.Contains(d.Numbers) {
 			return false
 		}
-		for _, zone := range routes.Zones(d.Numbers) {
-			zones[zone] = &d
-		}
+		zones.Add(d)
 		return true
 	})
 	delete(zones, apex)

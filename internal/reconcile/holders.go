@@ -43,7 +43,7 @@ func matchHolders(t *trial, d *dump) *holders {
 			continue
 		}
 		registry := holder.OtherRegistry()
-		h.independent[id], h.abroad[id] = signsForItself(t, id, holder, h.custodians), registry != ""
+		h.independent[id], h.abroad[id] = !rules.InCustody(t, id, holder, h.custodians), registry != ""
 		if registry == fields.UnknownRegistry && !h.independent[id] {
 			h.unknown = id
 		} else if _, taken := h.matched[id]; !taken {
@@ -64,10 +64,6 @@ func matchHolders(t *trial, d *dump) *holders {
 		}
 	}
 	return h
-}
-
-func signsForItself(t *trial, id entry.HolderID, holder rules.Holder, custodians []sig.PublicKey) bool {
-	return !holder.Custodial() || rules.HasOwnKey(t, id, custodians)
 }
 
 // enrol makes a custodial holder. Its handle is made up if its id cannot be one, as a number cannot.

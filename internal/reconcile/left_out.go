@@ -31,7 +31,7 @@ func StoredSets(s *state.State) importer.StoredSets {
 		}
 		for _, held := range t.heldIn(name.Range) {
 			holder, _ := t.Holder(held.holder)
-			independent := signsForItself(t, held.holder, holder, custodians)
+			independent := !rules.InCustody(t, held.holder, holder, custodians)
 			for _, set := range routingOf(name.Range, cell.Fields.Map()).WithoutEnded().Sets {
 				members, _ := set.AllMembers(fieldsAt) // a set that has lost a page keeps its name
 				sets[set.Name] = importer.StoredSet{Name: set.Name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members, Independent: independent}

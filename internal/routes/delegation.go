@@ -33,6 +33,19 @@ func Zones(prefix number.Range) []number.Range {
 	return zones
 }
 
+// Delegations has the data that delegates each zone.
+type Delegations map[number.Range]*Data
+
+// Add gives d the zones that it delegates. A prefix is added before its parts, so that the most specific has each zone.
+func (zones Delegations) Add(d Data) {
+	if len(d.NameServers) == 0 {
+		return
+	}
+	for _, zone := range Zones(d.Numbers) {
+		zones[zone] = &d
+	}
+}
+
 // ZoneName is the absolute name of one of [Zones].
 func ZoneName(zone number.Range) string {
 	tree, address := reverseTrees[zone.Family], zone.Family.Addr(zone.First).AsSlice()

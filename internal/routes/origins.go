@@ -75,9 +75,25 @@ func (r Route) Covers(s Route) bool {
 	return r.Prefix.Bits() <= s.Prefix.Bits() && r.Prefix.Contains(s.Prefix.Addr())
 }
 
-// Implies reports whether every announcement that s allows, r does too (RFC 6811, 2).
-func (r Route) Implies(s Route) bool {
-	return r.Covers(s) && r.Origin == s.Origin && (r.MaxLength >= s.MaxLength || s.Origin == 0)
+// AnyImplies reports whether one of list allows every announcement that s does (RFC 6811, 2).
+func AnyImplies(list []Route, s Route) bool {
+	return slices.ContainsFunc(list, func(r Route) bool {
+		return r.Covers(s) && r.Origin == s.Origin && (r.MaxLength >= s.MaxLength || s.Origin == 0)
+	})
+}
+
+// IsAllowed reports whether some routes together allow every announcement that r does. Implied says whether one of
+// them implies a route. It stops at the first part that is not allowed, so their number bounds the work.
+func (r Route) IsAllowed(implied func(Route) bool) bool {
+	if implied(r) {
+		return true
+	}
+	bits, whole := r.Prefix.Bits(), r.Range()
+	half := func(address netip.Addr) Route {
+		return Route{Prefix: netip.PrefixFrom(address, bits+1).Masked(), Origin: r.Origin, MaxLength: r.MaxLength}
+	}
+	return int(r.MaxLength) > bits && implied(Route{Prefix: r.Prefix, Origin: r.Origin, MaxLength: uint8(bits)}) &&
+		half(r.Prefix.Addr()).IsAllowed(implied) && half(whole.Family.Addr(whole.Last)).IsAllowed(implied)
 }
 
 func (r Route) String() string {

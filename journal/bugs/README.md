@@ -289,6 +289,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [feeds-refused-replace-breaks-a-saved-set](feeds-refused-replace-breaks-a-saved-set.md) | A refused `as-set replace` destroyed the set that a colleague had just saved |
 | [feeds-replace-signs-its-own-undoing](feeds-replace-signs-its-own-undoing.md) | An intruder had `as-set replace` sign a second change that erased the list just saved |
 | [feeds-restart-brings-an-ended-route-back](feeds-restart-brings-an-ended-route-back.md) | A follower that crashed in an outage rewrote its feeds at an older checkpoint |
+| [feeds-stuck-file-freezes-filters](feeds-stuck-file-freezes-filters.md) | One feed file that hung froze a follower's filters and other files |
+| [feeds-whole-prefix-cannot-be-routed-again](feeds-whole-prefix-cannot-be-routed-again.md) | A holder that had bought part of a block back could not route the block |
 | [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
@@ -310,6 +312,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
+| [history-balancer-fails-reads-at-a-new-epoch](history-balancer-fails-reads-at-a-new-epoch.md) | Behind a load balancer, reads failed at a new epoch |
+| [history-balancer-with-a-lagging-follower](history-balancer-with-a-lagging-follower.md) | Behind a load balancer, reads failed if one follower trailed |
 | [history-late-release-undoes-a-hold](history-late-release-undoes-a-hold.md) | A release that had failed arrived late, and undid a confirmed hold |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
@@ -403,6 +407,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [many-checkpoints-push-out-a-saved-sale](many-checkpoints-push-out-a-saved-sale.md) | 3,600 checkpoints made the ruling on offer drop a saved sale |
 | [many-keys-end-unknown](many-keys-end-unknown.md) | Orders that bound many keys stopped all writes, and ended as unknown |
 | [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
+| [member-assigned-needs-no-registrar](member-assigned-needs-no-registrar.md) | The manual said that `status=ASSIGNED` needs the registrar |
 | [member-own-change-hides-a-conflict](member-own-change-hides-a-conflict.md) | After its own threshold or removal, a key overwrote a colleague's unseen change |
 | [member-refused-bundle-is-saved](member-refused-bundle-is-saved.md) | After a bundle's unknown outcome, another copy of it was called unsent |
 | [member-refused-claim-is-saved](member-refused-claim-is-saved.md) | `custodian submit` called a claim refused while its first copy was on its way |
@@ -537,6 +542,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-older-dump-undoes-an-allocation](pilot-older-dump-undoes-an-allocation.md) | An older delegated file undid today's allocation |
 | [pilot-reconcile-refuses-nested-assignments](pilot-reconcile-refuses-nested-assignments.md) | `reconcile` refused its own changes where a transfer cut nested assignments |
 | [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
+| [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
@@ -782,8 +788,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
 | [sparse-tail-holds-an-audit](sparse-tail-holds-an-audit.md) | A sparse tail of 256 GB in one source held an audit for 20 s |
+| [spec-compare-accuses-other-registry](spec-compare-accuses-other-registry.md) | `route compare` accused ROAs of numbers that had left |
+| [spec-compare-accuses-signed-routes](spec-compare-accuses-signed-routes.md) | `route compare` accused a ROA that several signed routes allow together |
+| [spec-customer-empties-upstream-filter](spec-customer-empties-upstream-filter.md) | One customer could make `bgpq4` print an empty filter for its upstream |
+| [spec-export-delegates-a-zone-twice](spec-export-delegates-a-zone-twice.md) | An RPSL export had two `domain` objects for one zone |
 | [spec-import-drops-members-by-reference](spec-import-drops-members-by-reference.md) | An import dropped the members that join a set by `mbrs-by-ref` |
 | [spec-no-warning-of-invalid-part](spec-no-warning-of-invalid-part.md) | Nothing warned that a part becomes invalid when a more specific route stays |
+| [spec-rdap-domain-not-referred](spec-rdap-domain-not-referred.md) | RDAP and WHOIS did not say where a reverse zone had gone |
 | [spec-reconcile-ends-unchanged-set](spec-reconcile-ends-unchanged-set.md) | `reconcile` deleted an AS set that the dump still had |
 | [spec-reconcile-gives-old-name-to-new-set](spec-reconcile-gives-old-name-to-new-set.md) | After `reconcile`, an imported set's name led to another set |
 | [spec-whois-proves-routes-absent](spec-whois-proves-routes-absent.md) | WHOIS "proved" that a block had no more specific routes when it had some |
@@ -806,8 +817,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q10-honest-change-is-unauthorized](suspect-q10-honest-change-is-unauthorized.md) | A member who relied on a false seal was told only "unauthorized" |
 | [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |
 | [suspect-q18-cut-dump-deletes-records](suspect-q18-cut-dump-deletes-records.md) | `reconcile` deleted the routes that a cut dump lacked |
+| [suspect-q23-broken-set-shortens-a-filter](suspect-q23-broken-set-shortens-a-filter.md) | A set that had lost a page silently shortened the filters that included it |
 | [suspect-q34-sale-is-saved-after-its-expiry](suspect-q34-sale-is-saved-after-its-expiry.md) | An outage of the witnesses made a timely sale raise an alarm |
 | [suspect-q35-void-takes-the-innocent-handle](suspect-q35-void-takes-the-innocent-handle.md) | `--irregular void` gave an honest member's handle to the intruder |
+| [suspect-q42-one-sale-renames-the-export](suspect-q42-one-sale-renames-the-export.md) | One sale changed the registry's name in its exports |
+| [suspect-q44-pools-id-reads-as-as0](suspect-q44-pools-id-reads-as-as0.md) | A lookup read the pool's id as AS0 |
 | [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |
 | [suspect-q51-old-operator-outlives-recovery](suspect-q51-old-operator-outlives-recovery.md) | The old operator's key outlived a recovery that named no operator |
 | [suspect-q57-bind-restores-a-removed-key](suspect-q57-bind-restores-a-removed-key.md) | One hostile replica could have `holder bind` restore a removed key |

@@ -8,6 +8,6 @@
 
 **Fix.** A disowned change that an accepted file confirms is voided by name.
 
-**Test.** `TestADisownedChangeIsVoidedThoughAnAcceptedFileConfirmsIt`, seen failing.
+**Test.** `TestAHoldersDisputeOutweighsItsConfirmation`. This fix was incomplete, and [has been replaced](trader-corrected-answer-still-keeps-a-theft.md).
 
 **Cost.** One more line of the ruling for each such change.

@@ -166,7 +166,11 @@ func TestNumbersLeaveForAnotherRegistry(t *testing.T) {
 	if to := s.rdap("/ip/10.2.0.0/24", http.StatusFound).Get("Location"); to != "https://rdap.other.example/v1/ip/10.2.0.0/24" {
 		t.Errorf("the redirect leads to %q", to)
 	}
+	if to := s.rdap("/domain/0.2.10.in-addr.arpa", http.StatusFound).Get("Location"); to != "https://rdap.other.example/v1/domain/0.2.10.in-addr.arpa" {
+		t.Errorf("the zone's redirect leads to %q", to)
+	}
 	s.whois("10.2.0.1", "left for another registry: ripencc")
+	s.whois("0.2.10.in-addr.arpa", "left for another registry: ripencc")
 	s.dump("|4|", "|2|", "afrinic|ZA", "#", "afrinic|NG", "#")
 	s.run(0, "reconcile later"+custodian+registrar, "1 transfer")
 	s.rdap("/ip/10.3.0.1", http.StatusNotFound)

@@ -94,7 +94,7 @@ func hiddenZones(before []routes.Data, op entry.Op) (harms []string) {
 
 // harmTo judges as a router does (RFC 6811, 2): what no route allows is invalid if any route covers it.
 func harmTo(route routes.Route, standing []routes.Route) string {
-	if slices.ContainsFunc(standing, func(r routes.Route) bool { return r.Implies(route) }) {
+	if route.IsAllowed(func(part routes.Route) bool { return routes.AnyImplies(standing, part) }) {
 		return ""
 	}
 	cover := slices.IndexFunc(standing, func(r routes.Route) bool { return r.Covers(route) })

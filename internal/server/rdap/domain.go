@@ -14,7 +14,10 @@ import (
 func (w *writer) domain(r *reading.Reading, zone number.Range) (status int, say string) {
 	name := strings.TrimSuffix(routes.ZoneName(zone), ".")
 	d, holder := r.Delegation(zone)
-	if holder == nil {
+	if registry, base := reading.ZoneDeparted(w.version, holder); registry != "" {
+		return w.refer(zone, "/domain/"+name, registry, base)
+	}
+	if len(d.NameServers) == 0 {
 		return http.StatusNotFound, name + " is not delegated here."
 	}
 	w.raw(`,"objectClassName":"domain","handle":"`, name, `","ldhName":"`, name, `","nameservers":[`)

@@ -174,7 +174,7 @@ func (w *writer) numbers(r *reading.Reading, kind, key string) (int, string) {
 		return http.StatusOK, ""
 	}
 	if registry, base := reading.Departed(w.version, holder); registry != "" {
-		return w.refer(numbers, registry, base)
+		return w.refer(numbers, pathOf(numbers), registry, base)
 	}
 	i := w.chosen(objects)
 	if i < 0 {

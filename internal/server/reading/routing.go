@@ -59,7 +59,7 @@ func (r *Reading) worded(stored []routes.Data) []routes.Data {
 	return inforce.WithoutEnded(stored)
 }
 
-// Delegation returns the delegation of exactly one reverse zone, if it has one.
+// Delegation returns the delegation of exactly one reverse zone, if it has one, and the holder of its numbers.
 func (r *Reading) Delegation(zone number.Range) (routes.Data, *state.Holder) {
 	_, holder := r.Covering(zone)
 	for _, d := range r.Routing(zone, holder) { // the most specific first
@@ -67,5 +67,5 @@ func (r *Reading) Delegation(zone number.Range) (routes.Data, *state.Holder) {
 			return routes.Data{Numbers: zone, NameServers: d.NameServers, DS: d.DS}, holder
 		}
 	}
-	return routes.Data{}, nil
+	return routes.Data{}, holder
 }

@@ -27,3 +27,11 @@ func Departed(version byte, h *state.Holder) (registry, rdap string) {
 	}
 	return registry, strings.TrimSuffix(rdap, "/")
 }
+
+// ZoneDeparted is Departed for an answer about the holder's reverse zone.
+func ZoneDeparted(version byte, h *state.Holder) (registry, rdap string) {
+	if version < edgeZonesVersion {
+		return "", ""
+	}
+	return Departed(version, h)
+}

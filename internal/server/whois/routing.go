@@ -39,7 +39,10 @@ func (q *query) readRoutingKey(version byte) bool {
 // searchNamed prints the domain or the as-set that was asked for.
 func (p *printer) searchNamed(r *reading.Reading) {
 	if p.Range.Family != number.ASN {
-		d, _ := r.Delegation(p.Range)
+		d, holder := r.Delegation(p.Range)
+		if registry, _ := reading.ZoneDeparted(p.version, holder); registry != "" {
+			p.standing(holder)
+		}
 		p.routing([]routes.Data{d})
 		return
 	}
