@@ -408,6 +408,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [many-keys-end-unknown](many-keys-end-unknown.md) | Orders that bound many keys stopped all writes, and ended as unknown |
 | [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
 | [member-assigned-needs-no-registrar](member-assigned-needs-no-registrar.md) | The manual said that `status=ASSIGNED` needs the registrar |
+| [member-old-replica-confirms-an-undone-change](member-old-replica-confirms-an-undone-change.md) | A replica that a recovery had left behind confirmed a change that was set aside |
 | [member-own-change-hides-a-conflict](member-own-change-hides-a-conflict.md) | After its own threshold or removal, a key overwrote a colleague's unseen change |
 | [member-refused-bundle-is-saved](member-refused-bundle-is-saved.md) | After a bundle's unknown outcome, another copy of it was called unsent |
 | [member-refused-claim-is-saved](member-refused-claim-is-saved.md) | `custodian submit` called a claim refused while its first copy was on its way |
@@ -417,6 +418,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [member-sync-prunes-before-a-bad-value](member-sync-prunes-before-a-bad-value.md) | `record sync --prune` deleted assignments whose replacement was then refused |
 | [member-text-shown-as-custody](member-text-shown-as-custody.md) | A member's own text made answers call it custodial |
 | [member-trustee-out-replaces-the-trust-file](member-trustee-out-replaces-the-trust-file.md) | `trustee sign --out` replaced a change, a record or a trust file with a fence order |
+| [member-verify-passes-a-stripped-verdict](member-verify-passes-a-stripped-verdict.md) | `verify` exited 0 for a history whose verdict was taken out |
 | [member-whois-loses-the-allocation](member-whois-loses-the-allocation.md) | WHOIS "proved" that nothing lay around a network inside an allocation |
 | [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
@@ -537,6 +539,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-appointment-seizes-members-and-pool](pilot-appointment-seizes-members-and-pool.md) | Trustees who signed a custodian's appointment could be signing away members and the pool |
 | [pilot-claim-of-the-pool-makes-a-registrar](pilot-claim-of-the-pool-makes-a-registrar.md) | Approving a "claim" of the pool made an outsider a registrar |
 | [pilot-claimed-holder-loses-its-records](pilot-claimed-holder-loses-its-records.md) | The manual's steps for a stolen custodian's key lost the records of a member that claimed meanwhile |
+| [pilot-explain-says-stolen-key-stands](pilot-explain-says-stolen-key-stands.md) | `explain` listed a stolen key among what stands |
 | [pilot-forgotten-omit-publishes-a-field](pilot-forgotten-omit-publishes-a-field.md) | A forgotten `--omit` published what the founding had withheld |
 | [pilot-new-custodian-falls-with-one-holder](pilot-new-custodian-falls-with-one-holder.md) | Voiding one enrolment undid a custodian's appointment for up to 900 other holders |
 | [pilot-older-dump-undoes-an-allocation](pilot-older-dump-undoes-an-allocation.md) | An older delegated file undid today's allocation |
@@ -852,6 +855,15 @@ An entry is named after the script that first showed its bug. The README lists t
 | [test-offer-ends-before-it-is-sealed](test-offer-ends-before-it-is-sealed.md) | A test's two seconds for a round ran while it was being sealed |
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
+| [trader-buyers-confirmation-voids-an-excepted-sale](trader-buyers-confirmation-voids-an-excepted-sale.md) | A buyer's confirmation undid a sale that the trustees had excepted |
+| [trader-corrected-answer-still-keeps-a-theft](trader-corrected-answer-still-keeps-a-theft.md) | An earlier confirmation outweighed a dispute that gave only `--stolen` |
+| [trader-disowned-order-is-not-voided](trader-disowned-order-is-not-voided.md) | An accepted dispute left an order standing that the stolen key had signed too |
+| [trader-old-certificate-passes-an-undone-receipt](trader-old-certificate-passes-an-undone-receipt.md) | `verify` exited 0 with a certificate that a later recovery had outdated |
+| [trader-ordered-key-cannot-dispute](trader-ordered-key-cannot-dispute.md) | A key that the trustees gave could not dispute once its contact was edited |
+| [trader-second-recovery-drops-a-certified-exception](trader-second-recovery-drops-a-certified-exception.md) | Dating a theft earlier undid the sales that an earlier recovery had ruled genuine |
+| [trader-true-dispute-revives-a-theft](trader-true-dispute-revives-a-theft.md) | A true dispute brought back a sale that it disowned |
+| [trader-withdrawing-a-closure-crashes](trader-withdrawing-a-closure-crashes.md) | Withdrawing a bundle that begins with an order crashed |
+| [trader-withdrawn-bundle-hides-an-order](trader-withdrawn-bundle-hides-an-order.md) | Withdrawing a bundle warned of an order only if that came first |
 | [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
 | [twelve-slow-witnesses-cost-minutes](twelve-slow-witnesses-cost-minutes.md) | Twelve slow witnesses and many lapsed sales slow a fenced recovery |
 | [two-refused-calls-end-unknown](two-refused-calls-end-unknown.md) | Of two overlapping calls that are both refused, the later may end as unknown |

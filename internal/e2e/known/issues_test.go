@@ -133,12 +133,7 @@ func TestKnownIssueReconcilingDisagreesWithAnImport(t *testing.T) {
 func TestKnownIssueExportsAndComparisonsAreWrong(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"spec-export-delegates-a-zone-twice",
 		"feeds-export-names-a-set-that-it-lacks",
-		"suspect-q42-one-sale-renames-the-export",
-		"pilot-unfinished-claim-speaks-for-the-registry",
-		"spec-compare-accuses-signed-routes",
-		"spec-compare-accuses-other-registry",
 	)
 }
 
@@ -147,18 +142,6 @@ func TestKnownIssueMembersAreToldWronglyAfterARecovery(t *testing.T) {
 	expectToFail(t,
 		"feeds-restored-routes-are-called-lost",
 		"feeds-drafts-of-routes-refuse-each-other",
-		"pilot-explain-says-stolen-key-stands",
-		"member-old-replica-confirms-an-undone-change",
-		"member-verify-passes-a-stripped-verdict",
-	)
-}
-
-func TestKnownIssueALookupIsMisread(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"spec-rdap-domain-not-referred",
-		"suspect-q44-pools-id-reads-as-as0",
-		"member-assigned-needs-no-registrar",
 	)
 }
 
@@ -225,8 +208,6 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 func TestKnownIssueASoundRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"history-balancer-fails-reads-at-a-new-epoch",
-		"history-balancer-with-a-lagging-follower",
 		"ops-slow-agent-fails-pause-and-backup",
 	)
 }
