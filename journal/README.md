@@ -142,4 +142,5 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Where the pause and the holds live](holds.md)
 - [One rule for the head, and one way out](one-head-rule.md)
 - [What is tried before the fence](before-the-fence.md)
+- [What a recovery was asked for, and what was shown](intent.md)
 - [Dates from snapshots](dating.md)

@@ -12,7 +12,7 @@ Every run that could send the fence or draft the record calls one function, `try
 
 | Tried | How | Why not otherwise |
 |---|---|---|
-| The ruling | An audit of the running registry under it, whose progress the recovery goes on from | A look at the file alone cannot tell an unknown key or a revived forgery. To audit at every run would repeat that for each signature that comes back, so an audit notes the ruling that it found usable. |
+| The ruling | An audit of the running registry under it, whose progress the recovery goes on from | A look at the file alone cannot tell an unknown key or a revived forgery. A note of the ruling that was last found usable once spared later runs that audit, and [let a refusal come after the fence](bugs/engine-tried-ruling-refused-after-fence.md). |
 | The next roster | The roll call that an upkeep already had, now shared | To ask only before the fence would miss a mirror that dies while the trustees sign it. |
 | The disk | Free space against the size of the directory's own progress | The sources' states would size a first run too, but the intruder writes those, and a sparse file would then block the fence. |
 

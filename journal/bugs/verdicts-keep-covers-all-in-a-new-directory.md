@@ -1,12 +1,13 @@
-# In a new directory, keep certifies a theft that no audit listed (open)
+# In a new directory, `keep` certified a theft that no audit had listed
 
-**Found by** a model acting as tester of the fixes to irregular changes. No fix has been tried. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to irregular changes.
 
-- **Kind:** SECURITY
-- **Needs:** the log key and a seller's key
-- **Promise:** A3 of KNOWN-BUGS.md
-- **Trigger:** The theft is logged after the audit, and `recover --irregular keep` gets another `--dir`.
-- **Got:** Exit 0.
-- **Cause:** `findings.WasShown` passes all where there are no findings. Refusing would break a documented command of 0.11.0.
-- **In 0.11.0:** Yes.
-- **Runs:** once on each build. `CONTROL=1` passes. OPEN, with no fix tried.
+**How it showed.** The theft was logged after the audit, and `recover --irregular keep` got another `--dir`. It exited 0.
+
+**Cause.** `WasShown` passed every change where there were no findings.
+
+**Fix.** That exception is deleted. The run lists the changes and is refused, before its fence.
+
+**Test.** `TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead`, in the scene "the directory is new", seen failing.
+
+**Cost.** A script that keeps irregular changes in a new directory must audit there first, as the manual has always said, or run twice.

@@ -7,7 +7,7 @@
 **Cause.** [The first fix](keep-covers-unread-changes.md) noted only the size of the log in the last findings, whoever wrote them and whatever they listed.
 
 **Fix.** The directory notes the listed indexes. A monitor's findings do not count, nor those of a check before the fence that another refusal kept from asking.
-Still open: `keep` covers all in a directory with no findings, and past a full list.
+Past a full list, `keep` covers all that were counted.
 
 **Test.** `TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead`.
 

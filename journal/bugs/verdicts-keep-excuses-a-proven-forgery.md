@@ -6,7 +6,7 @@
 
 **Cause.** To save time, [the proof of dishonesty](../doubt.md) asked nothing about seals under `keep`, even those that were already checked.
 
-**Fix.** A plain audit checks them under any decision. A recovery that keeps all, or a trustee's check, goes by the seals that its directory has checked. In a new directory those are unchecked, and the doubt stays.
+**Fix.** A plain audit checks them under any decision. A recovery that keeps all, or a trustee's check, goes by the seals that its directory has checked. Within the log's first 262,144 entries it checks the rest too, if it has just read those entries or has them in its own copy. Any others are truly unchecked, and the doubt says so.
 The first attempt had those two check a short log too. That read old entries again, which `TestAPreparedTrusteeReadsNoOldEntryForEitherReplay` caught.
 
 **Test.** `TestKeepPutsNoProvenChangeInDoubt`.

@@ -143,7 +143,7 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	standby := &recheck.Standby{Auditor: a, Draft: func() (ruling.Draft, error) { return draftIfAny(f.ruling) }}
+	standby := &recheck.Standby{Auditor: a, Draft: f.readRuling}
 	defer standby.Wait()
 	if f.wait {
 		if err := followUntilFile(cmd.Context(), standby, path); err != nil {
@@ -188,6 +188,9 @@ func (f *checkFlags) decide(cmd *cobra.Command, path string) (*ceremony.Review, 
 	}
 	a.Draft = f.agreed // whatever the file of --ruling agrees to, since the drafter may have written that
 	d, err := recheck.Decide(cmd.Context(), a, record)
+	if err == nil && f.ruling != "" {
+		d.CompareRuling(cmd.Context(), a, record, f.readRuling)
+	}
 	err = asWrongRecord(err)
 	return review, d, errors.Join(err, noteCheck(f.signing.ledgerPath(), review, d, err))
 }

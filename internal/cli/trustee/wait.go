@@ -59,9 +59,9 @@ func awaitStatement(ctx context.Context, path string, current uint64, log *progr
 	}
 }
 
-// draftIfAny reads a ruling that may not have been written yet.
-func draftIfAny(path string) (ruling.Draft, error) {
-	draft, err := input.ReadText(path, input.MaxEvidence, ruling.ParseDraft)
+// readRuling reads the file of --ruling, which may not have been written yet.
+func (f *checkFlags) readRuling() (ruling.Draft, error) {
+	draft, err := input.ReadText(f.ruling, input.MaxEvidence, ruling.ParseDraft)
 	if errors.Is(err, fs.ErrNotExist) {
 		return ruling.Draft{}, nil
 	}

@@ -97,6 +97,26 @@ func TestAWaitingTrusteeSignsTheTrueRecordAndRefusesAnAlteredOne(t *testing.T) {
 	s.says(1, []string{"trustee", "check", path, "--trust", s.Trust, "--dir", s.AuditDir}, "the drafter's word")
 }
 
+func TestACheckThatBeginsAfterTheRecordCameStillComparesTheRuling(t *testing.T) {
+	testenv.Slow(t)
+	s := newTheft(t)
+	drafted := s.rule()
+	commands := s.next(3, "recover", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", drafted, "--new-keys", s.TempDir())
+	s.relay(commands[0])
+	s.next(3, commands[1]...)
+	same, file := string(site.Must(os.ReadFile(drafted))), filepath.Join(s.TempDir(), "ruling.json")
+	for agreed, differs := range map[string]bool{
+		same: false, strings.Replace(same, "{", `{"irregular": "void",`, 1): false,
+		"{}": true, `{"irregular": "void"}`: true, "{": true, `{"void": [{"index": 99999}]}`: true,
+	} {
+		s.Check(os.WriteFile(file, []byte(agreed), 0o644))
+		said, err := s.Command("trustee", "check", filepath.Join(s.AuditDir, "record"), "--wait", "--trust", s.Trust, "--ruling", file).CombinedOutput()
+		if err != nil || strings.Contains(string(said), "the one that you got ready for") != differs {
+			t.Errorf("under %s it ends with %v:\n%s", agreed, err, said)
+		}
+	}
+}
+
 func TestARecordWithNoRulingOnAForgingRegistrarIsWarnedOf(t *testing.T) {
 	testenv.Slow(t)
 	s := newTheft(t)

@@ -90,6 +90,13 @@ func (a *Auditor) Learn(ctx context.Context) (newest bool) {
 	return unsure == nil
 }
 
+// Search is the Setup's, for this audit's purpose.
+func (a *Auditor) Search() *settle.Search {
+	search := a.Setup.Search()
+	search.BeforeFence = a.Purpose == BeforeFence
+	return search
+}
+
 // Prepare starts to load any saved progress in the background.
 func (a *Auditor) Prepare() {
 	if a.Progress == nil && a.From.progress() == nil {
@@ -141,14 +148,11 @@ func (a *Auditor) Run(ctx context.Context) (*Result, error) {
 	if a.Report != nil && documentsErr == nil && err == nil {
 		saving.Go(func() error { return a.Report(a.Dir, r.Findings) })
 	}
-	write := r.Findings.Write
-	// A recovery goes on to its fence past any refusal that is not of the ruling.
-	if refusal := r.Findings.Refusal; a.Purpose == BeforeFence && refusal != nil && !refusal.IsOfRuling() {
-		write = r.Findings.WritePassing
-	} else if a.Purpose.isMonitors() {
-		write = r.Findings.WriteUnread
+	err = errors.Join(documentsErr, err, r.Findings.Write(a.Dir), saving.Wait())
+	if err == nil && a.Purpose.isForReading() {
+		err = r.Findings.NoteShown(a.Dir)
 	}
-	return r, errors.Join(documentsErr, err, write(a.Dir), saving.Wait(), a.Draft.NoteTried(a.Dir, a.Chain, r.Findings))
+	return r, err
 }
 
 // KeepProgressBeforeLoss keeps the progress in dir if this audit lacks entries that it had. Call it before Save.

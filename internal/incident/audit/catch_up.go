@@ -5,8 +5,10 @@ import (
 	"errors"
 
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -63,4 +65,19 @@ func (a *Auditor) CatchUpTo(ctx context.Context, s *settle.Standing) (*Result, e
 	r.witnesses.Quorum(ctx)
 	a.From = r
 	return r, nil
+}
+
+// RulingUnder returns the ruling that a recovery would make of another draft, at the head that r is about.
+func (a *Auditor) RulingUnder(ctx context.Context, r *Result, draft ruling.Draft) (rules.Ruling, error) {
+	if draft.Irregular != findings.Void { // only that decision adds to a ruling, and needs a replay
+		resolved, _, err := draft.Resolve(ctx, r.witnesses, r.Head.Tree)
+		return resolved, err
+	}
+	other := *a
+	other.Draft = draft
+	under, err := other.CatchUpTo(ctx, r.Standing)
+	if err != nil {
+		return rules.Ruling{}, err
+	}
+	return under.Findings.Ruling, nil
 }

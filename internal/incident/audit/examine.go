@@ -177,7 +177,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 
 // checksAllSeals reports whether the audit checks them however many there are. No recovery and no signature waits for that.
 func (a *Auditor) checksAllSeals() bool {
-	return a.Scan || a.Purpose == InFull || a.Purpose == ForOperator || a.Purpose == ForOldSeals
+	return a.Scan || a.Purpose.isForReading() || a.Purpose == ForOldSeals
 }
 
 // sealsOf returns the check of a replayed head's seals.

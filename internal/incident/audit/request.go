@@ -95,3 +95,6 @@ func (p Purpose) mayBeTrial() bool { return p == ForOperator || p == ForQuestion
 func (p Purpose) isQuick() bool { return p == ForQuestion || p == BeforeFence }
 
 func (p Purpose) isMonitors() bool { return p == ForMonitor || p == ForOldSeals }
+
+// isForReading reports whether somebody has asked for the findings themselves, and not for what follows from them.
+func (p Purpose) isForReading() bool { return p == InFull || p == ForOperator }

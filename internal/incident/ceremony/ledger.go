@@ -28,10 +28,21 @@ func (r *Review) Sign(key *sig.PrivateKey, ledger string, confirm func() error) 
 	if err := confirm(); err != nil {
 		return err
 	}
+	record, isRecord := r.Statement.(*trust.Record)
+	if !isRecord {
+		return key.Use(r.Statement.Sign)
+	}
+	// An agent may decline, so a copy is signed first. No caller gets a signature that the ledger lacks.
+	signed := *record
+	signed.Signatures = slices.Clone(record.Signatures)
+	if err := key.Use(signed.Sign); err != nil {
+		return err
+	}
 	if err := r.note(ledger); err != nil {
 		return err
 	}
-	return key.Use(r.Statement.Sign)
+	record.Signatures = signed.Signatures
+	return nil
 }
 
 // note adds the statement to the ledger. It reads the ledger again, under a lock, since

@@ -1,6 +1,9 @@
 package ceremony_test
 
 import (
+	"crypto"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/internal/incident/ceremony"
 	tt "meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -88,7 +92,34 @@ func TestNoFlippedBitHidesThatARecordWasFoundWrong(t *testing.T) {
 	})
 }
 
-func TestNoZeroedEndOfALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
+func TestNoZeroedEndOfALedgerLetsATrusteeSignASecondRecord(t *testing.T) { overwriteLedger(t, 0) }
+
+func TestNoOverwrittenEndOfALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
+	for _, fill := range []byte{0xff, 0xe5, 0x1a} {
+		overwriteLedger(t, fill)
+	}
+}
+
+// A decliningAgent holds a key, and signs nothing.
+type decliningAgent struct{ crypto.Signer }
+
+func (decliningAgent) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return nil, errors.New("declined")
+}
+
+func TestARecordThatTheAgentDeclinedBindsNoTrustee(t *testing.T) {
+	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
+	inAgent, err := sig.External(decliningAgent{key.Signer()})
+	if err != nil || recoveryAt(t, chain, 10).Sign(inAgent, ledger, agree) == nil {
+		t.Fatalf("the agent did not decline: %v", err)
+	}
+	if err := recoveryAt(t, chain, 11).Sign(key, ledger, agree); err != nil {
+		t.Error(err)
+	}
+}
+
+func overwriteLedger(t *testing.T, fill byte) {
 	chain := tt.Found(t, tt.Founding(4, 3, 0))
 	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
 	if err := recoveryAt(t, chain, 10).Sign(key, ledger, agree); err != nil {
@@ -97,7 +128,7 @@ func TestNoZeroedEndOfALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
 	second := recoveryAt(t, chain, 11)
 	file, err := os.ReadFile(ledger)
 	for end := len(file) - 1; err == nil && end >= 0; end-- {
-		file[end] = 0
+		file[end] = fill
 		if err = os.WriteFile(ledger, file, 0o644); second.Sign(key, ledger, agree) == nil {
 			t.Fatalf("the key signs again with the ledger %q", file)
 		}

@@ -333,19 +333,6 @@ type Document struct {
 
 // Write saves the findings in an audit's directory.
 func (f *Findings) Write(dir string) error {
-	return f.write(dir, func() error { return f.noteIrregular(dir, true) })
-}
-
-// WriteUnread is Write for findings that nobody is sent to read. Keep covers nothing for being in those.
-func (f *Findings) WriteUnread(dir string) error {
-	return f.write(dir, func() error { return f.noteIrregular(dir, false) })
-}
-
-// WritePassing is Write for findings that a recovery passes on its way to the fence. They leave
-// what Keep covers as it was, or the recovery's own reading would get it refused after the fence.
-func (f *Findings) WritePassing(dir string) error { return f.write(dir, func() error { return nil }) }
-
-func (f *Findings) write(dir string, note func() error) error {
 	// The files can be long. They are written at once, but the findings appear last.
 	lists := sync.OnceValue(func() error { return cmp.Or(f.writeLedger(dir), f.writeReview(dir)) })
 	go lists() //nolint:errcheck // it is asked again below
@@ -359,7 +346,7 @@ func (f *Findings) write(dir string, note func() error) error {
 			return cmp.Or(codec.WriteJSONWithLists(w, rest, codec.ListOf("review", f.Review), codec.ListOf("quarantine", f.Quarantine)), lists())
 		})
 	})
-	return cmp.Or(lists(), err, note())
+	return cmp.Or(lists(), err, f.noteIrregular(dir))
 }
 
 // NoteUntold sets UntoldFrom as the notices of the recovery that follows chain will have it.

@@ -107,25 +107,26 @@ func (f *Findings) writeIrregular(w io.Writer) {
 
 type lastIrregular struct {
 	Index uint64 `json:"index"`
-	// Listed is the size of the log that the latest findings were about. Releases up to 0.11.0 noted none.
-	Listed uint64 `json:"listed,omitempty"`
 	// Shown has the indexes, in order, in the latest list that a person was given.
 	Shown []uint64 `json:"shown,omitempty"`
 	// Counted is the size of the log if that list was full. A count is then all that any audit shows of the rest.
 	Counted uint64 `json:"counted,omitempty"`
 }
 
-func (f *Findings) noteIrregular(dir string, isShown bool) error {
+func (f *Findings) noteIrregular(dir string) error {
+	if len(f.Irregular) == 0 {
+		return nil
+	}
+	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) { last.Index = f.Irregular[len(f.Irregular)-1].Index })
+}
+
+// NoteShown records that a person is being sent to read the irregular changes in these findings.
+// In a recovery, Keep covers those and no others.
+func (f *Findings) NoteShown(dir string) error {
 	if !f.Replayed {
 		return nil
 	}
 	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) {
-		if last.Listed = f.Head.Size; len(f.Irregular) > 0 {
-			last.Index = f.Irregular[len(f.Irregular)-1].Index
-		}
-		if !isShown {
-			return
-		}
 		last.Shown, last.Counted = nil, 0
 		for i := range f.Irregular {
 			last.Shown = append(last.Shown, f.Irregular[i].Index)
@@ -142,14 +143,10 @@ func NoteIrregularFrom(dir string, first uint64) error {
 }
 
 // WasShown returns a test of whether the latest findings that a person was given in dir had an irregular change.
-// If dir has no findings since the latest recovery, the trustees have read some other list, and every change passes.
-func WasShown(dir string, chain *trust.Chain) func(index uint64) bool {
+func WasShown(dir string) func(index uint64) bool {
 	var last lastIrregular
 	if workdir.ReadJSON(dir, workdir.IrregularFile, &last) != nil {
 		return func(uint64) bool { return false }
-	}
-	if since := LatestRecoverySize(chain); last.Listed <= since && last.Index < max(since, 1) {
-		return func(uint64) bool { return true }
 	}
 	return func(index uint64) bool {
 		_, isListed := slices.BinarySearch(last.Shown, index)

@@ -53,6 +53,8 @@ type Refusal struct {
 
 	// VerdictsUnread says that a source which failed this time may have the verdicts that are missing.
 	VerdictsUnread bool `json:"-"`
+	// AsksAboutIrregular says that WayOn sends the reader to decide on the irregular changes.
+	AsksAboutIrregular bool `json:"-"`
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("refused: %s. %s", r.Reason, r.WayOn) }

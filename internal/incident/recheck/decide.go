@@ -49,10 +49,6 @@ func Review(a *audit.Auditor, record *trust.Record) (*ceremony.Review, error) {
 
 // Decide recomputes a record that has passed Review. Any error but a *WrongRecord means that it could not.
 func Decide(ctx context.Context, a *audit.Auditor, record *trust.Record) (*Decision, error) {
-	var expected *rules.Ruling
-	if a.From != nil && a.From.Findings.Ruling.Reach() < a.From.Findings.Head.Size {
-		expected = &a.From.Findings.Ruling
-	}
 	r, err := ExamineRecord(ctx, a, record)
 	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.FalseAdoption {
 		return nil, &WrongRecord{refusal.Reason}
@@ -78,11 +74,22 @@ func Decide(ctx context.Context, a *audit.Auditor, record *trust.Record) (*Decis
 	if err := CheckNewKeys(r.Replay, record.Config.LogKey, record.Pool); err != nil {
 		d.Faults.Wrong = append(d.Faults.Wrong, err.Error())
 	}
-	if expected != nil && new(ruling.DraftOf(*expected)).Digest() != new(ruling.DraftOf(record.Ruling)).Digest() {
-		d.Faults.Warnings = append(d.Faults.Warnings, "its ruling is not the one that you got ready for with --ruling, so read it again")
-	}
 	for _, name := range a.Sources.SkipMirrors {
 		d.Faults.Warnings = append(d.Faults.Warnings, "you left out the copy of "+name+", so this check cannot tell whether the record gives up saved entries that only that mirror holds")
 	}
 	return d, nil
+}
+
+// CompareRuling adds a warning unless the record's ruling is what the draft that the trustees agreed on comes to, at its head.
+func (d *Decision) CompareRuling(ctx context.Context, a *audit.Auditor, record *trust.Record, read func() (ruling.Draft, error)) {
+	var want rules.Ruling
+	agreed, err := read()
+	if err == nil {
+		want, err = a.RulingUnder(ctx, d.Audit, agreed)
+	}
+	if err != nil {
+		d.Faults.Warnings = append(d.Faults.Warnings, fmt.Sprintf("its ruling cannot be compared with the one that you got ready for with --ruling, so read it again: %v", err))
+	} else if new(ruling.DraftOf(want)).Digest() != new(ruling.DraftOf(record.Ruling)).Digest() {
+		d.Faults.Warnings = append(d.Faults.Warnings, "its ruling is not the one that you got ready for with --ruling, so read it again")
+	}
 }

@@ -47,16 +47,16 @@ func (r *recovery) tryAll(ctx context.Context) error {
 
 const orFenceAnyway = "To stop an intruder's writes first, add --fence-anyway."
 
-// tryRuling audits the running registry under the ruling, unless an audit here has found it usable. It also asks for the
-// decision on irregular changes while writes still go on, if an audit has met some.
+// tryRuling audits the running registry, if there is a ruling or a known irregular change, so that the trustees
+// hear of any refusal before they sign. Whatever it finds, getReady audits again if a later pass sends the fence.
 func (r *recovery) tryRuling(ctx context.Context) error {
 	if r.Ruling != nil {
 		if err := r.liveAuditor().FixDates(ctx, r.Ruling); err != nil {
 			return fmt.Errorf("nothing was fenced, since %w", err)
 		}
 	}
-	mustDecide := findings.KnowsOfIrregular(r.Dir, r.Chain)
-	if r.FenceAnyway || r.live != nil || !mustDecide && (r.Ruling == nil || !r.Ruling.MustBeTried(r.Dir, r.Chain)) {
+	hasRuling := r.Ruling != nil && (r.Ruling.RulesOnChanges() || !r.Ruling.AdoptQuarantine.IsZero())
+	if r.FenceAnyway || r.live != nil || !hasRuling && !findings.KnowsOfIrregular(r.Dir, r.Chain) {
 		return nil
 	}
 	r.Log.Printf("checking, before the fence, that the ruling is usable and decides on every irregular change")
@@ -75,7 +75,7 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 // getReady reads the log, and gives the waiting replicas its state, before a signed fence is first sent. Only the ruling
 // can refuse here: whatever else goes wrong is a reason to stop writes, and the fence's answers decide on it.
 func (r *recovery) getReady(ctx context.Context) error {
-	if r.FenceAnyway || r.known.FencedHere != 0 || r.trusteesAreAtHand() {
+	if r.FenceAnyway || r.known.FencedHere != 0 {
 		return nil
 	}
 	if r.dropDamagedLive(); r.live == nil {
@@ -83,7 +83,10 @@ func (r *recovery) getReady(ctx context.Context) error {
 		r.Log.Printf("reading the log before the fence, so that writes stop only briefly. %s", orFenceAnyway)
 	}
 	r.seed.sender.CallAbsent(ctx) // a replica needs the new log key, which this run may have made
-	err := r.auditLive(ctx, false)
+	var err error
+	if r.live == nil || !r.hasRead {
+		err = r.auditLive(ctx, false)
+	}
 	if refusal, _ := errors.AsType[*findings.Refusal](err); refusal.IsOfRuling() || errors.Is(err, errNewKeys) {
 		return err
 	}
@@ -139,6 +142,7 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 		if _, _, err := r.checkNewKeys(result.Replay); err != nil {
 			return fmt.Errorf("%w: %w", errNewKeys, err)
 		}
+		r.hasRead = true
 		return nil
 	}
 	if !keep { // whoever corrects the ruling needs both

@@ -5,16 +5,18 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
 
@@ -59,14 +61,44 @@ func TestAnUnusableRulingFencesNothing(t *testing.T) {
 	}
 }
 
-func TestARulingThatAnAuditFoundUsableIsNotTriedAgain(t *testing.T) {
-	s := start(t, history.Standard)
-	s.options.Ruling = &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key("any").Public(), From: &s.Head.Size, Unused: true}}}
-	must(s.audit(t.Context()))
-	var tried atomic.Bool
-	s.onLog(func(line string) { tried.CompareAndSwap(false, strings.Contains(line, "before the fence")) })
-	if s.recover(); tried.Load() {
-		t.Error("it was tried again")
+// Whatever an earlier audit saw, and wherever the trustees' keys are, what the log holds at the fence is refused before it.
+func TestWhatTheLogRulesOutIsRefusedBeforeTheFence(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for words, spoil := range map[string]func(*sharedLog){
+		"irregular": func(l *sharedLog) { l.round(l.signed(l.enrolment("THIEF", "thief"), l.Key("thief")), false) },
+		"new keys":  func(l *sharedLog) { l.admitted(l.contact(entry.Pool, "start registrar"), l.registrar) },
+		"forger": func(l *sharedLog) {
+			l.round(l.signed(l.sale(0, 1), l.Key("owner0"), l.Key("owner1"), l.registrar), false)
+		},
+	} {
+		for _, signed := range []string{"at hand", "apart"} {
+			t.Run(words+", "+signed, func(t *testing.T) {
+				l := newSharedLog(t)
+				theft := l.admitted(&entry.RemoveContact{Holder: l.holders[0], Key: l.Key("owner0").Public()}, l.Key("second"))
+				l.save(l.in)
+				l.purpose = audit.ForOperator
+				l.examine(l.stolen("second", theft.Index), nil)
+				if signed == "apart" {
+					l.signFenceInPlace()
+					l.options.Signatures.AtHand = nil
+				}
+				spoil(l)
+				l.save(l.in)
+				if _, err := recovery.Run(t.Context(), l.options); err == nil || !strings.Contains(err.Error(), words) || l.fencedAgain() {
+					t.Errorf("fenced: %t, and it ended with: %v", l.fencedAgain(), err)
+				}
+			})
+		}
+	}
+}
+
+func TestKeysAtHandAndNoRulingStillReadTheLogBeforeTheFence(t *testing.T) {
+	l := newSharedLog(t)
+	l.admitted(l.contact(entry.Pool, "start registrar"), l.registrar)
+	l.save(l.in)
+	if _, err := recovery.Run(t.Context(), l.options); err == nil || l.fencedAgain() {
+		t.Errorf("fenced: %t, and it ended with: %v", l.fencedAgain(), err)
 	}
 }
 

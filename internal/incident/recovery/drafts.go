@@ -2,8 +2,6 @@ package recovery
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/durable"
@@ -29,7 +27,7 @@ func draftFile(record *trust.Record) string {
 	return filepath.Join(draftsDir, record.Digest().String()+".ruling")
 }
 
-// noteDraft saves the ruling that a record was drafted from.
+// noteDraft saves the ruling that a record was drafted from, and that both are the latest.
 func (ds drafts) noteDraft(record *trust.Record, ruling ruling.Draft) error {
 	file, err := json.Marshal(ruling)
 	if err != nil {
@@ -42,7 +40,10 @@ func (ds drafts) noteDraft(record *trust.Record, ruling ruling.Draft) error {
 	if err := ds.dir.write(draftFile(record), file); err != nil {
 		return err
 	}
-	return ds.dir.write(rulingFile, file)
+	if err := ds.dir.write(rulingFile, file); err != nil {
+		return err
+	}
+	return ds.dir.writeIntent(intent{ruling, record.Digest()})
 }
 
 // rulingOf returns the ruling that a record was drafted from. For a record that was drafted
@@ -67,16 +68,6 @@ func (ds drafts) rulingOf(record *trust.Record) ruling.Draft {
 	ruling.GiveUp = findings.GiveUp{Entries: provenlog.SpansOf(provenlog.Lost(record))}
 	ruling.AdoptQuarantine = record.Adopted
 	return ruling
-}
-
-// checkNoRulingIsLeft fails if a draft that is gone had a ruling. Only the
-// operator knows whether it was deleted for its damage, or to withdraw that.
-func (ds drafts) checkNoRulingIsLeft() error {
-	kept, err := durable.Load(ds.dir.path(rulingFile), parseKeptRuling)
-	if err == nil && len(kept.Stolen)+len(kept.Void) == 0 && kept.VoidIrregular == nil {
-		return nil // for want of its other decisions, a run stops by itself
-	}
-	return errors.Join(err, fmt.Errorf("%s was drafted under a ruling, and is gone: give --ruling again, or withdraw it with a file that has only {}", ds.dir.path(RecordFile)))
 }
 
 func parseKeptRuling(file []byte) (ruling.Draft, error) {

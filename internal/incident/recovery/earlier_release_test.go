@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
@@ -61,6 +62,30 @@ func TestADraftOfAnEarlierReleaseKeepsItsVersionWhoeverIsUp(t *testing.T) {
 	s.startWitnesses()
 	s.startUpgradedMirrors()
 	s.finishEarlierDraft(func() { setDown(true, s.mirrors[0]) })
+}
+
+func TestADraftOfTheOldKindKeepsThatKindOnlyIfItStaysTheSame(t *testing.T) {
+	t.Parallel()
+	for name, isReplaced := range map[string]bool{"the same": false, "replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			s := generateOld(t, history.Standard, history.MinChanges)
+			s.startWitnesses()
+			s.startUpgradedMirrors()
+			trustees, upgraded := s.options.Signatures.AtHand, *s.mirrors[0].handler.Load()
+			s.options.Patience = time.Hour // so that no slow cosigner keeps the kind
+			asRelease7(s.mirrors[0])
+			if !isReplaced {
+				s.finishEarlierDraft(func() { s.mirrors[0].serve(upgraded) })
+				return
+			}
+			s.draftWrongRoot()
+			s.mirrors[0].serve(upgraded)
+			s.options.Signatures.AtHand = trustees
+			if !s.recover().Record.V2 {
+				t.Error("the next epoch is of the old kind")
+			}
+		})
+	}
 }
 
 func TestACutOfAnEarlierReleaseStaysTheSameAfterALateAnswer(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/statefile"
 	"meridian.example/cadastre/trust"
 )
 
@@ -71,7 +72,14 @@ func TestADamagedFileOfAnUnfinishedRecoveryIsWrittenAgain(t *testing.T) {
 func TestACompleteRecoveryWritesALostOrDamagedSeedAgain(t *testing.T) {
 	s := start(t, history.Standard)
 	s.recover()
-	published, state := must(os.ReadFile(s.file(recovery.CertificateFile))), must(os.ReadFile(archive.StatePath(s.seed())))
+	snapshot := func() []byte { // a file that was begun before the fence is laid out otherwise
+		var b bytes.Buffer
+		_, loaded, err := statefile.Open(archive.StatePath(s.seed()))
+		s.check(err)
+		s.check(loaded.WriteSnapshot(&b))
+		return b.Bytes()
+	}
+	published, state := must(os.ReadFile(s.file(recovery.CertificateFile))), snapshot()
 	for name, harm := range map[string]func(){
 		"lost":       func() { s.check(os.RemoveAll(s.seed())) },
 		"state":      func() { s.flip("seed/state") },
@@ -81,7 +89,7 @@ func TestACompleteRecoveryWritesALostOrDamagedSeedAgain(t *testing.T) {
 		if outcome := s.recover(); outcome.Earlier || outcome.Record.Epoch != 2 || s.fencedAgain() {
 			t.Fatalf("%s: %+v", name, outcome)
 		}
-		if !bytes.Equal(must(os.ReadFile(s.file(recovery.CertificateFile))), published) || !bytes.Equal(must(os.ReadFile(archive.StatePath(s.seed()))), state) {
+		if !bytes.Equal(must(os.ReadFile(s.file(recovery.CertificateFile))), published) || !bytes.Equal(snapshot(), state) {
 			t.Fatalf("%s: the certificate or the state is not as it was", name)
 		}
 		s.check(must(archive.Open(t.TempDir(), archive.Options{Trust: s.chain, Seed: s.seed()})).Close())

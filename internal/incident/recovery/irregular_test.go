@@ -131,6 +131,7 @@ func TestKeepCoversNoChangeThatWasLoggedAfterTheTrusteesReadTheList(t *testing.T
 		return l.round(l.signed(l.enrolment(handle, "thief"), l.Key("thief")), false).Index
 	}
 	unapproved("READ")
+	l.purpose = audit.ForOperator
 	l.examine(ruling.Draft{}, nil)
 	unread := unapproved("UNREAD")
 	l.options.Ruling, l.options.Irregular = nil, findings.Keep
@@ -157,15 +158,25 @@ func TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead(t *testing.T) {
 			l.purpose = audit.ForMonitor
 			l.examine(ruling.Draft{}, nil)
 		},
+		"a question about a ruling met it": func(l *sharedLog, _ uint64) {
+			l.purpose = audit.ForQuestion
+			l.examine(ruling.Draft{}, nil)
+		},
+		"a recovery met it, and was refused for a slip": func(l *sharedLog, _ uint64) {
+			l.options.Ruling, l.options.Irregular = l.barring("typo", false), findings.Keep
+			_, _ = l.refused(findings.UnmatchedRuling)
+		},
+		"the directory is new": func(l *sharedLog, _ uint64) { l.options.Dir = l.TempDir() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newSharedLog(t)
 			theft := l.round(l.unapprovedSale(), false)
 			l.save(l.in)
+			l.purpose = audit.ForOperator
 			look(l, theft.Index)
 			l.options.Ruling, l.options.Irregular = nil, findings.Keep
-			if _, f := l.refused(findings.UndecidedIrregular); !lists(f.Irregular, theft.Index) {
-				t.Errorf("the refusal lists %+v", f.Irregulars)
+			if _, f := l.refused(findings.UndecidedIrregular); !lists(f.Irregular, theft.Index) || l.fencedAgain() {
+				t.Errorf("the refusal lists %+v; fenced: %t", f.Irregulars, l.fencedAgain())
 			}
 			if kept := l.recover().Record.KeptIrregular; kept != 1 {
 				t.Errorf("once it has been listed, the record keeps %d", kept)
@@ -174,25 +185,17 @@ func TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead(t *testing.T) {
 	}
 }
 
-func TestKnownIssueKeepCoversEveryChangeInANewDirectory(t *testing.T) {
-	l := newSharedLog(t)
-	l.save(l.in)
-	l.examine(ruling.Draft{}, nil)
-	l.round(l.unapprovedSale(), false)
-	l.save(l.in)
-	if l.examine(ruling.Draft{Irregular: findings.Keep}, nil).Irregulars.Kept > 0 {
-		t.Skip("known issue: a sale that no audit has listed is kept")
-	}
-}
-
 func TestKeepPutsNoProvenChangeInDoubt(t *testing.T) {
 	l := newSharedLog(t)
 	l.round(l.unapprovedSale(), false)
 	l.save(l.in)
-	l.options.Dir, l.options.Ruling = t.TempDir(), &ruling.Draft{Irregular: findings.Keep}
-	for _, l.purpose = range []audit.Purpose{audit.ForOperator, audit.BeforeFence, audit.ForTrustee} {
-		if c := must(l.audit(t.Context())).Findings.Irregular[0]; c.Doubtful {
-			t.Errorf("for purpose %d, its doubt is %s", l.purpose, c.Doubt)
+	l.options.Ruling = &ruling.Draft{Irregular: findings.Keep}
+	for _, purposes := range [][]audit.Purpose{{audit.ForOperator, audit.BeforeFence, audit.ForTrustee}, {audit.ForTrustee, audit.ForTrustee}, {audit.BeforeFence}} {
+		l.options.Dir = t.TempDir()
+		for _, l.purpose = range purposes {
+			if c := must(l.audit(t.Context())).Findings.Irregular[0]; c.Doubtful {
+				t.Errorf("for purpose %d of %d, its doubt is %s", l.purpose, purposes, c.Doubt)
+			}
 		}
 	}
 }

@@ -1,9 +1,7 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -146,19 +144,7 @@ func (r *recovery) changedOption(record *trust.Record) string {
 		return ""
 	}
 	drafted := r.drafts.rulingOf(record)
-	asked := *cmp.Or(r.Ruling, &drafted)
-	asked.Irregular = cmp.Or(r.Irregular, asked.Irregular, drafted.Irregular)
-	if asked.Irregular != drafted.Irregular && drafted.Irregular != "" {
-		return "decision on irregular changes"
-	}
-	// A record that was drafted without a decision needed none.
-	asked.Irregular = drafted.Irregular
-	// Drafts are plain data, so they always encode.
-	given, _ := json.Marshal(asked)
-	if before, _ := json.Marshal(drafted); !bytes.Equal(given, before) {
-		return "ruling"
-	}
-	return ""
+	return changedRuling(r.rulingOver(drafted), drafted)
 }
 
 // checkUnchanged refuses to pass over an option that a signed record overrules.

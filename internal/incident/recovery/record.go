@@ -33,15 +33,15 @@ func (r *recovery) readDraft() error {
 		if what == "" && record.V2 && len(r.Operators) > 0 && !slices.Equal(r.Operators, record.Operators) {
 			what = "operators' keys"
 		}
-		if what == "" || r.isSigned(record) {
+		if r.isSigned(record) {
 			r.Record = record
 			return r.checkUnchanged(record)
 		}
-		r.redraft(record, "with the new "+what)
-	} else if r.Ruling == nil {
-		if err := r.drafts.checkNoRulingIsLeft(); err != nil {
-			return err
+		if what == "" {
+			r.Record = record
+			return r.checkIntended(r.drafts.rulingOf(record))
 		}
+		r.redraft(record, "with the new "+what)
 	}
 	return r.takeRuling()
 }
@@ -72,7 +72,7 @@ func (r *recovery) takeRuling() error {
 	}
 	r.known.Draft.Irregular = cmp.Or(r.Irregular, r.known.Draft.Irregular)
 	_, _, err := r.checkNewKeys(nil)
-	return err
+	return cmp.Or(r.checkIntended(r.known.Draft), err)
 }
 
 // certify turns an audit into a signed record and a seed.
@@ -155,10 +155,7 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	}
 	record := r.Chain.Current().Draft(trust.Recovery, result.Tree(), order, result.answers)
 	record.Config, record.Pool, record.Ruling = config, pool, result.Findings.Ruling
-	record.V2, record.KeptIrregular = r.v2, uint64(result.Findings.Irregulars.Kept)
-	if record.V2 {
-		record.Operators = r.Operators
-	}
+	record.KeptIrregular = uint64(result.Findings.Irregulars.Kept)
 	record.Adopted = r.known.Draft.AdoptQuarantine
 	for _, h := range result.Holes {
 		record.Lost = append(record.Lost, trust.Hole{First: h.First(), End: h.End(), Hash: h.Hash})
@@ -178,10 +175,12 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 	result.Prove(r.Chain.Current(), record)
 	recovered := recheck.Recovered(result.Replay.State, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.Findings.QuarantineRoot
-	if record.VerdictIndex, err = recheck.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir); err != nil {
+	if err := r.setVersion(result, record, r.v2); err != nil {
 		return nil, err
 	}
-	r.keepOutdatedDigest(result, record)
+	if err := r.keepOutdatedDigest(result, record); err != nil {
+		return nil, err
+	}
 	if err := r.checkRoom(len(record.Marshal())); err != nil {
 		return nil, err
 	}
@@ -204,4 +203,13 @@ func (r *recovery) draft(ctx context.Context, result *examined, order *trust.Fen
 		return nil, err
 	}
 	return recovered, r.dir.write(decidedFile(record), result.decided)
+}
+
+// setVersion gives a draft its version, and the lines that only version 2 has.
+func (r *recovery) setVersion(result *examined, record *trust.Record, v2 bool) (err error) {
+	if record.V2, record.Operators = v2, nil; v2 {
+		record.Operators = r.Operators
+	}
+	record.VerdictIndex, err = recheck.VerdictIndex(result.Replay.Ledger, r.Chain, record, r.Dir)
+	return err
 }

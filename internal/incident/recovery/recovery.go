@@ -14,7 +14,7 @@
 // Run does whichever steps are left, so the same call resumes after a crash, a
 // full disk or a week of waiting for signatures. Nothing is shown to a witness before
 // the signed record that fixes it is on disk here, and so a second run never contradicts the first.
-// What a run finds on disk it checks first (resume.go, returned_records.go). A later
+// What a run finds on disk it checks first (resume.go, returned_records.go, intent.go). A later
 // incident can use the same directory (past_incidents.go).
 package recovery
 
@@ -123,6 +123,10 @@ type recovery struct {
 	returned []trust.Statement
 	// hasTried says that this run has called tryAll, and v2 that it then chose a record of version 2.
 	hasTried, v2 bool
+	// hasRead says that this pass has audited the running registry, and found no reason not to fence it.
+	hasRead bool
+	// intent is what this run and those before it have asked for.
+	intent intent
 	// cannotOpen is why the roll call allows no record, or nil.
 	cannotOpen *findings.Refusal
 	// examined is this run's audit, if it has led to a seed.
@@ -166,6 +170,9 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 		if err == nil {
 			r.Undelivered = sender.Finish(ctx, dir.path(workdir.SeedDir), r.Record.StateRoot)
 			return &r.Outcome, r.conclude(ctx)
+		}
+		if refusal, refused := errors.AsType[*findings.Refusal](err); refused && refusal.AsksAboutIrregular {
+			err = errors.Join(err, r.Findings.NoteShown(r.Dir))
 		}
 		// An upkeep may have come since the log was last followed, and the signatures are then for a closed epoch.
 		r.Superseded = awaited != 0 && r.Record == nil && r.Chain.Current().Number > awaited
@@ -304,6 +311,9 @@ func (r *recovery) begin(ctx context.Context) (*trust.Fence, error) {
 		return nil, err
 	}
 	if err := r.past.checkEarlierSeedUnused(r.Sources.Locations); err != nil {
+		return nil, err
+	}
+	if err := r.updateIntent(); err != nil {
 		return nil, err
 	}
 	r.returned = r.signedHere(r.Signatures.Returned)

@@ -107,23 +107,30 @@ func (r *recovery) checkBeforeKeysSign(ctx context.Context) error {
 	return err
 }
 
-// keepOutdatedDigest gives a new draft the answers of the outdated one, and the branches that those name, if the two differ in nothing else.
+// keepOutdatedDigest gives a new draft the version and answers of the outdated one, and the branches that those name, if the two differ in nothing else.
 // Trustees may be signing that one, and a late answer is no reason to strand their copies.
-func (r *recovery) keepOutdatedDigest(result *examined, record *trust.Record) {
+func (r *recovery) keepOutdatedDigest(result *examined, record *trust.Record) error {
 	if r.outdated == nil {
-		return
+		return nil
 	}
 	same := *record
+	if err := r.setVersion(result, &same, r.outdated.V2); err != nil {
+		return err
+	}
 	same.Answers, same.Unsaved = r.outdated.Answers, r.outdated.Unsaved
 	if len(record.Abandoned) > 0 && len(r.outdated.Abandoned) > 0 { // whether it is a cut at all must not differ
 		same.Abandoned = r.outdated.Abandoned
 	}
 	if same.Digest() != r.outdated.Digest() {
 		r.Log.Printf("the record has changed: destroy any copies of the old draft")
-		return
+		return nil
+	}
+	if record.V2 && !same.V2 {
+		r.Log.Printf("the next epoch stays of the old kind, since trustees may be signing that draft: if none is, delete %s and run again with all its options", r.dir.path(RecordFile))
 	}
 	*record = same
 	result.Prove(r.Chain.Current(), record)
+	return nil
 }
 
 // isSigned reports whether any trustee is known to have signed a record.

@@ -107,7 +107,13 @@ func (r *recovery) wantedAgain(own *trust.Record, records []*trust.Record) int {
 			return -1
 		}
 	}
-	return slices.IndexFunc(records, func(s *trust.Record) bool { return r.dir.has(draftFile(s)) })
+	// A signature fixes the latest draft, even if its file is gone. Any older one was given up, and must be asked for.
+	if latest := slices.IndexFunc(records, func(s *trust.Record) bool { return s.Digest() == r.intent.Draft }); latest >= 0 {
+		return latest
+	}
+	return slices.IndexFunc(records, func(s *trust.Record) bool {
+		return r.dir.has(draftFile(s)) && r.changedOption(s) == "" && r.checkIntended(r.drafts.rulingOf(s)) == nil
+	})
 }
 
 // install writes a record, and the files that lead up to it, where they differ.

@@ -45,10 +45,6 @@ func (r *recovery) callRoll(ctx context.Context, next *trust.Config) error {
 	if r.v2 = now.Record.V2; r.v2 {
 		return nil
 	}
-	if r.outdated != nil { // trustees may be signing it
-		r.v2 = r.outdated.V2
-		return nil
-	}
 	// An intruder may be writing, so hung cosigners get only a small part of the time that the opening gives them.
 	behind := roll.NotKnowingV2(r.patience() / 30)
 	if r.v2 = behind == nil; !r.v2 {

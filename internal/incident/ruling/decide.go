@@ -58,7 +58,7 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 	switch decision {
 	case findings.Keep:
 		if h.ForRecord && !drafted {
-			isCovered = findings.WasShown(h.Dir, h.Chain)
+			isCovered = findings.WasShown(h.Dir)
 		}
 	case findings.Void:
 		v := voiding{h: h, find: func() iter.Seq[irregular] { return doubts.mark(list()) }}
@@ -170,10 +170,12 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswere
 		Cause:  findings.UndecidedIrregular,
 		Reason: fmt.Sprintf("%d changes are valid but irregular, and nobody has decided on them: entries %s", n.Undecided, findings.FirstFew(first)),
 		WayOn:  fmt.Sprintf(`Read "irregular" in %s. Then run again with --irregular keep or --irregular void, or %s.`, workdir.FindingsFile, each),
+
+		AsksAboutIrregular: true,
 	}
 	switch {
 	case decision == findings.Keep:
-		r.WayOn = fmt.Sprintf(`The last audit here did not list these, so --irregular keep did not cover them. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
+		r.WayOn = fmt.Sprintf(`--irregular keep covers only what the last audit in this directory listed. Read "irregular" in %s. Then run again to keep them too, or %s.`, workdir.FindingsFile, each)
 	case onlyUndated && unanswered:
 		r.Cause = findings.NoQuorum
 		r.Reason = fmt.Sprintf("too few witnesses showed their checkpoints to tell whether %d transfers had lapsed when they were logged: entries %s", n.Undecided, findings.FirstFew(first))

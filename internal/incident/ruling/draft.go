@@ -190,3 +190,8 @@ func (d *Draft) KnownReach() uint64 {
 	}
 	return reach
 }
+
+// RulesOnChanges reports whether the draft says of any change that it falls or stands. Its other items only let a recovery go on.
+func (d *Draft) RulesOnChanges() bool {
+	return len(d.Stolen)+len(d.Void)+len(d.Keep) > 0 || d.VoidIrregular != nil
+}

@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 )
@@ -13,10 +14,10 @@ import (
 // TrueUntil tells on which states some changes were admitted. Those from entry first up to the one that
 // it returns, which is at most end, follow only true seals. They must all lie after the latest recovery, and before
 // any lost entry. A true last seal would not show that, since an intruder can put the true state back. Call it after Recall.
-// Unless the answer decides what is voided, a Hurried check goes only by the seals that are checked already.
+// Unless the answer decides what is voided, a Hurried check goes by the seals that are checked already, or else are at hand.
 func (c *Check) TrueUntil(ctx context.Context, first, end uint64, decides bool) (uint64, error) {
 	job, since := c.stretchAt(first)
-	if known := c.knownSince(since)[0]; c.Hurried && !decides {
+	if known := c.knownSince(since)[0]; c.Hurried && !decides && !c.isAtHand(end) {
 		if known.False.Count > 0 {
 			end = min(end, known.False.First)
 		}
@@ -49,6 +50,19 @@ func (c *Check) TrueUntil(ctx context.Context, first, end uint64, decides bool) 
 		return found.First, nil
 	}
 	return checked, nil
+}
+
+// isAtHand reports whether the entries up to end are few, and were just read or are in the directory's own copy.
+func (c *Check) isAtHand(end uint64) bool {
+	if end > quickSeals {
+		return false
+	}
+	for first := uint64(0); first < min(end, c.Findings.Resumed); first += stitch.ChunkSize {
+		if !c.Entries.Kept(first / stitch.ChunkSize) {
+			return false
+		}
+	}
+	return true
 }
 
 // sealBefore returns the index of the last seal from since up to an entry, or else since.

@@ -80,11 +80,14 @@ func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass) 
 // loneMirrorTime is how long a mirror may take over reads of entries that it alone claims.
 const loneMirrorTime = time.Minute
 
-// limitLoneMirror keeps one mirror from holding up a fenced registry with entries that no other
+// limitLoneMirror keeps one mirror from holding up a fence, or a fenced registry, with entries that no other
 // mirror claims. A silent one claims none, or the liar could lift the limit by not answering. It may be honest,
 // so an operator can name it as a source.
 func (q *Search) limitLoneMirror(heard cosigners.Heard, copies *provenlog.Copies) {
-	if !heard.Fenced {
+	limit := loneMirrorTime
+	if q.BeforeFence {
+		limit /= 4 // it is asked again after the fence
+	} else if !heard.Fenced {
 		return
 	}
 	for _, src := range copies.Opened {
@@ -97,7 +100,7 @@ func (q *Search) limitLoneMirror(heard cosigners.Heard, copies *provenlog.Copies
 		}
 		// A liar may answer the fence with less than it serves, so its own answer is not looked at.
 		if compared && src.Remote && src.Size() > others && !slices.Contains(q.Sources.Locations, src.Name()) {
-			src.LimitReadTime(others, loneMirrorTime)
+			src.LimitReadTime(others, limit)
 		}
 	}
 }

@@ -34,6 +34,8 @@ type Search struct {
 	CutAt *checkpoint.Tree
 	// Upkeep has Settle find an upkeep's head, which keeps a round that the fence cut short.
 	Upkeep bool
+	// BeforeFence says that a recovery's fence waits for the head.
+	BeforeFence bool
 	// Dir, if set, is an audit's directory.
 	Dir    string
 	Client *cosign.Client

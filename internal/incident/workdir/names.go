@@ -28,9 +28,6 @@ const IrregularFile = "irregular.json"
 // SealsFile, in an audit's directory, holds what is known of the seals, as JSON.
 const SealsFile = "seals.json"
 
-// TriedFile names the last ruling that an audit found usable, so that a recovery need not try it again before its fence.
-const TriedFile = "ruling-tried.json"
-
 // ProgressFile, in an audit's directory, is a header line, a line of JSON with its
 // checksum, and a saved replay. It is believed, so an audit's directory must be on a clean machine.
 const ProgressFile = "progress"

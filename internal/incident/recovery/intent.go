@@ -1,0 +1,96 @@
+package recovery
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/trust"
+)
+
+// An intent is what the operator has last asked for. A draft cannot say that: there is none before the fence, it may be
+// deleted, and the run that was to replace it may be refused or killed. See journal/intent.md.
+type intent struct {
+	// Ruling is the last one that was given, with the last decision on irregular changes.
+	Ruling ruling.Draft `json:"ruling"`
+	// Draft is the digest of the last record that was drafted or taken up.
+	Draft trust.Hash `json:"draft,omitzero"`
+}
+
+const intentFile = "intent.json"
+
+func (d directory) readIntent() (last intent, err error) {
+	switch {
+	case !d.has(FenceFile) && !d.has(answersFile): // no recovery is under way
+	case d.has(intentFile):
+		return durable.Load(d.path(intentFile), func(file []byte) (kept intent, err error) {
+			if file, err = workdir.UnwrapLasting(file); err == nil {
+				err = json.Unmarshal(file, &kept)
+			}
+			return kept, err
+		})
+	default: // releases up to 0.11.0 kept only the last draft's ruling
+		last.Ruling, err = durable.Load(d.path(rulingFile), parseKeptRuling)
+	}
+	return last, err
+}
+
+func (d directory) writeIntent(next intent) error {
+	file, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	return d.writeChanged(intentFile, workdir.Wrap(file))
+}
+
+// updateIntent saves what this run is given, before anything can refuse it.
+func (r *recovery) updateIntent() error {
+	last, err := r.dir.readIntent()
+	if err != nil && r.Ruling == nil {
+		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, giveRulingAgain)
+	}
+	r.intent = intent{r.rulingOver(last.Ruling), last.Draft}
+	return r.dir.writeIntent(r.intent)
+}
+
+const giveRulingAgain = "give --ruling again, or for none a file that has only {}"
+
+// checkIntended must pass the ruling of any record that is to be drafted, or to get its first signature. It does
+// not put back a ruling that was left out, since only the operator knows whether that was a slip or a withdrawal.
+func (r *recovery) checkIntended(drafted ruling.Draft) error {
+	intended := r.intent.Ruling
+	isEmpty := changedRuling(ruling.Draft{}, drafted) == ""
+	switch what := changedRuling(intended, drafted); {
+	case what == "":
+		return nil
+	case what == otherDecision:
+		return fmt.Errorf("this recovery was last given --irregular %s, and its draft has %s: give --irregular again", intended.Irregular, drafted.Irregular)
+	case isEmpty && !intended.RulesOnChanges(): // for want of its other items, a run stops by itself
+		return nil
+	}
+	return fmt.Errorf("this recovery was last given another ruling than its record would now have, as %s shows: %s", r.dir.path(intentFile), giveRulingAgain)
+}
+
+// rulingOver returns the ruling that the options ask for, with what they leave out taken from an earlier one.
+func (o *Options) rulingOver(earlier ruling.Draft) ruling.Draft {
+	asked := *cmp.Or(o.Ruling, &earlier)
+	asked.Irregular = cmp.Or(o.Irregular, asked.Irregular, earlier.Irregular)
+	return asked
+}
+
+const otherDecision = "decision on irregular changes"
+
+// changedRuling names the part in which a ruling asks for something else than a record was drafted from.
+func changedRuling(asked, drafted ruling.Draft) string {
+	// A record that was drafted without a decision needed none.
+	if asked.Irregular != drafted.Irregular && asked.Irregular != "" && drafted.Irregular != "" {
+		return otherDecision
+	}
+	if asked.Irregular = drafted.Irregular; asked.Digest() != drafted.Digest() {
+		return "ruling"
+	}
+	return ""
+}

@@ -1,0 +1,101 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/trust"
+)
+
+// barring returns a ruling on a key that the log never names. Unless it says so, it is refused.
+func (s *scene) barring(name string, isUsable bool) *ruling.Draft {
+	return &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: s.Key(name).Public(), From: &s.Head.Size, Unused: isUsable}}}
+}
+
+// copyOfDraft returns the present draft, signed by one trustee.
+func (s *scene) copyOfDraft() trust.Statement {
+	signed := must(trust.ParseStatement(must(os.ReadFile(s.file(recovery.RecordFile)))))
+	signed.Sign(s.Key("trustee4"))
+	return signed
+}
+
+func (s *scene) asksForRuling() {
+	s.Helper()
+	if _, err := recovery.Run(s.Context(), s.options); err == nil || !strings.Contains(err.Error(), "--ruling") {
+		s.Fatalf("want it to ask for the ruling, got: %v", err)
+	}
+}
+
+func TestARecoveryThatIsResumedAtItsFenceAsksForItsRuling(t *testing.T) {
+	s := startOnMirrors(t)
+	s.options.Ruling = s.barring("thief", true)
+	s.signFenceInPlace()
+	s.options.Ruling = nil
+	_ = s.fencesNothing("--ruling")
+	s.options.Ruling = &ruling.Draft{}
+	s.recover()
+}
+
+func TestADeletedDraftBringsBackItsOwnCopyAndNoOlderOne(t *testing.T) {
+	s := startOnMirrors(t)
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	older := s.copyOfDraft()
+	s.options.Ruling = s.barring("thief", true)
+	s.draft()
+	newer := s.copyOfDraft()
+	s.check(os.Remove(s.file(recovery.RecordFile)))
+	s.options.Ruling, s.options.Signatures = nil, ceremony.Signatures{AtHand: trustees, Returned: []trust.Statement{older}}
+	s.asksForRuling()
+	s.options.Signatures.Returned = []trust.Statement{older, newer}
+	if record := s.recover().Record; record.Digest() != newer.Digest() {
+		t.Errorf("the record has the ruling %+v", record.Ruling)
+	}
+}
+
+func TestNoRunOffersARecordUnderAnotherRulingThanTheLastThatWasGiven(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, dice := startOnMirrors(t), rand.New(rand.NewPCG(seed, 0))
+			last := s.barring("first", true)
+			s.options.Ruling = last
+			s.draft()
+			var replaced []trust.Statement // a copy of the latest draft would fix the record
+			latest := s.copyOfDraft()
+			for step := range 14 {
+				s.options.Ruling, s.options.Signatures.Returned = nil, nil
+				switch dice.IntN(4) {
+				case 0, 1:
+					last = s.barring(fmt.Sprint("thief", step), dice.IntN(2) == 0)
+					s.options.Ruling = last
+				case 2:
+					s.check(durable.Remove(s.file(recovery.RecordFile)))
+					s.options.Signatures.Returned = replaced
+				case 3:
+					s.changeRegistrar(fmt.Sprint("clerk", dice.IntN(2)))
+				}
+				outcome, err := recovery.Run(t.Context(), s.options)
+				if _, waits := errors.AsType[*ceremony.Waiting](err); !waits {
+					if s.options.Ruling != nil && last.Stolen[0].Unused {
+						t.Fatalf("step %d: a usable ruling gets: %v", step, err)
+					}
+				} else if stolen := outcome.Record.Ruling.Stolen; len(stolen) != 1 || stolen[0].Key != last.Stolen[0].Key {
+					t.Fatalf("step %d: the trustees are to sign %+v, and not %+v", step, stolen, last.Stolen)
+				} else if outcome.Record.Digest() != latest.Digest() {
+					replaced, latest = append(replaced, latest), s.copyOfDraft()
+				}
+			}
+		})
+	}
+}
