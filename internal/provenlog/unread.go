@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
@@ -63,7 +64,7 @@ func LeavesUnread(location string, err error) bool {
 	case errors.Is(err, segment.ErrLimit), errors.Is(err, archive.ErrVersion):
 		return true
 	case archive.IsURL(location):
-		return !errors.Is(err, merkle.ErrHole) && !errors.Is(err, merkle.ErrBeyond)
+		return !errors.Is(err, merkle.ErrHole) && !errors.Is(err, merkle.ErrBeyond) && !tiles.IsNotHeld(err)
 	}
 	return archive.IsAccessError(err)
 }

@@ -31,6 +31,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle("/archive/", files)
 
 	mux.HandleFunc("POST "+delivery.SeededPath, r.serveSeeded)
+	mux.HandleFunc("POST "+delivery.DocumentsPath, r.serveSeedDocuments)
 
 	mux.Handle(operator.PathReport, g.ForOperators(r.operatorCalls.serveReport))
 	mux.Handle("POST "+operator.PathRules, g.ForOperators(r.operatorCalls.allKnow(func(report *operator.Report) int { return int(report.Rules) })))

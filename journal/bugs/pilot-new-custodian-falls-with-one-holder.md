@@ -12,4 +12,4 @@
 
 **Cost.** One entry for each enrolled holder. Past 20,000 orders, `custodian bind` must be run twice.
 
-**Left.** Orders that are logged already, and the one order of `recover --member-key`, still fall whole. That needs rules which judge a bind-keys holder by holder.
+**Left.** Orders that are logged already still fall whole. That needs rules which judge a bind-keys holder by holder.

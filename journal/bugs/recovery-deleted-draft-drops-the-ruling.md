@@ -10,7 +10,7 @@
 
 **A failed fix.** 5fcf9d75 took the kept ruling unasked, which [brought back one that was withdrawn](recovery-withdrawn-ruling-comes-back.md).
 
-**Left.** A roster, keys and operators are kept only in the draft, and must be given again. `recovery-deleted-draft-revives-an-older-one` and `recovery-resumed-fence-drops-the-ruling` are open.
+**Left.** A roster, keys and operators are kept only in the draft, and must be given again. The [intent](../intent.md) has since replaced this fix.
 
 **Cost.** None.
 

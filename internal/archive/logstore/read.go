@@ -17,6 +17,17 @@ import (
 // and in every copy at hand.
 var ErrUnavailable = errors.New("no true copy is at hand; restore a peer or a backup")
 
+// Lacks reports whether an error of a Log says that its disk was read, and does not hold what was asked for.
+func Lacks(err error) bool { return errors.Is(err, ErrUnavailable) && !segment.Unread(err) }
+
+// withUnread adds to err the fault of a read, if that says nothing of the bytes on the disk.
+func withUnread(err, fault error) error {
+	if segment.Unread(fault) {
+		return fmt.Errorf("%w: %w", err, fault)
+	}
+	return err
+}
+
 // A view reads a Log, with or without the help of its peers.
 type view struct {
 	l     *Log
@@ -119,7 +130,8 @@ func (v view) chunkNodes(chunk uint64) (*merkle.Pyramid, error) {
 			p = merkle.NewPyramid(segment.TileLevel, chunk*tiles, hashes, holes)
 			return len(hashes) == tiles && p.Row(segment.ChunkLevel)[0] == want
 		}
-		if proven(v.l.segments.Tiles(chunk)) {
+		stored, fault := v.l.segments.Tiles(chunk)
+		if proven(stored, fault) {
 			return p, nil
 		}
 		v.l.report(chunk)
@@ -134,7 +146,7 @@ func (v view) chunkNodes(chunk uint64) (*merkle.Pyramid, error) {
 		if proven(v.l.rehash(top), nil) {
 			return p, nil
 		}
-		return nil, fmt.Errorf("hashes of entries [%d, %d): %w", top.First(), top.End(), ErrUnavailable)
+		return nil, withUnread(fmt.Errorf("hashes of entries [%d, %d): %w", top.First(), top.End(), ErrUnavailable), fault)
 	})
 }
 
@@ -191,13 +203,16 @@ func (v view) readChunk(first uint64, out [][]byte, buf *segment.Buffer) (borrow
 	if skip != 0 || len(out)%segment.TileSize != 0 {
 		whole = make([][]byte, (skip+len(out)+segment.TileSize-1)/segment.TileSize*segment.TileSize)
 	}
-	_ = v.l.segments.Read(first-uint64(skip), whole, buf) // The hashes decide.
+	fault := v.l.segments.Read(first-uint64(skip), whole, buf) // The hashes decide.
 	if buf.Full() {
 		clear(out)
 		return 0, segment.ErrLimit
 	}
 	borrowed, err = v.prove(segment.TileLevel, first-uint64(skip), whole, buf.Limit)
 	copy(out, whole[skip:])
+	if err != nil {
+		err = withUnread(err, fault)
+	}
 	return borrowed, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,15 @@ const (
 
 // ErrNoLog means that a server answered in full, with something that is no log.
 var ErrNoLog = errors.New("it serves no log")
+
+// IsNotHeld reports whether an error of a read says only that the server has looked for some tiles, and does not have them.
+func IsNotHeld(err error) bool {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !IsNotHeld(err) })
+	}
+	reply, ok := errors.AsType[*fetch.StatusError](err)
+	return ok && string(reply.Body) == notHeldReply+"\n"
+}
 
 // A Client is a logstore.Source that reads a remote log, unchecked.
 type Client struct {
@@ -199,7 +209,7 @@ func (c *Client) each(level int, first, end uint64, use func(t tlog.Tile, body [
 			if errors.Is(err, segment.ErrLimit) {
 				return err
 			}
-			if fault == nil {
+			if fault == nil || err != nil && IsNotHeld(fault) { // any other failure leaves more unknown
 				fault = err
 			}
 			return nil
@@ -291,4 +301,19 @@ func (c *Client) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, e
 		return nil
 	})
 	return out, errors.Join(err, beyond)
+}
+
+// Probe fetches one entry of each tile of a whole chunk. A node checks the whole tile before it
+// serves any of it, so this finds what an honest node has lost, for a small part of a download.
+func (c *Client) Probe(chunk uint64) error {
+	const tiles = segment.ChunkSize / segment.TileSize
+	group, ctx := errgroup.WithContext(c.ctx)
+	group.SetLimit(Parallel)
+	for n := chunk * tiles; n < (chunk+1)*tiles; n++ {
+		group.Go(func() error {
+			_, err := c.get(ctx, torchwood.TilePath(tlog.Tile{H: segment.TileLevel, L: -1, N: int64(n), W: 1}), 2+segment.MaxEntry)
+			return err
+		})
+	}
+	return group.Wait()
 }

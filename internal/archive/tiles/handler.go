@@ -27,6 +27,8 @@ const (
 	extentMagic = "cadastre extent 1\n"
 	revalidate  = "public, no-cache"
 	maxLevel    = 4 // of a tile in the largest log
+	// notHeldReply is the body by which a node tells a tile that it does not have from one that it cannot read just now.
+	notHeldReply = "this copy has no true version of that tile; ask another"
 )
 
 type handler struct {
@@ -77,6 +79,10 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 	body, err := h.read(t)
 	if errors.Is(err, merkle.ErrBeyond) {
 		http.Error(w, "the tile lies beyond the end of the log", http.StatusNotFound)
+		return
+	}
+	if logstore.Lacks(err) {
+		http.Error(w, notHeldReply, http.StatusServiceUnavailable)
 		return
 	}
 	if err != nil {

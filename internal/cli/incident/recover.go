@@ -197,7 +197,7 @@ func printRecovery(cmd *cobra.Command, dir string, reached stop, took time.Durat
 		result.Status = "refused"
 		result.Refusal = refusal
 		result.Error = failure.Error()
-	} else if errors.Is(failure, recovery.ErrUnreadDocuments) {
+	} else if errors.As(failure, new(*recovery.Unfinished)) {
 		result.Status = "unfinished"
 		result.Error = failure.Error()
 		failure = command.Unfinished(result.Error)

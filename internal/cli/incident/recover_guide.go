@@ -65,7 +65,7 @@ func (w guidedWait) Error() string {
 func (w guidedWait) Unwrap() error { return w.Waiting }
 
 // waitingGuide is for the two stops at which the trustees sign. order may be nil.
-func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order *client.Change) (*guide, error) {
+func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, moved trust.Addresses, order client.Bundle) (*guide, error) {
 	g := new(guide)
 	name := filepath.Base(w.File)
 	inbox := filepath.Join(f.dir, inboxDir)
@@ -143,7 +143,7 @@ func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *findings.Refusal) *gu
 }
 
 // finalGuide lists the last steps. order may be nil.
-func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*guide, error) {
+func (f *recoverFlags) finalGuide(o *recovery.Outcome, order client.Bundle) (*guide, error) {
 	record := o.Record
 	trustFile := filepath.Join(f.dir, recovery.PublicTrustFile)
 	g := &guide{Done: fmt.Sprintf("Epoch %d is open, with state root %s. Its certificate has been verified.", record.Epoch, record.StateRoot)}
@@ -161,7 +161,7 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order *client.Change) (*g
 	}
 	if order != nil {
 		path := filepath.Join(f.dir, memberkeys.File)
-		if lacks := record.Config.TrusteeQuorum - ceremony.OrderSigners(record, order); lacks > 0 {
+		if lacks := record.Config.TrusteeQuorum - ceremony.OrderSigners(record, order...); lacks > 0 {
 			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", output.CommandLine("change", "sign", path, "--trust", trustFile, "--key", "mine.key"))
 		}
 		g.add("You", "give the members their new keys, once the replicas serve.", output.CommandLine("change", "submit", path, "--trust", trustFile))

@@ -34,17 +34,17 @@ type keyDir string
 // key returns the file of the key with this name, and its public half.
 func (d keyDir) key(name string) (string, sig.PublicKey, error) {
 	path := filepath.Join(string(d), name+".key")
-	key, err := keyfile.ReadSecret(path)
+	key, err := keyfile.ReadPublic(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = durable.MkdirAll(string(d), 0o700); err == nil {
-			key = sig.GenerateKey()
-			err = sig.WriteKeyFile(path, key)
+			signsUnattended := name == "log" || strings.HasPrefix(name, "replica-")
+			key, err = keyfile.New(path, signsUnattended)
 		}
 	}
 	if err != nil {
 		return path, sig.PublicKey{}, fmt.Errorf("--new-keys: %w", err)
 	}
-	return path, key.Public(), nil
+	return path, key, nil
 }
 
 // notedKey is key, but the public half stays beside it, so that no other is made once it

@@ -119,7 +119,7 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 	if refusal, refused := errors.AsType[*findings.Refusal](failure); refused {
 		return stop{outcome, f.refusalGuide(cmd, refusal), failure}
 	}
-	if failure != nil && !waits && !errors.Is(failure, recovery.ErrUnreadDocuments) {
+	if failure != nil && !waits && !errors.As(failure, new(*recovery.Unfinished)) {
 		return stop{err: failure}
 	}
 	record, awaiting := outcome.Record, ""
@@ -127,7 +127,7 @@ func (f *recoverFlags) stopAt(cmd *cobra.Command, signatures ceremony.Signatures
 		record, _ = waiting.Statement().(*trust.Record)
 		awaiting = waiting.File
 	}
-	var order *client.Change
+	var order client.Bundle
 	var err error
 	if record != nil {
 		order, err = memberkeys.Gather(f.dir, f.members, record, outcome.Recovered, signatures, awaiting)

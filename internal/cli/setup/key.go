@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cli/output"
@@ -21,38 +19,11 @@ import (
 
 func keyGroup() *cobra.Command {
 	var plain bool
-	create := keyCommand("new FILE", "Make a key for any role, and print its public half", func(path string) (sig.PublicKey, error) { return newKey(path, plain) })
+	create := keyCommand("new FILE", "Make a key for any role, and print its public half", func(path string) (sig.PublicKey, error) { return keyfile.New(path, plain) })
 	create.Flags().BoolVar(&plain, "plain", false, "save it with no passphrase, and do not ask")
 	return command.Group("key", "Make a key, protect it, or show its public half", create,
 		keyCommand("protect FILE", "Put a key's file under a passphrase, or under another", protectKey),
 		keyCommand("show FILE", "Print a key's public half", keyfile.ReadPublic))
-}
-
-// newKey offers a passphrase only to a person, so that a script which reads the public key is never held up.
-func newKey(path string, plain bool) (sig.PublicKey, error) {
-	key := sig.GenerateKey()
-	atTerminal := term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stdout.Fd()))
-	_, absent := os.Lstat(path) // if it exists, the write refuses
-	var text []byte
-	if !plain && absent != nil && (atTerminal || os.Getenv(keyfile.PassphraseVariable) != "") {
-		var err error
-		if text, err = lockKey(key, "Passphrase for the new key (empty for none): "); err != nil {
-			return sig.PublicKey{}, err
-		}
-	}
-	if text == nil {
-		return key.Public(), sig.WriteKeyFile(path, key)
-	}
-	return key.Public(), sig.WriteKeyText(path, text)
-}
-
-// lockKey returns nil if the person gives no passphrase.
-func lockKey(key *sig.PrivateKey, prompt string) ([]byte, error) {
-	passphrase, err := keyfile.NewPassphrase(prompt)
-	if err != nil || len(passphrase) == 0 {
-		return nil, err
-	}
-	return keyfile.Lock(key, passphrase)
 }
 
 // protectKey keeps the file's name, by which a trustee's ledger is found.
@@ -61,7 +32,7 @@ func protectKey(path string) (sig.PublicKey, error) {
 	if err != nil {
 		return sig.PublicKey{}, err
 	}
-	text, err := lockKey(key, "New passphrase: ")
+	text, err := keyfile.LockUnderNew(key, "New passphrase: ")
 	if err == nil && text == nil {
 		err = errors.New("the passphrase is empty, so the file is unchanged")
 	}

@@ -2,12 +2,14 @@ package sources
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/keyfile"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -36,6 +38,23 @@ func TestRecoveryIsNotOverWhileADocumentIsUnread(t *testing.T) {
 	}
 	s.Serve()
 	s.Recover(0, "--source", s.Disk)
+	s.Check(os.RemoveAll(s.Disk))
+	if _, err := s.Client().Document(t.Context(), doc.Index, doc.Hash, key); err != nil {
+		t.Errorf("the new replica lacks the document: %v", err)
+	}
+}
+
+func TestDocumentsThatALaterRunFindsReachAReplicaThatCannotSeeTheSeed(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	_, key, doc := s.Person(s.Client())
+	s.Recover(6, "--source", s.Replicas[0].URL, "--document-key", s.NewPoolKey) // which reads nothing
+	s.Serve()
+	moved := filepath.Join(s.TempDir(), "elsewhere")
+	s.Check(os.Rename(s.AuditDir, moved))
+	s.AuditDir = moved
+	s.Recover(0, "--source", s.Disk, "--deliver", must(keyfile.ReadPublic(s.Replicas[0].Key)).String()+"@"+s.Replicas[0].Peer)
 	s.Check(os.RemoveAll(s.Disk))
 	if _, err := s.Client().Document(t.Context(), doc.Index, doc.Hash, key); err != nil {
 		t.Errorf("the new replica lacks the document: %v", err)

@@ -21,7 +21,7 @@ func TestAnUnsignedDraftAdoptsNoListOnceTheTrueOneTurnsUp(t *testing.T) {
 	}
 	o := recovery.Options{Setup: r.auditor(sources).Setup, Ruling: &draft, LogKey: key("log-4"), Pool: setup("registrar-4")}
 	for _, adopts := range []bool{true, false} {
-		outcome, err := recovery.Run(t.Context(), o)
+		outcome, err := recoverKeeping(t.Context(), o)
 		if _, waits := errors.AsType[*ceremony.Waiting](err); !waits || outcome.Record.Adopted.IsZero() == adopts {
 			t.Fatalf("it was to adopt a list (%v), and wait for the trustees: %v", adopts, err)
 		}

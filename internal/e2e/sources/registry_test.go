@@ -2,6 +2,8 @@ package sources
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -126,6 +128,15 @@ func (r *registry) auditor(sources provenlog.Sources) audit.Auditor {
 	return audit.Auditor{Setup: audit.Setup{Irregular: findings.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}}
 }
 
+// recoverKeeping runs a recovery again if it has only listed the irregular changes that it is to keep.
+func recoverKeeping(ctx context.Context, o recovery.Options) (*recovery.Outcome, error) {
+	outcome, err := recovery.Run(ctx, o)
+	if refusal, refused := errors.AsType[*findings.Refusal](err); refused && refusal.Cause == findings.UndecidedIrregular {
+		return recovery.Run(ctx, o)
+	}
+	return outcome, err
+}
+
 // recover runs a whole recovery, and says who holds the block in its seed.
 func (r *registry) recover(sources provenlog.Sources, ruling ruling.Draft) (*certificate.Certificate, string, error) {
 	next := strconv.Itoa(int(r.chain.Current().Number) + 1)
@@ -134,7 +145,7 @@ func (r *registry) recover(sources provenlog.Sources, ruling ruling.Draft) (*cer
 		name := "trustee-" + strconv.Itoa(i)
 		o.Signatures.AtHand = append(o.Signatures.AtHand, ceremony.Trustee{Key: key(name), Ledger: filepath.Join(r.ledgers, name)})
 	}
-	if _, err := recovery.Run(r.Context(), o); err != nil {
+	if _, err := recoverKeeping(r.Context(), o); err != nil {
 		return nil, "", err
 	}
 	c := must(certificate.Parse(must(os.ReadFile(filepath.Join(o.Dir, recovery.CertificateFile)))))

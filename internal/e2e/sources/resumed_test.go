@@ -129,10 +129,10 @@ func (r *registry) auditUnder(l *liar, decision findings.Decision, void ...rules
 }
 
 // fourTiles returns a registry with a directory, a liar that holds its log, and its first enrolment.
-func fourTiles(t *testing.T, size int) (*registry, *liar, rules.Void) {
+func fourTiles(t *testing.T, size int, approvers ...string) (*registry, *liar, rules.Void) {
 	t.Parallel()
 	r := found(t)
-	r.dir = t.TempDir()
+	r.dir, r.approvers = t.TempDir(), approvers
 	l, first := r.liar(), r.addTile()
 	for range 3 {
 		r.addTile()

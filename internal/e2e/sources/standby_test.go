@@ -47,9 +47,8 @@ type standby struct {
 func standBy(t *testing.T) *standby {
 	testenv.Slow(t)
 	s := &standby{atFence: func() {}, atRecord: func() {}, seedBegun: make(chan struct{}, 8)}
-	s.registry, s.node, s.first = fourTiles(t, 2*segment.ChunkSize+10)
+	s.registry, s.node, s.first = fourTiles(t, 2*segment.ChunkSize+10, "registrar-1") // Keep covers no change that no audit has listed
 	s.node.behave(true, never)
-	s.approvers = []string{"registrar-1"} // Keep covers no change that is logged after an audit
 	s.options = recovery.Options{Setup: s.auditor(from(s.node.url)).Setup, LogKey: key("log-2"), Pool: setup("registrar-2"), Await: s.sign}
 	s.options.Log = progress.New(s)
 	return s
@@ -328,5 +327,62 @@ func TestAChunkThatIsPiecedTogetherOnceWritesResumeIsKept(t *testing.T) {
 	must(recovery.Run(t.Context(), s.options))
 	if !owncopy.Open(s.ownCopy()).Holds(stitch.Span{End: segment.ChunkSize}, merkle.RootOf(s.log[:segment.ChunkSize], 0, nil)) {
 		t.Error("no copy holds the first chunk whole")
+	}
+}
+
+// serveRotten has the node serve an archive in which one old block is damaged. Like any honest node, it refuses those tiles.
+func (s *standby) serveRotten() {
+	disk := s.onDisk()
+	s.damageFirstChunk(disk, func(blocks []byte) { clear(blocks[:64]) })
+	a := must(archive.Open(disk, archive.Options{Logger: slog.New(slog.DiscardHandler)}))
+	s.Cleanup(func() { ok(a.Close()) })
+	s.node.mu.Lock()
+	defer s.node.mu.Unlock()
+	s.node.archive, s.options.Sources = a.Handler(nil), from(s.node.url)
+}
+
+func (s *standby) seedHoldsFirstChunk(name string) bool {
+	return owncopy.Open(filepath.Join(s.dir, name)).Holds(stitch.Span{End: segment.ChunkSize}, merkle.RootOf(s.log[:segment.ChunkSize], 0, nil))
+}
+
+func TestWhatOnlyTheOwnCopyHoldsIsReportedAndIsInTheSeedFromTheStart(t *testing.T) {
+	s := standBy(t)
+	a := s.auditor(from(s.node.url))
+	a.Purpose = audit.ForOperator
+	must(a.Run(t.Context()))
+	s.serveRotten()
+	if source := must(a.Run(t.Context())).Findings.Sources[0]; len(source.Damaged) == 0 {
+		t.Errorf("the audit says: %s", source.Describe())
+	}
+	s.atRecord = func() {
+		if <-s.seedBegun; !s.seedHoldsFirstChunk("seed.partial") {
+			t.Error("a replica would get a seed without the chunk")
+		}
+	}
+	must(recovery.Run(t.Context(), s.options))
+}
+
+func TestWhatTheSourcesLoseAtTheFenceIsAddedToTheSeed(t *testing.T) {
+	s := standBy(t)
+	s.atFence = s.serveRotten
+	if must(recovery.Run(t.Context(), s.options)); !s.seedHoldsFirstChunk(workdir.SeedDir) {
+		t.Fatal("only the own copy has the chunk")
+	}
+	if ok(os.RemoveAll(s.ownCopy())); !s.wantWholeRecovery().Earlier {
+		t.Error("the seed no longer matches its checksums")
+	}
+}
+
+func TestWhatAnHonestNodeHasLostCanBeGivenUp(t *testing.T) {
+	s := standBy(t)
+	s.serveRotten()
+	_, err := recovery.Run(t.Context(), s.options)
+	refusal, _ := errors.AsType[*findings.Refusal](err)
+	if refusal == nil || refusal.GiveUp == nil || refusal.GiveUp.Entries[0].Len() > 2*segment.BlockSize {
+		t.Fatalf("want an offer to give up the damaged entries: %v", err)
+	}
+	s.options.Ruling = &ruling.Draft{GiveUp: *refusal.GiveUp, ReviveUntried: true}
+	if o := must(recovery.Run(t.Context(), s.options)); len(o.Record.Lost) == 0 {
+		t.Error("the record gives up nothing")
 	}
 }

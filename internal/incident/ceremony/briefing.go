@@ -34,9 +34,10 @@ type briefing struct {
 	Changes [][]byte `json:"changes"`
 	// Holders has a state proof for each party to those changes.
 	Holders map[entry.HolderID][]byte `json:"holders"`
-	// Order is a change that gives members new keys, and Members has a state proof for each of them.
-	Order   []byte                    `json:"order,omitempty"`
-	Members map[entry.HolderID][]byte `json:"members,omitempty"`
+	// Order and MoreOrders are changes that give members new keys, and Members has a state proof for each of them.
+	Order      []byte                    `json:"order,omitempty"`
+	MoreOrders [][]byte                  `json:"more_orders,omitempty"`
+	Members    map[entry.HolderID][]byte `json:"members,omitempty"`
 }
 
 func holderQuery(id entry.HolderID) state.Query {

@@ -16,9 +16,9 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// An order that gives members new keys can travel in a recovery's briefing, so that
-// trustees sign both in one round. It is no part of the record: it is an ordinary
-// change of the next epoch, which is submitted once that epoch serves.
+// An order that gives members new keys can travel in a recovery's briefing, so that trustees sign both in one round.
+// It is no part of the record: it is a bundle of ordinary changes of the next epoch, which is submitted once that epoch
+// serves. Each holder has a change of its own, since one falls whole if a later recovery voids a holder that it names.
 
 // A MemberKey is a new key for the holder with this handle or identity.
 type MemberKey struct {
@@ -27,8 +27,8 @@ type MemberKey struct {
 }
 
 // DraftOrder returns the order that replaces those holders' keys. recovered is the record's state.
-func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) (*client.Change, error) {
-	op, order := new(entry.BindKeys), new(client.Change)
+func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) (order client.Bundle, _ error) {
+	ops := map[entry.HolderID]*entry.BindKeys{}
 	for _, k := range keys {
 		id, holder, err := findHolder(recovered, k.Holder)
 		if err != nil {
@@ -37,14 +37,14 @@ func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) 
 		if slices.ContainsFunc(record.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == k.Key }) {
 			return nil, fmt.Errorf("the key for %q is ruled stolen: have the member make a new one", k.Holder)
 		}
-		if removal := (entry.Binding{Holder: id}); !slices.Contains(op.Bindings, removal) {
-			op.Bindings = append(op.Bindings, removal)
-			order.Handles = append(order.Handles, holder.Handle())
+		if ops[id] == nil {
+			ops[id] = &entry.BindKeys{Bindings: []entry.Binding{{Holder: id}}}
+			change := &entry.Change{Context: record.Context(), Stamp: orderStamp(record), Op: ops[id]}
+			order = append(order, &client.Change{Change: change, Handles: []string{holder.Handle()}})
 		}
-		op.Bindings = append(op.Bindings, entry.Binding{Holder: id, Key: k.Key})
+		ops[id].Bindings = append(ops[id].Bindings, entry.Binding{Holder: id, Key: k.Key})
 	}
-	order.Change = &entry.Change{Context: record.Context(), Stamp: orderStamp(record), Op: op}
-	return order, errors.Join(rules.CheckNewKeys(op), order.Check())
+	return order, order.Check()
 }
 
 // orderStamp is the lowest stamp that follows the record's own entry, whose writes have the head's size as theirs.
@@ -58,8 +58,27 @@ func Digest(s trust.Statement) entry.Hash {
 	if order == nil {
 		return own
 	}
-	id := order.ID()
-	return entry.Sum("cadastre/record-with-order/v1\n", slices.Concat(own[:], id[:]))
+	digests := own[:]
+	for _, change := range order {
+		id := change.ID()
+		digests = append(digests, id[:]...)
+	}
+	return entry.Sum("cadastre/record-with-order/v1\n", digests)
+}
+
+// SameOrder reports whether two orders differ at most in their signatures.
+func SameOrder(a, b client.Bundle) bool {
+	return slices.EqualFunc(a, b, func(a, b *client.Change) bool { return a.ID() == b.ID() })
+}
+
+// Bindings returns those of all an order's changes.
+func Bindings(order ...*client.Change) (bindings []entry.Binding) {
+	for _, change := range order {
+		if op, ok := change.Op.(*entry.BindKeys); ok {
+			bindings = append(bindings, op.Bindings...)
+		}
+	}
+	return bindings
 }
 
 func findHolder(s *state.State, name string) (id entry.HolderID, holder rules.Holder, err error) {
@@ -86,18 +105,21 @@ func findHolder(s *state.State, name string) (id entry.HolderID, holder rules.Ho
 
 // Enclose puts an order in a record's briefing. If recovered is not nil, it adds
 // the proofs of the holders' handles.
-func Enclose(record *trust.Record, order *client.Change, recovered *state.State) (err error) {
+func Enclose(record *trust.Record, order client.Bundle, recovered *state.State) (err error) {
 	var b briefing
 	if record.Briefing != nil {
 		if err := json.Unmarshal(record.Briefing, &b); err != nil {
 			return err
 		}
 	}
-	b.Order = order.Bytes()
+	b.Order, b.MoreOrders = order[0].Bytes(), nil
+	for _, change := range order[1:] {
+		b.MoreOrders = append(b.MoreOrders, change.Bytes())
+	}
 	if recovered != nil {
 		b.Members = map[entry.HolderID][]byte{}
-		for _, id := range order.Parties() {
-			b.Members[id] = recovered.AppendProof(nil, holderQuery(id))
+		for _, binding := range Bindings(order...) {
+			b.Members[binding.Holder] = recovered.AppendProof(nil, holderQuery(binding.Holder))
 		}
 	}
 	record.Briefing, err = json.Marshal(b)
@@ -105,39 +127,47 @@ func Enclose(record *trust.Record, order *client.Change, recovered *state.State)
 }
 
 // Enclosed returns the order that travels with a statement, or nil.
-func Enclosed(s trust.Statement) *client.Change {
+func Enclosed(s trust.Statement) client.Bundle {
 	order, _ := enclosed(s)
 	return order
 }
 
-func enclosed(s trust.Statement) (*client.Change, *briefing) {
+func enclosed(s trust.Statement) (order client.Bundle, _ *briefing) {
 	record, ok := s.(*trust.Record)
 	var b briefing
 	if !ok || record.Kind != trust.Recovery || json.Unmarshal(record.Briefing, &b) != nil {
 		return nil, nil
 	}
-	change, err := entry.ParseChange(b.Order)
-	if err != nil || change.Op.Code() != entry.CodeBindKeys || change.Context != record.Context() {
-		return nil, nil
+	for _, encoded := range slices.Concat([][]byte{b.Order}, b.MoreOrders) {
+		change, err := entry.ParseChange(encoded)
+		if err != nil || change.Op.Code() != entry.CodeBindKeys || change.Context != record.Context() {
+			return nil, nil
+		}
+		order = append(order, &client.Change{Change: change})
 	}
-	return &client.Change{Change: change}, &b
+	return order, &b
 }
 
-// OrderSigners counts the trustees of the record's epoch who have signed an order.
-func OrderSigners(record *trust.Record, order *client.Change) (count int) {
-	for _, s := range order.Signatures {
-		if signers.Trustees(&record.Config, s.Key) > 0 && sig.Verify(s.Key, order.ID(), s.Value) {
-			count++
-		}
+// OrderSigners counts the trustees of the record's epoch who have signed an order, by its change that has the fewest.
+func OrderSigners(record *trust.Record, order ...*client.Change) int {
+	fewest := len(record.Config.Trustees)
+	for _, change := range order {
+		fewest = min(fewest, len(trusteesSignatures(record, change)))
 	}
-	return count
+	return fewest
 }
 
 // KeepTrustees leaves on an order only the valid signatures of the record's trustees. Those who
 // sign the record are of the epoch before, and the key of one who is ruled stolen gets it refused.
-func KeepTrustees(record *trust.Record, order *client.Change) {
-	order.Signatures = slices.DeleteFunc(order.Signatures, func(s entry.Signature) bool {
-		return signers.Trustees(&record.Config, s.Key) == 0 || !sig.Verify(s.Key, order.ID(), s.Value)
+func KeepTrustees(record *trust.Record, order client.Bundle) {
+	for _, change := range order {
+		change.Signatures = trusteesSignatures(record, change)
+	}
+}
+
+func trusteesSignatures(record *trust.Record, change *client.Change) []entry.Signature {
+	return slices.DeleteFunc(slices.Clone(change.Signatures), func(s entry.Signature) bool {
+		return signers.Trustees(&record.Config, s.Key) == 0 || !sig.Verify(s.Key, change.ID(), s.Value)
 	})
 }
 
@@ -148,12 +178,12 @@ func describeOrder(s trust.Statement) (string, error) {
 	if order == nil {
 		return "", nil
 	}
-	if order.Stamp != orderStamp(s.(*trust.Record)) {
+	if slices.ContainsFunc(order, func(change *client.Change) bool { return change.Stamp != orderStamp(s.(*trust.Record)) }) {
 		return "", errors.New("its stamp is not that of the epoch's start, so it could outrank later orders")
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "An ORDER travels with it, to give members new keys once the epoch is open. Only --member-keys signs that too.\n")
-	for _, binding := range order.Op.(*entry.BindKeys).Bindings {
+	for _, binding := range Bindings(order...) {
 		answer, err := state.Verify(s.(*trust.Record).StateRoot, holderQuery(binding.Holder), b.Members[binding.Holder])
 		if err != nil || answer.Holder == nil {
 			return "", fmt.Errorf("it does not prove who holder %s is", binding.Holder.Short())
@@ -164,7 +194,7 @@ func describeOrder(s trust.Statement) (string, error) {
 			fmt.Fprintf(&text, "  %q LOSES ALL the keys that it still has\n", answer.Holder.Handle)
 		}
 	}
-	fmt.Fprintf(&text, "The digest below covers the order too, and must be the one that the drafter's `cadastre recover` printed. The order's ID is %s\n", order.ID())
+	fmt.Fprintf(&text, "The digest below covers the order too, and must be the one that the drafter's `cadastre recover` printed.\n")
 	return text.String(), nil
 }
 
@@ -203,24 +233,23 @@ var ErrOtherOrder = errors.New("a copy of the record has ANOTHER ORDER on member
 
 // CheckCopy fails if a trustee has signed, on a copy of the record, an order that does more than ours, which may be nil.
 // Whoever has that copy may get the rest of a quorum, and submit it. One that no trustee has signed is only noise.
-func CheckCopy(record *trust.Record, ours *client.Change, other trust.Statement) error {
-	theirs := Enclosed(other)
-	if theirs == nil || theirs.Context != record.Context() || OrderSigners(record, theirs) == 0 {
-		return nil
-	}
-	beyond := slices.DeleteFunc(slices.Clone(theirs.Op.(*entry.BindKeys).Bindings), func(b entry.Binding) bool {
-		if ours == nil || ours.Stamp != theirs.Stamp {
-			return false
+func CheckCopy(record *trust.Record, ours client.Bundle, other trust.Statement) error {
+	var beyond []entry.Binding
+	drafted, mostSigners := Bindings(ours...), 0
+	for _, theirs := range Enclosed(other) {
+		count := OrderSigners(record, theirs)
+		for _, b := range Bindings(theirs) {
+			if count > 0 && theirs.Context == record.Context() && (!slices.Contains(drafted, b) || theirs.Stamp != ours[0].Stamp) {
+				beyond, mostSigners = append(beyond, b), max(mostSigners, count)
+			}
 		}
-		op, ok := ours.Op.(*entry.BindKeys)
-		return ok && slices.Contains(op.Bindings, b)
-	})
+	}
 	if len(beyond) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w, which %d trustee(s) have signed: %s. Unless you drafted that one too, the copy was altered on its way. "+
 		"To void it, have the trustees order `cadastre contact replace` for each of those holders as soon as the new epoch serves",
-		ErrOtherOrder, OrderSigners(record, theirs), &entry.BindKeys{Bindings: beyond})
+		ErrOtherOrder, mostSigners, &entry.BindKeys{Bindings: beyond})
 }
 
 // MergeOrder adds to the order in s the signatures on the same order in a copy.
@@ -231,7 +260,7 @@ func MergeOrder(s, other trust.Statement) error {
 			return err
 		}
 	}
-	if order == nil || signed == nil || order.ID() != signed.ID() {
+	if order == nil || !SameOrder(order, signed) {
 		return nil
 	}
 	if err := order.Merge(signed); err != nil {

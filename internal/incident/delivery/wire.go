@@ -54,6 +54,8 @@ const (
 	completePath = "/seed/2/complete"
 	// SeededPath takes nothing. A replica that waits no more answers it, if it has the epoch of the caller's log key.
 	SeededPath = "/seed/2/seeded"
+	// DocumentsPath takes a pack of documents that the seed has gained since such a replica got it.
+	DocumentsPath = "/seed/2/documents"
 )
 
 const (

@@ -104,7 +104,7 @@ func (s *Tokens) spend(work []*wanted) map[*wanted][]token {
 		return nil
 	}
 	var file tokensFile
-	if err := workdir.ReadJSON(s.Dir, workdir.TokensFile, &file); err != nil || file.Version != tokensVersion || file.Segments == nil {
+	if err := workdir.ReadJSON(s.Dir, workdir.TokensFile, &file); err != nil || file.Version != tokensVersion || file.Segments == nil || !isOriginal(s.Dir) {
 		file.Segments = map[uint64][]token{} // which costs one download
 	}
 	s.bySegment, s.hasNew = file.Segments, false
@@ -148,5 +148,8 @@ func (s *Tokens) keepNew() {
 }
 
 func (s *Tokens) write() error {
-	return workdir.WriteJSON(s.Dir, workdir.TokensFile, tokensFile{tokensVersion, s.bySegment}, 0o600)
+	if err := workdir.WriteJSON(s.Dir, workdir.TokensFile, tokensFile{tokensVersion, s.bySegment}, 0o600); err != nil {
+		return err
+	}
+	return noteOriginal(s.Dir)
 }

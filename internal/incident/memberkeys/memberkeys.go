@@ -42,7 +42,7 @@ func Parse(pair string) (ceremony.MemberKey, error) {
 // with the record's, and saves it. If the record is in a file awaiting signatures, the order
 // goes in that file too. The result is nil if there is no order. recovered, the record's state, may be nil.
 // With an error that wraps ceremony.ErrOtherOrder, all that has still been done.
-func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
+func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (client.Bundle, error) {
 	asRead := *record // a trustee may have signed the directory's own file
 	copies := slices.Concat([]trust.Statement{&asRead}, from.Copies, from.Returned)
 	order, err := gather(dir, members, record, recovered, from, awaiting)
@@ -52,20 +52,20 @@ func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 	return order, err
 }
 
-func gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (*client.Change, error) {
+func gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (client.Bundle, error) {
 	path := filepath.Join(dir, File)
-	order, err := durable.Load(path, client.ParseChange)
+	order, err := durable.Load(path, parseOrder)
 	if err != nil {
 		return nil, err
 	}
-	if order != nil && order.Context != record.Context() {
+	if order != nil && order[0].Context != record.Context() {
 		order = nil // it is of another recovery, or of a draft with another log key
 	}
 	if order == nil && len(members) == 0 {
 		return nil, nil
 	}
 	// The order that travels with the record has its proofs, and needs no state.
-	if enclosed := ceremony.Enclosed(record); recovered == nil && (order == nil || enclosed == nil || enclosed.ID() != order.ID() || !givesKeys(order, members)) {
+	if recovered == nil && (order == nil || !ceremony.SameOrder(ceremony.Enclosed(record), order) || !givesKeys(order, members)) {
 		if recovered, err = recoveredState(dir, record); err != nil {
 			return nil, err
 		}
@@ -75,7 +75,8 @@ func gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 		if err != nil {
 			return nil, err
 		}
-		if order == nil || order.ID() != drafted.ID() {
+		// Releases up to 0.11.0 made one change for all holders, which trustees may be signing.
+		if order == nil || order[0].Stamp != drafted[0].Stamp || !sameBindings(ceremony.Bindings(order...), ceremony.Bindings(drafted...)) {
 			order = drafted
 		}
 	}
@@ -88,13 +89,13 @@ func gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 	}
 	// A trustee may have signed the directory's own file.
 	for _, s := range slices.Concat([]trust.Statement{record}, from.Copies, from.Returned) {
-		if signed := ceremony.Enclosed(s); signed != nil && signed.ID() == order.ID() {
+		if signed := ceremony.Enclosed(s); ceremony.SameOrder(signed, order) {
 			ceremony.KeepTrustees(record, signed)
 			err = errors.Join(err, order.Merge(signed))
 		}
 	}
 	ceremony.KeepTrustees(record, order)
-	if err := errors.Join(err, durable.WriteFile(path, order.Marshal(), 0o644)); err != nil || awaiting == "" {
+	if err := errors.Join(err, durable.WriteFile(path, marshalOrder(order), 0o644)); err != nil || awaiting == "" {
 		return order, err
 	}
 	if err := ceremony.Enclose(record, order, recovered); err != nil {
@@ -103,24 +104,46 @@ func gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 	return order, durable.WriteFile(awaiting, trust.MarshalDraft(record), 0o644)
 }
 
-// givesKeys reports whether an order is the one that these keys, if any, ask for.
-func givesKeys(order *client.Change, members []ceremony.MemberKey) bool {
-	op, ok := order.Op.(*entry.BindKeys)
-	if !ok || len(members) == 0 {
-		return ok
+// marshalOrder writes a single change as such, and not as a bundle.
+func marshalOrder(order client.Bundle) []byte {
+	if len(order) == 1 {
+		return order[0].Marshal()
 	}
-	handles := map[entry.HolderID]string{}
-	var given []entry.Binding
-	for _, b := range op.Bindings {
-		if !b.Replaces() {
-			given = append(given, b)
-		} else if n := len(handles); n < len(order.Handles) {
-			handles[b.Holder] = order.Handles[n]
+	return order.Marshal()
+}
+
+func parseOrder(file []byte) (client.Bundle, error) {
+	if client.IsBundle(file) {
+		return client.ParseBundle(file)
+	}
+	change, err := client.ParseChange(file)
+	return client.Bundle{change}, err
+}
+
+func sameBindings(a, b []entry.Binding) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(binding entry.Binding) bool { return !slices.Contains(b, binding) })
+}
+
+// givesKeys reports whether an order is the one that these keys, if any, ask for.
+func givesKeys(order client.Bundle, members []ceremony.MemberKey) bool {
+	unmet := slices.Clone(members)
+	for _, change := range order {
+		handles := map[entry.HolderID]string{}
+		for _, b := range ceremony.Bindings(change) {
+			if n := len(handles); b.Replaces() && n < len(change.Handles) {
+				handles[b.Holder] = change.Handles[n]
+			}
+			i := slices.IndexFunc(unmet, func(m ceremony.MemberKey) bool {
+				return b.Key == m.Key && (m.Holder == handles[b.Holder] || m.Holder == b.Holder.String())
+			})
+			if i >= 0 {
+				unmet = slices.Delete(unmet, i, i+1)
+			} else if !b.Replaces() {
+				return len(members) == 0
+			}
 		}
 	}
-	return slices.EqualFunc(given, members, func(b entry.Binding, m ceremony.MemberKey) bool {
-		return b.Key == m.Key && (m.Holder == handles[b.Holder] || m.Holder == b.Holder.String())
-	})
+	return len(unmet) == 0
 }
 
 // recoveredState reads the state with the record's root from a recovery's directory.

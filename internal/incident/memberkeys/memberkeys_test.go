@@ -3,11 +3,13 @@ package memberkeys
 import (
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/server/servertest"
 	tt "meridian.example/cadastre/internal/trusttest"
@@ -27,6 +29,7 @@ type mailing struct {
 func newMailing(t *testing.T) mailing {
 	r := servertest.New(t)
 	r.Member("ALPHA", "10.1.0.0/16")
+	r.Member("BETA", "10.2.0.0/16")
 	m := mailing{t, t.TempDir(), r.Trust, tt.Recovery(r.Trust.Current(), tt.NewLog(20, 20).Tree(10)), r.View().State}
 	m.record.StateRoot = m.recovered.Root()
 	m.check(m.gather())
@@ -51,7 +54,7 @@ func (m mailing) altered(edit func(*client.Change)) *ceremony.Review {
 	record, err := trust.ParseRecord(trust.MarshalDraft(m.record))
 	m.check(err)
 	order := ceremony.Enclosed(record)
-	edit(order)
+	edit(order[len(order)-1])
 	m.check(ceremony.Enclose(record, order, nil))
 	review, err := ceremony.NewReview(record, m.chain)
 	m.check(err)
@@ -92,5 +95,26 @@ func TestACopyOnWhichATrusteeSignedAnotherOrderIsNotPassedOver(t *testing.T) {
 	}
 	if ceremony.MergeOrder(m.record, review.Statement) == nil {
 		t.Error("a merge drops the other order")
+	}
+}
+
+func TestEachHolderGetsAnOrderOfItsOwnAndOneSigningCoversAll(t *testing.T) {
+	m := newMailing(t)
+	members := []ceremony.MemberKey{{Holder: "ALPHA", Key: tt.Key("a").Public()}, {Holder: "BETA", Key: tt.Key("b").Public()}, {Holder: "ALPHA", Key: tt.Key("c").Public()}}
+	_, err := Gather(m.dir, members, m.record, m.recovered, ceremony.Signatures{}, filepath.Join(m.dir, "record"))
+	m.check(err)
+	signed := m.altered(func(*client.Change) {})
+	m.check(signed.SignOrder(tt.Key("trustee-0")))
+	_, err = Gather(m.dir, members, m.record, nil, ceremony.Signatures{Returned: []trust.Statement{signed.Statement}}, "")
+	m.check(err)
+	orders, err := durable.Load(filepath.Join(m.dir, File), client.ParseBundle)
+	m.check(err)
+	for _, order := range orders {
+		if len(orders) != 2 || len(slices.Compact(order.Parties())) != 1 || len(order.Signatures) != 1 {
+			t.Errorf("one of %d orders has %d signatures, and is: %s", len(orders), len(order.Signatures), order.Op)
+		}
+	}
+	if ceremony.Digest(m.altered(plantKey).Statement) == ceremony.Digest(m.record) {
+		t.Error("the digest does not cover the last order")
 	}
 }

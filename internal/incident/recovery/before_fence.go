@@ -137,6 +137,11 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 			return err
 		}
 	}
+	if isFirst {
+		if err := r.noteOnlyKept(ctx, result.Log); err != nil {
+			return err
+		}
+	}
 	f := result.Findings
 	if !f.Refusal.IsOfRuling() {
 		if _, _, err := r.checkNewKeys(result.Replay); err != nil {

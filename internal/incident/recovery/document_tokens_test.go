@@ -143,3 +143,16 @@ func TestAScanAndDamagedTokensDownloadTheDocuments(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredDirectoryShowsNoNonceAgain(t *testing.T) {
+	s, snapshot := startWithTokens(t), t.TempDir() // whose mirrors fail the test if they see one twice
+	s.check(os.CopyFS(snapshot, os.DirFS(s.options.Dir)))
+	unspent := must(os.ReadFile(s.file(workdir.TokensFile)))
+	must(s.audit(t.Context()))
+	s.check(os.WriteFile(s.file(workdir.TokensFile), unspent, 0o600))
+	for _, s.options.Dir = range []string{s.options.Dir, snapshot} {
+		if docs := must(s.audit(t.Context())).Findings.Documents; docs.Confirmed > 0 || s.sent.Swap(0) == 0 {
+			t.Errorf("the documents were not downloaded: %+v", docs)
+		}
+	}
+}

@@ -55,9 +55,6 @@ func (r *recovery) leaveDocuments(ctx context.Context, result *audit.Result) err
 	return r.publish(result.Findings)
 }
 
-// ErrUnreadDocuments ends a run that has done all else.
-var ErrUnreadDocuments = errors.New("documents are in no source that could be read")
-
 // finishDocuments makes the report of a complete recovery final.
 func (r *recovery) finishDocuments(ctx context.Context) error {
 	if !r.dir.has(documentsOwed) {
@@ -98,16 +95,19 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		}
 	}
 	restored := result.Documents.FetchRestored(ctx, result.Findings, maxSeedDocuments, false)
-	if err := errors.Join(ctx.Err(), r.dir.addToSeed(restored)); err != nil {
+	if err := errors.Join(ctx.Err(), r.addLate(restored)); err != nil {
 		return err
 	}
 	if err := r.past.keepFinalFindings(r.certificate); err != nil {
 		return err
 	}
+	if err := r.deliverLate(ctx); err != nil {
+		return err
+	}
 	if f.DocumentsUnread > 0 {
-		return fmt.Errorf("epoch %d is open and replicas can start from %s, but %d %w, so keep every old disk. The findings say which sources failed. "+
+		return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start from %s, but %d documents are in no source that could be read, so keep every old disk. The findings say which sources failed. "+
 			"Run the same command again once those answer, or with a directory that has the documents as a --source. To do without them, delete %s",
-			r.Record.Epoch, r.dir.path(workdir.SeedDir), f.DocumentsUnread, ErrUnreadDocuments, r.dir.path(documentsOwed))
+			r.Record.Epoch, r.dir.path(workdir.SeedDir), f.DocumentsUnread, r.dir.path(documentsOwed))}
 	}
 	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
 	return durable.Remove(r.dir.path(documentsOwed))
@@ -161,7 +161,7 @@ func (r *recovery) handOnUnread(ctx context.Context, result *audit.Result) error
 	if err != nil {
 		return err
 	}
-	return result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: isAmong(append(copies, seed)), Put: r.dir.addToSeed})
+	return result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: isAmong(append(copies, seed)), Put: r.addLate})
 }
 
 // documentsToFinish returns this run's audit or an earlier one's.

@@ -6,6 +6,7 @@ func TestAWithdrawnDraftLeavesNoClosedEpochsSealsToAScan(t *testing.T) {
 	s, seal, _ := afterAFalseSeal(t, honestlyWide, func(revival) {})
 	draft := s.options.Ruling
 	s.options.Ruling, s.options.Allowance = nil, nil
+	must(s.audit(t.Context())) // which lists what is to be kept
 	s.recover()
 	s.options = s.attempt("third")
 	s.options.Ruling, s.options.Allowance = draft, noWideChange

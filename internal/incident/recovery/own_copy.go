@@ -24,7 +24,7 @@ const copyOwed = "copy.pending"
 // lightRehash is how many chunks are hashed too quickly to hold up any replicas that start on this machine.
 const lightRehash = 64
 
-type skippedChunks struct {
+type chunkList struct {
 	Version int      `json:"version"`
 	Chunks  []uint64 `json:"chunks"`
 }
@@ -43,7 +43,7 @@ func (d directory) noteSkipped(chunks []uint64) error {
 	if len(chunks) == 0 {
 		return durable.Remove(d.path(copyOwed))
 	}
-	return workdir.WriteJSON(string(d), copyOwed, skippedChunks{1, chunks}, 0o644)
+	return workdir.WriteJSON(string(d), copyOwed, chunkList{1, chunks}, 0o644)
 }
 
 // rehashCopy hashes those chunks, and mends them from the sources. It fails for as long as some are nowhere.
@@ -53,7 +53,7 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 	}
 	r.Earlier = false
 	own := r.dir.path(workdir.CopyDir)
-	var skipped skippedChunks
+	var skipped chunkList
 	if err := workdir.ReadJSON(r.Dir, copyOwed, &skipped); err != nil || skipped.Version != 1 {
 		skipped.Chunks = nil // then any may have been
 		for n := range r.Record.Head.Size / stitch.ChunkSize {
@@ -76,6 +76,9 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 		return fmt.Errorf("epoch %d is open and its state is right, but %s are damaged in %s and are in no source, so no replica can complete its archive. "+
 			"Run the same command with a --source that has them. If there is none, recover again with new keys, and give them up", r.Record.Epoch, findings.FirstFewSpans(lost), own)
 	}
+	if err := r.handOnKept(ctx, log); err != nil {
+		return err
+	}
 	return durable.Remove(r.dir.path(copyOwed))
 }
 
@@ -85,7 +88,10 @@ func (r *recovery) openHead(ctx context.Context) (*provenlog.Log, error) {
 	search.Sources.CopyLocal = provenlog.CopyAll // a source that is given only now is none of the seed's
 	search.Chain = r.atNewAddresses(r.Verified.Chain)
 	search.Sources.Locations = append(slices.Clip(search.Sources.Locations), r.dir.path(workdir.SeedDir))
-	for _, m := range search.Chain.Current().Config.Mirrors.Members {
+	if len(r.Deliver) > 0 { // those are running by now
+		search.Sources.Locations = append(search.Sources.Locations, search.Chain.Current().Config.Replicas...)
+	}
+	for _, m := range slices.Concat(search.Chain.Current().Config.Mirrors.Members, r.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Members) {
 		if m.URL != "" && !slices.Contains(r.Sources.SkipMirrors, m.Name) {
 			search.Sources.Locations = append(search.Sources.Locations, m.URL)
 		}

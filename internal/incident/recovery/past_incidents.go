@@ -25,7 +25,8 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, workdir.VerdictsFile, workdir.ReviewFile, workdir.FindingsFile}
 	recoveryFiles = []string{
-		documentsOwed, copyOwed, blindFile, TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, sumsFile,
+		documentsOwed, documentsUnsent, copyOwed, onlyKeptFile, blindFile,
+		TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}
 )

@@ -97,6 +97,11 @@ type Outcome struct {
 	Undelivered []string
 }
 
+// Unfinished ends a run whose epoch is open, while some entries or documents have yet to reach its nodes.
+type Unfinished struct{ reason string }
+
+func (u *Unfinished) Error() string { return u.reason }
+
 // A recovery is one pass over the directory, which does whichever steps are left.
 type recovery struct {
 	Options
@@ -199,7 +204,7 @@ func (r *recovery) conclude(ctx context.Context) error {
 		r.Log.Printf("the next audit here will take longer, since the progress could not be kept: %v", err)
 	}
 	unfinished := r.finishDocuments(ctx)
-	if unfinished != nil && !errors.Is(unfinished, ErrUnreadDocuments) {
+	if unfinished != nil && !errors.As(unfinished, new(*Unfinished)) {
 		return fmt.Errorf("the seed is ready, but the report on documents is not final, so run the same command again: %w", unfinished)
 	}
 	if err := r.past.keepFinalSeed(r.certificate); err != nil {

@@ -73,7 +73,7 @@ func (w *seedWriter) begin(ctx context.Context, fenced *trust.Chain, record *tru
 			return nil, created
 		}
 		verdicts := start(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
-		seed, err = seedLog(ctx, fenced, result, lost, dir)
+		seed, err = w.seedLog(ctx, fenced, result, lost, dir)
 		if err == nil {
 			err = errors.Join(w.dir.noteSkipped(result.Log.Relied()), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
 			addDocuments(ctx, seed, result)
@@ -141,9 +141,9 @@ func (w *seedWriter) abandon(body seedBody) error {
 
 // seedLog is headLog for a seed. It writes to dir the chunks that no one copy
 // holds whole, which may be the whole log, and those that a mirror may have to be fed.
-func seedLog(ctx context.Context, fenced *trust.Chain, result *audit.Result, lost merkle.Holes, dir string) (*archive.Seed, error) {
+func (w *seedWriter) seedLog(ctx context.Context, fenced *trust.Chain, result *audit.Result, lost merkle.Holes, dir string) (*archive.Seed, error) {
 	count, _ := slices.BinarySearch(result.Repaired, result.Head.Tree.Size()/stitch.ChunkSize)
-	chunks := slices.Concat(result.Repaired[:count], unsavedChunks(fenced, result, lost))
+	chunks := slices.Concat(result.Repaired[:count], w.dir.onlyKept(result), unsavedChunks(fenced, result, lost))
 	slices.Sort(chunks)
 	seed, err := headLog(ctx, result, lost, slices.Compact(chunks), dir)
 	seed.Copies = result.Copies.SeedLocations()

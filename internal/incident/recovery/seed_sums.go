@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -181,30 +182,42 @@ func (d directory) addToSeed(docs []document.Document) error {
 	if len(docs) == 0 {
 		return nil
 	}
+	return d.amendSeed(archive.DocumentDir(""), func() error {
+		store, err := document.Open(archive.DocumentDir(dir))
+		if err != nil {
+			return err
+		}
+		return store.Put(docs...)
+	})
+}
+
+// amendSeed has write add to the packs or segments in one folder of the finished seed.
+// They are unlisted meanwhile, so that a crash leaves no seed that passes for damaged.
+func (d directory) amendSeed(folder string, write func() error) error {
+	dir := d.path(workdir.SeedDir)
 	sums, err := os.ReadFile(d.path(sumsFile))
 	if err != nil {
 		return err
 	}
-	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(sums))), func(line string) bool { return strings.HasSuffix(line, ".pack\n") })
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(sums))), func(line string) bool {
+		_, name, _ := strings.Cut(line, "  ")
+		return path.Dir(name) == folder && isNumbered(path.Base(name))
+	})
 	if err := d.write(sumsFile, []byte(strings.Join(lines, ""))); err != nil {
 		return err
 	}
-	store, err := document.Open(archive.DocumentDir(dir))
-	if err != nil {
+	if err := write(); err != nil {
 		return err
 	}
-	if err := store.Put(docs...); err != nil {
-		return err
-	}
-	files, err := os.ReadDir(archive.DocumentDir(dir))
+	files, err := os.ReadDir(filepath.Join(dir, folder))
 	if err != nil {
 		return err
 	}
 	for _, file := range files {
-		if path.Ext(file.Name()) != ".pack" {
+		if !isNumbered(file.Name()) {
 			continue
 		}
-		line, err := sumLine(dir, path.Join(archive.DocumentDir(""), file.Name()))
+		line, err := sumLine(dir, path.Join(folder, file.Name()))
 		if err != nil {
 			return err
 		}
@@ -212,3 +225,6 @@ func (d directory) addToSeed(docs []document.Document) error {
 	}
 	return d.write(sumsFile, []byte(strings.Join(lines, "")))
 }
+
+// isNumbered reports whether a file is named after a segment.
+var isNumbered = regexp.MustCompile(`^\d{6}\.`).MatchString

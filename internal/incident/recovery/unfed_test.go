@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/sleep"
 )
 
@@ -23,6 +24,7 @@ func TestASourceLostBeforeTheMirrorsAreFedIsNotCalledTooFewCosigners(t *testing.
 	s.onLog(func(line string) {
 		if strings.Contains(line, "opening epoch") {
 			s.check(os.RemoveAll(archive.LogDir(only)))
+			s.check(os.RemoveAll(s.file(workdir.CopyDir)))
 		}
 	})
 	_, _ = s.refused(findings.MissingEntries)

@@ -178,6 +178,7 @@ func TestSealsThatAPlainAuditLeftInAClosedEpochAreCheckedLater(t *testing.T) {
 		t.Run(by, func(t *testing.T) {
 			s, seal, _ := afterAFalseSeal(t, honestlyWide, func(revival) {})
 			s.options.Allowance = nil
+			must(s.audit(t.Context())) // which lists what is to be kept
 			s.recover()
 			s.options = s.attempt("third")
 			s.options.Allowance = noWideChange

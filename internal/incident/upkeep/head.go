@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
@@ -20,13 +21,35 @@ import (
 const (
 	// replicaPatience is how long a replica gets to catch up with the witnesses.
 	replicaPatience = 2 * time.Second
-	askAgainAfter   = 100 * time.Millisecond
+	// leaderPatience is long enough for an election. Writes go on meanwhile.
+	leaderPatience = 5 * time.Second
+	askAgainAfter  = 100 * time.Millisecond
 )
 
 // search returns what settles the head. It reads the mirrors by itself.
 func (j *Job) search(client *cosign.Client, chain *trust.Chain, next *trust.Config) *settle.Search {
 	locations := slices.Concat(j.Sources, chain.Current().Config.Replicas, next.Replicas)
 	return &settle.Search{Chain: chain, Client: client, Log: j.Log, Upkeep: true, Sources: provenlog.Sources{Locations: locations}}
+}
+
+// tryLiveHead does before the fence what continueFrom must do after it. It also wants the replica
+// to have a leader, since it hands the record on to that one.
+func (j *Job) tryLiveHead(ctx context.Context, search *settle.Search) error {
+	s, _, err := findHead(ctx, search, cosigners.AskBeforeFence(ctx, search.Client, search.Chain).Hear)
+	if err != nil {
+		return err
+	}
+	report, isFit, err := j.awaitReport(ctx, leaderPatience, func(report *operator.Report) bool {
+		var size uint64
+		for _, tree := range report.Line {
+			size = max(size, tree.Size)
+		}
+		return report.Leader != "" && size >= s.Tree().Size // the log may have grown since
+	})
+	if err != nil || isFit {
+		return err
+	}
+	return fmt.Errorf("the replica %s has no leader, or lacks some of the %d entries that were witnessed: try another --replica, or run cadastre recover. It reports %q", report.Name, s.Tree().Size, report.Problem)
 }
 
 // continueFrom delivers the fence order, and drafts a record with the head that
@@ -117,17 +140,23 @@ func findHead(ctx context.Context, search *settle.Search, hear func(all bool) co
 // awaitReplica checks that the replica could go on from head. Trustees sign one
 // record for an epoch, so one that cannot be used would get in a recovery's way.
 func (j *Job) awaitReplica(ctx context.Context, head checkpoint.Tree) error {
-	for deadline := time.Now().Add(replicaPatience); ; {
+	report, holds, err := j.awaitReport(ctx, replicaPatience, func(report *operator.Report) bool { return slices.Contains(report.Line, head) })
+	if err != nil || holds {
+		return err
+	}
+	return fmt.Errorf("the witnesses' history ends at size %d with root %s, and the log of the replica %s does not: try another --replica, or run cadastre recover",
+		head.Size, head.Root, report.Name)
+}
+
+// awaitReport returns the replica's first report that suits, or else its last.
+func (j *Job) awaitReport(ctx context.Context, patience time.Duration, suits func(*operator.Report) bool) (_ *operator.Report, suited bool, _ error) {
+	for deadline := time.Now().Add(patience); ; {
 		report, err := j.Replica.Report(ctx)
 		if err != nil {
-			return err
+			return nil, false, err
 		}
-		if slices.Contains(report.Line, head) {
-			return nil
-		}
-		if time.Now().After(deadline) || !sleep.For(ctx, askAgainAfter) {
-			return fmt.Errorf("the witnesses' history ends at size %d with root %s, and the log of the replica %s does not: try another --replica, or run cadastre recover",
-				head.Size, head.Root, report.Name)
+		if suited = suits(report); suited || time.Now().After(deadline) || !sleep.For(ctx, askAgainAfter) {
+			return report, suited, nil
 		}
 	}
 }

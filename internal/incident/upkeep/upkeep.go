@@ -214,7 +214,7 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	}
 	order = j.Trustees.WithReason(epoch, order, j.Reason, j.Log)
 	if sent == nil || sent.Digest() != order.Digest() {
-		if _, _, err := findHead(ctx, search, cosigners.AskBeforeFence(ctx, client, reached).Hear); err != nil {
+		if err := j.tryLiveHead(ctx, search); err != nil {
 			return nil, fmt.Errorf("nothing was fenced, since no record could follow: %w", err)
 		}
 	}

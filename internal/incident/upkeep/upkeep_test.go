@@ -77,6 +77,7 @@ func keyRotation(t *testing.T, version uint32, report operator.Report) (Job, []*
 	chain, witnesses := witnesstest.New(t, trusttest.Found(t, founding))
 	witnesstest.Start(witnesses...)
 	witnesstest.Wait(witnesses...)
+	report.Leader = "leader"
 	job := Job{
 		Dir: t.TempDir(), Chain: chain, Replica: dialReplica(t, report), Log: progress.New(io.Discard),
 		Edit: func(c *trust.Config) { c.LogKey = newLogKey },
@@ -101,6 +102,12 @@ func TestUpkeepThatCouldNotFinishFencesNothing(t *testing.T) {
 				j.Edit = func(c *trust.Config) { c.LogKey = trusttest.Key("elsewhere").Public() }
 			},
 			"cannot read the log key",
+		},
+		"a replica that has no leader": {
+			func(j *Job, _ []*witnesstest.Node) {
+				j.Replica = dialReplica(t, operator.Report{LogKeys: []sig.PublicKey{newLogKey}})
+			},
+			"nothing was fenced",
 		},
 		"a quorum of under half": {
 			func(j *Job, _ []*witnesstest.Node) { j.Edit = func(c *trust.Config) { c.Witnesses.Quorum = 2 } },

@@ -1,0 +1,64 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+)
+
+// The own copy may have entries that every source has since lost, and a replica on another machine cannot read it.
+// So the seed carries those. The sources are asked before the fence, and again once writes have resumed.
+
+// onlyKeptFile lists the chunks that only the own copy had before the fence.
+const onlyKeptFile = "copy.alone"
+
+// mostCarried bounds the time for which writing such chunks keeps writes stopped.
+const mostCarried = 256
+
+func (r *recovery) noteOnlyKept(ctx context.Context, log *provenlog.Log) error {
+	chunks, err := log.OnlyKept(ctx)
+	if len(chunks) == 0 || err != nil {
+		return err
+	}
+	r.Log.Printf("WARNING: only %s still holds %s whole, so the seed will carry them", r.dir.path(workdir.CopyDir), describeChunks(log, chunks))
+	return workdir.WriteJSON(r.Dir, onlyKeptFile, chunkList{1, chunks[:min(len(chunks), mostCarried)]}, 0o644)
+}
+
+// onlyKept returns those of the noted chunks that the own copy has of an audit's head.
+func (d directory) onlyKept(result *audit.Result) []uint64 {
+	var noted chunkList
+	if workdir.ReadJSON(string(d), onlyKeptFile, &noted) != nil {
+		return nil // handOnKept finds them again
+	}
+	return slices.DeleteFunc(noted.Chunks, func(n uint64) bool { return n >= result.Tree().Size/stitch.ChunkSize || !result.Log.Kept(n) })
+}
+
+// handOnKept adds to the finished seed what neither it nor any source holds. A seed that was delivered cannot be amended.
+func (r *recovery) handOnKept(ctx context.Context, log *provenlog.Log) error {
+	chunks, err := log.OnlyKept(ctx)
+	if len(chunks) == 0 || err != nil {
+		return err
+	}
+	own, seed, entries := r.dir.path(workdir.CopyDir), r.dir.path(workdir.SeedDir), describeChunks(log, chunks)
+	if len(r.Deliver) > 0 {
+		return &Unfinished{fmt.Sprintf("epoch %d is open, but no node that answers holds %s, so keep %s. "+
+			"Put a copy of it at the same path on one replica's machine, and run the same command again", r.Record.Epoch, entries, own)}
+	}
+	r.Log.Printf("WARNING: only %s still holds %s whole, so they are added to %s. If that was copied already, copy it again to one replica's --seed", own, entries, seed)
+	return r.dir.amendSeed(archive.LogDir(""), func() error { return log.Deliver(ctx, chunks, archive.LogDir(seed)) })
+}
+
+func describeChunks(log *provenlog.Log, chunks []uint64) string {
+	var spans []stitch.Span
+	for _, n := range chunks {
+		spans = append(spans, log.Tree.ChunkSpan(n))
+	}
+	return findings.FirstFewSpans(stitch.Join(spans))
+}
