@@ -1,12 +1,13 @@
-# Voiding a stripped copy by its index voids the fully signed sale (open)
+# Voiding a stripped copy by its index voided the fully signed sale
 
-**Found by** a model acting as tester of the fixes to irregular changes. No fix has been tried. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to irregular changes.
 
-- **Kind:** LOSS
-- **Needs:** the log key
-- **Promise:** B14
-- **Trigger:** The ruling voids the stripped copy, which the findings list as irregular.
-- **Got:** Both fall, with exit 0.
-- **Cause:** A void line takes every later entry with that ID. A stretch does not.
-- **In 0.11.0:** Yes.
-- **Runs:** once on each build. `CONTROL=1` passes. OPEN, with no fix tried.
+**How it showed.** An intruder logged a sale without the registrar's signature, and the whole sale was saved later. The ruling voided the first, and both fell with no word.
+
+**Cause.** A void takes every later entry with that ID, which does not cover the signatures. That is a rule of validity, and stays.
+
+**Fix.** An audit and a recovery refuse such a ruling unless it names the later copy too. The refusal gives the two ways to spare it.
+
+**Test.** `TestVoidingAStrippedCopyTakesTheSignedOneOnlyIfThatIsNamedToo`, seen failing.
+
+**Cost.** An intruder who logs a voided change again, with another signature, makes the trustees name one more entry. A trustee's check does not repeat this refusal.

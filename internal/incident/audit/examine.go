@@ -213,7 +213,7 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 	if drafted != nil {
 		return nil
 	}
-	return a.Draft.RefuseUnknownKeys(a.Chain, r.Replay)
+	return cmp.Or(a.Draft.RefuseUnknownKeys(a.Chain, r.Replay), ruling.RefuseVoidedCopies(r.Findings.Ruling, r.Replay))
 }
 
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {

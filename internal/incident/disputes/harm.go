@@ -66,7 +66,7 @@ func (e *evidence) wouldClear(st *Statement, change *explain.Logged) bool {
 		return slices.Contains(theft.Except, change.Index) && (ruled == nil || !slices.Contains(ruled.Except, change.Index))
 	}
 	// Any change may be a lead, since the step may find a suspect or an earlier start.
-	return slices.ContainsFunc(st.Ruling.Stolen, addsException) || !e.isExcepted(change.Index, explain.VouchingKeysOf(e.s, *st.Holder, change.Signers))
+	return slices.ContainsFunc(st.Ruling.Stolen, addsException) || !e.isExcepted(change.Index, explain.VouchingKeysOf(e.s, *st.Holder, change.Parties(), change.Signers))
 }
 
 // otherParty ends a reason with one more holder to ask about a change, if it has any.

@@ -141,6 +141,20 @@ func TestTheRegistrarsExceptionSpeaksForNoSellerThatNamesItsKey(t *testing.T) {
 	}
 }
 
+func TestTheBuyersExceptionSpeaksForNoSellerThatNamesItsKey(t *testing.T) {
+	s := newRobbery(t)
+	s.Do(&entry.AddContact{Holder: s.owner.ID, Contact: entry.Contact{Key: s.thief.Key.Public(), Roles: entry.RoleEdit}}, s.stolen.Key)
+	sale := s.Sell(s.stolen, s.thief, "10.1.2.0/24")
+	s.exposeThief()
+	s.Ruling.Stolen = []rules.Theft{{Key: s.thief.Key.Public(), From: sale, Except: []uint64{sale}}}
+	c, state, log := s.Audit()
+	found, err := leads.Follow(t.Context(), c, state, log, leads.Options{})
+	if err != nil || found.Open != 2 {
+		t.Errorf("the leads are %+v (%v), want both sales to the thief open", found, err)
+	}
+	want(t, s.weigh(s.file(s.stolen, mine(sale)))[0], Held, "UNCONFIRMED")
+}
+
 func TestAnAcceptedConfirmationIsExceptedFromATheftOfTheSameStep(t *testing.T) {
 	s := newRobbery(t)
 	all := s.weigh(accepted(s.file(s.owner, mine(s.honestSale), mine(s.genuine))), s.file(s.stolen, mine(s.sale)))

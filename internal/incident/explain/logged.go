@@ -60,11 +60,12 @@ func KeysOf(s *state.State, id entry.HolderID, keys []sig.PublicKey) []sig.Publi
 	return slices.DeleteFunc(slices.Clone(keys), func(key sig.PublicKey) bool { return s.Contact(id, key) == rules.Contact{} })
 }
 
-// VouchingKeysOf is KeysOf without the pool's keys, unless id is the pool. A thief can make the registrar's
-// key its victim's contact, and the registrar's approval is still not the victim's word.
-func VouchingKeysOf(s *state.State, id entry.HolderID, keys []sig.PublicKey) []sig.PublicKey {
+// VouchingKeysOf is KeysOf without the keys of the pool and of a change's other parties. A thief can make
+// the registrar's or the buyer's key its victim's contact, and their word is still not the victim's.
+func VouchingKeysOf(s *state.State, id entry.HolderID, parties []entry.HolderID, keys []sig.PublicKey) []sig.PublicKey {
 	return slices.DeleteFunc(KeysOf(s, id, keys), func(key sig.PublicKey) bool {
-		return id != entry.Pool && s.Contact(entry.Pool, key) != rules.Contact{}
+		hasKey := func(other entry.HolderID) bool { return other != id && s.Contact(other, key) != rules.Contact{} }
+		return hasKey(entry.Pool) || id != entry.Pool && slices.ContainsFunc(parties, hasKey)
 	})
 }
 

@@ -99,7 +99,7 @@ func (sum *summary) ask(id entry.HolderID, direct bool, keys []sig.PublicKey, in
 
 func (sum *summary) addGain(t *deal) {
 	gain := &Gain{Index: t.index, From: t.From, Seller: sum.c.NameIn(sum.s, t.From), Range: t.Range, Keys: explain.KeysOf(sum.s, t.From, t.signers())}
-	gain.Confirmed = sum.known.isConfirmed(t.From, t.index, explain.VouchingKeysOf(sum.s, t.From, gain.Keys))
+	gain.Confirmed = sum.known.isConfirmed(t.From, t.index, explain.VouchingKeysOf(sum.s, t.From, []entry.HolderID{t.To}, gain.Keys))
 	buyer := sum.holder(t.To)
 	buyer.Gains = append(buyer.Gains, gain)
 	if gain.Confirmed {

@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -211,11 +213,33 @@ func TestASecondCopyHidesNoTheftFromTheLeads(t *testing.T) {
 	}
 }
 
-func TestKnownIssueVoidingAStrippedCopyByNameTakesTheSignedOne(t *testing.T) {
+func TestACopyOfAChangeThatMayBeHonestMakesNoLeadOfIt(t *testing.T) {
+	l := newSharedLog(t)
+	claim, draft := doubtfulChanges["a claim that a fallen clerk approved"](l)
+	last := l.logged[len(l.logged)-1]
+	again := &entry.Change{Context: last.Context, Stamp: last.Stamp, Op: last.Op}
+	again.Sign(l.Key("custodian"))
+	l.round(again, false)
+	l.save(l.in)
+	f := l.examine(draft, nil)
+	if i := slices.IndexFunc(f.Irregular, func(c findings.Change) bool { return c.Index == claim }); i < 0 || f.Irregular[i].Doubt != findings.DoubtRuling {
+		t.Errorf("the leads follow a later-copy, and the changes are %+v", f.Irregular)
+	}
+}
+
+func TestVoidingAStrippedCopyTakesTheSignedOneOnlyIfThatIsNamedToo(t *testing.T) {
 	l := newSharedLog(t)
 	stripped, _ := doubtfulChanges["a stripped copy of a saved sale"](l)
 	l.save(l.in)
-	if f := l.examine(voiding(stripped), nil); f.Refusal == nil && f.Skipped(l.logged[len(l.logged)-1].Index) != nil {
-		t.Skip("known issue: the fully signed sale falls too, with no refusal")
+	draft, signed := voiding(stripped), l.logged[len(l.logged)-1].Index
+	if f := l.examine(draft, nil); f.Refusal == nil || !strings.Contains(f.Refusal.Reason, fmt.Sprint(signed)) {
+		t.Errorf("entry %d falls too, with the refusal %v", signed, f.Refusal)
+	}
+	draft.AddVoids(rules.Void{Index: signed})
+	if f := l.examine(draft, nil); f.Refusal != nil {
+		t.Errorf("both are named: %v", f.Refusal)
+	}
+	if f := l.examine(ruling.Draft{VoidIrregular: &rules.Stretch{First: stripped, End: stripped + 1}, Revive: []uint64{signed}}, nil); f.Refusal != nil || f.Skipped(signed) != nil {
+		t.Errorf("a stretch does not spare the signed sale: %v", f.Refusal)
 	}
 }

@@ -154,7 +154,7 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswere
 		return nil
 	}
 	const each = `name each in the ruling, under "void" or "keep"`
-	var first, copied []string
+	var first []string
 	onlyUndated := true
 	for i := range f.Irregular {
 		c := &f.Irregular[i]
@@ -162,9 +162,6 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswere
 			continue
 		}
 		first, onlyUndated = append(first, fmt.Sprintf("%d (%s)", c.Index, c.Irregular)), onlyUndated && c.Irregular == rules.Undated
-		if c.Doubt == findings.DoubtCopy {
-			copied = append(copied, fmt.Sprint(c.Index))
-		}
 	}
 	r := &findings.Refusal{
 		Cause:  findings.UndecidedIrregular,
@@ -183,9 +180,6 @@ func refuseUndecided(f *findings.Findings, decision findings.Decision, unanswere
 	case decision == findings.Void:
 		r.WayOn = fmt.Sprintf(`An honest leader may have logged these, so --irregular void leaves them. Read "irregular" in %s, where "doubt" says why, and %s. `+
 			`For many, "void_irregular" voids a stretch of the log.`, workdir.FindingsFile, each)
-	}
-	if len(copied) > 0 {
-		r.WayOn += fmt.Sprintf(" Take care with entries %s: %s.", findings.FirstFew(copied), findings.DoubtCopy.Meaning())
 	}
 	return r
 }

@@ -54,18 +54,19 @@ func (h *Hearing) findDoubts(ctx context.Context, all iter.Seq[irregular], decid
 	return d, err
 }
 
+// of gives the strongest doubt. The leads still follow a change that has only one of the last two.
 func (d *doubts) of(c irregular) findings.Doubt {
 	switch {
 	case c.kind == rules.BadHandle: // on every state, and with any signatures
 		return ""
-	case d.lastCopy.Get(c.id) > c.index: // a void takes every later entry with the ID, which does not cover the signatures
-		return findings.DoubtCopy
 	case !c.kind.IsVoidedByStretch(): // an audit judges those by more than a leader can know
 		return findings.DoubtKind
 	case d.lost < c.index:
 		return findings.DoubtLoss
 	case !c.refusable:
 		return findings.DoubtRuling
+	case d.lastCopy.Get(c.id) > c.index: // a void takes every later entry with the ID, which does not cover the signatures
+		return findings.DoubtCopy
 	case d.trueUntil <= c.index:
 		return findings.DoubtSeal
 	}
