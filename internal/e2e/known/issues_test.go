@@ -13,18 +13,9 @@ func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 	)
 }
 
-func TestKnownIssueAnAuditBelievesItsOwnDirectory(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"incident-own-copy-hides-lost-entries",
-		"suspect-q61-restored-audit-reuses-nonces",
-	)
-}
-
 func TestKnownIssueACopyIsSilentlyIncomplete(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"documents-delivered-seeds-miss-late-documents",
 		"disk-backup-lacks-older-verdicts",
 	)
 }
@@ -48,31 +39,12 @@ func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	)
 }
 
-func TestKnownIssueARecoveryCertifiesWhatNobodyDecided(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"recovery-resumed-fence-drops-the-ruling",
-		"recovery-deleted-draft-revives-an-older-one",
-		"verdicts-keep-covers-what-rule-met",
-		"recovery-replaced-draft-keeps-the-old-kind",
-	)
-}
-
 func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"suspect-q06-replaced-key-comes-back",
 		"suspect-q60-removed-registrar-signs-a-backup",
 		"ops-checked-backup-restores-nothing",
-	)
-}
-
-func TestKnownIssueATrusteeSignsAnotherRuling(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"incident-check-ignores-the-agreed-ruling",
-		"recovery-overwritten-ledger-signs-twice",
-		"verdicts-keep-excuses-a-proven-forgery",
 	)
 }
 
@@ -105,7 +77,6 @@ func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 		"ops-full-disk-serves-erased-document",
 		"documents-retired-trustee-revives-erased-data",
 		"member-voided-holders-data-cannot-be-erased",
-		"suspect-q54-new-keys-are-plain",
 	)
 }
 
@@ -172,18 +143,6 @@ func TestKnownIssueAnOrdinaryFaultStopsWrites(t *testing.T) {
 	)
 }
 
-func TestKnownIssueTheFenceComesBeforeARefusal(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"incident-keys-at-hand-fence-before-reading",
-		"engine-tried-ruling-refused-after-fence",
-		"ops-upkeep-fences-through-sick-replica",
-		"ops-protected-new-keys-stop-recover",
-		"ops-declined-record-stays-in-ledger",
-		"disk-honest-mirrors-block-a-hole",
-	)
-}
-
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -223,19 +182,5 @@ func TestKnownIssueAnOlderProgramsLateRequestUndoesAPause(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"cluster-late-resume-of-an-old-program",
-	)
-}
-
-func TestKnownIssueAReplayedSaleMakesItsBuyerASuspect(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"verdicts-copy-makes-an-honest-buyer-a-lead",
-	)
-}
-
-func TestKnownIssueABorrowedKeyHidesATheftFromTheLeads(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"disputes-borrowed-buyers-key-hides-a-theft",
 	)
 }
