@@ -6,7 +6,7 @@
 
 **Cause.** `getReady` was skipped for keys at hand, to save a second hashing of the log.
 
-**Fix.** Every pass that sends a fence audits the live head first, unless it is given `--fence-anyway`. That let one slow mirror hold up the fence, which `TestAMirrorThatDragsATailIsNamedWhileAnotherIsSilent` caught, so entries that it alone claims now get 15 s before the fence.
+**Fix.** Every pass that sends a fence audits the live head first, unless it is given `--fence-anyway`. That let one slow mirror hold up the fence, which `TestAMirrorThatDragsATailIsNamedWhileAnotherIsSilent` caught, so entries that it alone claims now get 15 s before the fence. `TestAMirrorThatAnswersJustInsideEveryTimeoutIsLeftBehind` caught another such wait, so that reading compares no node with the head.
 
 **Test.** `TestKeysAtHandAndNoRulingStillReadTheLogBeforeTheFence` and `TestWhatTheLogRulesOutIsRefusedBeforeTheFence`, both seen failing.
 

@@ -333,7 +333,7 @@ func TestAChunkThatIsPiecedTogetherOnceWritesResumeIsKept(t *testing.T) {
 // serveRotten has the node serve an archive in which one old block is damaged. Like any honest node, it refuses those tiles.
 func (s *standby) serveRotten() {
 	disk := s.onDisk()
-	s.damageFirstChunk(disk, func(blocks []byte) { clear(blocks[:64]) })
+	s.damageFirstChunk(disk, func(blocks []byte) { clear(blocks[400:700]) })
 	a := must(archive.Open(disk, archive.Options{Logger: slog.New(slog.DiscardHandler)}))
 	s.Cleanup(func() { ok(a.Close()) })
 	s.node.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
@@ -37,7 +38,7 @@ func rotateAgainst(s *site.Site, claimed checkpoint.Tree, more ...string) rotati
 	key := site.Must(sig.ReadKeyFile(node.Key))
 	mux := http.NewServeMux()
 	mux.HandleFunc(operator.PathReport, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(operator.Report{LogKeys: []sig.PublicKey{next.Public()}, Line: []checkpoint.Tree{claimed}})
+		_ = json.NewEncoder(w).Encode(operator.Report{Status: api.Status{Leader: "itself"}, LogKeys: []sig.PublicKey{next.Public()}, Line: []checkpoint.Tree{claimed}})
 	})
 	mux.HandleFunc(operator.PathUpkeep, func(http.ResponseWriter, *http.Request) {})
 	ctx, cancel := context.WithCancel(s.Context())

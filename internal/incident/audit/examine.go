@@ -59,10 +59,16 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	beside.Go(func() { seen() })
 	// The replay proves each chunk that it reads, so it need not wait for the sources to be bisected.
 	agreed := sync.OnceValue(func() (agreed []uint64) {
-		f.Sources = sources.Bisect(s.Copies, tree, a.Scan)
+		if a.Unreported && !a.Scan {
+			f.Sources = sources.BisectDirectories(s.Copies, tree)
+		} else {
+			f.Sources = sources.Bisect(s.Copies, tree, a.Scan)
+		}
 		for _, src := range f.Sources {
 			agreed = append(agreed, src.Agreed)
-			a.Log.Printf("source %s", src.Describe())
+			if !a.Unreported {
+				a.Log.Printf("source %s", src.Describe())
+			}
 		}
 		return agreed
 	})

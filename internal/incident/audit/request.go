@@ -48,6 +48,8 @@ type Request struct {
 	Purpose Purpose
 	// Draft is a ruling whose effect to show.
 	Draft ruling.Draft
+	// Unreported says that the findings will not be written. No node is then compared with the head, which a liar can drag out.
+	Unreported bool
 
 	// FencedHere is the epoch that the recovery in Dir has fenced, or 0. See cosigners.LearnAfterFence.
 	FencedHere uint64

@@ -163,6 +163,7 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 
 // examineLive is a.Run, but writes nothing.
 func examineLive(ctx context.Context, a *audit.Auditor) (*audit.Result, error) {
+	a.Unreported = true
 	a.Prepare()
 	search := a.Search()
 	s, err := search.Settle(ctx, search.AskLive(ctx))

@@ -57,6 +57,9 @@ func (r *recovery) examineFenced(ctx context.Context, order *trust.Fence) (*exam
 		}
 	}
 	result, err := r.auditWithUnsaved(ctx, order)
+	if err == nil && r.hasRead && r.live != nil { // what this pass read before its fence is no earlier run's work
+		result.Findings.Resumed = min(result.Findings.Resumed, r.live.Findings.Resumed)
+	}
 	r.known.From, r.live = nil, nil
 	if err != nil {
 		return nil, err

@@ -23,12 +23,25 @@ import (
 // may be nil. It asks nobody: the tree's hashes are already proven.
 // For a scan it reads patiently where it must, since the scan goes only as far as a source agrees.
 func Bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool) []findings.Source {
+	return bisect(c, tree, scan, func(*provenlog.Source) bool { return true })
+}
+
+// BisectDirectories is Bisect for findings that nobody will read. It asks no node, and gives each as agreeing to its end.
+func BisectDirectories(c *provenlog.Copies, tree *stitch.Tree) []findings.Source {
+	return bisect(c, tree, false, func(src *provenlog.Source) bool { return !src.Remote })
+}
+
+func bisect(c *provenlog.Copies, tree *stitch.Tree, scan bool, isWanted func(*provenlog.Source) bool) []findings.Source {
 	found := make([]findings.Source, len(c.Opened))
 	var wg sync.WaitGroup
 	for i, src := range c.Opened {
 		f := &found[i]
 		f.Name, f.Size = src.Name(), src.Size()
 		if tree == nil {
+			continue
+		}
+		if !isWanted(src) {
+			f.Agreed, f.Unchecked = f.Size, true
 			continue
 		}
 		wg.Go(func() {
