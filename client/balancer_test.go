@@ -120,10 +120,7 @@ func TestAReadIsAskedAgainIfTheNextServerLacksTheNewEpoch(t *testing.T) {
 	current := r.URL()
 	var asked atomic.Int32
 	c := open(t, founding, t.TempDir(), balancer(t, func(request *http.Request) string {
-		if request.URL.Path == api.PathLookup {
-			asked.Add(1)
-		}
-		if request.URL.Path == api.PathEpochs && asked.Load() < 3 {
+		if request.URL.Path == api.PathEpochs && asked.Add(1) < 6 {
 			return old
 		}
 		return current

@@ -31,7 +31,11 @@ func (d *drafting) warnOfOrder(transfer *client.Change, party entry.HolderID) (w
 	if err != nil || !holder.LastResort {
 		return false
 	}
-	fmt.Fprintf(d.stderr, "Warning: transfer %s is an order, and still stands unless %d trustees sign a withdrawal of it.\n", transfer.ID().Short(), epoch.Config.TrusteeQuorum)
+	name := "the bundle's transfer " + transfer.ID().Short()
+	if len(d.args) > 0 { // a file of one change
+		name = d.args[0]
+	}
+	fmt.Fprintf(d.stderr, "Warning: %s is an order, and still stands unless %d trustees sign a withdrawal of it.\n", name, epoch.Config.TrusteeQuorum)
 	return true
 }
 
