@@ -201,6 +201,8 @@ func describeImports(items []entry.Imported) (says string) {
 			says += fmt.Sprintf("import holder %s: %s", item.Holder.Short(), item.Fields)
 		case entry.ImportHolding:
 			says += fmt.Sprintf("import %s, held by %s", item.Name.Range, item.Holder.Short())
+		case entry.ImportSet:
+			says += fmt.Sprintf("import as-set %q: %q", item.Set.Name, item.Set.Text)
 		default:
 			says += fmt.Sprintf("import %s: %s", item.Name, item.Fields)
 		}

@@ -132,5 +132,5 @@ func (sc *Scanner) each(logged []byte, yield func(Subject) bool) {
 
 func eachImported(item entry.Imported, yield func(Subject) bool) bool {
 	return (item.What == entry.ImportHolder || yield(Subject{Range: item.Name.Range})) &&
-		(item.What == entry.ImportRecord || yield(Subject{Holder: item.Holder}))
+		(item.What == entry.ImportRecord || item.What == entry.ImportSet || yield(Subject{Holder: item.Holder}))
 }

@@ -49,7 +49,7 @@ func TestWhatAChangeDisplacesIsMovedAsideFromVersion6(t *testing.T) {
 
 // A reconciliation edits pages in place, and copies would soon fill the record.
 func TestAnEditOfAPageMeansThatPage(t *testing.T) {
-	l := newLeader(t)
+	l := newLeader(t).under(6)
 	l.replays(l.write(entry.CodeCreateRecord, entry.KindHolding, "10.0.4/24", map[string]string{"as-set-page-1": "AS1"}), "[map[as-set-page-1:AS1]]")
 	l.replays(l.write(entry.CodeEditRecord, entry.KindHolding, "10.0.4/24", map[string]string{"as-set-page-1": "AS2"}), "[map[as-set-page-1:AS2]]")
 }

@@ -71,6 +71,7 @@ func (l *leader) setHas(member string) bool {
 
 func TestKnownIssueOldRulesOverwriteAHiddenEdit(t *testing.T) {
 	holdsUnder(t, 5, "a set loses the member whose slot a later edit took", func(l *leader) bool {
+		l.under(min(l.txn.Meta().Version, 6)) // the newest in which an edit has a slot
 		l.allocateSetOwner()
 		l.addToSet(0, "AS1")
 		l.addToSet(0, "AS2") // a forgery made the slot seem free
@@ -92,7 +93,7 @@ func TestKnownIssueOldRulesWipeAHiddenRecord(t *testing.T) {
 }
 
 func TestKnownIssueAnEarlierProgramsEndedSetComesBack(t *testing.T) {
-	l := newLeader(t)
+	l := newLeader(t).under(6)
 	l.allocateSetOwner()
 	l.addToSet(0, "AS1") // which a forgery hides
 	shown := routes.Set{Name: editedSet, Edits: []routes.Edit{l.addToSet(1, "AS2")}}

@@ -22,7 +22,11 @@ import (
 )
 
 func newCustodial(t *testing.T, texts ...string) *registry {
-	r := foundRegistry(t, importer.Options{Custodian: key("custodian")}, saved(t, texts...)...)
+	return newCustodialUnder(t, rules.Version, texts...)
+}
+
+func newCustodialUnder(t *testing.T, version uint64, texts ...string) *registry {
+	r := foundRegistry(t, importer.Options{Custodian: key("custodian"), Rules: func() uint64 { return version }}, saved(t, texts...)...)
 	for _, order := range must(custody.Appoint(r.txn, key("custodian"))) {
 		r.do(order, "trustee-0", "trustee-1", "trustee-2")
 	}
@@ -39,18 +43,21 @@ func (r *registry) planWith(options importer.Options, texts ...string) *reconcil
 	s := r.txn.Commit()
 	r.txn = s.Begin()
 	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(s) }
+	options.Rules = func() uint64 { return s.Meta().Version }
 	founded := View{founding: must(r.open().readFounding())}
 	return must(reconcile.Make(s, r.tree.Size, founded, must(options.Load(saved(r.t, texts...)...)), must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
 }
 
 func (r *registry) take(steps []reconcile.Step) {
 	var entries [][]byte
-	for i, step := range steps {
+	for _, step := range steps {
 		r.check(sig.UseEach(reconcilers[:step.Signers], step.Sign))
-		act := rules.NewAct(r.tree.Size+uint64(i), step.ID(), step.Change.Change, func(int) bool { return true })
-		r.check(rules.Admit(r.txn, act, time.Time{}))
-		rules.Apply(r.txn, act)
-		entries = append(entries, step.Bytes())
+		for _, change := range append(slices.Clone(step.Pages), step.Change.Change) {
+			act := rules.NewAct(r.tree.Size+uint64(len(entries)), change.ID(), change, func(int) bool { return true })
+			r.check(rules.Admit(r.txn, act, time.Time{}))
+			rules.Apply(r.txn, act)
+			entries = append(entries, change.Bytes())
+		}
 	}
 	r.seal(entries...)
 }

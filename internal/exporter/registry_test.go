@@ -58,6 +58,9 @@ func (r *registry) check(errs ...error) {
 
 func foundRegistry(t *testing.T, options importer.Options, files ...string) *registry {
 	draft, dir := trusttest.Founding(3, 2, 0), t.TempDir()
+	if options.Rules != nil {
+		draft.Config.Rules = uint32(options.Rules())
+	}
 	f := must(found.Draft(&found.Roster{Registry: draft.Registry, Config: draft.Config, Pool: draft.Pool}, must(options.Load(files...)).Chunks))
 	trusttest.Approve(f.Record)
 	r := &registry{t: t, founding: must(f.Finish(dir))}

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -19,7 +20,7 @@ type Index struct {
 	byOrigin *btree.BTreeG[routes.Route]
 	// customers have only their providers, and delegations only their name servers and DS records.
 	customers, delegations *btree.BTreeG[routes.Data]
-	// aliases are the names of imported sets, in the order of their short names.
+	// aliases are the names of the sets that go by their short names too, in the order of those.
 	aliases *btree.BTreeG[string]
 	pool    []routes.Route
 	revisions
@@ -35,7 +36,9 @@ func NewIndex(s *state.State) *Index {
 		state: s, pool: poolRoutes(s),
 		byOrigin:  btree.NewBTreeG(func(a, b routes.Route) bool { return a.Origin < b.Origin || a.Origin == b.Origin && a.Compare(b) < 0 }),
 		customers: btree.NewBTreeG(byNumbers), delegations: btree.NewBTreeG(byNumbers),
-		aliases: btree.NewBTreeG(func(a, b string) bool { return routes.ShortName(a) < routes.ShortName(b) }),
+		aliases: btree.NewBTreeG(func(a, b string) bool {
+			return cmp.Or(cmp.Compare(routes.ShortName(a), routes.ShortName(b)), cmp.Compare(a, b)) < 0
+		}),
 	}
 	for _, family := range number.Families {
 		for d := range inforce.Overlapping(s, family.All()) {
@@ -124,8 +127,12 @@ func (x *Index) AppendPrefixes(prefixes []netip.Prefix, origin routes.ASN) []net
 
 // Members is [inforce.Members], and also knows a set by the name that it was imported with.
 func (x *Index) Members(name string) ([]string, error) {
-	if imported, ok := x.aliases.Get(name); ok && name == routes.ShortName(name) {
-		name = imported
-	}
+	// A short name sorts just before its full names. If the registrar gave it twice, the first has it.
+	x.aliases.Ascend(name, func(full string) bool {
+		if routes.ShortName(full) == name {
+			name = full
+		}
+		return false
+	})
 	return inforce.Members(x.state, name)
 }

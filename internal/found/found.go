@@ -60,6 +60,9 @@ func Draft(roster *Roster, chunks iter.Seq[[]byte]) (*Founding, error) {
 		r.Import = entry.ImportHash(first)
 		break
 	}
+	if r.Config.Rules >= rules.SetsVersion && hasSetsInRecords(chunks) {
+		r.Config.Rules = rules.SetsVersion - 1 // the first upkeep converts them
+	}
 	if err := r.Check(); err != nil {
 		return nil, err
 	}
@@ -75,6 +78,19 @@ func Draft(roster *Roster, chunks iter.Seq[[]byte]) (*Founding, error) {
 	}
 	r.StateRoot = founded.Root()
 	return &Founding{r, chunks, founded}, nil
+}
+
+// hasSetsInRecords reports whether a manifest has AS sets in the form of release 0.11.0 or earlier, which version 7 of the rules would leave out.
+func hasSetsInRecords(chunks iter.Seq[[]byte]) bool {
+	newer := &rules.Meta{Version: rules.SetsVersion}
+	for chunk := range chunks {
+		for item := range entry.ImportedRecords(chunk) {
+			if len(rules.ImportedFields(newer, item)) < len(item.Fields) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // After each storeEvery bytes of an import, its state is put away as plain bytes. Those beyond stateRoom go to a temporary file.

@@ -48,6 +48,8 @@ type Options struct {
 	Custodian sig.PublicKey
 	// Stored is set if the files are a later dump for a registry, and returns its AS sets. It is called once the files are read.
 	Stored func() StoredSets
+	// Rules, if set, returns the registry's version of the rules, which decides the form of AS sets. It may wait as Stored does.
+	Rules func() uint64
 }
 
 // A FlagSet is the part of a command's flags that Options needs.

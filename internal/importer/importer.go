@@ -73,16 +73,17 @@ func (o Options) Load(paths ...string) (*Result, error) {
 
 // A loader gathers what the files say.
 type loader struct {
-	report  *Report
-	holders map[string]*holder // by upper-case id, as RPSL ignores case
-	rows    []holding
-	objects []object
-	store   *fieldStore
-	orgs    []organisation
-	routing []routingObject
-	sets    []setObject
-	autNums []autNum
-	leftOut []LeftOut
+	report   *Report
+	holders  map[string]*holder // by upper-case id, as RPSL ignores case
+	rows     []holding
+	objects  []object
+	store    *fieldStore
+	orgs     []organisation
+	routing  []routingObject
+	sets     []setObject
+	setLists []entry.Imported
+	autNums  []autNum
+	leftOut  []LeftOut
 	// mayBeCut is set by an RPSL dump that does not show where it ends.
 	mayBeCut bool
 	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.

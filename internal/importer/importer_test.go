@@ -70,6 +70,8 @@ func contentsWith(t *testing.T, o Options, texts ...string) (map[string]string, 
 				items[item.Name.Range.String()] = handles[item.Holder]
 			case entry.ImportRecord:
 				items[item.Name.String()] = item.Fields.String()
+			case entry.ImportSet: // shown as the value of its field under older rules
+				items[item.Name.String()] += fmt.Sprintf(", %q", item.Set.Name+"\n"+item.Set.Text)
 			}
 		}
 	}

@@ -104,7 +104,7 @@ func (p *setPlacer) storedAs(o *setObject, org *holder, inFiles map[string]bool)
 	return set, ok && !inFiles[set.Name]
 }
 
-// checkStoredName refuses a set that would take an imported name from its set, since nothing could give that name back.
+// checkStoredName refuses a set that would take an imported name from its set.
 func (p *setPlacer) checkStoredName(o *setObject, inFiles map[string]bool) error {
 	if short := routes.ShortName(o.name); short != o.name && inFiles[short] && p.stored[short].Name == o.name {
 		return fmt.Errorf("%s is the full name of %s here: rename one of them", o.name, short)
@@ -127,10 +127,8 @@ func (l *loader) keepStoredSets(p *setPlacer, paired map[string]*holder, inFiles
 		if !ok || stored.Independent || placed[o.Set] {
 			return true
 		}
-		if record := p.records[stored.owner()]; record != nil {
-			if _, isThere := record.Set(stored.Name); isThere {
-				return false
-			}
+		if p.taken[stored.Name] {
+			return false
 		}
 		if err := p.place(&setObject{name: stored.Name, members: stored.Members, at: o.Place}, nil); err != nil {
 			l.report.add(o.Place, Conflict, "the registry would lose %s, since %v; remove another", stored.Name, err)

@@ -60,6 +60,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		entry.ImportHolder:  &report.Holders,
 		entry.ImportHolding: &report.Holdings,
 		entry.ImportRecord:  &report.Records,
+		entry.ImportSet:     new(int),
 	}
 	chunks := newChunkList()
 	var public fields.Disclosure

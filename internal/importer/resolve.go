@@ -109,6 +109,9 @@ func (l *loader) resolve(chunks *chunkList) {
 			Fields: l.fieldsOf(o),
 		})
 	}
+	for _, list := range l.setLists {
+		add(Place{}, new(int), list)
+	}
 	_, last := m.Finish()
 	chunks.add(last...)
 }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // A setObject is an as-set.
@@ -75,7 +76,7 @@ func (l *loader) addSet(key string, p *paragraph) (err error) {
 	return err
 }
 
-// A setPlacer puts each set in the record of its AS number.
+// A setPlacer gives each set its AS number and its full name.
 type setPlacer struct {
 	records  routingRecords
 	holdings []holding
@@ -85,14 +86,24 @@ type setPlacer struct {
 	// pagesTried counts each holder's addresses that are used up. The nil holder has those that are discarded.
 	pagesTried map[*holder]int
 	stored     StoredSets
+	// inRecords means that the rules are too old for sets to have a layer of their own.
+	inRecords bool
+	// taken has the full names so far, and sizes those of each AS number's lists.
+	taken map[string]bool
+	sizes map[number.Range]uint64
+	lists []entry.Imported
 }
 
+// placeSets sets l.setLists, and adds to records.
 func (l *loader) placeSets(records routingRecords, holdings []holding, paired map[string]*holder) {
 	// "AS-" sorts below "AS1", and a name with its AS number has the first claim to itself.
 	slices.SortStableFunc(l.sets, func(a, b setObject) int {
 		return cmp.Or(strings.Compare(b.name, a.name), strings.Compare(a.owner, b.owner), strings.Compare(a.org, b.org), slices.Compare(a.maintainers, b.maintainers))
 	})
-	p := setPlacer{records, holdings, map[*holder][]number.Range{}, map[string][]number.Range{}, map[*holder]int{}, nil}
+	p := setPlacer{
+		records: records, holdings: holdings, held: map[*holder][]number.Range{}, maintained: map[string][]number.Range{}, pagesTried: map[*holder]int{},
+		inRecords: l.options.Rules != nil && l.options.Rules() < rules.SetsVersion || l.options.Rules == nil && rules.Version < rules.SetsVersion, taken: map[string]bool{}, sizes: map[number.Range]uint64{},
+	}
 	if l.options.Stored != nil {
 		p.stored = l.options.Stored().staying(holdings)
 	}
@@ -126,6 +137,7 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 		}
 	}
 	l.keepStoredSets(&p, paired, inFiles, placed)
+	l.setLists = p.lists
 }
 
 // setNames returns the names of the sets in the files, usable or not.
@@ -197,7 +209,7 @@ func (p *setPlacer) place(o *setObject, org *holder) error {
 	next := *cmp.Or(p.records[owner], &routingRecord{routingObject: routingObject{routes.Data{Numbers: owner}, o.at}})
 	set := routes.Set{Name: o.name}
 	if _, _, err := routes.ParseSetName(o.name); err != nil {
-		for taken := true; taken; _, taken = next.Set(set.Name) {
+		for taken := true; taken; taken = p.taken[set.Name] {
 			set.Name = owner.String() + ":" + set.Name
 		}
 		set.Name = cmp.Or(p.stored[o.name].Name, set.Name)
@@ -206,22 +218,63 @@ func (p *setPlacer) place(o *setObject, org *holder) error {
 	if _, _, err := routes.ParseSetName(set.Name); err != nil { // it has grown too long
 		return err
 	}
+	if len(next.more[routes.FieldAliases]) > entry.MaxFieldValue {
+		return fmt.Errorf("%s has no room for more sets without it in their names", owner)
+	}
+	set.Members = slices.Compact(slices.Sorted(slices.Values(o.members)))
+	if p.inRecords {
+		err = p.addToRecord(&next, set, h, o.at)
+	} else {
+		err = p.addLists(owner, set)
+	}
+	if err != nil {
+		return err
+	}
+	if p.taken[set.Name] = true; len(next.Sets)+len(next.more) > 0 {
+		p.records[owner] = &next
+	}
+	return nil
+}
+
+func (p *setPlacer) addLists(owner number.Range, set routes.Set) error {
+	texts := rules.SetTexts(set.Members)
+	if len(texts) == 0 {
+		texts = []string{""}
+	}
+	var size uint64
+	for _, text := range texts {
+		size += rules.SetList{Text: []byte(text)}.Size()
+	}
+	switch {
+	case size > rules.MaxSet:
+		return fmt.Errorf("%s has over %d bytes of members; put some in another set, and make that a member", set.Name, rules.MaxSet)
+	case p.sizes[owner]+size > rules.MaxSets:
+		return fmt.Errorf("%s has no room for more sets", owner)
+	}
+	p.sizes[owner] += size
+	for i, text := range texts {
+		list := &entry.ImportedSet{Name: set.Name, Position: uint32(i), Text: text}
+		p.lists = append(p.lists, entry.Imported{What: entry.ImportSet, Name: entry.Name{Range: owner}, Set: list})
+	}
+	return nil
+}
+
+// addToRecord stores a set as version 6 of the rules does.
+func (p *setPlacer) addToRecord(next *routingRecord, set routes.Set, h *holder, from Place) error {
 	if len(routes.PageAddresses(p.held[h], 1)) == 0 {
 		h = nil
 	}
-	members := slices.Compact(slices.Sorted(slices.Values(o.members)))
-	err = set.Fill(members, next.RoomForSet(h != nil), func(page entry.Fields) (number.Range, error) {
+	err := set.Fill(set.Members, next.RoomForSet(h != nil), func(page entry.Fields) (number.Range, error) {
 		at := p.freeAddress(h)
-		p.records.open(at, o.at).more = page.Map()
+		p.records.open(at, from).more = page.Map()
 		return at, nil
 	})
 	if err != nil {
 		return err
 	}
 	if next.Sets = append(slices.Clip(next.Sets), set); next.SetBytes()+len(next.more[routes.FieldAliases]) > mostSetBytes {
-		return fmt.Errorf("%s has no room for more sets", owner)
+		return fmt.Errorf("%s has no room for more sets", next.Numbers)
 	}
-	p.records[owner] = &next
 	return nil
 }
 

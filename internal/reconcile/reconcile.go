@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/client"
@@ -124,13 +125,30 @@ type trial struct {
 }
 
 // try adds op to the plan if a leader would admit it. The registrar signs only what needs it.
-func (t *trial) try(op entry.Op) (id entry.ID, err error) {
-	change := t.plan.drafter.Draft(op)[0]
+func (t *trial) try(op entry.Op) (entry.ID, error) {
+	return t.tryChange(t.plan.drafter.Draft(op)[0])
+}
+
+// actOf places a change next in the log.
+func (t *trial) actOf(c *entry.Change, signers int) *rules.Act {
+	return &rules.Act{Index: t.index, ID: c.ID(), Context: c.Context, Stamp: c.Stamp, Op: c.Op, Signers: t.keys[:signers]}
+}
+
+func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
 	if err := change.Check(); err != nil {
 		return id, err
 	}
+	for _, page := range change.Pages {
+		act := t.actOf(page, 1)
+		if err := rules.Admit(t.Txn, act, t.now); err != nil {
+			return id, err
+		}
+		rules.Apply(t.Txn, act)
+		t.index++
+	}
+	op := change.Op
 	for _, signers := range []int{1, len(t.keys)} {
-		act := &rules.Act{Index: t.index, ID: change.ID(), Context: change.Context, Stamp: change.Stamp, Op: op, Signers: t.keys[:signers]}
+		act := t.actOf(change.Change, signers)
 		if err = rules.Admit(t.Txn, act, t.now); err == nil {
 			t.plan.Steps = append(t.plan.Steps, Step{change, signers, t.tiesOf(op), t.undoOf(op)})
 			rules.Apply(t.Txn, act)
@@ -181,6 +199,8 @@ type dump struct {
 	holders, records []entry.Imported
 	holdings         []holding // in order
 	leftOut          []importer.LeftOut
+	// sets has the sorted members of each AS set, unless those lie in records.
+	sets map[string][]string
 }
 
 type holding struct {
@@ -189,7 +209,7 @@ type holding struct {
 }
 
 func readDump(files *importer.Result) (d *dump, err error) {
-	d = &dump{leftOut: files.LeftOut}
+	d = &dump{leftOut: files.LeftOut, sets: map[string][]string{}}
 	var items []entry.Imported
 	for chunk := range files.Chunks {
 		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
@@ -203,6 +223,8 @@ func readDump(files *importer.Result) (d *dump, err error) {
 				d.holdings = append(d.holdings, holding{item.Name.Range, item.Holder})
 			case entry.ImportRecord:
 				d.records = append(d.records, item)
+			case entry.ImportSet:
+				d.sets[item.Set.Name] = append(d.sets[item.Set.Name], strings.Fields(item.Set.Text)...)
 			}
 		}
 	}

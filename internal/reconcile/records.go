@@ -27,7 +27,12 @@ type recordWriter struct {
 // run deletes before it writes, since a new record may not overlap an old one.
 func (w *recordWriter) run(before *state.State, d *dump) {
 	leftOut := w.keepLeftOut(d)
-	d.records = w.fitSets(d.records)
+	if w.Meta().HasSets() {
+		w.writeSets(before, d.sets)
+		w.fitAliases(d)
+	} else {
+		d.records = w.fitSets(d.records)
+	}
 	wanted := make(map[entry.Name]entry.Fields, len(d.records))
 	for _, item := range d.records {
 		wanted[item.Name] = item.Fields

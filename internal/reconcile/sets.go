@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// fitSets takes out of the dump's AS sets what only an import can write, so that the rest of their records can follow it.
+// fitSets is for rules under which sets lie in records. It takes out of the dump's AS sets what only an import can write, so that the rest of their records can follow it.
 func (w *recordWriter) fitSets(records []entry.Imported) []entry.Imported {
 	fitted := records[:0]
 	for _, item := range records {

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -44,6 +45,9 @@ func (t *trial) tiesOf(op entry.Op) []tie {
 	case *entry.AddNumbers:
 		return []tie{{layer: rowLayer, Range: op.Range}, {layer: movedLayer, Range: op.Range}}
 	case *entry.RecordOp:
+		if rules.IsSetChange(t.Meta(), op) { // it takes effect whole, and replaces nothing else
+			return nil
+		}
 		if op.Name.Kind == entry.KindHolding {
 			return t.tiesOfOwnRecord(op)
 		}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ import (
 	"meridian.example/cadastre/internal/reconcile"
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 // stateFlags are those of a command that drafts changes on the whole state.
@@ -151,16 +153,18 @@ func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string) (dump *imp
 	defer cmd.SetContext(cmd.Context())
 	cmd.SetContext(ctx) // so that a refused file ends the replay
 	var replayErr error
-	stored := make(chan importer.StoredSets, 1)
-	options.Stored = func() importer.StoredSets { return <-stored }
+	replayed := make(chan *state.State, 1)
+	stored := sync.OnceValue(func() *state.State { return cmp.Or(<-replayed, state.Empty()) })
+	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(stored()) }
+	options.Rules = func() uint64 { return stored().Meta().Version }
 	group.Go(func() (err error) {
 		dump, err = options.Load(files...)
 		return err
 	})
 	group.Go(func() (err error) {
-		defer close(stored)
+		defer close(replayed)
 		if view, err = f.view(cmd); err == nil {
-			stored <- reconcile.StoredSets(view.State)
+			replayed <- view.State
 		} else if ctx.Err() == nil {
 			replayErr = err
 		}
