@@ -253,7 +253,7 @@ func TestAHeldSetKeepsItsPages(t *testing.T) {
 		fmt.Fprintf(&large, "members: AS%d\n", 1000+i)
 	}
 	set := "as-set: AS1:AS-LARGE\n" + large.String()
-	r := newCustodial(t, transitRows, set)
+	r := newCustodialUnder(t, 6, transitRows, set)
 	before, plan := r.routing(), r.plan(transitRows, set+"members: AS2\n")
 	plan.Heed(holdOn("AS1"), reconcilers, time.Time{})
 	must(plan.Send(t.Context(), heldLeader{r, holdOn("AS1")}, reconcilers))

@@ -42,7 +42,7 @@ func TestWhatOnlyAnImportCanWriteOfASetIsRefusedByItself(t *testing.T) {
 	set := func(name string, members int) string {
 		return "as-set: " + name + "\nowner-as: AS1\n" + numbered("members: AS%d\n", members) + "\n"
 	}
-	r := newCustodial(t, row, set("AS-OLD", 1)+set("AS-GONE", 1)+set("AS1:AS-LARGE", 4000))
+	r := newCustodialUnder(t, 6, row, set("AS-OLD", 1)+set("AS-GONE", 1)+set("AS1:AS-LARGE", 4000))
 	plan := r.plan(row, set("AS-OLD", 2)+set("AS-NEW", 3)+set("AS1:AS-LARGE", 4001))
 	r.take(plan.Steps)
 	s := r.txn.Commit()

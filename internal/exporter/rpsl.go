@@ -58,34 +58,20 @@ func writeRPSL(w io.Writer, v View) (int, error) {
 	return head.objects + objects, out.Flush()
 }
 
-// routing writes the route, domain and as-set objects. A set has all its members, and the name that it was imported with.
+// routing writes the as-set, route and domain objects.
 func (p *rpslWriter) routing(s *state.State) {
+	p.sets(s)
 	for _, family := range number.Families {
 		zones := routes.Delegations{}
 		for d := range inforce.Overlapping(s, family.All()) {
 			zones.Add(d)
 		}
 		for d := range inforce.Overlapping(s, family.All()) {
-			sets := d.Sets
 			d.Sets = nil
-			for _, set := range sets {
-				members, err := inforce.Members(s, set.Name)
-				if slices.Contains(inforce.Aliases(s, d.Numbers), set.Name) {
-					set.Name = routes.ShortName(set.Name)
-				}
-				if err == nil {
-					d.Sets = append(d.Sets, routes.Set{Name: set.Name, Members: members})
-				}
-			}
 			for _, o := range d.Objects() {
-				if o.Class == "domain" && zones[o.Numbers].Numbers != d.Numbers {
-					continue
+				if o.Class != "domain" || zones[o.Numbers].Numbers == d.Numbers {
+					p.routingObject(o)
 				}
-				p.attrs = p.attrs[:0]
-				for _, a := range o.Attributes {
-					p.attrs = append(p.attrs, attr(a.Name, a.Value))
-				}
-				p.object(o.Class, o.Key)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -106,6 +107,14 @@ func (h *holders) name(id entry.HolderID) string {
 
 func isImport(w rules.Write) bool { return w.Signer == 0 }
 
+// lastWrite gives some signer to a write that names none because it overlooked another, so that it does not pass for the import.
+func lastWrite(h rules.Holder) rules.Write {
+	if isImport(h.Last) && h.Last.Index != h.Floor.Seen {
+		h.Last.Signer = math.MaxUint32
+	}
+	return h.Last
+}
+
 // byMember reports whether a write came from neither the import nor a custodian.
 func (h *holders) byMember(w rules.Write) bool {
 	return !isImport(w) && !slices.ContainsFunc(h.custodians, func(key sig.PublicKey) bool { return rules.SignerOf(key) == w.Signer })
@@ -125,6 +134,7 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			continue
 		}
 		holder, _ := h.t.Holder(id)
+		last := lastWrite(holder)
 		stored, wanted := holder.Fields.Map(), item.Fields.Map()
 		edits := difference(stored, admissible(wanted, stored))
 		for _, name := range fields.Standing {
@@ -134,17 +144,17 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			delete(edits, entry.FieldHandle)
 		}
 		if h.independent[id] {
-			if names := h.contradicted(edits, holder.Last); len(names) > 0 {
+			if names := h.contradicted(edits, last); len(names) > 0 {
 				h.t.alarm("%s signs for itself, and the dump differs in its fields %v", h.name(id), names)
 			}
 			continue
 		}
 		if _, isOld := before.Holder(id); isOld && stored[rpsl.FieldOrganisation]+stored["org-name"] != "" {
-			h.t.plan.ofHolders.note(holder.Fields, holder.Last, edits)
+			h.t.plan.ofHolders.note(holder.Fields, last, edits)
 		}
 		h.t.plan.Losses.Holders.count(removesAField(edits))
 		if slices.ContainsFunc([]string{rpsl.FieldOrganisation, "org-name", abuseMailbox}, func(field string) bool { return stored[field] != "" && wanted[field] == "" }) {
-			h.t.plan.Losses.noteMissing("holder "+h.name(id), holder.Last)
+			h.t.plan.Losses.noteMissing("holder "+h.name(id), last)
 		}
 		if len(edits) > 0 {
 			h.t.do(&entry.SetFields{Holder: id, Fields: entry.NewFields(edits)})

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -20,27 +21,19 @@ import (
 func StoredSets(s *state.State) importer.StoredSets {
 	t, sets := &trial{Txn: s.Begin()}, importer.StoredSets{}
 	custodians := rules.Custodians(t)
-	fieldsAt := func(numbers number.Range) map[string]string {
-		cell, _ := t.wholeRecord(inforce.Name(numbers))
-		return cell.Fields.Map()
-	}
-	for name := range s.Records(number.ASN.All()) {
-		cell, _ := t.wholeRecord(name)
-		if name.Kind != entry.KindHolding || !cell.Fields.HasRouting() {
+	for owner, name := range inforce.Sets(s, number.ASN.All()) {
+		members, err := inforce.Members(s, name)
+		if errors.Is(err, state.ErrNoSet) { // a set that has lost a page keeps its name
 			continue
 		}
-		for _, held := range t.heldIn(name.Range) {
-			holder, _ := t.Holder(held.holder)
-			independent := !rules.InCustody(t, held.holder, holder, custodians)
-			for _, set := range routingOf(name.Range, cell.Fields.Map()).WithoutEnded().Sets {
-				members, _ := set.AllMembers(fieldsAt) // a set that has lost a page keeps its name
-				sets[set.Name] = importer.StoredSet{Name: set.Name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members, Independent: independent}
-			}
-		}
-		for _, full := range inforce.Aliases(s, name.Range) {
-			if set, ok := sets[full]; ok {
-				sets[routes.ShortName(full)] = set
-			}
+		held := t.heldIn(owner)[0]
+		holder, _ := t.Holder(held.holder)
+		independent := !rules.InCustody(t, held.holder, holder, custodians)
+		sets[name] = importer.StoredSet{Name: name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members, Independent: independent}
+	}
+	for full, short := range inforce.ShortNames(s) {
+		if set, ok := sets[full]; ok {
+			sets[short] = set
 		}
 	}
 	return sets

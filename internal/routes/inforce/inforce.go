@@ -152,16 +152,34 @@ func firstCell(name entry.Name, rec rules.Record) rules.Content {
 }
 
 // Aliases returns the sets of an AS number that also go by their short names. Anyone could
-// claim such a name, so the field counts only as the trustees imported it.
+// claim such a name, so the field counts only as the trustees imported it, or under rules that keep it for the registrar.
 func Aliases(s *state.State, numbers number.Range) []string {
 	if numbers.Family != number.ASN {
 		return nil
 	}
 	cell := firstCell(Name(numbers), s.Record(Name(numbers)))
 	for f := range cell.Fields.Rows() {
-		if string(f.Name) == routes.FieldAliases && cell.Imported && f.Stamp == (entry.Stamp{}) {
-			return strings.Fields(string(f.Value))
+		if string(f.Name) == routes.FieldAliases && (cell.IsAsImported(f) || s.Meta().HasSets()) {
+			return slices.DeleteFunc(strings.Fields(string(f.Value)), func(name string) bool { return !strings.HasPrefix(name, numbers.String()+":") })
 		}
 	}
 	return nil
+}
+
+// ShortNames gives the short name of each set that goes by one. If the registrar gave one twice, the first in order of full name has it.
+func ShortNames(s *state.State) map[string]string {
+	var all []string
+	for name := range s.Records(number.ASN.All()) {
+		if name.Kind == entry.KindHolding {
+			all = append(all, Aliases(s, name.Range)...)
+		}
+	}
+	slices.Sort(all)
+	names, taken := map[string]string{}, map[string]bool{}
+	for _, full := range all {
+		if short := routes.ShortName(full); !taken[short] {
+			names[full], taken[short] = short, true
+		}
+	}
+	return names
 }
