@@ -51,6 +51,8 @@ const (
 	LateOrder Irregularity = 17
 	// Undated is a transfer that may be Lapsed, for all that the witnesses show.
 	Undated Irregularity = 18
+	// EndsUnseen is a set change of which EndsUnseenList is true. Its signers may have meant it, so the trustees decide on each.
+	EndsUnseen Irregularity = 19
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -73,12 +75,13 @@ var irregularities = [...]struct{ name, meaning string }{
 	FalseClaim:      {"false-claim", "it gives numbers a country, status or date that is not the registry's, and no key of the registrar approved it"},
 	LateOrder:       {"late-order", "it is an order that undoes one which the trustees drafted later"},
 	Undated:         {"undated", "its expiry has passed, and too few witnesses show when it was logged"},
+	EndsUnseen:      {"ends-unseen-list", "it replaces or ends an AS set, and so undoes a change that was saved after it was drafted"},
 }
 
 // IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.
 // It cannot take those that are found only once the replay is over.
 func (i Irregularity) IsVoidedByStretch() bool {
-	return i != Lapsed && i != Undated && i != SwellsAnswers && i != FalseClaim && i != LateOrder
+	return i != Lapsed && i != Undated && i != SwellsAnswers && i != FalseClaim && i != LateOrder && i != EndsUnseen
 }
 
 func (i Irregularity) String() string {

@@ -35,6 +35,9 @@ func extendCounted(ctx context.Context, job Job) (*Result, error) {
 	if err != nil || r.From == nil || !r.standsIn(earlier) || earlier.count == nil || earlier.count.from != r.CountFrom {
 		return nil, err
 	}
+	if _, adopts := r.nextAdoption(earlier); adopts { // the ceiling has no bound for the state that is built there
+		return nil, nil
+	}
 	// On the trie an entry takes about this many times as long as in the tables, which must also be loaded.
 	const slower, alwaysShort = 16, 1 << 18
 	if r.Size-earlier.Size > max(alwaysShort, (r.Size-r.uncounted())/slower) || earlier.judgingCost.Exceeds(*r.allowance) {

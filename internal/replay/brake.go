@@ -47,11 +47,18 @@ func (r *run) uncounted() uint64 {
 // replayUncounted takes base up to the first chunk that is counted, if it ends before that.
 func (r *run) replayUncounted(ctx context.Context, base *Result) (*Result, error) {
 	size := r.uncounted()
+	plain := *r
+	plain.allowance, plain.loadsAtCount, plain.onlyAuthority = nil, false, false
+	if index, adopts := r.nextAdoption(base); adopts && index <= size {
+		adopted, err := plain.stoppingAt(index).adopt(ctx, base)
+		if err != nil {
+			return nil, err
+		}
+		return r.replayUncounted(ctx, adopted)
+	}
 	if base.Size >= size {
 		return base, nil
 	}
-	plain := *r
-	plain.allowance, plain.loadsAtCount, plain.onlyAuthority = nil, false, false
 	if plain.canSpreadUpTo(base, size) {
 		return plain.spreadUpTo(ctx, base, size)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/state"
 )
@@ -33,7 +34,7 @@ func (r *run) newBuilder(s sharing) *state.Builder {
 var building sync.Mutex
 
 // buildState gives a result the state of the tables and the records, after a replay of so many entries. show is as Job.Building.
-func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Tables, records state.RecordSource, show func(*state.Preview)) (err error) {
+func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Tables, records stage.Lower, show func(*state.Preview)) (err error) {
 	if int64(memory.Live()) > r.heapRoom()/2 {
 		building.Lock()
 		defer building.Unlock()
@@ -50,7 +51,10 @@ func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Table
 	}
 	builder.ShowTo(show)
 	tables.Put(builder)
-	collecting.Wait()
+	err = records.EachSetRow(builder.PutSetRow)
+	if collecting.Wait(); err != nil {
+		return err
+	}
 	result.State, err = builder.BuildWith(records)
 	if err == nil && !r.ForLookups {
 		result.sharing.follow(result.State)

@@ -28,16 +28,14 @@ type ceiling struct {
 func newCeiling(earlier *Result, allowance Cost) *ceiling {
 	spent := earlier.judgingCost
 	return &ceiling{
-		earlier: spent, brake: stage.Brake{Allowance: &Cost{Reads: allowance.Reads - spent.Reads, Bytes: allowance.Bytes - spent.Bytes}},
+		earlier: spent, brake: stage.Brake{Allowance: new(allowance.Minus(spent))},
 		titles: titleBound{starts: earlier.count.titleStarts}, largestUncut: earlier.count.largestUncut,
 	}
 }
 
 // total bounds the cost of all the entries so far, and gives what the next ceiling starts from.
 func (c *ceiling) total(from uint64) (Cost, *count) {
-	spent := c.brake.Spent()
-	return Cost{Reads: c.earlier.Reads + spent.Reads, Bytes: c.earlier.Bytes + spent.Bytes},
-		&count{from: from, titleStarts: c.titles.all(), largestUncut: c.largestUncut}
+	return c.earlier.Plus(c.brake.Spent()), &count{from: from, titleStarts: c.titles.all(), largestUncut: c.largestUncut}
 }
 
 // apply has m apply a change, and stops m if the tables might have given up.

@@ -19,10 +19,12 @@ var anyCost = replay.Cost{Reads: math.MaxInt64, Bytes: math.MaxInt64}
 
 func shortHistory(seed uint64) *history {
 	h := newHistory(seed)
+	h.runSets(100)
 	h.run(2000)
 	h.episode(0, 1000)
 	h.calmChunks(1, 500)
 	h.run(h.log.size + 1000)
+	h.runSets(100)
 	return h
 }
 
@@ -104,7 +106,10 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 			var kept savedWaypoints
 			job := ruled
 			job.Stored, job.KeepWaypoint = h.log.store(t), kept.keep
-			if !beside("in one pass", job) && h.epochs[len(h.epochs)-1].Index < job.Size {
+			// The tables stop where AS sets are converted, and so no second replay can pass there.
+			adoption := slices.IndexFunc(h.epochs, func(e rules.Epoch) bool { return e.Version >= rules.SetsVersion })
+			adoptsLater := adoption > 0 && h.epochs[adoption].Index > reach/replay.ChunkSize*replay.ChunkSize
+			if !beside("in one pass", job) && h.epochs[len(h.epochs)-1].Index < job.Size && !adoptsLater {
 				t.Error("one pass gives no fork")
 			}
 			job = replay.InPieces(ruled, 20<<10)

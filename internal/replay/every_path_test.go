@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,10 +19,12 @@ import (
 
 // generators are all the makers of random histories. A new one belongs here, or some paths never meet its changes.
 var generators = map[string]func(seed uint64) *history{
-	"busy":    func(seed uint64) *history { return aroundARecovery(newHistory(seed), (*history).step) },
-	"facts":   func(seed uint64) *history { return aroundARecovery(newHistoryOfFacts(seed), (*history).stateFacts) },
-	"tangled": func(seed uint64) *history { return adopted(seed, modeltest.Tangled(seed, false)) },
-	"sets":    func(seed uint64) *history { return adopted(seed, modeltest.TangledWithSets(seed)) },
+	"busy":        func(seed uint64) *history { return aroundARecovery(newHistory(seed), (*history).step) },
+	"facts":       func(seed uint64) *history { return aroundARecovery(newHistoryOfFacts(seed), (*history).stateFacts) },
+	"tangled":     func(seed uint64) *history { return adopted(seed, modeltest.Tangled(seed, false)) },
+	"sets":        func(seed uint64) *history { return adopted(seed, modeltest.TangledWithSets(seed)) },
+	"set changes": func(seed uint64) *history { return newHistoryOfSets(seed, rules.SetsVersion).ageSets() },
+	"adoption":    setsAroundAnAdoption,
 	"market": func(seed uint64) *history {
 		m := newMarket(seed)
 		return aroundARecovery(m.history, func(*history) { m.run(1) })
@@ -59,13 +62,16 @@ func adopted(seed uint64, theirs *modeltest.History) *history {
 func TestEveryPathAgreesOnEveryHistoryUnderEveryVersion(t *testing.T) {
 	testenv.Slow(t)
 	for name, generate := range generators {
-		for version := uint64(1); version <= rules.Version; version++ {
+		for version := uint64(adopting); version <= newestVersion; version++ {
 			seeds := max(1, *histories/24)
 			if name == "sets" && version >= rules.MergeVersion { // they are short, and only some displace anything
 				seeds *= 12
 			}
+			if name == "set changes" && version >= rules.SetsVersion || name == "adoption" && version == adopting {
+				seeds *= 4
+			}
 			for n := range seeds {
-				seed := n*rules.Version + version
+				seed := n*rules.MoveAsideVersion + version
 				t.Run(fmt.Sprintf("%s/version %d/seed %d", name, version, seed), func(t *testing.T) {
 					t.Parallel()
 					compareEveryPath(t, generate(seed), version)
@@ -81,7 +87,7 @@ func compareEveryPath(t *testing.T, h *history, version uint64) {
 	// The plain replay links verdicts as the newest rules do, so those are taken from the first fast one.
 	fast := must(replay.Run(t.Context(), job)).Quarantine
 	for i := range min(len(fast), len(want.verdicts)) {
-		if version < rules.Version {
+		if job.Rules < newestVersion {
 			want.verdicts[i].Class, want.verdicts[i].ReliedOn = fast[i].Class, fast[i].ReliedOn
 		}
 	}
@@ -92,8 +98,17 @@ func compareEveryPath(t *testing.T, h *history, version uint64) {
 	compare(t, "on the trie", onTrie, want)
 
 	newest := job.Epochs[len(job.Epochs)-1].Index
+	compareResumed(t, job, (newest+job.Size)/2, want)
+	if version == adopting && len(job.Epochs) > 1 {
+		compareResumed(t, job, job.Epochs[1].Index-1, want)
+	}
+	compareFollower(t, h, job)
+}
+
+// compareResumed goes on from the progress that a replay of so many entries has saved.
+func compareResumed(t *testing.T, job replay.Job, size uint64, want outcome) {
 	var saved bytes.Buffer
-	if err := must(replay.Run(t.Context(), job.EndingAt((newest+job.Size)/2))).Save(&saved); err != nil {
+	if err := must(replay.Run(t.Context(), job.EndingAt(size))).Save(&saved); err != nil {
 		t.Fatal(err)
 	}
 	resumed := job
@@ -102,21 +117,36 @@ func compareEveryPath(t *testing.T, h *history, version uint64) {
 	resumed.Shards = 3
 	compare(t, "in tables over saved progress", resumed, want)
 	compareOnWorkers(t, 2, resumed, want)
-
-	compareFollower(t, h, job)
 }
+
+// adopting stands for a history that is founded under version 6, and whose next epoch adopts the newest.
+const adopting = 0
 
 // underVersion returns the job with one version of the rules throughout, and the quarantine that its recoveries then certify.
 func underVersion(t *testing.T, job replay.Job, version uint64) replay.Job {
-	job.Epochs, job.Rules, job.Earlier = slices.Clone(job.Epochs), version, nil
+	job.Epochs, job.Rules, job.Earlier = slices.Clone(job.Epochs), cmp.Or(version, newestVersion), nil
 	for i, e := range job.Epochs {
-		if job.Epochs[i].Version = version; e.IsRecovery() {
+		if job.Epochs[i].Version = job.Rules; i == 0 && version == adopting {
+			job.Epochs[i].Version = rules.SetsVersion - 1
+		}
+		if e.IsRecovery() {
 			then := job
 			then.Size, then.Epochs = e.Index, job.Epochs[:i+1]
 			job.Earlier = must(replay.Run(t.Context(), then)).Quarantine
 		}
 	}
 	return job
+}
+
+// nextChange passes over a long stretch with no change in it.
+func (h *history) nextChange(from uint64) uint64 {
+	if i, _ := slices.BinarySearch(h.logged, from); i < len(h.logged) {
+		return h.logged[i]
+	}
+	if len(h.logged) > 0 {
+		return h.log.size
+	}
+	return from
 }
 
 // compareFollower has a leader seal its states up to the first recovery, and a follower check them a few entries at a time.
@@ -134,7 +164,7 @@ func compareFollower(t *testing.T, h *history, job replay.Job) {
 	leader := replayPlainly(h.log, job)
 	at := replay.Start{State: state.Empty()}
 	for at.Size < end {
-		endAt(min(end, at.Size+1+h.Uint64N(200)))
+		endAt(min(end, h.nextChange(at.Size)+1+h.Uint64N(200)))
 		got := must(replay.RunAfter(t.Context(), job, at))
 		if got.FalseSeals.Count > 0 {
 			t.Fatalf("a follower calls true seals false: %+v", got.FalseSeals)

@@ -120,6 +120,7 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 	stated := rules.Stated(p.txn, act)
 	displaced := rules.Displaced(p.txn, act)
 	unfounded, isFirst := plainFacts{p.txn}.isUnfounded(c.Op), plainFacts{p.txn}.isFirstReceipt(c.Op)
+	why.EndsUnseenList = rules.EndsUnseenList(p.txn, act)
 	out := rules.Apply(p.txn, act)
 	why.NoteRecordWrite(act, p.txn.Meta(), displaced, &out)
 	why.NoteStated(stated, &out)

@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -36,6 +37,8 @@ type history struct {
 	names     []entry.Name
 	focus     entry.Name
 	stamps    map[entry.Name][]entry.Stamp
+	// lastSeen, unless 0, is as much of the log as any signer has seen.
+	lastSeen uint64
 	// logged has the index of each change, and txn the state that they lead to.
 	logged []uint64
 	txn    *state.Txn
@@ -56,6 +59,8 @@ type temper struct {
 	calm, ordersToo bool
 }
 
+const newestVersion = max(rules.Version, rules.SetsVersion)
+
 const never = 1 << 30
 
 // flawlessly makes some changes with nothing odd about them.
@@ -70,6 +75,12 @@ func (h *history) flawlessly(do func()) {
 const everTrustees = 5
 
 func newHistory(seed uint64) *history {
+	h := unfounded(seed)
+	h.found(0)
+	return h
+}
+
+func unfounded(seed uint64) *history {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	h := &history{
 		dice: d, log: &randomLog{spoiled: map[sig.Signature]bool{}}, txn: state.Empty().Begin(),
@@ -89,12 +100,11 @@ func newHistory(seed uint64) *history {
 		h.names = append(h.names, d.name())
 	}
 	h.focus = h.names[0]
-	h.found()
 	return h
 }
 
-// found opens the log, imports some records and hands out the blocks.
-func (h *history) found() {
+// found opens the log, imports some records and hands out the blocks. A version of 0 is left to chance.
+func (h *history) found(version uint64, more ...entry.Imported) {
 	imported := entry.ImportedHolder("imported")
 	items := []entry.Imported{
 		{What: entry.ImportHolder, Holder: imported, Fields: h.handle()},
@@ -104,12 +114,12 @@ func (h *history) found() {
 		items = append(items, entry.Imported{What: entry.ImportRecord, Name: pick(h.dice, h.name(), pick(h.dice, h.names...)), Fields: h.fields(h.fieldNames, false)})
 	}
 	var manifest entry.Manifest
-	for _, item := range items {
+	for _, item := range slices.Insert(items, 2, more...) {
 		if err := manifest.Add(item); err != nil {
 			panic(err)
 		}
 	}
-	e := rules.Epoch{Version: pick[uint64](h.dice, 2, 4, rules.Version, rules.Version), Context: entry.Hash{1}, Pool: setupOf(h.registrar)}
+	e := rules.Epoch{Version: cmp.Or(version, pick[uint64](h.dice, 2, 4, rules.SetsVersion-1, newestVersion)), Context: entry.Hash{1}, Pool: setupOf(h.registrar)}
 	e.Import, h.imports = manifest.Finish()
 	h.open(e)
 	h.importMore()
@@ -192,7 +202,7 @@ func (h *history) calmChunks(chunks, changes int) {
 func (h *history) upkeep() {
 	first := h.IntN(everTrustees - 2)
 	h.trustees = h.keys[first : first+3]
-	h.open(rules.Epoch{Version: rules.Version, Context: h.epochs[len(h.epochs)-1].Context})
+	h.open(rules.Epoch{Version: newestVersion, Context: h.epochs[len(h.epochs)-1].Context})
 }
 
 // recover may lose entries, makes a ruling, and opens the epoch of a recovery.
@@ -205,7 +215,7 @@ func (h *history) recover() {
 	job.Pending = h.ruling()
 	h.earlier = append(verdict.List{}, replayPlainly(h.log, job).verdicts...)
 	h.registrar = pick(h.dice, h.keys...)
-	h.open(rules.Epoch{Version: rules.Version, Context: entry.Hash{byte(len(h.epochs) + 1)}, Pool: setupOf(h.registrar), Ruling: job.Pending})
+	h.open(rules.Epoch{Version: newestVersion, Context: entry.Hash{byte(len(h.epochs) + 1)}, Pool: setupOf(h.registrar), Ruling: job.Pending})
 }
 
 // loseEntries makes holes of a run of recent changes.

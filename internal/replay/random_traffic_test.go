@@ -227,6 +227,9 @@ func (h *history) maySign(key *fastsign.Key) bool {
 func (h *history) stamp() entry.Stamp {
 	now := h.log.size
 	s := entry.Stamp{Seen: now - uint64(h.skewed(2)), Seq: now<<20 + uint64(h.IntN(3))}
+	if h.lastSeen > 0 {
+		s.Seen = h.lastSeen
+	}
 	used := h.stamps[h.focus]
 	if h.oneIn(h.staleOdds) && len(used) > 0 {
 		s = used[len(used)-1-h.skewed(len(used))]

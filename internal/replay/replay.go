@@ -259,14 +259,22 @@ func (r *run) inTables(ctx context.Context, base *Result) (*Result, error) {
 	if r.Size >= 1<<20 {
 		growHeap()
 	}
-	if r.Second != nil && r.forksAfter(base.Size) && r.canSpreadUpTo(base, forkSize(r.Pending.Reach())) {
-		return r.spreadAroundFork(ctx, base)
-	}
 	if r.loadsAtCount {
 		var err error
 		if base, err = r.replayUncounted(ctx, base); err != nil {
 			return nil, err
 		}
+	}
+	if index, adopts := r.nextAdoption(base); adopts && !r.onlyAuthority { // which depends on no set
+		return r.aroundAdoption(ctx, base, index)
+	}
+	return r.inOneLoad(ctx, base)
+}
+
+// inOneLoad is inTables for tables that are loaded from base, and last to the end.
+func (r *run) inOneLoad(ctx context.Context, base *Result) (*Result, error) {
+	if r.Second != nil && r.forksAfter(base.Size) && r.canSpreadUpTo(base, forkSize(r.Pending.Reach())) {
+		return r.spreadAroundFork(ctx, base)
 	}
 	if r.fleetPays(base, r.Size) {
 		return r.spread(ctx, base)
@@ -314,7 +322,7 @@ func (job *Job) check() error {
 		return errors.New("replay needs the founding epoch")
 	}
 	for i, e := range job.Epochs {
-		if e.Version == 0 || e.Version > rules.Version {
+		if e.Version == 0 || e.Version > max(rules.Version, rules.SetsVersion) {
 			return fmt.Errorf("an epoch uses version %d of the rules, and this program knows up to version %d: upgrade it", e.Version, rules.Version)
 		}
 		if e.Index > job.Size || i > 0 && e.Index < job.Epochs[i-1].Index {

@@ -90,7 +90,7 @@ func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (Che
 func CheckSealsWithin(ctx context.Context, job Job, first uint64, before *Result, allowance Cost) (FalseSeals, uint64, error) {
 	var found FalseSeals
 	start := first
-	for inBulk := true; ; inBulk = false {
+	for inBulk := true; ; {
 		base, err := job.stateWithin(ctx, first, before, allowance)
 		if err != nil {
 			return FalseSeals{}, start, err
@@ -106,6 +106,8 @@ func CheckSealsWithin(ctx context.Context, job Job, first uint64, before *Result
 			return FalseSeals{}, start, err
 		}
 		found.Join(result.FalseSeals)
+		adoption, _ := job.nextAdoption(base)
+		inBulk = first < adoption && result.Size == adoption // the tables stopped there, and not for the cost
 		if first = max(first, result.Size); first == job.Size || onTrie {
 			return found, first, nil
 		}

@@ -23,8 +23,11 @@ func (job *Job) checksSealsInBulk(base *Result) bool {
 }
 
 // checkSealsInBulk replays the entries after base in tables, only to compare the seals from index first on. The result has
-// FalseSeals, and the Size up to which those were sought. That is less than the job's if a chunk cost too much.
+// FalseSeals, and the Size up to which those were sought. That is less than the job's if a chunk cost too much, or at an adoption.
 func (r *run) checkSealsInBulk(ctx context.Context, base *Result, first uint64) (*Result, error) {
+	if index, adopts := r.nextAdoption(base); adopts {
+		r = r.stoppingAt(index)
+	}
 	stretches := []rules.Stretch{{First: first, End: r.Size}}
 	if r.fleetPays(base, r.Size) {
 		// With a fleet the holdings run far ahead of the check, which would end sooner than here if they spent the allowance.

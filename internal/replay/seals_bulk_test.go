@@ -13,33 +13,47 @@ import (
 )
 
 func TestSealsCheckedInBulkAreJudgedAsByThePlainRules(t *testing.T) {
-	compareSeals(t, *histories, false, 0)
+	compareSeals(t, sealedHistory, *histories, false, 0)
 }
 
 func TestSealsCheckedOnWorkersAreJudgedAsByThePlainRules(t *testing.T) {
 	testenv.Slow(t)
-	compareSeals(t, *histories/2+1, false, 2)
-	t.Run("in little memory", func(t *testing.T) { compareSeals(t, *histories/10+1, true, 2) })
+	compareSeals(t, sealedHistory, *histories/2+1, false, 2)
+	t.Run("in little memory", func(t *testing.T) { compareSeals(t, sealedHistory, *histories/10+1, true, 2) })
 }
 
 func TestSealsCheckedInLittleMemoryAreJudgedAsByThePlainRules(t *testing.T) {
 	testenv.Slow(t)
-	compareSeals(t, *histories/5+1, true, 0)
+	compareSeals(t, sealedHistory, *histories/5+1, true, 0)
 }
 
-func compareSeals(t *testing.T, count uint64, fillsMemory bool, workers int) {
+func TestSealsOverSetsAreJudgedAsByThePlainRules(t *testing.T) {
+	testenv.Slow(t)
+	for _, name := range []string{"set changes", "adoption"} {
+		t.Run(name, func(t *testing.T) { compareSeals(t, generators[name], *histories/8, false, 0) })
+		t.Run(name+" on workers", func(t *testing.T) { compareSeals(t, generators[name], *histories/12, false, 2) })
+		t.Run(name+" in little memory", func(t *testing.T) { compareSeals(t, generators[name], *histories/12, true, 0) })
+	}
+}
+
+func sealedHistory(seed uint64) *history {
+	h := newHistory(1000 + seed)
+	h.sealOdds = pick(h.dice, 1, 2, 6, 50)
+	h.run(4000)
+	h.calmChunks(1, 1000)
+	if seed%2 == 1 { // until the first tombstones expire
+		h.episode(rules.Window/replay.ChunkSize-3, 500)
+		h.episode(0, 500)
+	}
+	h.episode(0, 1500)
+	return h
+}
+
+func compareSeals(t *testing.T, generate func(seed uint64) *history, count uint64, fillsMemory bool, workers int) {
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistory(1000 + seed)
-			h.sealOdds = pick(h.dice, 1, 2, 6, 50)
-			h.run(4000)
-			h.calmChunks(1, 1000)
-			if seed%2 == 1 { // until the first tombstones expire
-				h.episode(rules.Window/replay.ChunkSize-3, 500)
-				h.episode(0, 500)
-			}
-			h.episode(0, 1500)
+			h := generate(seed)
 			job := h.job()
 			if seed%5 == 2 { // some chunks write too much for the tables
 				job = replay.InRoom(job, pick[int64](h.dice, 3000, 100_000))

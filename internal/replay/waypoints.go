@@ -55,14 +55,15 @@ func (r *run) standsIn(earlier *Result) bool {
 // newWaypoints lists the sizes after start at which a waypoint is worth keeping. A theft
 // is usually noticed within months, so they lie towards the end of the log.
 func (r *run) newWaypoints(start uint64) (sizes []uint64) {
-	if r.KeepWaypoint == nil || r.Size < shortestWithWaypoints || r.recalled {
+	whole := r.ruled[len(r.Epochs)].Index // the run itself may stop at an adoption
+	if r.KeepWaypoint == nil || whole < shortestWithWaypoints || r.recalled {
 		return nil
 	}
-	for _, left := range []uint64{r.Size / 4, r.Size / 16} {
-		size := (r.Size - left) / ChunkSize * ChunkSize
+	for _, left := range []uint64{whole / 4, whole / 16} {
+		size := (whole - left) / ChunkSize * ChunkSize
 		// A ruling seldom reaches back before a recovery.
 		recoversLater := slices.ContainsFunc(r.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index >= size })
-		if size > start+r.Size/32 && size <= r.Pending.Reach() && !recoversLater {
+		if size > start+whole/32 && size < r.Size && size <= r.Pending.Reach() && !recoversLater {
 			sizes = append(sizes, size)
 			start = size
 		}

@@ -84,6 +84,7 @@ func (ap *applier) judge(a *rules.Act) (why stage.Reasons, out rules.Outcome) {
 		out = ap.state.Apply(a)
 	} else {
 		stated, displaced := rules.Stated(ap.state, a), rules.Displaced(ap.state, a)
+		why.EndsUnseenList = rules.EndsUnseenList(ap.state, a)
 		out = ap.state.Apply(a)
 		why.NoteStated(stated, &out)
 		why.NoteRecordWrite(a, ap.state.Meta(), displaced, &out)

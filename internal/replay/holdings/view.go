@@ -79,7 +79,7 @@ func (v *view) numberOf(id entry.HolderID) uint32 {
 func (v *view) OpenEpoch(e rules.Epoch) {
 	v.index = e.Index
 	v.note(stage.Effect{Kind: stage.Opened})
-	rules.OpenEpoch(v, e)
+	rules.OpenEpochUpper(v, e) // a replay stops where sets must be converted
 }
 
 // Apply implements State, for any change but one to a record.
@@ -105,7 +105,9 @@ func (v *view) Apply(a *rules.Act) rules.Outcome {
 // Other implements State.
 func (v *view) Other(index uint64, _ []byte, imported *rules.UpperImport) rules.Fault {
 	v.index, v.importing = index, true
-	fault := imported.Apply(v, index)
+	fault := imported.ApplyWith(v, index, func(item entry.Imported) {
+		v.note(stage.Effect{Kind: stage.ImportedList, Holder: uint32(v.period), Bytes: stage.AppendImportedList(nil, item)})
+	})
 	v.importing = false
 	if fault == rules.None {
 		v.note(stage.Effect{Kind: stage.Imported, Holder: uint32(v.period)})

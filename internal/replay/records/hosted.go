@@ -32,6 +32,18 @@ func AppendHeld(effects stage.Effects, from *state.State) stage.Effects {
 // PutOrdered takes the stamp of the latest order on a subject.
 func (s *Shard) PutOrdered(subject rules.Subject, stamp entry.Stamp) { s.upper.orders[subject] = stamp }
 
+// PutSetRow takes a copy of a row of the AS sets.
+func (s *Shard) PutSetRow(key, value []byte) { s.sets.PutSetRow(key, value) }
+
+// Sets returns the shard's AS sets, as the state has them after the change at index. It leaves the shard as it is.
+func (s *Shard) Sets(index uint64) *state.State {
+	s.committing.Lock()
+	sets := s.sets.Commit().Begin()
+	s.committing.Unlock()
+	rules.PruneSets(sets, index)
+	return sets.Commit()
+}
+
 // PutRecord takes a copy of a record.
 func (s *Shard) PutRecord(name entry.Name, value rules.Record) {
 	if s.adopt(name, value); s.sealer == nil {

@@ -3,6 +3,7 @@ package records
 import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/rules"
 )
 
 // An import chunk has only a few records for each shard. So those of consecutive chunks are
@@ -20,6 +21,7 @@ func (s *Shard) gatherImported(index uint64, records stage.ImportedRecords) {
 		return
 	}
 	for item := range records.All {
+		item.Fields = rules.ImportedFields(&s.upper.meta, item)
 		s.imported = append(s.imported, imported{item, index, uint64(s.lastImport.Holder)})
 		if len(s.imported) == groupSize {
 			s.addImported()

@@ -28,6 +28,8 @@ type sealer struct {
 	work int64
 	prompt
 
+	// sets is the AS sets as its writes so far leave them.
+	sets *state.State
 	// holdings has the one in each of the shard's buckets that has any.
 	holdings map[number.Range]state.Item
 	// heldLengths are those of the prefixes that have had one, which spares most records a search.
@@ -81,7 +83,7 @@ func (s *Shard) beginSealing(c *stage.Chunk) {
 		return
 	}
 	z := s.sealer
-	z.work = 0
+	z.work, z.sets = 0, s.sets.Commit()
 	z.writes, z.seals, z.due, z.pruneAt = roots.NewWrites(), c.Seals, 0, math.MaxUint64
 	z.writes.Expect(min(z.lastWrites, stage.ChunkSize))
 	if z.To = z.writes; c.Changes > 0 {
@@ -93,6 +95,7 @@ func (s *Shard) beginSealing(c *stage.Chunk) {
 func (z *sealer) end() {
 	z.reach(math.MaxUint64 - 1)
 	z.writeBuckets()
+	z.writeSets()
 	z.writes.Flush()
 	z.lastWrites = z.writes.Len()
 }
@@ -126,6 +129,7 @@ func (z *sealer) reach(index uint64) {
 	for len(z.seals) > 0 && z.seals[0].Index < index {
 		z.prune(z.seals[0].Index)
 		z.writeBuckets()
+		z.writeSets()
 		z.seals = z.seals[1:]
 		z.writes.Batch++
 	}

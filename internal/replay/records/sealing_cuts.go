@@ -164,6 +164,7 @@ func (z *sealer) prune(index uint64) {
 	s := z.shard
 	index, z.pruneAt = z.pruneAt, math.MaxUint64
 	s.addImported()
+	s.pruneSets(index)
 	for period, names := range z.expiring {
 		if period > rules.Period(index) {
 			continue

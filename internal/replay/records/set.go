@@ -36,6 +36,7 @@ func NewSet(plan *stage.Plan, from *state.State, effects stage.Effects, room int
 		maps.Insert(s.upper.orders, from.Orders())
 		s.rebase(from)
 	})
+	all.shards[stage.SetShard].sets = from.OnlySets().Begin()
 	if plan.Seals {
 		all.startSealing()
 	}
@@ -111,7 +112,8 @@ func (all *Set) ShareRoom(now *state.State) {
 }
 
 // Final has the records as the state does after the change at index. No shard may go on while it is read.
-func (all *Set) Final(index uint64) state.RecordSource {
+func (all *Set) Final(index uint64) stage.Lower {
+	all.shards[stage.SetShard].pruneSets(index)
 	return source{all, func(d *reader, r *record, packed rules.Record, name *entry.Name) rules.Record {
 		return d.charged(r, packed, name, index)
 	}}

@@ -9,6 +9,7 @@ package records
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
@@ -40,6 +41,9 @@ type Shard struct {
 	lastAdopted *title
 	lacked      []number.Range
 
+	// sets has the AS sets, and nothing else. committing lets several goroutines read those of a finished shard.
+	sets       *state.Txn
+	committing sync.Mutex
 	// sealer is nil unless the plan checks seals.
 	sealer *sealer
 	// lastChange is the index of the shard's latest. Only a change prunes, and no import.
@@ -74,7 +78,7 @@ type Shard struct {
 
 // New returns the plan's nth shard, with no records.
 func New(plan *stage.Plan, n int) *Shard {
-	s := &Shard{plan: plan, number: n, earlier: plan.Earlier.Finder()}
+	s := &Shard{plan: plan, number: n, earlier: plan.Earlier.Finder(), sets: state.Empty().Begin()}
 	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, orders: map[rules.Subject]entry.Stamp{}}
 	s.upper.titles.KeepsPlaces = true
 	// Small arrays would share their cache lines with those of other shards.
@@ -129,6 +133,8 @@ func (s *Shard) followUpTo(index uint64) {
 		case stage.Moved:
 			s.addImported()
 			s.followMove(e)
+		case stage.ImportedList:
+			s.followInSets(&e.Effect)
 		default:
 			s.addImported()
 			s.upper.follow(e)
@@ -144,6 +150,7 @@ func (s *Shard) followMove(e *effect) {
 		s.sealer.noteMove(&e.Effect)
 	}
 	s.upper.follow(e)
+	s.followInSets(&e.Effect)
 	if s.number == 0 && s.plan.Brake.Counts(e.Index) { // every shard does the same work
 		s.plan.Brake.Spend(stage.Cost{Reads: int64(len(s.upper.near))})
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -32,6 +33,11 @@ func (all source) Sample(every int, visit func(number.Range)) {
 		}
 	}
 	all.base.SampleRecords(every, visit)
+}
+
+// EachSetRow implements stage.Lower.
+func (all source) EachSetRow(visit func(key, value []byte)) error {
+	return all.shards[stage.SetShard].sets.Commit().EachSetRow(visit)
 }
 
 // A stretch is some places of a shard's table.

@@ -46,6 +46,10 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	if s.plan.Brake.Stopped() {
 		return
 	}
+	if op.Name.Range.Family == number.ASN && rules.IsSetChange(&s.upper.meta, op) {
+		s.writeSet(op)
+		return
+	}
 	a := &s.act
 	held := s.plan.Settle(a, s.earlier)
 	var was rules.Record
@@ -94,19 +98,25 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 			s.claim(r, k, &op.Name)
 		}
 		s.store(r, is)
+		if out.Order {
+			rules.DropOrderedSets(s.sets, a, &s.outcome)
+		}
 	} else if r.tag == 0 {
 		r.title = 0 // the place is still anyone's
 	}
-	skipped := held || !out.Clean()
-	if !skipped && why == (stage.Reasons{}) {
-		return
+	if held || !out.Clean() || why != (stage.Reasons{}) {
+		s.report(held, out, why, func(unruled *rules.Act) rules.Outcome { return s.tryUnruled(unruled, op, r) })
 	}
-	kept := *a
-	kept.ID, kept.Op, kept.Signers = identify(a), stage.Detach(op), slices.Clone(s.keys)
-	if skipped {
+}
+
+// report gives the judge the change in hand. held is what Plan.Settle said, and try is asked only about a change that a ruling names.
+func (s *Shard) report(held bool, out rules.Outcome, why stage.Reasons, try func(unruled *rules.Act) rules.Outcome) {
+	kept := s.act
+	kept.ID, kept.Op, kept.Signers = identify(&s.act), stage.Detach(s.act.Op), slices.Clone(s.keys)
+	if held || !out.Clean() {
 		skip := stage.Skip{Act: &kept, Outcome: out}
 		if out.Fault == rules.Voided && !why.Voided {
-			skip.Unruled = new(s.tryUnruled(stage.Unruled(&kept), op, r))
+			skip.Unruled = new(try(stage.Unruled(&kept)))
 		}
 		s.skips = append(s.skips, skip)
 	}

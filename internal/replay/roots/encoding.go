@@ -34,7 +34,7 @@ func ReadWrites(b []byte) (*Writes, error) {
 	for range count {
 		w.Batch += int(r.Uint())
 		head, value := r.Uint(), 0
-		const mostBits = 8 * 80
+		const mostBits = 8 * longestKey
 		bits := head >> 1
 		key := r.Take((bits + 7) / 8)
 		if bits > mostBits || 8*uint64(len(key)) < bits {

@@ -12,7 +12,7 @@ func someWrites() *Writes {
 	w := NewWrites()
 	w.Put(trie.Key{Bytes: []byte{0xff, 0xff}, Bits: 11}, []byte("a value"))
 	w.Batch = 300
-	w.Delete(trie.Whole(bytes.Repeat([]byte{7}, 80)))
+	w.Delete(trie.Whole(bytes.Repeat([]byte{7}, longestKey)))
 	w.Put(trie.Whole([]byte{1}), nil)
 	w.Flush()
 	return w

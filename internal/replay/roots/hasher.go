@@ -18,6 +18,8 @@ type hasher struct {
 	marks []mark
 	// byHeight has the hashes that are owed. Each needs only those of lower nodes.
 	byHeight [][]job
+	// overlong is the place for a message that no row takes.
+	overlong multihash.Row
 	// names are the keys of the nodes that the jobs are for.
 	names []label
 	keys  keys
@@ -155,7 +157,10 @@ func (h *hasher) writeMessage(sum *Hash, l *label, long keys, parts int, value, 
 	head := l.headSize()
 	second := head + size*(parts&1)
 	third := second + size*(parts>>1&1)
-	m := h.rows.Next(third+size*(parts>>2), sum)
+	length, m := third+size*(parts>>2), &h.overlong
+	if length <= multihash.LongestRow {
+		m = h.rows.Next(length, sum)
+	}
 	l.writeHead(m, byte(parts), long)
 	if parts&1 != 0 {
 		codec.Copy32(m[head:], value[:])
@@ -163,6 +168,9 @@ func (h *hasher) writeMessage(sum *Hash, l *label, long keys, parts int, value, 
 	// One that is absent is overwritten by the next, or lies past the end.
 	codec.Copy32(m[second:], low[:])
 	codec.Copy32(m[third:], high[:])
+	if m == &h.overlong {
+		*sum = sha256.Sum256(m[:length])
+	}
 }
 
 // headSize counts the bytes of a message that come before the hashes.

@@ -3,7 +3,7 @@ package roots
 import "encoding/binary"
 
 // longestKey is in bytes, and shortBits is the longest key that a label holds itself.
-const longestKey, shortBits = 80, 64
+const longestKey, shortBits = 96, 64
 
 // A label is a node's key, whose spare bits are zero.
 type label struct {

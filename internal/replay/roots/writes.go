@@ -69,7 +69,7 @@ func (w *Writes) add(k trie.Key, value int) {
 	}
 }
 
-// Put gives a key of up to 80 bytes a value.
+// Put gives a key of up to 96 bytes a value.
 func (w *Writes) Put(k trie.Key, value []byte) {
 	const together, mostBytes = 128, 64 << 10
 	start := len(w.data)

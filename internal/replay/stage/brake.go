@@ -23,6 +23,12 @@ func (c Cost) Exceeds(allowance Cost) bool {
 	return c.Reads > allowance.Reads || c.Bytes > allowance.Bytes
 }
 
+// Plus is the sum of two costs.
+func (c Cost) Plus(other Cost) Cost { return Cost{c.Reads + other.Reads, c.Bytes + other.Bytes} }
+
+// Minus is what a cost leaves of the allowance c.
+func (c Cost) Minus(spent Cost) Cost { return Cost{c.Reads - spent.Reads, c.Bytes - spent.Bytes} }
+
 // The weights of a Cost.
 const (
 	BytesPerRead  = 256

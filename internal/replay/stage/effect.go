@@ -44,6 +44,8 @@ const (
 	// Imported says that the import chunk at its index was applied. Its Holder is the
 	// period of the last change before it, as of which tombstones were pruned.
 	Imported
+	// ImportedList gives an AS set the list in Bytes, as from AppendImportedList. Its Holder is as for Imported.
+	ImportedList
 	// Wrote and Held are only for a plan with Seals. The Bytes of Wrote are a key of the trie, after its
 	// length. If Flag is set the rest is its value, and otherwise the key is deleted. No shard needs it.
 	Wrote

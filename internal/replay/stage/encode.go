@@ -23,6 +23,7 @@ const (
 	falseClaimFlag
 	// besidesFlag says that a second kind follows any statement.
 	besidesFlag
+	endsUnseenListFlag
 )
 
 // Append appends the reasons.
@@ -41,6 +42,9 @@ func (why *Reasons) Append(b []byte) []byte {
 	}
 	if why.FalseClaim {
 		flags |= falseClaimFlag
+	}
+	if why.EndsUnseenList {
+		flags |= endsUnseenListFlag
 	}
 	flagsAt := len(b)
 	b = append(append(b, flags), why.Rival[:]...)
@@ -64,7 +68,7 @@ func ReadReasons(r *codec.Reader) Reasons {
 	why := Reasons{Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()), Voided: r.Bool(), Stolen: r.Bool()}
 	flags := r.Byte()
 	why.Expires, why.Swells, why.Rival = flags&expiresFlag != 0, flags&swellsFlag != 0, r.Hash()
-	why.FalseClaim = flags&falseClaimFlag != 0
+	why.FalseClaim, why.EndsUnseenList = flags&falseClaimFlag != 0, flags&endsUnseenListFlag != 0
 	if flags&statedFlag != 0 {
 		why.Stated = rules.Statement{Changed: fields.Facts(r.Byte()), Claimed: fields.Facts(r.Byte()), Legacy: r.Bool()}
 	}

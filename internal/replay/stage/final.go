@@ -14,7 +14,14 @@ import (
 	"meridian.example/cadastre/trie"
 )
 
-// A Final is what shards on other machines end with. It is a state.RecordSource, and
+// Lower is the layers of a state that the shards keep: the records and the AS sets.
+type Lower interface {
+	state.RecordSource
+	// EachSetRow is as in a state.State.
+	EachSetRow(visit func(key, value []byte)) error
+}
+
+// A Final is what shards on other machines end with. It is a Lower, and
 // keeps in memory only where each few records are stored.
 type Final struct {
 	// TitleStarts is as in records.Shard, if the replay has an allowance.
@@ -26,6 +33,8 @@ type Final struct {
 	blocks []finalBlock
 	orders map[rules.Subject]entry.Stamp
 
+	// setRows has the key and the value of each row of the AS sets.
+	setRows [][2][]byte
 	// unstored has the last blocks, from the one at firstUnstored on.
 	unstored      []byte
 	firstUnstored int
@@ -56,6 +65,7 @@ func (f *Final) Absorb(part *Final) {
 	defer f.mu.Unlock()
 	f.blocks = append(f.blocks, part.blocks...)
 	f.TitleStarts = append(f.TitleStarts, part.TitleStarts...)
+	f.setRows = append(f.setRows, part.setRows...)
 	part.EachOrder(f.PutOrdered)
 }
 
@@ -67,6 +77,19 @@ func (f *Final) EachOrder(visit func(rules.Subject, entry.Stamp)) {
 	for subject, stamp := range f.orders {
 		visit(subject, stamp)
 	}
+}
+
+// PutSetRow adds a copy of a row of the AS sets.
+func (f *Final) PutSetRow(key, value []byte) {
+	f.setRows = append(f.setRows, [2][]byte{slices.Clone(key), slices.Clone(value)})
+}
+
+// EachSetRow visits those. It never fails.
+func (f *Final) EachSetRow(visit func(key, value []byte)) error {
+	for _, row := range f.setRows {
+		visit(row[0], row[1])
+	}
+	return nil
 }
 
 // PutRecord adds a copy of a record.

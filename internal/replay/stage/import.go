@@ -26,6 +26,21 @@ func (list ImportedRecords) All(yield func(entry.Imported) bool) {
 	})
 }
 
+// AppendImportedList appends an item that is an entry.ImportSet.
+func AppendImportedList(b []byte, item entry.Imported) []byte {
+	b = codec.AppendBytes(item.Name.Range.Append(b), item.Set.Name)
+	return codec.AppendBytes(binary.AppendUvarint(b, uint64(item.Set.Position)), item.Set.Text)
+}
+
+// ReadImportedList reads what AppendImportedList appended.
+func ReadImportedList(b []byte) entry.Imported {
+	r := codec.NewReader(b)
+	return entry.Imported{
+		What: entry.ImportSet, Name: entry.Name{Range: r.Range()},
+		Set: &entry.ImportedSet{Name: string(r.Bytes()), Position: uint32(r.Uint()), Text: string(r.Bytes())},
+	}
+}
+
 // ImportLinkSize is about what AddImportLink adds.
 const ImportLinkSize = 1 + 3*len(entry.Hash{})
 

@@ -67,10 +67,16 @@ func (s Shape) Family() number.Family {
 	return number.IPv6
 }
 
+// SetShard has the AS sets, and all the records of AS numbers, since an order that deletes one of those ends sets.
+const SetShard = 0
+
 // ShardOf is the shard of the records with a name of this shape. It goes by the
 // smallest covering prefix, since whether a record is one too many depends on the
 // others with the same.
 func (p *Plan) ShardOf(s Shape, nameBits uint64) int {
+	if s == ShapeASN {
+		return SetShard
+	}
 	narrow := uint64((int64(s) - int64(ShapeIPv6)) >> 63) // a mask, in place of a branch
 	host := (uint64(1)<<bits.Len32(uint32(nameBits>>32^nameBits)) - 1) & narrow
 	nameBits = nameBits&^(host<<32) | host

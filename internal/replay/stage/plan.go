@@ -22,8 +22,9 @@ import (
 
 // A Plan is all that a stage knows of its replay. It does not change once prepared.
 type Plan struct {
+	// Size is where the stages stop.
 	Size uint64
-	// Ruled is the epochs, and then one that opens nothing and only carries a draft ruling.
+	// Ruled is the epochs, and then one at the end of the log that opens nothing and only carries a draft ruling.
 	Ruled []rules.Epoch
 	// Earlier, if not nil, is the quarantine to keep. It stands for that of each
 	// recovery among the first EarlierFor epochs.
@@ -152,11 +153,12 @@ func (p *Plan) Settle(a *rules.Act, earlier verdict.Finder) (held bool) {
 // could make an innocent change look irregular, so a replay that knows of either
 // leaves the earlier quarantine to keep those changes voided.
 func (p *Plan) VoidsIrregular(index uint64) bool {
-	reach := p.Size
+	size := p.Ruled[len(p.Ruled)-1].Index
+	reach := size
 	for i := len(p.Ruled) - 1; i >= 0; i-- {
 		e := &p.Ruled[i]
 		overruled := reach < e.Index
-		quarantined := p.Earlier != nil && i < p.EarlierFor && e.Index < p.Size
+		quarantined := p.Earlier != nil && i < p.EarlierFor && e.Index < size
 		if e.Ruling.VoidIrregular.Contains(index) && !overruled && !quarantined {
 			return true
 		}

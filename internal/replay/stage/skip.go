@@ -56,6 +56,8 @@ type Reasons struct {
 	FalseClaim bool
 	// RecordOrder is for Result.LateOrders, and no reason either.
 	RecordOrder bool
+	// EndsUnseenList is what the rules' function of that name said.
+	EndsUnseenList bool
 	// Displaced is the entry.Fields that rules.Displaced gave, as a string so that Reasons can be compared.
 	Displaced string
 }
@@ -69,7 +71,7 @@ func (why *Reasons) NoteStated(s rules.Statement, out *rules.Outcome) {
 
 // NoteRecordWrite keeps what else an audit needs of a change, if that is to a record and took effect.
 func (why *Reasons) NoteRecordWrite(a *rules.Act, meta *rules.Meta, displaced entry.Fields, out *rules.Outcome) {
-	if _, isRecord := a.Op.(*entry.RecordOp); isRecord && out.Effect {
+	if _, isRecord := a.Op.(*entry.RecordOp); isRecord && out.Effect && !rules.IsSetChange(meta, a.Op) {
 		why.RecordOrder, why.Displaced = out.Order && meta.RanksOrders(), string(displaced)
 	}
 }

@@ -35,7 +35,7 @@ func (c *coordinator) divideBase() (frames [][]kept, err error) {
 	}
 	var dividing errgroup.Group
 	dividing.SetLimit(runtime.GOMAXPROCS(0))
-	dividing.Go(func() error { return parts[0].addOrders(c.Base) })
+	dividing.Go(func() error { return cmp.Or(parts[0].addOrders(c.Base), parts[0].addSets(c.Base)) })
 	for n := range cuts.Intervals() {
 		dividing.Go(func() error {
 			if err := c.ctx.Err(); err != nil {
@@ -73,6 +73,14 @@ func (f *baseFrames) addOrders(base *state.State) error {
 		f.packed[shard] = []kept{frame}
 	}
 	return err
+}
+
+func (f *baseFrames) addSets(base *state.State) (err error) {
+	unread := sendSets(base, func(rows []byte) {
+		frame, unkept := f.keeper.keep(packFrame(rows))
+		f.packed[stage.SetShard], err = append(f.packed[stage.SetShard], frame), cmp.Or(err, unkept)
+	})
+	return cmp.Or(unread, err)
 }
 
 // addRecords takes those of the nth interval.

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/packing"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // finish streams the shard's final records in frames, each after its length. It closes
@@ -47,6 +48,7 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	const recordsEach, mostAtOnce = 24 << 10, 4
 	group, ctx := errgroup.WithContext(r.Context())
 	group.SetLimit(mostAtOnce)
+	group.Go(func() error { return sendSets(shard.records.Sets(uint64(last)), send) })
 	for _, part := range shard.records.Ordered(recordsEach, uint64(last)) {
 		group.Go(func() error { return sendPart(ctx, part, send) })
 	}
@@ -76,6 +78,21 @@ func sendPart(ctx context.Context, part iter.Seq2[entry.Name, rules.Record], sen
 	}
 	send(frame)
 	return nil
+}
+
+// sendSets sends the rows of a state's AS sets, in frames of which none is empty.
+func sendSets(from *state.State, send func(rows []byte)) error {
+	var frame []byte
+	err := from.EachSetRow(func(key, value []byte) {
+		if frame = wire.AppendSetRow(frame, key, value); len(frame) >= frameSize {
+			send(frame)
+			frame = frame[:0]
+		}
+	})
+	if len(frame) > 0 {
+		send(frame)
+	}
+	return err
 }
 
 // packFrame returns a frame as it is sent. It is compressed, since every record of the

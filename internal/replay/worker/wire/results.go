@@ -76,6 +76,10 @@ func appendOutcome(b []byte, o *rules.Outcome) []byte {
 	for _, moved := range o.Moved {
 		b = moved.Append(b)
 	}
+	b = binary.AppendUvarint(b, uint64(len(o.LackedPages)))
+	for _, hash := range o.LackedPages {
+		b = append(b, hash[:]...)
+	}
 	return b
 }
 
@@ -92,6 +96,9 @@ func readOutcome(r *codec.Reader) rules.Outcome {
 	for range r.Count(1) {
 		o.Moved = append(o.Moved, r.Range())
 	}
+	for range r.Count(len(entry.Hash{})) {
+		o.LackedPages = append(o.LackedPages, r.Hash())
+	}
 	return o
 }
 
@@ -105,19 +112,31 @@ func AppendOrder(b []byte, subject rules.Subject, stamp entry.Stamp) []byte {
 	return stamp.Append(append(append(b, 0), subject[:]...))
 }
 
-// Records takes copies of a shard's records and orders.
+// setRow is in the place of a record's kind, plus one.
+const setRow = 255
+
+// AppendSetRow appends a row of the AS sets.
+func AppendSetRow(b, key, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(append(b, setRow), key), value)
+}
+
+// Records takes copies of a shard's records, orders and AS sets.
 type Records interface {
+	PutSetRow(key, value []byte)
 	PutRecord(entry.Name, rules.Record)
 	PutOrdered(rules.Subject, entry.Stamp)
 }
 
-// ReadRecords puts the records and orders in b.
+// ReadRecords puts all that is in b.
 func ReadRecords(b []byte, into Records) error {
 	r := codec.NewReader(b)
 	for r.Len() > 0 {
-		if tag := r.Byte(); tag == 0 {
+		switch tag := r.Byte(); tag {
+		case 0:
 			into.PutOrdered(r.Hash(), entry.Stamp{Seen: r.Uint(), Seq: r.Uint()})
-		} else {
+		case setRow:
+			into.PutSetRow(r.Bytes(), r.Bytes())
+		default:
 			into.PutRecord(entry.Name{Kind: entry.Kind(tag - 1), Range: r.Range()}, r.Bytes())
 		}
 	}
