@@ -82,6 +82,8 @@ func foundLater(remark *replay.Remark, when timing, isLateOrder func(*replay.Rem
 		return rules.Lapsed
 	case remark.FalseClaim:
 		return rules.FalseClaim
+	case remark.EndsUnseenList:
+		return rules.EndsUnseen
 	case isLateOrder(remark):
 		return rules.LateOrder
 	}
