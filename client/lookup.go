@@ -103,7 +103,7 @@ func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error)
 	}
 	target := api.PathLookup + "?q=" + url.QueryEscape(q.String()) + "&"
 	// A long page would hold up the lookups behind it.
-	short := (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Limit < state.DefaultLimit
+	short := (q.Limit != 0 || q.Kind != state.QueryInside && q.Kind != state.QueryHoldings) && q.Kind != state.QuerySet && q.Limit < state.DefaultLimit
 	ask := func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration, strict bool) (*Answer, *Head, error) {
 		began := time.Now()
 		least, step := c.lookupArgs(e, floor, began, strict)

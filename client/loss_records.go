@@ -36,7 +36,7 @@ func (o *outlook) before(i int, within number.Range, pieces []state.Record) []st
 	if len(earlier) == 0 {
 		return pieces
 	}
-	return recordsAfter(pieces, within, earlier)
+	return recordsAfter(o.client.Head(), pieces, within, earlier)
 }
 
 func (o *outlook) ofTransfer(ctx context.Context, i int, op *entry.Transfer) (loss Loss, _ error) {
@@ -50,9 +50,11 @@ func (o *outlook) ofTransfer(ctx context.Context, i int, op *entry.Transfer) (lo
 			loss.Unseen = append(loss.Unseen, p.Name)
 		}
 	}
+	if loss.Routing, err = o.routing(ctx, i, op.Range, pieces); err == nil {
+		err = o.addSoldSets(ctx, i, op, &loss)
+	}
 	slices.SortFunc(loss.Unseen, entry.Name.Compare)
 	loss.Unseen, loss.Assignments = slices.Compact(loss.Unseen), countAssignments(pieces)
-	loss.Routing, err = o.routing(ctx, i, op.Range, pieces)
 	return loss, err
 }
 
@@ -88,7 +90,11 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 	if op.Name.Kind != entry.KindHolding {
 		return loss, nil
 	}
-	if loss.Routing, err = o.routing(ctx, i, op.Addresses, pieces); err == nil {
+	ofSets, err := o.setHarms(ctx, i, op)
+	if err == nil {
+		loss.Routing, err = o.routing(ctx, i, op.Addresses, pieces)
+	}
+	if loss.Routing = append(loss.Routing, ofSets...); err == nil && !o.client.Head().HasSets() { // the leader then refuses such a list
 		loss.MissingPage, err = o.missingPage(ctx, i, op)
 	}
 	return loss, err

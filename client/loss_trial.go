@@ -58,8 +58,13 @@ func (t *trial) write(name entry.Name, was rules.Record, index uint64, op entry.
 }
 
 // recordsAfter returns the pieces in a range once the changes are applied to those that it has.
-func recordsAfter(pieces []state.Record, within number.Range, changes []*Change) (after []state.Record) {
+func recordsAfter(head *Head, pieces []state.Record, within number.Range, changes []*Change) (after []state.Record) {
 	t, records := newTrial(), map[entry.Name]rules.Record{}
+	meta := *t.Meta()
+	if meta.Version = rules.MoveAsideVersion; head.HasSets() { // which bars the fields that held sets until then
+		meta.Version = max(rules.Version, rules.SetsVersion)
+	}
+	t.PutMeta(meta)
 	for _, piece := range pieces {
 		piece.Range = piece.Extent() // it was cut to the range, and routing counts only in a whole record
 		for _, p := range piece.Pieces(piece.Range) {

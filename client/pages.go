@@ -66,7 +66,12 @@ func (c *Client) joinPages(ctx context.Context, q state.Query, oneState bool) (*
 		if err := all.restOn(page); err != nil {
 			return nil, err
 		}
-		if oneState && all.Span != nil || overlapAtJoin(all.Holdings, page.Holdings) {
+		if q.Kind == state.QuerySet { // whose head shows whether it has changed
+			if page.Set == nil || page.Set.SetHead != all.Set.SetHead {
+				return nil, errPagesDisagree
+			}
+			all.Set.Lists = append(all.Set.Lists, page.Set.Lists...)
+		} else if oneState && all.Span != nil || overlapAtJoin(all.Holdings, page.Holdings) {
 			return nil, errPagesDisagree
 		}
 		if q.Kind == state.QueryHolder && all.Holder != nil && page.Holder != nil {
@@ -75,6 +80,7 @@ func (c *Client) joinPages(ctx context.Context, q state.Query, oneState bool) (*
 		all.Records = append(all.Records, page.Records...)
 		all.Holdings = append(all.Holdings, page.Holdings...)
 		all.Removed = append(all.Removed, page.Removed...)
+		all.Sets = append(all.Sets, page.Sets...)
 		all.Head = page.Head
 		all.Fence = page.Fence
 		all.Next = nil

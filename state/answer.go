@@ -34,6 +34,11 @@ type Answer struct {
 	// Removed is the keys that a QueryRemoved asks for, in ascending order.
 	Removed []sig.PublicKey `json:"removed,omitempty"`
 
+	// Sets are the heads that a QuerySets asks for, by AS number.
+	Sets []SetHead `json:"sets,omitempty"`
+	// Set is the one that a QuerySet asks for, with a page of its lists.
+	Set *Set `json:"set,omitempty"`
+
 	Meta *Meta `json:"meta,omitempty"`
 
 	// Next asks for the next page, and is nil on the last. A page can be short,

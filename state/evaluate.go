@@ -53,6 +53,10 @@ func evaluate(w *walker, q Query, holdingBytes int, out *Answer) (cut bool) {
 		}
 	case QueryMeta:
 		e.meta()
+	case QuerySets:
+		e.setHeads()
+	case QuerySet:
+		e.set()
 	}
 	return e.cut
 }

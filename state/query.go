@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -31,9 +32,15 @@ const (
 	QueryMeta
 	// QueryRemoved asks for the keys that were a holder's contacts and are not now: removed:EXAMPLE
 	QueryRemoved
+	// QuerySets asks for the AS sets of the AS numbers in Range: sets:AS64496
+	QuerySets
+	// QuerySet asks for the lists of one AS set: set:AS64496:AS-CUSTOMERS
+	QuerySet
 )
 
-var kindNames = []string{QueryInside: "inside", QueryHolder: "holder", QueryHoldings: "holdings", QueryMeta: "meta", QueryRemoved: "removed"}
+var kindNames = []string{
+	QueryInside: "inside", QueryHolder: "holder", QueryHoldings: "holdings", QueryMeta: "meta", QueryRemoved: "removed", QuerySets: "sets", QuerySet: "set",
+}
 
 // The sizes of a page.
 const (
@@ -50,9 +57,11 @@ type Query struct {
 	// The holder is the one with Handle, in any case, or if that is empty Holder.
 	Holder entry.HolderID
 	Handle string
+	// Set is the name of an AS set, in its one spelling.
+	Set string
 	// After is where the previous page ended. It comes from Answer.Next.
 	After string
-	// Limit is the most items on a page. Zero means DefaultLimit.
+	// Limit is the most items on a page. Zero means DefaultLimit, but for the lists of a set any number.
 	Limit int
 }
 
@@ -90,10 +99,15 @@ func ParseQuery(s string) (Query, error) {
 	if q.Kind == 0 && readID(&q.Holder, text) { // first, since the pool's id also spells AS0
 		q.Kind = QueryHolder
 	}
-	if q.Kind == 0 || q.Kind == QueryInside {
+	if q.Kind == QuerySet {
+		if q.Set, _, err = routes.ParseSetName(text); err != nil {
+			return Query{}, err
+		}
+	}
+	if q.Kind == 0 || q.Kind == QueryInside || q.Kind == QuerySets {
 		if q.Range, err = number.ParseQuery(text); err == nil {
 			q.Kind = max(q.Kind, QueryNumbers)
-		} else if q.Kind == QueryInside || looksNumeric.MatchString(text) {
+		} else if q.Kind != 0 || looksNumeric.MatchString(text) {
 			return Query{}, err
 		} else if !looksLikeHandle.MatchString(text) || startsAsAddress.MatchString(text) {
 			return Query{}, fmt.Errorf("query %+q is neither numbers nor an ordinary handle; correct it, or put holder: before a handle", text)
@@ -197,6 +211,16 @@ func (q Query) Check() error {
 	case QueryHolder, QueryRemoved:
 		fits = len(after) == 32
 	case QueryHoldings:
+	case QuerySets:
+		if !q.Range.Valid() || q.Range.Family != number.ASN {
+			return errors.New("only AS numbers have sets: write one after sets:, such as AS64496")
+		}
+		fits = len(q.After) == setHeadCursor
+	case QuerySet:
+		if !(SetHead{Name: q.Set}).IsWellNamed() {
+			return fmt.Errorf("%.40q is not the full name of a set, in capitals, such as AS64496:AS-CUSTOMERS", q.Set)
+		}
+		fits = len(q.After) == setListCursor
 	case QueryMeta:
 		fits = false
 	default:
@@ -214,12 +238,14 @@ func (q Query) Check() error {
 // String writes what ParseQuery reads.
 func (q Query) String() string {
 	var s string
-	if q.Kind > QueryNumbers && q.Kind <= QueryRemoved {
+	if q.Kind > QueryNumbers && q.Kind <= QuerySet {
 		s = kindNames[q.Kind] + ":"
 	}
 	switch {
-	case q.Kind == QueryNumbers || q.Kind == QueryInside:
+	case q.Kind == QueryNumbers || q.Kind == QueryInside || q.Kind == QuerySets:
 		s += q.Range.String()
+	case q.Kind == QuerySet:
+		s += q.Set
 	case q.Kind == QueryMeta:
 	case q.Handle != "":
 		s += q.Handle

@@ -51,7 +51,7 @@ func (d Data) Objects() (objects []Object) {
 			objects = append(objects, o)
 		}
 	}
-	for _, stored := range d.Sets {
+	for i, stored := range d.Sets {
 		set := stored.shown()
 		o := Object{Class: "as-set", Key: set.Name, Numbers: d.Numbers}
 		if _, _, err := ParseSetName(set.Name); err != nil {
@@ -62,6 +62,9 @@ func (d Data) Objects() (objects []Object) {
 		}
 		if len(set.Pages) > 0 {
 			o.add("remarks", "It has more members. To list them, run: cadastre route as-set show "+set.Name)
+		}
+		if o.add("remarks", stored.caveats()...); d.MoreSets && i == len(d.Sets)-1 {
+			o.add("remarks", d.moreSets())
 		}
 		objects = append(objects, o)
 	}

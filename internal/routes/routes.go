@@ -87,6 +87,12 @@ type Data struct {
 	Sets        []Set        `json:"sets,omitempty"`
 	NameServers []string     `json:"name_servers,omitempty"`
 	DS          []string     `json:"ds,omitempty"`
+	// MoreSets says that the AS number has too many sets for one answer.
+	MoreSets bool `json:"more_sets,omitempty"`
+}
+
+func (d Data) moreSets() string {
+	return fmt.Sprintf("%s has more sets. To list them, run: cadastre lookup --all sets:%[1]s", d.Numbers)
 }
 
 // Read adds what one field says about d.Numbers. After an error d is as it was.
@@ -189,6 +195,9 @@ func (d Data) Lines() (lines []string) {
 	}
 	for _, set := range d.Sets {
 		lines = append(lines, set.String())
+	}
+	if d.MoreSets {
+		lines = append(lines, d.moreSets())
 	}
 	return lines
 }

@@ -155,12 +155,25 @@ type shownSet struct {
 	Name    string   `json:"name"`
 	Members []string `json:"members,omitempty"`
 	// Pages may have more members.
-	Pages []Page `json:"pages,omitempty"`
+	Pages      []Page `json:"pages,omitempty"`
+	Unlisted   bool   `json:"unlisted,omitempty"`
+	Incomplete bool   `json:"incomplete,omitempty"`
+}
+
+// caveats say why the members that are shown are not all.
+func (s Set) caveats() (lines []string) {
+	if s.Unlisted {
+		lines = append(lines, "To list its members, run: cadastre route as-set show "+s.Name)
+	}
+	if s.Incomplete {
+		lines = append(lines, "INCOMPLETE: it has lost members, and must be signed again")
+	}
+	return lines
 }
 
 func (s Set) shown() shownSet {
 	steps := s.steps()
-	shown := shownSet{Name: s.Name, Members: fold(steps)}
+	shown := shownSet{Name: s.Name, Members: fold(steps), Unlisted: s.Unlisted, Incomplete: s.Incomplete}
 	for _, step := range steps {
 		shown.Pages = append(shown.Pages, step.List.Pages...)
 	}
@@ -178,7 +191,7 @@ func (s Set) String() string {
 			lines = append(lines, "removed "+strings.Join(step.List.Members, " "))
 		}
 	}
-	return "as-set " + strings.ReplaceAll(strings.Join(lines, "\n"), "\n", ", ")
+	return "as-set " + strings.ReplaceAll(strings.Join(append(lines, s.caveats()...), "\n"), "\n", ", ")
 }
 
 // Fields returns the fields of s and of its edits.

@@ -63,6 +63,8 @@ type Set struct {
 	// Seen is the size of the log when that was drafted. It puts a set's lists in order.
 	Seen  uint64
 	Edits []Edit
+	// Unlisted says that an answer has no room for the members, and Incomplete that it has only those that are left.
+	Unlisted, Incomplete bool
 }
 
 // A Page is part of a large set, in the routing record of one address, which no lookup of

@@ -50,7 +50,7 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if format := ctx.QueryArgs().Peek("format"); len(format) > 0 {
 		return OnCore(ctx.Conn(), func() error { return s.lookupAs(ctx, string(format), v, q) })
 	}
-	if q.Kind == state.QueryInside || q.Kind == state.QueryHoldings || q.Limit > state.DefaultLimit {
+	if q.Kind == state.QueryInside || q.Kind == state.QueryHoldings || q.Kind == state.QuerySet || q.Limit > state.DefaultLimit {
 		return OnCore(ctx.Conn(), func() error { return s.prove(ctx, v, q) })
 	}
 	return s.prove(ctx, v, q)

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -40,8 +41,10 @@ type desk struct {
 	alice, bob         entry.HolderID
 }
 
-func newDesk(t *testing.T) *desk {
-	d := &desk{Registry: servertest.New(t), t: t, ctx: t.Context(), dir: t.TempDir()}
+func newDesk(t *testing.T) *desk { return newDeskUnder(t, rules.Version) }
+
+func newDeskUnder(t *testing.T, version uint32) *desk {
+	d := &desk{Registry: servertest.NewUnder(t, version), t: t, ctx: t.Context(), dir: t.TempDir()}
 	d.alice, d.bob = d.Member("ALICE", "10.1.0.0/16"), d.Member("BOB", "10.2.0.0/16")
 	d.replica = servertest.Serve(t, d.Registry, server.Config{Index: d.Index()})
 	down := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))

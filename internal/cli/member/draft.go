@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ type drafting struct {
 	differs bool
 	// matched is how far into the body of earlier the values given so far reach.
 	matched int
+	// drafted is set by a command whose change is more than an operation.
+	drafted *client.Change
 	// tidy, if set, is called once the change is saved.
 	tidy func() error
 	// head is from before the first lookup. See ready.
@@ -144,7 +147,7 @@ func (d *drafting) sign(op entry.Op) (*client.Change, error) {
 	if !d.ready() {
 		return nil, d.err
 	}
-	change := d.client.DraftAt(d.head, op, d.documents...)
+	change := cmp.Or(d.drafted, d.client.DraftAt(d.head, op, d.documents...))
 	if err := change.Check(); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestDeletingARecordEndsASetThatHasOnlyEdits(t *testing.T) {
 	for line, left := range map[string]int{"delete AS64496": 0, "create AS64496 --replace descr=new": 1} {
-		d := newDesk(t)
+		d := newDeskUnder(t, 6)
 		d.must("pool add AS64496 --key registrar.key")
 		d.must("transfer AS64496 --to ALICE --key ALICE.key --key registrar.key")
 		d.must("route as-set add AS64496:AS-A AS1 --key ALICE.key")

@@ -27,7 +27,7 @@ type routeDrafting struct {
 	record     *draft.Record
 }
 
-// routingCommand makes cmd write the fields that edit returns, to the record that edit has opened.
+// routingCommand makes cmd write the fields that edit returns, to the record that edit has opened, unless edit has drafted the change.
 func routingCommand(cmd *cobra.Command, edit func(*routeDrafting) map[string]string) *cobra.Command {
 	holder := cmd.Flags().String("holder", "", "act for this `holder` (default: whoever holds the numbers)")
 	return changeCommand(cmd, func(plain *drafting) entry.Op {
@@ -35,6 +35,9 @@ func routingCommand(cmd *cobra.Command, edit func(*routeDrafting) map[string]str
 		values := edit(d)
 		if d.err != nil {
 			return nil
+		}
+		if d.drafted != nil {
+			return d.drafted.Op
 		}
 		op, err := d.record.Write(d.ctx, d.client, values)
 		d.fail(err)

@@ -15,47 +15,61 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/routes/draft"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 )
 
 func asSetCommand() *cobra.Command {
 	return command.Group("as-set", "Keep AS sets, such as AS64496:AS-CUSTOMERS",
-		setMembersCommand("add NAME MEMBER...", "Add members to a set, which may be new; @FILE stands for those in a file", draft.Add),
-		setMembersCommand("remove NAME MEMBER...", "Remove members from a set", draft.Remove),
-		setMembersCommand("replace NAME {MEMBER... | none}", "Give a set exactly these members, or end it", draft.Replace),
+		setMembersCommand("add NAME MEMBER...", "Add members to a set, which may be new; @FILE stands for those in a file", rules.SetAdd),
+		setMembersCommand("remove NAME MEMBER...", "Remove members from a set", rules.SetRemove),
+		setMembersCommand("replace NAME {MEMBER... | none}", "Give a set exactly these members, or end it", rules.SetReplace),
 		showSetCommand())
 }
 
-func setMembersCommand(use, short string, verb draft.Verb) *cobra.Command {
+func setMembersCommand(use, short string, verb rules.SetAction) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.MinimumNArgs(2)}
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
 		name, owner, err := routes.ParseSetName(d.args[0])
 		d.fail(err)
 		members, err := routes.ParseMembers(strings.Join(d.listOrNone(), " "))
-		if d.failToRead(err); len(members) == 0 && verb != draft.Replace {
+		if d.failToRead(err); len(members) == 0 && verb != rules.SetReplace {
 			d.fail(errors.New("name at least one member"))
 		}
 		given := routes.Set{Name: name, Members: members}
-		d.differs = d.differs || d.earlier != nil && !draft.Repeats(d.earlier.Op, given)
-		if _, found := d.open(owner.Range()).Set(name); !found && (verb == draft.Remove || len(members) == 0) {
-			d.fail(fmt.Errorf("%s has no set %s", owner, name))
+		d.differs = d.differs || d.earlier != nil && !draft.Repeats(d.earlier, given)
+		if !d.ready() || !d.head.HasSets() {
+			return d.changeSetInRecord(verb, owner, given)
 		}
-		if d.err != nil || !d.ready() {
-			return nil
+		// Whether the set exists is left to the leader, so that no key can stop an order by ending it for a while.
+		if holder := d.holderOf(owner.Range(), d.holderName); d.err == nil {
+			d.drafted, d.err = d.client.DraftSetAt(d.head, holder, verb, name, members)
 		}
-		given.Seen = d.head.Tree.Size
-		change, err := d.record.ChangeSet(d.ctx, d.client, verb, given, cmd.Flags().Changed("out"))
-		isSettling := d.earlier != nil && !d.differs
-		if d.fail(err); err != nil || isSettling {
-			return nil
-		}
-		d.fail(d.submitPages(change.NewPages))
-		// An order outranks later writes, so a late one would remove a page that a newer list needs.
-		if !hasTrustee(d.client, d.keys) {
-			d.tidy = func() error { return d.submitPages(change.OldPages) }
-		}
-		return change.Values
+		return nil
 	})
+}
+
+// changeSetInRecord drafts for a registry that has not adopted version 7 of the rules.
+func (d *routeDrafting) changeSetInRecord(verb rules.SetAction, owner routes.ASN, given routes.Set) map[string]string {
+	if _, found := d.open(owner.Range()).Set(given.Name); !found && (verb == rules.SetRemove || len(given.Members) == 0) {
+		d.fail(fmt.Errorf("%s has no set %s", owner, given.Name))
+	}
+	if !d.ready() {
+		return nil
+	}
+	given.Seen = d.head.Tree.Size
+	change, err := d.record.ChangeSet(d.ctx, d.client, verb, given, d.travels)
+	isSettling := d.earlier != nil && !d.differs
+	if d.fail(err); err != nil || isSettling {
+		return nil
+	}
+	d.fail(d.submitPages(change.NewPages))
+	// An order outranks later writes, so a late one would remove a page that a newer list needs.
+	if !hasTrustee(d.client, d.keys) {
+		d.tidy = func() error { return d.submitPages(change.OldPages) }
+	}
+	return change.Values
 }
 
 // submitPages notes nothing as pending, since a page that no set lists means nothing.
@@ -88,13 +102,13 @@ func showSetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		d := &routeDrafting{drafting: &drafting{ctx: cmd.Context(), client: c}}
-		set, found := d.open(owner.Range()).Set(name)
-		if !found {
-			d.fail(fmt.Errorf("%s has no set %s", owner, name))
-			return d.err
+		members, err := draft.Members(cmd.Context(), c, name)
+		if errors.Is(err, state.ErrNoSet) {
+			return fmt.Errorf("%s has no set %s", owner, name)
 		}
-		members, err := draft.Members(d.ctx, c, set)
+		if errors.Is(err, state.ErrIncompleteSet) {
+			return fmt.Errorf("%w; to see the members that are left, run: cadastre lookup --all set:%s", err, name)
+		}
 		if err != nil {
 			return err
 		}

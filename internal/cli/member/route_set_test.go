@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 const (
@@ -25,8 +26,11 @@ const (
 	replaceSet = "route as-set replace " + customers + " @list --key ALICE.key"
 )
 
-func newDeskWithASNumber(t *testing.T) *desk {
-	d := newDesk(t)
+// newDeskWithASNumber is for the last rules that kept sets in records.
+func newDeskWithASNumber(t *testing.T) *desk { return newDeskForSets(t, rules.MoveAsideVersion) }
+
+func newDeskForSets(t *testing.T, version uint32) *desk {
+	d := newDeskUnder(t, version)
 	t.Chdir(d.dir)
 	d.must("pool add AS64496 --key registrar.key")
 	d.must("transfer AS64496 --to ALICE --key ALICE.key --key registrar.key")
@@ -73,7 +77,10 @@ func (d *desk) beforeEach(see func(*entry.RecordOp)) {
 	})
 }
 
-func isList(op *entry.RecordOp) bool { return op.Name.Range.Family == number.ASN }
+func isList(op *entry.RecordOp) bool {
+	change, _ := rules.SetChangeOf(rules.SetsVersion, op)
+	return op.Name.Range.Family == number.ASN && change.Action != rules.SetPage
+}
 
 // abandon runs a replacement whose pages are saved, and which is interrupted as it sends its list.
 func (d *desk) abandon(line string) (noted string) {
@@ -144,6 +151,7 @@ func TestAnUnfinishedReplacementBlocksNoLaterOneAndIsTidied(t *testing.T) {
 	members := d.list("list", 5400, "AS300000")
 	d.must(replaceSet)
 	d.expectMembers(members)
+	d.must("transfer 10.1.0.0/16 --to BOB --out sale.change", "takes a page of members from the set "+customers)
 	d.must("route as-set replace " + customers + " none --key ALICE.key")
 	held, _ := number.Parse("10.1.0.0/16")
 	if left, err := clientOf(t, d.Registry, d.replica).Records(t.Context(), held); err != nil || len(left) > 0 {

@@ -33,6 +33,8 @@ func lookupCommand() *cobra.Command {
   inside:RANGE     the records within a range
   holder:HANDLE    a holder and its contacts ("holder:" may be left out)
   holdings:HANDLE  all that a holder holds
+  sets:AS64496     the names of the AS sets of some AS numbers
+  set:NAME         an AS set's members
 
 That nobody holds the numbers is a proven answer, not a failure. A handle that no
 holder has is proven too, and exits with status 1.`,
@@ -102,6 +104,10 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var sets routes.Data
+		if answer, sets, err = draft.ShownSets(cmd.Context(), c, answer); err != nil {
+			return err
+		}
 		if !answer.Head.AgeIsKnown(time.Now()) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: checkpoint %s is dated %s, later than this machine's clock, so its age is unknown: set the clock\n",
 				answer.Head.Number, answer.Head.Time.UTC().Format(time.RFC3339))
@@ -123,6 +129,7 @@ func queryCommand(prefix string, cmd *cobra.Command) *cobra.Command {
 			if result.Routing, err = draft.InForce(cmd.Context(), c, answer.Answer, answer.Holder.ID); err != nil {
 				return err
 			}
+			result.Routing = inforce.WithSets(result.Routing, sets)
 		}
 		if result.Holds, err = c.HoldsOn(cmd.Context(), answer); err != nil { // the proven answer stands without them
 			fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the replica tells of holds, and did not list them: %v\n", err)

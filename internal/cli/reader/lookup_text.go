@@ -35,6 +35,12 @@ func printAnswer(w io.Writer, a *state.Answer) {
 		fmt.Fprintf(w, "record   %s  (%s)\n", title, describeOrigin(record.Origin))
 		printFields(w, record.Fields)
 	}
+	for _, head := range a.Sets {
+		printSetHead(w, head)
+	}
+	if a.Set != nil {
+		printSet(w, a.Set, a.Next == nil && a.Query.After == "")
+	}
 	for _, id := range a.Ambiguous {
 		fmt.Fprintf(w, "holder   %s shares that handle; look it up by this id\n", id)
 	}
@@ -46,7 +52,7 @@ func printAnswer(w io.Writer, a *state.Answer) {
 		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
 	} else if a.Query.Kind == state.QueryInside && len(a.Records) == 0 {
 		fmt.Fprintf(w, "No record lies inside %s.\n", a.Query.Range) // which may well be registered
-	} else if a.Holder == nil && a.Meta == nil && len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
+	} else if a.Holder == nil && a.Meta == nil && a.Set == nil && len(a.Sets)+len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
 		fmt.Fprintf(w, "Nothing is registered for %s.\n", output.Printable(a.Query.String()))
 	}
 }
@@ -60,6 +66,24 @@ func printRouted(w io.Writer, a *state.Answer, routing []routes.Data) {
 	printAnswer(w, &shown)
 	for _, d := range routing {
 		fmt.Fprintln(w, strings.Join(d.Lines(), "\n"))
+	}
+}
+
+func printSetHead(w io.Writer, head state.SetHead) {
+	fmt.Fprintf(w, "as-set   %s  of size %d  (%s)\n", output.Printable(head.Name), head.Size, describeOrigin(head.Origin))
+}
+
+// printSet lists members only if it has all the lists, since any other may remove them.
+func printSet(w io.Writer, set *state.Set, whole bool) {
+	if printSetHead(w, set.SetHead); !whole {
+		return
+	}
+	members, err := set.Members()
+	for some := range slices.Chunk(members, 8) {
+		fmt.Fprintf(w, "  members: %s\n", strings.Join(some, " "))
+	}
+	if err != nil {
+		fmt.Fprintf(w, "NOT IN FORCE: %v\n", err)
 	}
 }
 

@@ -65,7 +65,7 @@ func (s *scene) victimsNotice() string {
 }
 
 func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	const deleted, soldAndBack, partSold, emptied, invented = "10.1.0.0/16", "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
 	const signedAgain = "10.1.5.0/24"
 	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", manyMembers(100_000)...)
@@ -108,7 +108,7 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 }
 
 func TestANewPageSparesThoseThatAForgeryHid(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	s.run("route as-set replace --key victim.key AS64496:AS-LISTED", manyMembers(100_000)...)
 	s.run("route as-set replace --key victim.key AS64496:AS-HIDDEN", manyMembers(200_000)...)
 	listed := s.firstPage("AS64496:AS-LISTED")

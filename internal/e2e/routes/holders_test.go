@@ -75,11 +75,10 @@ func TestBgpq4ExpandsASetOfAnySize(t *testing.T) {
 	}
 	s.write("members", members.String())
 	s.run("route as-set replace AS64496:AS-CUSTOMERS @members AS-VICTIM --key victim.key")
-	pages := func() int { return strings.Count(s.run("lookup --all inside:2001:db8::/32"), "as-set-page: ") }
-	size, before := site.Must(s.Client().Refresh(t.Context())).Tree.Size, pages()
+	size := site.Must(s.Client().Refresh(t.Context())).Tree.Size
 	s.run("route as-set add as64496:as-customers AS64497 --key victim.key")
-	if logged := site.Must(s.Client().Refresh(t.Context())).Tree.Size - size; logged > 10 || pages() != before {
-		t.Errorf("one more member took %d entries, and left %d pages of %d", logged, pages(), before)
+	if logged := site.Must(s.Client().Refresh(t.Context())).Tree.Size - size; logged > 10 {
+		t.Errorf("one more member took %d entries", logged)
 	}
 	if listed := strings.Count(s.run("route as-set show AS64496:AS-CUSTOMERS"), "\n"); listed != 100_002 {
 		t.Errorf("the set has %d members", listed)
@@ -105,11 +104,7 @@ func TestBgpq4ExpandsASetOfAnySize(t *testing.T) {
 	s.run("export --format rpsl --out exported")
 	s.Expect(s.read("exported"), `as-set: +AS-VICTIM\nowner-as: +AS64496\n`, "AS4200099999", "!page")
 	s.Expect(s.run("import --dry-run exported"), " 6 routes, domains and sets")
-	s.Expect(s.run("transfer 2001:db8:8000::/33 --to OTHER --key victim.key --out sale"), "takes a page of members from the set AS64496:AS-CUSTOMERS")
 	s.Expect(s.run("route as-set replace AS64496:AS-CUSTOMERS none --key victim.key"), "it ends the set")
-	if left := pages(); left > 0 {
-		t.Errorf("%d pages outlast their set", left)
-	}
 }
 
 func TestEditsOfASetApplyInOrderUntilItIsReplaced(t *testing.T) {

@@ -16,7 +16,7 @@ func TestAnEditLosesNoneThatAForgeryHid(t *testing.T) {
 	_, _, useAll.Fields = useAll.Fields.Cut() // so that the first slot has been free longest
 	for name, hidden := range map[string]int{"one slot": 1, "all but one": routes.EditSlots - 1, "all": routes.EditSlots} {
 		t.Run(name, func(t *testing.T) {
-			s := newScene(t)
+			s := newSceneUnder(t, 6)
 			fill, hide, members := fillSlots(hidden)
 			if got := s.editAfter([]entry.Op{fill}, hide, useAll, freeAll); !slices.Equal(got, append(members, "AS9999")) {
 				t.Errorf("of %d members, the set has %d: %v", hidden+1, len(got), got)
@@ -29,7 +29,7 @@ func TestAnEditLosesNoneThatAForgeryHid(t *testing.T) {
 }
 
 func TestAReplacementEndsNothingThatAForgeryPassedOffAsItsSets(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	s.logAsVictim(inFirstSlot("AS64496:AS-TRUE", "AS1"))
 	s.run("route as-set replace --key victim.key AS64496:AS-PAGED", manyMembers(100_000)...)
 	page := hiding(entry.KindHolding, s.firstPage("AS64496:AS-PAGED"), routes.FieldPageOf)
@@ -46,7 +46,7 @@ func TestAReplacementEndsNothingThatAForgeryPassedOffAsItsSets(t *testing.T) {
 }
 
 func TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	s.run("transfer 10.1.0.1-10.1.255.255 2001:db8::/32 --from VICTIM --to pool --out return.bundle", "--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2])
 	s.run("change submit return.bundle")
 	// Each fills most of a page, so the two are more than the leader would admit at one address.
@@ -76,7 +76,7 @@ func TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress(t *testing.T) {
 
 // Programs of 0.9.0 and 0.10.0 read edits only from slots, and pass over any other field in silence.
 func TestKnownIssueEarlierProgramsMissAnEditThatFoundNoSlot(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	fill, hide, _ := fillSlots(routes.EditSlots)
 	if !slices.Contains(s.editAfter([]entry.Op{fill}, hide), "AS9999") {
 		t.Fatal("the new edit was not saved")

@@ -122,7 +122,7 @@ func TestAHoldersLaterRouteDoesNotSaveAForgedOne(t *testing.T) {
 }
 
 func TestAHolderThatEditsASetSignsOnlyTheMembersThatItNames(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	s.run("route as-set replace AS64496:AS-CUSTOMERS AS1 AS2 AS3 --key victim.key")
 	s.run("route as-set add AS64496:AS-CUSTOMERS AS4 --key victim.key")
 	forged := routes.Set{Name: "AS64496:AS-CUSTOMERS", Members: []string{"AS1", "AS3", "AS64666"}}
@@ -137,7 +137,7 @@ func TestAHolderThatEditsASetSignsOnlyTheMembersThatItNames(t *testing.T) {
 }
 
 func TestALargeAdditionSparesThePagesThatAForgeryHid(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, 6)
 	forged := routes.Set{Name: "AS64496:AS-CUSTOMERS", Members: []string{"AS64666"}}
 	s.run("route as-set replace --key victim.key "+forged.Name, manyMembers(100_000)...)
 	s.forgeField("AS64496", forged.Field(), forged.Value())

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -47,27 +48,47 @@ func (p *pageReader) fieldsAt(address number.Range) map[string]string {
 	return p.recordAt(address).Fields
 }
 
-// Members returns all the members of a set.
-func Members(ctx context.Context, c *client.Client, set routes.Set) ([]string, error) {
-	pages := pageReader{ctx: ctx, client: c}
-	members, err := set.AllMembers(pages.fieldsAt)
-	if pages.err != nil {
-		return nil, pages.err
+// Members returns all the members of the set with this parsed name, or state.ErrNoSet.
+func Members(ctx context.Context, c *client.Client, name string) ([]string, error) {
+	_, owner, err := routes.ParseSetName(name)
+	if err != nil {
+		return nil, err
 	}
-	return members, err
+	// Before version 7 of the rules, a replacement may delete the pages while they are read. So
+	// a page is missing only if the record that lists it has not been written since.
+	var missing error
+	for written := uint64(0); ; {
+		answer, err := c.Lookup(ctx, state.Query{Kind: state.QueryNumbers, Range: owner.Range()})
+		switch {
+		case err != nil:
+			return nil, err
+		case !inforce.MayHaveSets(owner.Range(), answer.Holder):
+			return nil, state.ErrNoSet
+		case answer.Head.HasSets():
+			set, err := c.Set(ctx, name)
+			if err != nil {
+				return nil, err
+			}
+			return set.Members()
+		}
+		record := append(piecesIn(answer), state.Record{})[0]
+		set, found := inforce.Of(record, answer.Holder.ID, nil).Set(name)
+		if !found {
+			return nil, state.ErrNoSet
+		}
+		if missing != nil && record.Index == written {
+			return nil, missing
+		}
+		pages := pageReader{ctx: ctx, client: c}
+		members, err := set.AllMembers(pages.fieldsAt)
+		if pages.err != nil || err == nil {
+			return members, pages.err
+		}
+		missing, written = err, record.Index
+	}
 }
 
-// A Verb is what a change does with the members that it names.
-type Verb int
-
-// The verbs.
-const (
-	Replace Verb = iota
-	Add
-	Remove
-)
-
-// A SetChange takes effect in one step, which is to write Values. Its new pages must
+// A SetChange is for the rules before version 7. It takes effect in one step, which is to write Values. Its new pages must
 // be saved before, and mean nothing until then. The old ones may be deleted afterwards.
 type SetChange struct {
 	Values             map[string]string
@@ -76,8 +97,11 @@ type SetChange struct {
 
 // Repeats reports whether an earlier run of a command named the members of given. That run
 // chose between fields and pages by the state of its day, so either layout will do.
-func Repeats(earlier entry.Op, given routes.Set) bool {
-	op, ok := earlier.(*entry.RecordOp)
+func Repeats(earlier *client.Change, given routes.Set) bool {
+	if members, isSetChange := earlier.SetMembers(); isSetChange {
+		return slices.Equal(members, given.Members)
+	}
+	op, ok := earlier.Op.(*entry.RecordOp)
 	if !ok {
 		return false
 	}
@@ -116,7 +140,7 @@ const (
 
 // ChangeSet works out a change to one of r's sets. It writes no member but those of given, whatever the set has now.
 // A draft for others to sign is one change, so it has no pages.
-func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, given routes.Set, isDraft bool) (*SetChange, error) {
+func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb rules.SetAction, given routes.Set, isDraft bool) (*SetChange, error) {
 	held, err := c.Held(ctx, r.holder)
 	if err != nil {
 		return nil, err
@@ -125,16 +149,16 @@ func (r *Record) ChangeSet(ctx context.Context, c *client.Client, verb Verb, giv
 	change := &SetChange{Values: map[string]string{}}
 	pages := &pagePlacer{pageReader: pageReader{ctx: ctx, client: c}, head: r.head, holder: r.holder, set: given.Name, held: held, free: routes.PageAddresses(held, mostPageAddresses)}
 	hasAddresses := len(pages.free) > 0
-	if verb == Replace {
+	if verb == rules.SetReplace {
 		was.Name = given.Name // it may be new
 		change.Values = was.Blank()
 	} else if err := checkEditable(was, given.Seen, pages.fieldsAt); err != nil {
 		return nil, cmp.Or(pages.err, err)
 	}
-	if verb != Remove && hasAddresses && !isDraft {
+	if verb != rules.SetRemove && hasAddresses && !isDraft {
 		err = given.Fill(given.Members, r.RoomForSet(true), pages.place)
 	}
-	if verb == Replace {
+	if verb == rules.SetReplace {
 		change.OldPages = pages.removals(was, given)
 	}
 	if err = cmp.Or(pages.err, err); err != nil {
@@ -156,8 +180,8 @@ func checkEditable(set routes.Set, seen uint64, fieldsAt func(number.Range) map[
 const howToReplace = `save the members with "cadastre route as-set show NAME > FILE", check them, and sign them with "cadastre route as-set replace NAME @FILE"`
 
 // writeLists spreads a list over as many fields as it takes. A replacement has the set's own first, and then additions.
-func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetChange, verb Verb, given routes.Set) (err error) {
-	if verb == Replace && len(given.Members)+len(given.Pages) == 0 {
+func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetChange, verb rules.SetAction, given routes.Set) (err error) {
+	if verb == rules.SetReplace && len(given.Members)+len(given.Pages) == 0 {
 		change.Values[given.Field()] = given.Value() // which also ends the edits that a forgery has hidden
 		return nil
 	}
@@ -169,7 +193,7 @@ func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetCh
 		count := routes.Fitting(rest, editRoom)
 		given.Members, rest = rest[:count], rest[count:]
 		field, value := given.Field(), given.Value()
-		if verb != Replace || change.Values[field] != "" {
+		if verb != rules.SetReplace || change.Values[field] != "" {
 			if edits == 0 {
 				if slots, err = r.freeSlots(ctx, c, fields); err != nil {
 					return err
@@ -178,7 +202,7 @@ func (r *Record) writeLists(ctx context.Context, c *client.Client, change *SetCh
 			if len(slots)-edits <= routes.EditSlots-mostEdits {
 				return r.noRoom(verb)
 			}
-			edit := routes.Edit{Slot: uint8(slots[edits]), Removes: verb == Remove, List: given}
+			edit := routes.Edit{Slot: uint8(slots[edits]), Removes: verb == rules.SetRemove, List: given}
 			field, value, edits = edit.Field(), edit.Value(), edits+1
 		}
 		change.Values[field], fields[field] = value, value
@@ -203,8 +227,8 @@ func (r *Record) freeSlots(ctx context.Context, c *client.Client, fields map[str
 	return slots, err
 }
 
-func (r *Record) noRoom(verb Verb) error {
-	if verb == Replace {
+func (r *Record) noRoom(verb rules.SetAction) error {
+	if verb == rules.SetReplace {
 		return fmt.Errorf("the set is too large for the record of %s; pages of members take a holder with addresses, and every --key at once, without --out", r.Numbers)
 	}
 	return fmt.Errorf("the sets of %s have no room for this edit; to free it, %s", r.Numbers, howToReplace)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
@@ -43,6 +44,8 @@ type Head struct {
 	provenTime, cosignedInVersion1 string
 	// oldest is the first wording that a release which can serve the epoch writes, in a verifier.
 	oldest byte
+	// hasSets says that the rules keep AS sets apart from records.
+	hasSets bool
 	// pool shows whether the registry has a custodian.
 	pool *state.Holder
 }
@@ -78,7 +81,9 @@ func NewHead(registry string, cosigned time.Time, seal receipt.Receipt, s *state
 			packed = whole
 		}
 	}
-	return newHead(registry, trust.NumberOf(seal.Checkpoint.Checkpoint), cosigned, pool, packed, fence)
+	head := newHead(registry, trust.NumberOf(seal.Checkpoint.Checkpoint), cosigned, pool, packed, fence)
+	head.hasSets = s.Meta().HasSets()
+	return head
 }
 
 func pack(file, records []byte) string {
@@ -139,7 +144,7 @@ func openPlainHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, e
 	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
 	head := newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence)
-	head.oldest = oldestWording(epoch)
+	head.oldest, head.hasSets = oldestWording(epoch), epoch.Config.Rules >= rules.SetsVersion
 	// Version 1 dated a checkpoint by the fewest witnesses among whom one must be honest.
 	head.cosignedInVersion1 = epoch.ClaimedTimeOf(seal.Checkpoint, epoch.Config.Witnesses.Credible()).UTC().Format(time.RFC3339)
 	return head, root, err
@@ -148,6 +153,8 @@ func openPlainHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, e
 // oldestWording keeps a replica from choosing a wording for its known wrong answers.
 func oldestWording(epoch *trust.Epoch) byte {
 	switch {
+	case epoch.Config.Rules >= rules.SetsVersion:
+		return setsVersion
 	case epoch.Config.Rules >= 5:
 		return RoutingVersion
 	case epoch.Record.V2:

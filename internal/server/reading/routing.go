@@ -29,6 +29,14 @@ func (r *Reading) describing(a *state.Answer) *state.Answer {
 
 // Routing returns what counts for all of some numbers, given the holder that [Reading.Covering] has returned for them.
 func (r *Reading) Routing(numbers number.Range, holder *state.Holder) []routes.Data {
+	all := r.routingOfRecords(numbers, holder)
+	if r.hasSets && inforce.MayHaveSets(numbers, holder) {
+		return inforce.WithSets(all, inforce.Shown(numbers, r.askStored))
+	}
+	return all
+}
+
+func (r *Reading) routingOfRecords(numbers number.Range, holder *state.Holder) []routes.Data {
 	for _, a := range r.routed {
 		if holder == nil || a.Query.Kind != state.QueryNumbers || a.Query.Range != numbers {
 			continue

@@ -24,6 +24,9 @@ type RoutingList struct {
 
 // RoutingInside returns the page that l asks for, and the query for the next.
 func (r *Reading) RoutingInside(l RoutingList) (objects []routes.Object, next *state.Query) {
+	if r.hasSets && l.Range.Family == number.ASN && slices.Contains(l.Classes, "as-set") {
+		return r.setsInside(l)
+	}
 	if r.listedAll && len(r.routed) == 0 {
 		return nil, nil
 	}

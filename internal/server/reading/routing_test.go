@@ -21,7 +21,7 @@ func TestAnswersSavedInVersion5StillVerify(t *testing.T) {
 }
 
 func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
-	r := servertest.Sample(t)
+	r := servertest.SampleUnder(t, 6)
 	web, text := protocols(t, r)
 	set := routes.Set{Name: "AS64497:AS-X", Members: []string{"AS1", "AS2"}}
 	r.Describe("ALPHA", entry.KindHolding, "10.1.0.0/17", "route-as64666", "max-length 24")
@@ -56,7 +56,7 @@ func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
 }
 
 func TestAnswersLeaveOutAnEndedSet(t *testing.T) {
-	r := servertest.Sample(t)
+	r := servertest.SampleUnder(t, 6)
 	web, text := protocols(t, r)
 	ending := routes.Set{Name: "AS64497:AS-X", Seen: 2}
 	edit := routes.Edit{List: routes.Set{Name: ending.Name, Seen: 1, Members: []string{"AS1"}}}

@@ -46,12 +46,7 @@ func (p *printer) searchNamed(r *reading.Reading) {
 		p.routing([]routes.Data{d})
 		return
 	}
-	_, holder := r.Covering(p.Range)
-	for _, d := range r.Routing(p.Range, holder) {
-		if set, found := d.Set(p.named); found {
-			p.routing([]routes.Data{{Numbers: d.Numbers, Sets: []routes.Set{set}}})
-		}
-	}
+	p.routing([]routes.Data{r.Set(p.Range, p.named)})
 }
 
 // routing prints the routes, domains and sets that cover the numbers which were asked for.
