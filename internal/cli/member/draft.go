@@ -84,10 +84,17 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 			return err
 		}
 	}
+	// After a later change, the same command may be a new request. If there is nothing to draft, the earlier run still holds.
+	var overtaken bool
+	if d.earlier != nil {
+		if overtaken, err = d.client.Pending().MayBeOvertaken(d.earlier); err != nil {
+			return err
+		}
+	}
 	op := build(d)
 	// Only the command's files tell a new request. The operation also differs
 	// once the registry has moved on, as when the numbers have a new holder.
-	if d.earlier == nil || d.differs {
+	if d.earlier == nil || d.differs || overtaken {
 		s.change, d.err = d.sign(op)
 	}
 	if d.earlier != nil && s.change == nil {
