@@ -49,21 +49,26 @@ func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 	bare := signed
 	for _, i := range witnesses {
 		w := s.Founding.Current().Config.Witnesses.Members[i]
-		// A slow witness missed the last round, or may yet get it between these two calls.
-		add := func() (checkpoint.Signature, error) {
-			old := uint64(0)
+		size := func() uint64 {
 			if recent := Must(client.Status(s.Context(), w, s.Founding)).Recent; len(recent) > 0 {
-				old = recent[len(recent)-1].Size
+				return recent[len(recent)-1].Size
 			}
+			return 0
+		}
+		add := func(old uint64) (checkpoint.Signature, error) {
 			proof := Must(a.Log.ProveConsistency(old, bare.Size))
 			return intruder.InTerm(bare.Origin, w.Key, s.LogKey, func(term gate.Term) (checkpoint.Signature, error) {
 				return client.AddCheckpoint(s.Context(), w, gate.Request{Old: old, Proof: proof, Signed: bare, Term: term})
 			})
 		}
-		line, err := add()
-		if err != nil {
-			line = Must(add())
+		// A slow witness may yet get any of the last rounds between the two calls, since rounds overlap.
+		old := size()
+		line, err := add(old)
+		for err != nil && size() != old {
+			old = size()
+			line, err = add(old)
 		}
+		s.Check(err)
 		signed = signed.With(line)
 	}
 	return signed
