@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/durable"
@@ -70,8 +71,10 @@ func CheckSeed(dir string, trusted *trust.Chain) error {
 	if epoch == 0 || uint64(len(ReadRecords(dir))) > epoch {
 		return errors.New("an epoch record is missing or damaged")
 	}
-	_, err := proveSeed(dir, trusted, epoch)
-	return err
+	_, unproven := proveSeed(dir, trusted, epoch)
+	_, badCopies := ReadCopies(dir)
+	_, badErasures := document.ReadErased(DocumentDir(dir))
+	return errors.Join(unproven, badCopies, badErasures)
 }
 
 // proveSeed checks the seed in dir, whose latest sound record is of that epoch.

@@ -58,6 +58,9 @@ func Check(ctx context.Context, dir string, chain *trust.Chain, signers []sig.Pu
 		if err := checkSigner(summary.Signer, signers, pool); err != nil {
 			return nil, fmt.Errorf("%s: %w", dir, err)
 		}
+		if err := archive.CheckSeed(dir, chain); err != nil {
+			return nil, fmt.Errorf("no replica could start from %s: %w", dir, err)
+		}
 	}
 	summary.Checkpoint = held.Checkpoint.Number
 	summary.MissingDocuments = int64(len(documents.missing(c.Log)))

@@ -73,6 +73,10 @@ func write(ctx context.Context, from, to string, chain *trust.Chain, key *sig.Pr
 	if err != nil {
 		return nil, err
 	}
+	// The node proves the key that its newest record gives it, which the trust file may lack.
+	if c, err = openSource(ctx, held.Latest, from, key); err != nil {
+		return nil, err
+	}
 	err = c.ScanDocuments(0, 1, func(document.Key, []byte) {})
 	if errors.Is(err, direct.ErrPlain) {
 		return nil, fmt.Errorf("the backup would lack every document: %w", err)

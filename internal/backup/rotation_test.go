@@ -2,6 +2,8 @@ package backup
 
 import (
 	"errors"
+	"net/http/httptest"
+	"net/http/httputil"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
 )
 
 func TestCheckFollowsTheRegistrarsOwnChangesOfKey(t *testing.T) {
@@ -45,4 +48,28 @@ func TestCheckFollowsTheRegistrarsOwnChangesOfKey(t *testing.T) {
 			t.Errorf("the backup by %s should pass: %t; got %v", key.Public(), passes, err)
 		}
 	}
+}
+
+func TestAnOldTrustFileBacksUpANodeThatProvesALaterLogKey(t *testing.T) {
+	t.Parallel()
+	old, entries := trusttest.Found(t, trusttest.Founding(4, 3, 1)), logtest.Tiny(0, 0, 3)
+	e, tree := old.Current(), checkpoint.Tree{Size: 3, Root: logtest.Root(entries)}
+	upkeep := trusttest.Recovery(e, tree)
+	upkeep.Kind, upkeep.Pool, upkeep.StateRoot = trust.Upkeep, entry.Setup{}, trust.Hash{}
+	var node *httptest.Server
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", node.Listener.Addr().String()
+	}})
+	defer front.Close()
+	upkeep.Config.Replicas = []string{front.URL}
+	newest := trusttest.Extend(t, old, upkeep)
+	a, err := archive.Open(t.TempDir(), archive.Options{Trust: newest, Key: trusttest.Key("log-2")})
+	must(t, err)
+	defer a.Close()
+	note := trusttest.Cosign(trusttest.Sign(e, tree), time.Unix(1e9, 0), e.Config.Cosigners()...)
+	must(t, errors.Join(a.Log.Append(entries), a.PutRecords(newest.Files()), a.PutCheckpoint(note.Bytes())))
+	node = httptest.NewServer(a.Handler(func(sig.PublicKey) bool { return true }))
+	defer node.Close()
+	_, err = Make(t.Context(), front.URL, filepath.Join(t.TempDir(), "backup"), old, registrar)
+	must(t, err)
 }

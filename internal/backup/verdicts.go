@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
@@ -12,9 +13,8 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// copyVerdicts stores what each recovery quarantined. A later recovery needs the
-// latest list, as do replicas that start from the backup, so if the node that is
-// being copied lacks that one, the registry's other nodes are asked.
+// copyVerdicts stores what each recovery quarantined. If the node that is
+// being copied lacks a list, the registry's other nodes are asked.
 func copyVerdicts(ctx context.Context, from, to string, chain *trust.Chain) error {
 	latest := history.LatestRecovery(chain, chain.Current().Number)
 	for _, r := range chain.Records(0) {
@@ -22,11 +22,11 @@ func copyVerdicts(ctx context.Context, from, to string, chain *trust.Chain) erro
 			continue
 		}
 		list, err := findVerdicts(ctx, []string{from}, r, to)
-		if list == nil && err == nil && r.Epoch == latest.Epoch {
+		if list == nil && err == nil {
 			list, err = findVerdicts(ctx, archive.Nodes(chain), r, to)
 		}
 		switch {
-		case list == nil: // the summary says so if it matters
+		case list == nil: // the summary says so
 		case r.Epoch == latest.Epoch:
 			err = archive.PutQuarantine(to, list)
 		default:
@@ -52,5 +52,8 @@ func findVerdicts(ctx context.Context, locations []string, r *trust.Record, to s
 
 func lacksVerdicts(dir string, chain *trust.Chain) bool {
 	latest := history.LatestRecovery(chain, chain.Current().Number)
-	return latest != nil && !archive.HasRoot(archive.QuarantinePath(dir), latest.QuarantineRoot)
+	return slices.ContainsFunc(chain.Records(0), func(r *trust.Record) bool {
+		isKept := func() bool { return r.Epoch != latest.Epoch && archive.KeepsQuarantine(dir, r.QuarantineRoot) }
+		return r.Kind == trust.Recovery && !archive.HasRoot(archive.QuarantinePath(dir), r.QuarantineRoot) && !isKept()
+	})
 }

@@ -29,3 +29,22 @@ func TestVerdictsThatTheDiskDoesNotTakeAreNotCalledMissing(t *testing.T) {
 		t.Errorf("got %v, and not the disk's error", err)
 	}
 }
+
+func TestAnEarlierRecoverysVerdictsCountAsMissing(t *testing.T) {
+	t.Parallel()
+	chain, dir := trusttest.Found(t, trusttest.Founding(4, 3, 0)), t.TempDir()
+	verdicts := verdict.List{{Index: 3, Class: verdict.Voided, Fault: rules.Voided}, {Index: 15, Class: verdict.Voided, Fault: rules.Voided}}
+	for i, size := range []uint64{9, 20} {
+		record := trusttest.Recovery(chain.Current(), trusttest.NewLog(20, 20).Tree(size))
+		record.QuarantineRoot = verdicts[:i+1].Root()
+		chain = trusttest.Extend(t, chain, record)
+	}
+	must(t, archive.PutQuarantine(dir, verdicts))
+	if !lacksVerdicts(dir, chain) {
+		t.Error("the first recovery's list is not missed")
+	}
+	must(t, archive.KeepQuarantine(dir, verdicts[:1].Store()))
+	if lacksVerdicts(dir, chain) {
+		t.Error("with both lists, one is missed")
+	}
+}

@@ -37,7 +37,7 @@ func backupCommand() *cobra.Command {
 			case err == nil && summary.BeforeRecovery:
 				return lackingBackup{"ends before the latest recovery; make another from a node that has served since"}
 			case err == nil && summary.MissingVerdicts:
-				return lackingBackup{"lacks the latest verdicts; make another from a node that has them"}
+				return lackingBackup{"lacks a recovery's verdicts; make another from a node that has them"}
 			}
 			return err
 		},
@@ -85,7 +85,7 @@ func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error 
 		fmt.Fprintf(w, "%s %s: %d files, %.1f MB, signed by %s.\n", verb, dir, s.Files, float64(s.Bytes)/1e6, s.Signer)
 		fmt.Fprintf(w, "Every entry is in checkpoint %v, which is fully cosigned. Only an audit says whether they were authorized.\n", s.Checkpoint)
 		if s.MissingVerdicts {
-			fmt.Fprintln(w, "WARNING: it lacks the latest recovery's verdicts, which no node that was asked had. Keep that recovery's certificate with it.")
+			fmt.Fprintln(w, "WARNING: it lacks a recovery's verdicts, which no node that was asked had. Keep that recovery's certificate with it.")
 		}
 		if s.MissingDocuments > 0 {
 			fmt.Fprintf(w, "WARNING: %d documents that the log names are missing.\n", s.MissingDocuments)
