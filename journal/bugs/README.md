@@ -174,6 +174,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dense-dead-branch-makes-since-early](dense-dead-branch-makes-since-early.md) | After a dense dead branch a ruling's `since` fell into the epoch before |
 | [dense-dead-branch-misdates-sales](dense-dead-branch-misdates-sales.md) | After a dense dead branch an honest sale was called lapsed |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
+| [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
 | [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
 | [disk-check-misses-held-middle](disk-check-misses-held-middle.md) | `trustee check` missed entries in the middle of a hole |
@@ -181,6 +182,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-export-passes-over-a-slow-source](disk-export-passes-over-a-slow-source.md) | An export passed over a slow source, and replaced the published file with an older one |
 | [disk-failed-load-is-never-retried](disk-failed-load-is-never-retried.md) | Damaged replicas that started before the mirrors never served again |
 | [disk-half-copied-seed-is-taken-for-good](disk-half-copied-seed-is-taken-for-good.md) | A founding seed that was cut short was accepted, and the whole one was then ignored |
+| [disk-honest-mirrors-block-a-hole](disk-honest-mirrors-block-a-hole.md) | Honest mirrors that had lost a tile kept the trustees from giving it up |
 | [disk-junk-record-in-seed-wipes-replicas](disk-junk-record-in-seed-wipes-replicas.md) | A junk file in the seed cut replicas back to it, and then hid a real recovery's seed |
 | [disk-last-resort-ignored-by-pause](disk-last-resort-ignored-by-pause.md) | Trustees' signatures counted as an order for a holder that had refused them |
 | [disk-new-mirror-is-never-complete](disk-new-mirror-is-never-complete.md) | A mirror that started empty did not log that its archive is complete |
@@ -192,6 +194,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-seeded-mirror-revives-erased-data](disk-seeded-mirror-revives-erased-data.md) | Personal data that every mirror had erased came back with a mirror's seed |
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
+| [disputes-borrowed-buyers-key-hides-a-theft](disputes-borrowed-buyers-key-hides-a-theft.md) | A thief hid a sale from the leads by making the buyer's key the victim's contact |
 | [disputes-borrowed-registrar-key-hides-a-theft](disputes-borrowed-registrar-key-hides-a-theft.md) | A thief hid a sale from the leads by making the registrar's key the victim's contact |
 | [disputes-buyers-confirmation-keeps-a-theft](disputes-buyers-confirmation-keeps-a-theft.md) | A buyer's confirmation excepted the seller's stolen key |
 | [disputes-confirmation-needs-a-second-run](disputes-confirmation-needs-a-second-run.md) | A confirmed change fell in the run that ruled its key stolen |
@@ -206,6 +209,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disputes-true-confirmation-closes-no-lead](disputes-true-confirmation-closes-no-lead.md) | `explain leads: --disputes` closed no lead |
 | [disputes-void-overrides-the-trustees-exception](disputes-void-overrides-the-trustees-exception.md) | An unconfirmed dispute voided a sale that the trustees had excepted |
 | [document-erased-in-the-new-epoch-called-missing](document-erased-in-the-new-epoch-called-missing.md) | A document erased in the new epoch was reported missing, and honest mirrors were blamed |
+| [documents-delivered-seeds-miss-late-documents](documents-delivered-seeds-miss-late-documents.md) | Documents that a later run found never reached replicas with delivered seeds |
 | [documents-moved-mirrors-cannot-hand-over](documents-moved-mirrors-cannot-hand-over.md) | A mirror that had moved could not hand its documents to its successors |
 | [documents-new-mirrors-revive-erased-data](documents-new-mirrors-revive-erased-data.md) | Erased personal data came back when seeded mirrors replaced all the old ones |
 | [documents-rekeyed-mirrors-shut-out-a-replica](documents-rekeyed-mirrors-shut-out-a-replica.md) | A replica could not start after it missed the replacement of two moved mirrors |
@@ -246,6 +250,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [engine-hidden-change-voids-honest-sales](engine-hidden-change-voids-honest-sales.md) | After a hidden change to the pool, `--irregular void` undid what honest staff had approved |
 | [engine-member-raises-a-false-alarm](engine-member-raises-a-false-alarm.md) | Three ordinary edits by a new member raised an alarm |
 | [engine-stalled-round-saves-a-lapsed-sale](engine-stalled-round-saves-a-lapsed-sale.md) | A sale that arrived just before its expiry made an honest log raise an alarm |
+| [engine-tried-ruling-refused-after-fence](engine-tried-ruling-refused-after-fence.md) | A ruling that had once been tried was refused after the fence |
 | [engine-void-takes-a-restored-record](engine-void-takes-a-restored-record.md) | `--irregular void` undid the record that a robbed holder wrote again |
 | [engine-void-takes-an-honest-claim](engine-void-takes-an-honest-claim.md) | `--irregular void` undid a member's honest claim |
 | [engine-void-takes-the-signed-copy](engine-void-takes-the-signed-copy.md) | Voiding a stripped copy also voided the saved sale |
@@ -329,9 +334,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [import-loses-organisation-key](import-loses-organisation-key.md) | An imported organisation's key was proven not to exist |
 | [import-object-over-several-rows](import-object-over-several-rows.md) | Rows hid the registration that they were parts of |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
+| [incident-check-ignores-the-agreed-ruling](incident-check-ignores-the-agreed-ruling.md) | `trustee check --wait --ruling` ignored that file if the record was there already |
 | [incident-confirmation-saves-nothing](incident-confirmation-saves-nothing.md) | A dispute that only confirmed a change did not save it |
 | [incident-dispute-voids-others-changes-uncautioned](incident-dispute-voids-others-changes-uncautioned.md) | A dispute voided other holders' changes with no caution |
+| [incident-keys-at-hand-fence-before-reading](incident-keys-at-hand-fence-before-reading.md) | With the trustees' keys at hand, `recover` fenced before it had read the log |
 | [incident-one-bit-moves-a-ruling](incident-one-bit-moves-a-ruling.md) | One flipped bit moved a theft to entry 0, and another cleared a false seal |
+| [incident-own-copy-hides-lost-entries](incident-own-copy-hides-lost-entries.md) | A recovery exited 0 while only its own directory had some saved entries |
 | [incident-ruling-hides-an-irregular-route](incident-ruling-hides-an-irregular-route.md) | A ruling made an intruder's route regular, and nothing listed it |
 | [incident-stolen-approval-of-a-record-unlisted](incident-stolen-approval-of-a-record-unlisted.md) | A route or a fact that a stolen key approved was listed nowhere |
 | [incident-stripped-copy-voids-a-saved-sale](incident-stripped-copy-voids-a-saved-sale.md) | A stripped copy in the same round marked a saved sale for loss |
@@ -342,6 +350,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
 | [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
 | [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
+| [keeper-rotation-stops-backups-of-a-moved-replica](keeper-rotation-stops-backups-of-a-moved-replica.md) | Rotating the log key stopped backups from a replica at an unsigned address |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
@@ -391,6 +400,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
+| [ledger-third-command-is-answered-by-the-first](ledger-third-command-is-answered-by-the-first.md) | After two lost replies, a removal said "Saved", and the key stayed |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
@@ -408,6 +418,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [many-keys-end-unknown](many-keys-end-unknown.md) | Orders that bound many keys stopped all writes, and ended as unknown |
 | [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
 | [member-assigned-needs-no-registrar](member-assigned-needs-no-registrar.md) | The manual said that `status=ASSIGNED` needs the registrar |
+| [member-keys-order-falls-with-one-holder](member-keys-order-falls-with-one-holder.md) | The order of `recover --member-key` fell whole with one holder |
 | [member-old-replica-confirms-an-undone-change](member-old-replica-confirms-an-undone-change.md) | A replica that a recovery had left behind confirmed a change that was set aside |
 | [member-own-change-hides-a-conflict](member-own-change-hides-a-conflict.md) | After its own threshold or removal, a key overwrote a colleague's unseen change |
 | [member-refused-bundle-is-saved](member-refused-bundle-is-saved.md) | After a bundle's unknown outcome, another copy of it was called unsent |
@@ -499,6 +510,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-audit-during-refusal-hides-incident](ops-audit-during-refusal-hides-incident.md) | An audit while the opening was refused left the finished recovery without its findings |
 | [ops-audit-overwrites-state-before-loss](ops-audit-overwrites-state-before-loss.md) | An audit after a loss saved over the state that tells whose numbers moved |
 | [ops-backup-signs-for-dropped-url](ops-backup-signs-for-dropped-url.md) | `backup` signed requests for a URL that the trust file had dropped |
+| [ops-checked-backup-restores-nothing](ops-checked-backup-restores-nothing.md) | `backup check` passed a backup from which no replica would start |
+| [ops-declined-record-stays-in-ledger](ops-declined-record-stays-in-ledger.md) | A record that a trustee's agent declined stayed in the ledger |
 | [ops-decoy-hides-a-revived-forgery](ops-decoy-hides-a-revived-forgery.md) | One unsigned decoy hid a revived forgery from the refusal |
 | [ops-erasures-draft-passes-lagging-mirror](ops-erasures-draft-passes-lagging-mirror.md) | `erasures draft` called a mirror clear that was behind and still held the data |
 | [ops-explain-calls-a-revived-forgery-clean](ops-explain-calls-a-revived-forgery-clean.md) | explain said nothing of a revived forgery |
@@ -520,6 +533,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-old-backup-serves-the-theft](ops-old-backup-serves-the-theft.md) | Replicas that were restored from before a recovery served the theft as healthy |
 | [ops-old-disk-revives-operator-key](ops-old-disk-revives-operator-key.md) | An old disk gave a stolen operator's key its powers back |
 | [ops-old-draft-revives-a-forgery](ops-old-draft-revives-a-forgery.md) | Keys at hand signed an earlier release's draft, though it revived a forgery |
+| [ops-protected-new-keys-stop-recover](ops-protected-new-keys-stop-recover.md) | Once the new keys were under a passphrase, the same `recover` command failed |
 | [ops-recover-panics-on-later-erasure](ops-recover-panics-on-later-erasure.md) | `recover` crashed if an absent document was erased while it checked the documents |
 | [ops-report-holds-a-recovery](ops-report-holds-a-recovery.md) | The report held back the seed after wide sales over scattered forgeries |
 | [ops-revival-replay-blocks-recovery](ops-revival-replay-blocks-recovery.md) | The search for revived forgeries could run a recovery out of memory (partly open) |
@@ -530,6 +544,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [ops-unsigned-address-gets-documents](ops-unsigned-address-gets-documents.md) | An unsigned address in a trust file got the registry's documents |
 | [ops-upkeep-after-restore-drops-the-pause](ops-upkeep-after-restore-drops-the-pause.md) | An upkeep to new witnesses dropped a confirmed pause in silence |
+| [ops-upkeep-fences-through-sick-replica](ops-upkeep-fences-through-sick-replica.md) | An upkeep through a replica with no leader fenced the epoch, and then failed |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
@@ -608,6 +623,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-check-passes-unwitnessed-head](recovery-check-passes-unwitnessed-head.md) | `trustee check` passed a head with entries that no witness saw |
 | [recovery-damaged-source-called-no-quorum](recovery-damaged-source-called-no-quorum.md) | A damaged source was reported as too few cosigners |
 | [recovery-deleted-draft-drops-the-ruling](recovery-deleted-draft-drops-the-ruling.md) | Deleting a damaged draft, as told, completed the recovery without its ruling |
+| [recovery-deleted-draft-revives-an-older-one](recovery-deleted-draft-revives-an-older-one.md) | Deleting a damaged draft completed an older one that lacked the ruling |
 | [recovery-disproved-alarm-stands](recovery-disproved-alarm-stands.md) | A false alarm that the workers of 0.11.0 had raised outlived their fix |
 | [recovery-drops-order-signature-made-in-place](recovery-drops-order-signature-made-in-place.md) | `recover` dropped a signature on the members' order |
 | [recovery-explain-answers-from-old-seed](recovery-explain-answers-from-old-seed.md) | `explain` named a holder from the previous recovery's state |
@@ -629,13 +645,16 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-one-slow-witness-delays-a-cut](recovery-one-slow-witness-delays-a-cut.md) | One witness that withheld its clock added 20 seconds to each run that offered or took a cut |
 | [recovery-order-signatures-lost-on-retry](recovery-order-signatures-lost-on-retry.md) | A refused run dropped the trustees' signatures on the members' order |
 | [recovery-order-understates-lost-keys](recovery-order-understates-lost-keys.md) | Trustees were told that an order removes one key, however many it removed |
+| [recovery-overwritten-ledger-signs-twice](recovery-overwritten-ledger-signs-twice.md) | A ledger whose end read as 0xff let a trustee sign a second record |
 | [recovery-padded-signature-hides-theft](recovery-padded-signature-hides-theft.md) | A padded list of signatures hid a thief's changes from the ruling |
 | [recovery-publishes-address-of-replaced-mirror](recovery-publishes-address-of-replaced-mirror.md) | A recovery sent everyone to the old address of a mirror that it replaced |
 | [recovery-recover-forgets-a-known-false-seal](recovery-recover-forgets-a-known-false-seal.md) | A recovery dropped the false seal that an earlier release had found in its directory |
 | [recovery-redraft-changes-the-epochs-kind](recovery-redraft-changes-the-epochs-kind.md) | One mirror that went down changed a sound draft of an earlier release |
 | [recovery-redraft-of-a-cut-strands-signatures](recovery-redraft-of-a-cut-strands-signatures.md) | A late answer changed a sound cut that an earlier release had drafted |
+| [recovery-replaced-draft-keeps-the-old-kind](recovery-replaced-draft-keeps-the-old-kind.md) | A draft of 0.7.0 that was replaced anyway kept the epoch of the old kind |
 | [recovery-restart-takes-rival-opening-as-floor](recovery-restart-takes-rival-opening-as-floor.md) | A restarted cosigner takes another record's opening as its floor |
 | [recovery-resumed-audit-wrong-on-documents](recovery-resumed-audit-wrong-on-documents.md) | A resumed audit skipped a new source's documents, and blamed a clean one for an old one's |
+| [recovery-resumed-fence-drops-the-ruling](recovery-resumed-fence-drops-the-ruling.md) | A ruling that was given before the first draft was forgotten on resuming |
 | [recovery-rival-minority-stranded-for-good](recovery-rival-minority-stranded-for-good.md) | Cosigners on the losing record never follow |
 | [recovery-rival-roster-strands-the-losers](recovery-rival-roster-strands-the-losers.md) | Cosigners on the losing record never follow, if the winner replaced a witness |
 | [recovery-rule-void-drops-selected-change](recovery-rule-void-drops-selected-change.md) | `explain --rule void` left out selected changes, and a later step brought them back |
@@ -827,8 +846,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q44-pools-id-reads-as-as0](suspect-q44-pools-id-reads-as-as0.md) | A lookup read the pool's id as AS0 |
 | [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |
 | [suspect-q51-old-operator-outlives-recovery](suspect-q51-old-operator-outlives-recovery.md) | The old operator's key outlived a recovery that named no operator |
+| [suspect-q54-new-keys-are-plain](suspect-q54-new-keys-are-plain.md) | `recover --new-keys` wrote people's keys in the clear |
 | [suspect-q57-bind-restores-a-removed-key](suspect-q57-bind-restores-a-removed-key.md) | One hostile replica could have `holder bind` restore a removed key |
 | [suspect-q58-post-dated-order-undoes-a-later-one](suspect-q58-post-dated-order-undoes-a-later-one.md) | Trustees with no trust file signed a post-dated order, which undid a later one |
+| [suspect-q61-restored-audit-reuses-nonces](suspect-q61-restored-audit-reuses-nonces.md) | A restored audit's directory showed a mirror the same nonce again |
 | [suspect-q64-swapped-member-key](suspect-q64-swapped-member-key.md) | A record with the true digest could carry another key for a member |
 | [suspect-q65-false-dispute-is-taken](suspect-q65-false-dispute-is-taken.md) | A thief's dispute went into the ruling, and the recovery removed the owner's key |
 | [suspect-q67-mistyped-key-locks-out](suspect-q67-mistyped-key-locks-out.md) | One mistyped digit in a key's rotation locked a holder out for good |
@@ -889,9 +910,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
+| [verdicts-copy-makes-an-honest-buyer-a-lead](verdicts-copy-makes-an-honest-buyer-a-lead.md) | A replayed copy made the buyer in an honest late sale a suspect |
 | [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (open) |
 | [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, keep certifies a theft that no audit listed (open) |
 | [verdicts-keep-covers-what-no-audit-listed](verdicts-keep-covers-what-no-audit-listed.md) | `--irregular keep` certified a theft that no list had shown |
+| [verdicts-keep-covers-what-rule-met](verdicts-keep-covers-what-rule-met.md) | After `cadastre rule`, `keep` certified a theft that no list had shown |
 | [verdicts-keep-excuses-a-proven-forgery](verdicts-keep-excuses-a-proven-forgery.md) | Under `keep`, a proven intruder's change was said to be perhaps honest |
 | [verdicts-late-sale-upsets-the-monitor](verdicts-late-sale-upsets-the-monitor.md) | After one honest late sale, the monitor reported failure and audited again without end |
 | [verdicts-long-round-hides-a-lapsed-sale](verdicts-long-round-hides-a-lapsed-sale.md) | One long round stopped the monitor's alarm for a lapsed sale |

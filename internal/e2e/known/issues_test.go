@@ -13,13 +13,6 @@ func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 	)
 }
 
-func TestKnownIssueACopyIsSilentlyIncomplete(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"disk-backup-lacks-older-verdicts",
-	)
-}
-
 func TestKnownIssueAHoldUpsetsReconciledRoutes(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -44,7 +37,6 @@ func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 	expectToFail(t,
 		"suspect-q06-replaced-key-comes-back",
 		"suspect-q60-removed-registrar-signs-a-backup",
-		"ops-checked-backup-restores-nothing",
 	)
 }
 
