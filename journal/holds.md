@@ -76,6 +76,8 @@ go on, and may lead. Each replica would have to hear the witnesses before it joi
 Holders that return could propose it again. But the old key would have voted until then, they refuse that key if it leads, and a replacement that an operator has since decided against would come back.
 Its lasting home stays the `--peer` lists, which the command tells the operator to change.
 
+That was [reversed](bugs/suspect-q06-replaced-key-comes-back.md) in 0.12.0.
+
 ## The order of editions
 
 A leader signs edition n+1 only when a quorum keeps n. So a new one that hears of m knows of none beyond m+1, and offers m, m+1 and m+2 before it confirms anything.

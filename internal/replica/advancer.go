@@ -35,6 +35,7 @@ type advancer struct {
 	fence       *fenceWatch
 	persister   *persister
 	recent      *recentChanges
+	node        *atomic.Pointer[consensus.Node]
 	holdsCopy   *atomic.Pointer[holds.Copy]
 	archiveDisk *consensus.DiskTimer
 	// applying returns when the command at hand was committed, or an earlier moment.

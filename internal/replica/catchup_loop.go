@@ -75,7 +75,7 @@ func (c *catchUpLoop) keepSurveying(ctx context.Context, surveyed *atomic.Pointe
 			last = time.Now()
 		} else if c.raftStatus().Role == "joining" || time.Since(last) > surveyEvery {
 			last = time.Now()
-			shown, _ := c.surveyor.surveyReachable(ctx)
+			shown, _ := c.surveyor.surveyPastFences(ctx)
 			if earlier := surveyed.Load(); earlier == nil || shown.chain.Current().Number >= earlier.Current().Number {
 				surveyed.Store(shown.chain)
 			}

@@ -24,6 +24,7 @@ import (
 
 // A copyList keeps the archive and the index told of where the other copies of the log are.
 type copyList struct {
+	*progress
 	dial    map[string]string
 	group   *peer.Group
 	web     *http.Client
@@ -126,7 +127,10 @@ func (c *copyList) meet(chain *trust.Chain) {
 }
 
 func (c *copyList) setPeers(chain *trust.Chain, logKey *sig.PrivateKey) {
-	c.archive.SetPeers(c.urls(chain), logKey)
+	// The archive signs requests for documents, so of the dropped mirrors it keeps only those that it has been asking.
+	asked := c.mirrorURLs(c.knownChain())
+	dropped := slices.DeleteFunc(c.sourceMirrors(chain)[len(c.mirrorURLs(chain)):], func(url string) bool { return slices.Contains(asked, url) })
+	c.archive.SetPeers(slices.DeleteFunc(c.urls(chain), func(url string) bool { return slices.Contains(dropped, url) }), logKey)
 	var mirrors []*archive.Remote
 	for _, url := range c.mirrorURLs(chain) {
 		mirrors = append(mirrors, archive.NewRemote(url, logKey, c.web))
@@ -153,7 +157,21 @@ func (c *copyList) urls(chain *trust.Chain) (urls []string) {
 	for _, id := range c.group.Others() {
 		urls = append(urls, c.group.URL(id))
 	}
-	return append(urls, c.mirrorURLs(chain)...)
+	return append(urls, c.sourceMirrors(chain)...)
+}
+
+// sourceMirrors lists the mirrors that may have what this replica lacks of chain's log. Those that an upkeep
+// has dropped are among them until the replica has a later epoch's checkpoint, since only that shows that their successors were fed.
+func (c *copyList) sourceMirrors(chain *trust.Chain) []string {
+	urls, saved := c.mirrorURLs(chain), c.known.Load().number().Epoch
+	for e := chain.Current(); e.Number > saved && e.Record.Kind == trust.Upkeep; e = chain.Epoch(e.Number - 1) {
+		for _, url := range c.mirrorURLs(chain.UpTo(e.Number - 1)) {
+			if !slices.Contains(urls, url) {
+				urls = append(urls, url)
+			}
+		}
+	}
+	return urls
 }
 
 func (c *copyList) mirrorURLs(chain *trust.Chain) (urls []string) {

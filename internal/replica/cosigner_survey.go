@@ -41,6 +41,8 @@ type surveyor struct {
 	log       *slog.Logger
 
 	sawRecovery atomic.Bool
+	// atMirrors is the longest chain that a mirror has shown, for the surveys that cannot wait for it again.
+	atMirrors atomic.Pointer[trust.Chain]
 }
 
 // shown is what the cosigners have been shown, by this replica or any other.
@@ -61,6 +63,8 @@ type shown struct {
 	// term is one that an honest witness has heard, or 0.
 	term   uint64
 	fenced bool
+	// sequelUnknown means that the epoch is fenced, and that too few mirrors have said whether a record follows.
+	sequelUnknown bool
 	// mirrorsHeard means that a quorum of the mirrors answered.
 	mirrorsHeard bool
 }
@@ -102,10 +106,31 @@ func (v *surveyor) surveyReachable(ctx context.Context) (_ *shown, quorum bool) 
 	return v.completeSurvey(ctx, found, nil), err == nil
 }
 
-// surveyPatiently is surveyReachable for a caller that must not take slow cosigners for absent ones.
+// surveyPastFences is surveyReachable for a caller that can wait for slow mirrors to say what follows a fence.
+// A leader cannot, since hung mirrors would delay the upkeep that replaces them.
+func (v *surveyor) surveyPastFences(ctx context.Context) (_ *shown, quorum bool) {
+	for reached := uint64(0); ; {
+		s, quorum := v.surveyReachable(ctx)
+		if !s.sequelUnknown || s.chain.Current().Number <= reached {
+			return s, quorum
+		}
+		reached = s.chain.Current().Number
+		limited, done := v.limits.try(ctx, &v.limits.mirrors, longestLimit)
+		chain, heard := v.chainAtMirrors(limited, s.chain)
+		if done(heard); chain == s.chain {
+			s.sequelUnknown = !heard
+			return s, quorum
+		}
+	}
+}
+
+// surveyPatiently is surveyPastFences for a caller that must not take slow cosigners for absent ones.
 // It gives each until longestLimit to answer or to fail, unless the mirrors show that nothing more was saved.
 func (v *surveyor) surveyPatiently(ctx context.Context) (_ *shown, quorum bool) {
-	s, quorum := v.surveyReachable(ctx)
+	s, quorum := v.surveyPastFences(ctx)
+	if s.sequelUnknown {
+		return s, false
+	}
 	epoch := s.chain.Current()
 	if quorum || epoch.Config.Mirrors.Quorum > 0 && s.mirrorsHeard && len(s.beyond(v.savedSize())) == 0 {
 		return s, quorum
@@ -127,7 +152,8 @@ func (v *surveyor) surveyPatiently(ctx context.Context) (_ *shown, quorum bool) 
 	}
 	v.limits.witnesses.Took(slowest)
 	v.limits.mirrors.Took(slowest)
-	return v.surveyReachable(ctx)
+	s, quorum = v.surveyPastFences(ctx)
+	return s, quorum && !s.sequelUnknown
 }
 
 // A witnessSurvey is what the witnesses have said, and how long that took.
@@ -135,6 +161,8 @@ type witnessSurvey struct {
 	cosign.Surveyed
 	heard gate.Survey
 	took  time.Duration
+	// sequelUnknown is as in shown.
+	sequelUnknown bool
 }
 
 func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, err error) {
@@ -149,8 +177,10 @@ func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, er
 		}
 		// Fenced witnesses may have been replaced, and never told so.
 		limited, cancel := context.WithTimeout(ctx, max(min(2*found.took, longestLimit/2), v.group.Patience(surveyTimeout)))
-		chain, _ = v.chainAtMirrors(limited, found.Chain)
+		var heard bool
+		chain, heard = v.chainAtMirrors(limited, found.Chain)
 		if cancel(); chain == found.Chain {
+			found.sequelUnknown = !heard
 			return found, nil
 		}
 	}
@@ -165,10 +195,15 @@ func (v *surveyor) chainAtMirrors(ctx context.Context, known *trust.Chain) (_ *t
 		return longer, err
 	})
 	poll.Wait(func() bool { return len(poll.Replies) >= mirrors.Quorum }, cosigners.Grace)
-	longest := known
-	for _, chain := range poll.Replies {
+	longest, chains := known, slices.Collect(maps.Values(poll.Replies))
+	if earlier := v.atMirrors.Load(); earlier != nil {
+		longer, _ := known.Salvage(earlier.Records(1)...) // the replica may have taken a rival record since
+		chains = append(chains, longer)
+	}
+	for _, chain := range chains {
 		if chain.Current().Number > longest.Current().Number {
 			longest = chain
+			v.atMirrors.Store(chain)
 		}
 	}
 	return longest, len(poll.Replies) >= mirrors.Quorum
@@ -188,7 +223,7 @@ func (v *surveyor) completeSurvey(ctx context.Context, found witnessSurvey, also
 	s.witnessed = heard.Floor(epoch)
 	s.floor = s.witnessed.Size
 	s.term = heard.Term(epoch)
-	s.fenced = found.Fence != nil
+	s.fenced, s.sequelUnknown = found.Fence != nil, found.sequelUnknown
 	if epoch.Number != own.Current().Number {
 		v.copies.meet(s.chain)
 	}

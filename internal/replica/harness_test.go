@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -186,7 +187,7 @@ func (g *registry) startCosigner(name string, l net.Listener) {
 	var wg sync.WaitGroup
 	g.t.Cleanup(func() { cancel(); wg.Wait() })
 	dir, quiet := filepath.Join(g.dir, name), slog.New(slog.DiscardHandler)
-	if name == "mirror" {
+	if strings.HasPrefix(name, "mirror") {
 		m, err := mirror.Open(mirror.Config{Dir: dir, Key: testKey(name), Chain: g.chain, Logger: quiet})
 		check(g.t, err)
 		server := &http.Server{Handler: gated(m.Handler()), ReadHeaderTimeout: time.Minute}

@@ -54,7 +54,10 @@ func (a *advancer) applyHolds(body []byte) error {
 		return errors.Join(err, ErrInvalid)
 	}
 	a.holdsCopy.Store(c)
-	return nil
+	if c == nil || len(c.Replaced) == 0 {
+		return nil
+	}
+	return a.node.Load().Recall(c.Replaced)
 }
 
 // keepHoldsIn starts the keeper of chain's newest epoch, in place of any other.
@@ -64,6 +67,7 @@ func (l *leader) keepHoldsIn(chain *trust.Chain, logKey *sig.PrivateKey) {
 		Chain: chain, LogKey: logKey, Ask: l.replica.cosigners.Holds, Teach: l.replica.cosigners.OpenEpoch, Leads: l.raft.Confirm, Copy: l.holdsCopy.Load,
 		Commit: func(c *holds.Copy) error { return l.raft.Propose(0, holdsCommand(c)) },
 	}))
+	go l.squareReplacements(l.keeper.Load())
 }
 
 // awaitHolds returns nil once this leader knows the holds. It asked the witnesses beside its first round, so that takes no further trip.

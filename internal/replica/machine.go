@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
@@ -38,7 +39,7 @@ func (m machine) Apply(ctx context.Context, command []byte) error {
 
 // isFinal reports whether err must stop the replica.
 func isFinal(err error) bool {
-	return errors.Is(err, ErrInvalid) || errors.Is(err, errUnknownCommand) || errors.Is(err, errRecovered)
+	return errors.Is(err, ErrInvalid) || errors.Is(err, errUnknownCommand) || errors.Is(err, errRecovered) || errors.Is(err, peer.ErrReplaced)
 }
 
 func (r *Replica) momentOf(term uint64) lead.Moment {

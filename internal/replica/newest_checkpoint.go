@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,7 +106,7 @@ func (v *surveyor) newestAtMirrors(ctx context.Context, chain *trust.Chain, save
 	ctx, done := v.limits.try(ctx, &v.limits.mirrors, newestTimeout)
 	defer done(true)
 	var mirrors []trust.Cosigner
-	for _, url := range v.copies.mirrorURLs(chain) {
+	for _, url := range v.copies.sourceMirrors(chain) {
 		mirrors = append(mirrors, trust.Cosigner{Name: url, URL: url})
 	}
 	poll := cosigners.Ask(ctx, mirrors, func(ctx context.Context, m trust.Cosigner) (*offer, error) {
@@ -129,7 +130,8 @@ func (v *surveyor) newestAtMirrors(ctx context.Context, chain *trust.Chain, save
 	}
 	poll.Wait(func() bool {
 		o := newest()
-		return len(poll.Replies) >= chain.Current().Config.Mirrors.Quorum && o != nil && o.note.Size >= saved
+		present := slices.DeleteFunc(v.copies.mirrorURLs(chain), func(url string) bool { return poll.Replies[url] == nil })
+		return len(present) >= chain.Current().Config.Mirrors.Quorum && o != nil && o.note.Size >= saved
 	}, cosigners.Grace)
 	for url, err := range poll.Errors {
 		v.log.Debug("a mirror showed no checkpoint", "mirror", url, "cause", err)

@@ -215,7 +215,7 @@ func (r *Replica) openArchive() (err error) {
 		return err
 	}
 	r.index = logindex.New(r.cfg.Dir, r.archive.Log.Local())
-	r.copies = &copyList{dial: r.cfg.Dial, group: r.group, web: r.web, archive: r.archive, index: r.index, logKeys: &r.logKeys, log: r.log}
+	r.copies = &copyList{progress: &r.progress, dial: r.cfg.Dial, group: r.group, web: r.web, archive: r.archive, index: r.index, logKeys: &r.logKeys, log: r.log}
 	r.surveyor = &surveyor{
 		progress: &r.progress, trustFile: r.cfg.Trust, group: r.group, cosigners: r.cosigners, web: r.web,
 		limits: &r.limits, copies: r.copies, operators: &r.operators, log: r.log,
@@ -226,8 +226,8 @@ func (r *Replica) openArchive() (err error) {
 	if err := r.copies.checkMirrors(r.surveyor.withTrustFile(chain)); err != nil {
 		return errors.Join(err, r.archive.Close())
 	}
-	r.copies.meet(chain)
 	r.known.Store(storedCheckpoint(chain, r.archive))
+	r.copies.meet(chain)
 	r.openOperators(chain)
 	return nil
 }
@@ -263,7 +263,7 @@ func (r *Replica) assemble() {
 	r.lag = r.newLagWatch()
 	r.advancer = &advancer{
 		progress: progress, archive: r.archive, group: group, web: r.web, surveyor: r.surveyor, copies: r.copies, transfer: r.transfer,
-		dropped: r.dropped, fence: r.fence, persister: r.persister, recent: r.recent, holdsCopy: &r.holdsCopy, archiveDisk: &r.archiveDisk,
+		dropped: r.dropped, fence: r.fence, persister: r.persister, recent: r.recent, node: &r.node, holdsCopy: &r.holdsCopy, archiveDisk: &r.archiveDisk,
 		applying: func() lead.Moment { return r.momentOf(r.raftStatus().AppliedTerm) }, metrics: r.metrics, log: r.log,
 	}
 	r.starter = &starter{
@@ -288,8 +288,9 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	node := consensus.New(consensus.Config{
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
-		Overloaded: r.outbox.isOverloaded,
-		Pressed:    func() bool { return r.roundTimes.Load().Pressed() },
+		Replacements: r.surveyor.witnessedReplacements,
+		Overloaded:   r.outbox.isOverloaded,
+		Pressed:      func() bool { return r.roundTimes.Load().Pressed() },
 	})
 	node.Mount(private)
 	r.node.Store(node)

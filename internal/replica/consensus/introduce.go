@@ -29,6 +29,22 @@ func (r replacement) digest(cluster [32]byte) [32]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "cadastre replacement v1\n%x\n%s\n%s\n", cluster, r.Old, r.New))
 }
 
+func (r replacement) isSigned(cluster [32]byte) bool {
+	return sig.Verify(r.Leader, r.digest(cluster), r.Signature)
+}
+
+// isNewsTo reports whether the old key and the signer are among the members, and the new key is not.
+func (r replacement) isNewsTo(members []sig.PublicKey) bool {
+	return slices.Contains(members, r.Old) && slices.Contains(members, r.Leader) && !slices.Contains(members, r.New.Key)
+}
+
+func (n *Node) members() (keys []sig.PublicKey) {
+	for id := range uint64(n.cfg.Group.Size()) {
+		keys = append(keys, n.cfg.Group.Client(id+1).Key)
+	}
+	return keys
+}
+
 // introduce shows one peer how this node got its place, whenever that peer does not take its calls.
 func (s *session) introduce(id uint64) {
 	self := s.Group.Client(s.Group.Self()).Key
@@ -59,20 +75,16 @@ func (n *Node) proven(key sig.PublicKey, introduction []byte) (_ appliedReplacem
 	if json.Unmarshal(introduction, &shown) != nil {
 		return shown, false
 	}
-	var members []sig.PublicKey
-	for id := range uint64(n.cfg.Group.Size()) {
-		members = append(members, n.cfg.Group.Client(id+1).Key)
-	}
+	members := n.members()
 	news := appliedReplacements{At: shown.At}
 	for _, r := range shown.List {
-		place := slices.Index(members, r.Old)
-		if place < 0 || !slices.Contains(members, r.Leader) || slices.Contains(members, r.New.Key) {
+		if !r.isNewsTo(members) {
 			continue
 		}
-		if !sig.Verify(r.Leader, r.digest(n.cfg.Cluster), r.Signature) {
+		if !r.isSigned(n.cfg.Cluster) {
 			return news, false // so a stranger costs one check
 		}
-		members[place] = r.New.Key
+		members[slices.Index(members, r.Old)] = r.New.Key
 		news.List = append(news.List, r)
 	}
 	return news, slices.Contains(members, key)

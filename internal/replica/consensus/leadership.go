@@ -84,6 +84,10 @@ func (l *Leadership) Replace(old sig.PublicKey, next peer.Member) error {
 	}
 	r := replacement{Old: old, New: next}
 	r.Leader, r.Signature = l.s.Group.Sign(r.digest(l.s.Cluster))
+	return l.proposeReplacement(r)
+}
+
+func (l *Leadership) proposeReplacement(r replacement) error {
 	body, err := json.Marshal(r)
 	if err != nil {
 		return err

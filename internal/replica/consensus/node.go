@@ -65,6 +65,8 @@ type Config struct {
 	Pressed func() bool
 	// Overloaded, if set, reports whether this replica is turning a flood away. It must not wait for a lock.
 	Overloaded func() bool
+	// Replacements, if set, returns what a leader has left with parties outside the group, for Node.Recall. It may block until ctx ends.
+	Replacements func(ctx context.Context) [][]byte
 
 	// CompactAfter is the number of entries between snapshots; 0 means 1,000.
 	CompactAfter int
@@ -80,6 +82,9 @@ type Node struct {
 	starts  atomic.Uint64
 	disk    DiskTimer
 	vain    vainWaits
+
+	recalling sync.Mutex
+	recalled  []replacement
 
 	mu       sync.RWMutex
 	status   Status

@@ -38,6 +38,7 @@ const (
 // A session is one incarnation of a node.
 type session struct {
 	Config
+	node *Node
 	name uint64 // random, never 0
 	ctx  context.Context
 	end  context.CancelCauseFunc
@@ -78,7 +79,7 @@ type session struct {
 
 func (n *Node) newSession(parent context.Context, store *store) *session {
 	s := &session{
-		Config: n.cfg, name: rand.Uint64() | 1, store: store, log: store.outline(), whole: store.contents(),
+		Config: n.cfg, node: n, name: rand.Uint64() | 1, store: store, log: store.outline(), whole: store.contents(),
 		appends: newQueue(), applies: newQueue(), outbox: map[uint64]chan frame{},
 		names: make([]uint64, n.cfg.Group.Size()), heard: map[uint64]bool{}, inbound: map[uint64]net.Conn{},
 		progress: make(chan struct{}), publish: n.setStatus, starts: &n.starts, disk: &n.disk,
@@ -125,6 +126,7 @@ func (s *session) run() error {
 	s.mu.Lock()
 	s.replaced = appliedReplacements{At: snapshotPosition(s.whole.snapshot), List: slices.Clone(machine.replacements)}
 	s.mu.Unlock()
+	s.wg.Go(s.recall)
 	// The streams open during the survey. They carry nothing until it has ended.
 	for id, outbox := range s.outbox {
 		s.wg.Go(func() { s.sendTo(id, outbox) })

@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -77,6 +78,21 @@ func Release(scope api.Hold, now time.Time) Edit {
 		}
 		return l, nil
 	}
+}
+
+// AddReplaced adds replacements of replicas. None is ever taken out, since some replica's --peer list may still name its old key.
+func AddReplaced(sealed [][]byte) Edit {
+	return func(l List) (List, error) {
+		l.Replaced = slices.Concat(l.Replaced, l.Unlisted(sealed))
+		return l, nil
+	}
+}
+
+// Unlisted returns those of the replacements that the list lacks.
+func (l List) Unlisted(sealed [][]byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(sealed), func(b []byte) bool {
+		return slices.ContainsFunc(l.Replaced, func(listed []byte) bool { return bytes.Equal(b, listed) })
+	})
 }
 
 // Find returns the hold on exactly what scope names, or nil.

@@ -2,6 +2,7 @@ package holds
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
@@ -47,6 +48,16 @@ func (k *Keeper) read(have gate.Edition) (*gate.HoldList, error) {
 			return t.latest, err
 		}
 	}
+}
+
+// Read returns the list that the witnesses keep, for a replica that need not lead. Of c it needs only Chain and Ask.
+func Read(ctx context.Context, c Config) (list List, _ error) {
+	k := &Keeper{Config: c, epoch: c.Chain.Current(), ctx: ctx}
+	signed, err := k.read(gate.Edition{})
+	if err != nil || signed == nil || json.Unmarshal(signed.Body, &list) != nil {
+		return List{}, err
+	}
+	return list, nil
 }
 
 // inAnyRound returns how many witnesses that are not stock every quorum has.

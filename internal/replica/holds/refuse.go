@@ -19,6 +19,8 @@ import (
 type List struct {
 	Pause *api.Pause `json:"paused,omitempty"`
 	Holds []api.Hold `json:"holds,omitempty"`
+	// Replaced are the replacements of replicas, which must outlast their disks too. Package consensus has sealed them.
+	Replaced [][]byte `json:"replaced,omitempty"`
 }
 
 // IsEmpty reports whether the list has neither a pause nor a hold.

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestReplacedKeyStaysOutThoughEveryDiskIsLost(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	g.stop(2)
+	swap := operator.Replacement{Old: g.keys[2].Public(), New: peer.Member{Key: testKey("newcomer").Public(), Addr: freeAddr(t)}}
+	replace := func() bool { return g.operator(0, operatorKey).Replace(t.Context(), swap) == nil }
+	g.eventually("the replacement is confirmed", replace)
+	for i := range 3 {
+		g.stop(i)
+		g.wipe(i)
+	}
+	for i := range 3 {
+		g.start(i)
+	}
+	old := g.take(2)
+	defer func() { old.cancel(); <-old.done }()
+	for i := range 2 {
+		g.eventually("the new key has the place", func() bool { return g.at(i).group.Client(3).Member == swap.New })
+	}
+	if <-old.done; !errors.Is(old.err, peer.ErrReplaced) {
+		t.Errorf("the replaced replica ended with %v", old.err)
+	}
+	g.hold(g.save(0, g.fresh()))
+	g.eventually("Raft has the replacement again, so that it can be repeated", replace)
+}
