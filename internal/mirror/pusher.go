@@ -139,7 +139,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if err := p.addCheckpoint(ctx, r, s); err != nil {
 		return nil, err
 	}
-	if err := p.align(ctx, r.Log, s); err != nil {
+	if err := p.align(ctx, r, s); err != nil {
 		return nil, err
 	}
 	return p.push(ctx, r, s)
@@ -296,7 +296,7 @@ func (p *Pusher) addCheckpoint(ctx context.Context, r Round, s *checkpoint.Signe
 
 // align finds how much of our log the mirror holds, and has it set aside any
 // entries that are not ours.
-func (p *Pusher) align(ctx context.Context, log logstore.Source, s *checkpoint.Signed) error {
+func (p *Pusher) align(ctx context.Context, r Round, s *checkpoint.Signed) error {
 	type overlap struct{ common, limit uint64 }
 	found, err := retry.Beside(ctx, 2*(callTimeout+p.slack), func(ctx context.Context) (overlap, error) {
 		theirs, err := tiles.Dial(ctx, p.remote.URL+"/log", p.remote.Client())
@@ -304,14 +304,43 @@ func (p *Pusher) align(ctx context.Context, log logstore.Source, s *checkpoint.S
 			return overlap{}, err
 		}
 		limit := min(theirs.Size(), s.Size)
-		common, err := merkle.CommonPrefix(log, theirs, limit)
+		common, err := merkle.CommonPrefix(r.Log, theirs, limit)
 		return overlap{common, limit}, err
 	})
-	p.next = found.common
-	if err != nil || found.common == found.limit {
+	if err != nil {
+		return p.alignUnread(ctx, r, s)
+	}
+	if p.next = found.common; found.common == found.limit {
+		return nil
+	}
+	return p.rewind(ctx, s, found.common)
+}
+
+// alignUnread is align for a mirror whose log cannot be read. An empty upload draws its size from it, as
+// tlog-mirror has it. The mirror proves whatever it is sent, so a wrong guess only costs time.
+func (p *Pusher) alignUnread(ctx context.Context, r Round, s *checkpoint.Signed) error {
+	empty, _, _, err := p.pack(r.Log, upload{s.Origin, s.Size, s.Size})
+	if err != nil {
 		return err
 	}
-	reply, err := p.post(ctx, rewindPath, fmt.Appendf(nil, "%s\n%d\n", s.Origin, p.next))
+	p.next = s.Size
+	_, err = p.send(ctx, addEntriesPath, empty)
+	reply, answered := errors.AsType[*fetch.StatusError](err)
+	if !answered {
+		return err
+	}
+	if at, err := parseProgress(reply.Body); reply.Code == http.StatusConflict && err == nil {
+		p.next = at.next
+	}
+	if saved, ok := r.likelySize(s); ok && saved < p.next { // the rest may be of a lost round
+		_ = p.rewind(ctx, s, saved) // refused if the mirror has cosigned them
+	}
+	return nil
+}
+
+// rewind lets the next upload replace the mirror's entries from size on.
+func (p *Pusher) rewind(ctx context.Context, s *checkpoint.Signed, size uint64) error {
+	reply, err := p.post(ctx, rewindPath, fmt.Appendf(nil, "%s\n%d\n", s.Origin, size))
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -21,21 +23,38 @@ const (
 // errTakesNoParts is for a call that has no form in parts.
 var errTakesNoParts = errors.New("the mirror takes no parts for this call")
 
-// send posts a body whole, or in parts if a proxy finds it too large. It remembers
+// send posts a body whole, or in parts if a proxy may have found it too large. It remembers
 // no limit, so an upload goes whole again as soon as the proxy lets it.
 func (p *Pusher) send(ctx context.Context, path string, body []byte) ([]byte, error) {
 	reply, err := p.sendWhole(ctx, path, body)
-	for size := firstPart; hasStatus(err, http.StatusRequestEntityTooLarge) && size >= leastPart; size /= 2 {
+	for size := firstPart; mayBeTooLarge(err) && ctx.Err() == nil && size >= leastPart; size /= 2 {
 		if size >= len(body) {
 			continue
 		}
-		tooLarge := err
+		refused, before := err, p.inParts.Load()
 		reply, err = p.sendParts(ctx, path, body, size)
 		if errors.Is(err, errTakesNoParts) {
-			return nil, tooLarge // which tells an operator what to change
+			err = refused // which tells an operator what to change
+		}
+		if p.inParts.Load() != before && !hasStatus(err, http.StatusRequestEntityTooLarge) {
+			break // Parts of this size pass, so smaller ones would mend nothing.
 		}
 	}
 	return reply, err
+}
+
+// mayBeTooLarge reports whether a call's failure can be a proxy's limit on bodies. Proxies and firewalls
+// refuse with all kinds of status, or drop the connection. So only what has another meaning is ruled out.
+func mayBeTooLarge(err error) bool {
+	switch gate.StatusOf(refusal(err)) {
+	case http.StatusAccepted, http.StatusConflict, http.StatusGone, http.StatusUnprocessableEntity, http.StatusTooManyRequests,
+		statusNeedsDocument, statusNeedsPrevious, statusNeedsVerdicts, statusNeedsVotes:
+		return false
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return false
+	}
+	return err != nil && !errors.Is(err, recipient.ErrUnproven)
 }
 
 // sendParts returns the reply to the last part, which is that to the whole body.
