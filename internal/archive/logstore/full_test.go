@@ -53,3 +53,20 @@ func TestAnAppendThatMeetsAFullDiskLeavesTheSegmentAsItWas(t *testing.T) {
 	must(t, errors.Join(l.Seal(), l.Close()))
 	holds(t, open(t, dir), entries, logtest.Root(entries))
 }
+
+func TestDamagedTailOnAFullDiskOpensShorter(t *testing.T) {
+	entries := logtest.Mixed(5, 500)
+	dir := filled(t, entries)
+	l := open(t, dir)
+	_, err := l.tails[0].file.WriteAt([]byte("rot"), l.tails[0].ends[250]+frameLen)
+	must(t, errors.Join(err, l.Close()))
+
+	restore := testenv.LimitFiles(t, 0)
+	l = open(t, dir)
+	restore()
+	holds(t, l, entries[:250], logtest.Root(entries[:250]))
+	must(t, errors.Join(l.Append(entries[250:251]), l.Close()))
+	holds(t, open(t, dir), entries[:251], logtest.Root(entries[:251]))
+	_, err = os.Stat(filepath.Join(dir, tailName(0)+damagedSuffix))
+	must(t, err)
+}

@@ -250,6 +250,9 @@ func (l *Log) openEnd() (*tail, error) {
 }
 
 func (l *Log) appendTo(t *tail, entries [][]byte) error {
+	if err := t.cutDamage(); err != nil {
+		return err
+	}
 	length := len(entries) * frameLen
 	for _, e := range entries {
 		length += len(e)

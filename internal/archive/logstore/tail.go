@@ -21,6 +21,8 @@ type tail struct {
 	nodes *merkle.Pyramid
 	// unsynced says that file was written since its last sync. The log's write lock guards it.
 	unsynced bool
+	// uncut says that file goes on past its end, with damaged frames that have no copy yet. The same lock guards it.
+	uncut bool
 }
 
 func (t *tail) count() int { return len(t.ends) - 1 }
@@ -82,14 +84,30 @@ func (t *tail) load(before merkle.Hash, holes merkle.Holes, logger *slog.Logger)
 	if stranded > 0 {
 		logger.Warn("the log's tail is damaged; later entries must come from a peer",
 			"file", t.file.Name(), "index", t.first+uint64(t.count()), "dropped", stranded)
-		if err := durable.Copy(t.file.Name(), t.file.Name()+damagedSuffix); err != nil {
-			return err
+		t.uncut = true
+		if err := t.cutDamage(); err != nil { // A full disk must not keep the rest from being read.
+			logger.Warn("the log takes no entries until its damaged tail can be copied: make room on the disk", "error", err)
 		}
+	} else if err := t.file.Truncate(t.end()); err != nil {
+		return err
+	}
+	durable.Sync(t.file) // The last process may have died before its own fsync.
+	return nil
+}
+
+// cutDamage must succeed before anything is appended. It keeps a copy, since no other node may have the frames after the damage.
+func (t *tail) cutDamage() error {
+	if !t.uncut {
+		return nil
+	}
+	if err := durable.Copy(t.file.Name(), t.file.Name()+damagedSuffix); err != nil {
+		return err
 	}
 	if err := t.file.Truncate(t.end()); err != nil {
 		return err
 	}
-	durable.Sync(t.file) // The last process may have died before its own fsync.
+	durable.Sync(t.file)
+	t.uncut = false
 	return nil
 }
 
