@@ -41,7 +41,13 @@ type starter struct {
 // storedCheckpoint returns the archive's checkpoint, if it is sound and from
 // after the latest founding or recovery. Otherwise the note is nil.
 func storedCheckpoint(chain *trust.Chain, a *archive.Archive) *cosigned {
-	if note, err := checkpoint.Parse(a.Checkpoint()); err == nil {
+	note, _ := checkpoint.Parse(a.Checkpoint()) // nil if it is damaged
+	return soundCheckpoint(chain, note)
+}
+
+// soundCheckpoint is storedCheckpoint for any note, which may be nil.
+func soundCheckpoint(chain *trust.Chain, note *checkpoint.Signed) *cosigned {
+	if note != nil {
 		if v, err := chain.Verify(note); err == nil && chain.Epoch(v.Number.Epoch).Context == chain.Current().Context {
 			return &cosigned{note, chain.UpTo(v.Number.Epoch)}
 		}
@@ -56,11 +62,11 @@ func (st *starter) boot(ctx context.Context) (*offer, error) {
 	defer st.advancer.mu.Unlock()
 	began := time.Now()
 	defer st.takeSeedState() // if it goes unused, it must not stay in memory
-	noState, err := st.loadIfSound(ctx)
+	seeded := st.usefulSeed()
+	noState, err := st.loadIfSound(ctx, seeded)
 	if err != nil {
 		return nil, err
 	}
-	seeded := st.newerSeed()
 	var rebuild *rebuilding
 	for complained := began; ; {
 		var hint *checkpoint.Signed
@@ -71,6 +77,9 @@ func (st *starter) boot(ctx context.Context) (*offer, error) {
 		err := st.advancer.advance(ctx, o)
 		if !isFinal(err) && st.line.Load() == nil && noState == nil {
 			// A mirror that has what the archive lacks may have started since.
+			if o == nil { // a peer is the better source, since it has the state too
+				st.borrowCheckpoint(ctx, seeded)
+			}
 			again := st.load(ctx)
 			errors.As(again, &noState)
 			if again == nil {
@@ -115,15 +124,15 @@ func (st *starter) boot(ctx context.Context) (*offer, error) {
 	}
 }
 
-// newerSeed returns the seed's checkpoint if it is newer than this replica's, or else nil. The archive has not
+// usefulSeed returns the seed's checkpoint if it is newer than this replica's or beyond its log, or else nil. The archive has not
 // adopted such a seed, which is of its own epoch. So it becomes one of the copies to catch up from.
-func (st *starter) newerSeed() *checkpoint.Signed {
+func (st *starter) usefulSeed() *checkpoint.Signed {
 	if st.cfg.Seed == "" {
 		return nil
 	}
 	note, _ := checkpoint.Parse(archive.ReadCheckpoint(st.cfg.Seed)) // a founding's or recovery's seed may have none
 	o, err := st.surveyor.verify(claim{Note: note}, 0)
-	if newer := err == nil && st.known.Load().number().Less(o.number()); !newer {
+	if useful := err == nil && (st.known.Load().number().Less(o.number()) || st.archive.Log.Size() < note.Size); !useful {
 		return nil
 	}
 	if err := st.archive.SetCopies(append([]string{st.cfg.Seed}, st.archive.Copies()...)); err != nil {
@@ -134,10 +143,27 @@ func (st *starter) newerSeed() *checkpoint.Signed {
 	return note
 }
 
+// borrowCheckpoint gives a log whose own checkpoint is lost or damaged the newest that a mirror or the seed has.
+func (st *starter) borrowCheckpoint(ctx context.Context, seeded *checkpoint.Signed) (borrowed bool) {
+	own := st.known.Load()
+	if own.note != nil || st.archive.Log.Size() == 0 {
+		return false
+	}
+	best := soundCheckpoint(own.chain, seeded)
+	if o := st.surveyor.newestAtMirrors(ctx, own.chain, 0); o != nil && best.number().Less(o.number()) {
+		best = soundCheckpoint(own.chain, o.note)
+	}
+	st.known.Store(best)
+	return best.note != nil
+}
+
 // loadIfSound sets the line if it can do so at once, and fails if the replica cannot go on.
 // If only the state is lacking, it returns where the log ends.
-func (st *starter) loadIfSound(ctx context.Context) (noState *noStateError, _ error) {
+func (st *starter) loadIfSound(ctx context.Context, seeded *checkpoint.Signed) (noState *noStateError, _ error) {
 	err := st.load(ctx)
+	if err != nil && st.group.Size() == 1 && st.borrowCheckpoint(ctx, seeded) {
+		err = st.load(ctx)
+	}
 	if err == nil || isFinal(err) {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"meridian.example/cadastre/internal/sleep"
@@ -38,4 +40,28 @@ func TestRestoredReplicaAsksTheMirrorThatAnUnopenedUpkeepDrops(t *testing.T) {
 	}
 	g.start(0)
 	g.hold(saved, g.save(0, g.fresh()))
+}
+
+func TestDamagedCheckpointIsMadeUpForByTheSeedOrAMirror(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for _, source := range []string{"seed", "mirror"} {
+		t.Run(source, func(t *testing.T) {
+			g := newRegistry(t, 3)
+			g.open(g.fenceForRotation())
+			saved := g.save(0, g.fresh())
+			g.hold(saved, g.save(0, g.fresh()))
+			for i := range 3 {
+				g.stop(i)
+			}
+			check(t, os.WriteFile(filepath.Join(g.data(0), "checkpoint"), []byte("rot"), 0o644))
+			if source == "seed" {
+				g.silence("mirror")
+				g.startFrom(0, g.data(1))
+			} else {
+				g.start(0)
+			}
+			g.eventually("it serves the saved change", func() bool { v := g.at(0).View(); return v != nil && v.Tree.N > saved.index })
+		})
+	}
 }
