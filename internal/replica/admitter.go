@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/lead"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -27,6 +26,7 @@ type admitter struct {
 	roundTrip func() time.Duration
 	entries   *logstore.Log
 	finder    *changeFinder
+	copies    *copyList
 	holdsCopy *atomic.Pointer[holds.Copy]
 	metrics   *metrics
 	log       *slog.Logger
@@ -54,7 +54,7 @@ func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, se
 	tip := r.line.Load().tip()
 	m := &admitter{
 		progress: &r.progress, ctx: ctx, raft: raft, outlook: lead.NewOutlook(tip.size(), *r.savedIn.Load(), r.momentOf(raft.Term())),
-		entries: r.archive.Log, finder: r.finder, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
+		entries: r.archive.Log, finder: r.finder, copies: r.copies, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
 		roundTrip: r.group.RoundTrip, senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(),
 	}
 	m.restart(tip, nil)
@@ -86,12 +86,12 @@ func (m *admitter) awaken() {
 	}
 }
 
-// awaitRoom holds a parcel back while the draft has its quota, and returns errOverloaded if that lasts.
+// awaitRoom holds a parcel back while the draft has its quota or no room for size bytes, and returns errOverloaded if that lasts.
 // The queue at the parcel's replica stands meanwhile, and refuses those who send the most.
-func (m *admitter) awaitRoom() error {
+func (m *admitter) awaitRoom(size int) error {
 	for began := time.Now(); ; {
 		m.mu.Lock()
-		d, full, patience := m.next, len(m.next.entries) >= m.quota.Changes(m.roundTrip()), m.quota.Patience()
+		d, full, patience := m.next, len(m.next.entries) >= m.quota.Changes(m.roundTrip()) || !m.next.takes(size), m.quota.Patience()
 		m.mu.Unlock()
 		if !full {
 			return nil
@@ -102,15 +102,6 @@ func (m *admitter) awaitRoom() error {
 		case <-time.After(patience - time.Since(began)):
 			return errOverloaded
 		}
-	}
-}
-
-// drain refuses new changes, and gives those already admitted time to be saved.
-func (m *admitter) drain() {
-	m.stopping.Store(true)
-	ctx, cancel := context.WithTimeout(m.ctx, drainFor)
-	defer cancel()
-	for m.pending() > 0 && sleep.For(ctx, 10*time.Millisecond) {
 	}
 }
 

@@ -35,6 +35,9 @@ type copyList struct {
 	// othersGoOn reports whether the registry can do without this replica, in a chain's epoch.
 	othersGoOn func(*trust.Chain) bool
 
+	// proven has each mirror that has proved its key at an unsigned address since this replica started.
+	proven sync.Map
+
 	mu sync.Mutex
 	// keyless is the chain of the last meet, if that found no log key.
 	keyless *trust.Chain
@@ -74,10 +77,7 @@ func (c *copyList) checkMovedMirrors(chain *trust.Chain, spare int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), proofPatience)
 	defer cancel()
 	signed := &chain.Current().Record.Config
-	moved := slices.DeleteFunc(slices.Clone(chain.Current().Config.Mirrors.Members), func(m trust.Cosigner) bool {
-		if c.dial[m.URL] != "" || slices.Contains(signed.Mirrors.Members, m) {
-			return true
-		}
+	moved := slices.DeleteFunc(c.unproven(chain), func(m trust.Cosigner) bool {
 		exposed, _ := direct.CheckURLs(ctx, []string{m.URL}) // The caller has counted those.
 		return exposed > 0
 	})

@@ -59,6 +59,7 @@ func inDoubt(err error) decision {
 type submission struct {
 	entry     []byte
 	documents map[entry.Hash][]byte
+	size      int
 	fault     error
 	target    erasureTarget
 
@@ -67,6 +68,7 @@ type submission struct {
 
 func prepare(s server.Submission) submission {
 	out := submission{entry: s.Change.Bytes(), asSeen: s.AsSeen, noAssignments: s.NoAssignments}
+	out.size = len(out.entry) + documentBytes(s)
 	needed := s.Change.Documents()
 	if len(needed)+len(s.Documents) == 0 {
 		return out
@@ -92,6 +94,13 @@ func prepare(s server.Submission) submission {
 	return out
 }
 
+func documentBytes(s server.Submission) (size int) {
+	for _, d := range s.Documents {
+		size += len(d)
+	}
+	return size
+}
+
 func documentFault(format string, args ...any) error {
 	return &rules.Refusal{Code: "document", Reason: fmt.Sprintf(format, args...)}
 }
@@ -105,10 +114,12 @@ const admitAtOnce = 256
 // the others. So no batch waits for another's turn, search or round.
 func (m *admitter) decideParcel(ctx context.Context, p parcel) {
 	var changes []logged
+	largest := 0
 	for _, s := range slices.Concat(p.batches...) {
 		changes = append(changes, m.finder.submitted(s.Change))
+		largest = max(largest, documentBytes(s))
 	}
-	denied := m.awaitRoom()
+	denied := m.awaitRoom(largest)
 	if why := m.closedTo(changes, denied); why != nil { // before the signatures, or refusing would cost as much as saving
 		p.admitted()
 		var refusing sync.WaitGroup

@@ -15,6 +15,8 @@ import (
 const (
 	maxRoundChanges = 20_000
 	maxRoundBytes   = 16 << 20 // the change that crosses it still fits
+	// The last smallRoom bytes are kept for changes of up to smallChange, so that one member's uploads shut no edit out.
+	smallRoom, smallChange = 4 << 20, 64 << 10
 )
 
 var (
@@ -29,6 +31,7 @@ type draft struct {
 	documents []document.Document
 	changes   map[entry.ID]uint64
 	bytes     int
+	largest   int // the bytes of one change
 
 	done relay // starts when the round is committed, or err says why not
 	err  error
@@ -43,7 +46,13 @@ func (d *draft) end(err error) {
 	d.done.pass()
 }
 
-func (d *draft) full() bool { return len(d.entries) >= maxRoundChanges || d.bytes >= maxRoundBytes }
+// takes reports whether the draft has room for a change of so many bytes, with its documents.
+func (d *draft) takes(size int) bool {
+	if size > smallChange && d.bytes >= maxRoundBytes-smallRoom {
+		return false
+	}
+	return len(d.entries) < maxRoundChanges && d.bytes-d.largest < maxRoundBytes
+}
 
 // A place is where a change is, or will be if its draft is committed.
 type place struct {
@@ -75,7 +84,7 @@ func (m *admitter) closed() error {
 		return m.problem
 	case m.stopping.Load():
 		return errNotLeading
-	case m.next.full():
+	case !m.next.takes(0):
 		return errOverloaded
 	}
 	return nil
@@ -111,6 +120,14 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 		return place{}, &fault{s.fault, m.run, 1}
 	}
 	d := m.next
+	if !d.takes(s.size) {
+		return place{}, errOverloaded
+	}
+	if len(s.documents) > 0 { // a committed round cannot be dropped, so it would stop all writes
+		if err := m.copies.checkProven(m.sealed.chain); err != nil {
+			return place{}, err
+		}
+	}
 	c.index = m.sealed.size() + uint64(len(d.entries))
 	act := c.act()
 	act.AsSeen, act.NoAssignments, act.Overlooked = s.asSeen, s.noAssignments, m.overlooked
@@ -141,10 +158,9 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	rules.Apply(m.txn, act)
 	d.entries = append(d.entries, s.entry)
 	d.changes[c.keyIn(m.sealed.epoch())] = c.index
-	d.bytes += len(s.entry)
+	d.bytes, d.largest = d.bytes+s.size, max(d.largest, s.size)
 	for hash, data := range s.documents {
 		d.documents = append(d.documents, document.Document{Key: document.Key{Index: c.index, Hash: hash}, Data: data})
-		d.bytes += len(data)
 	}
 	m.awaken()
 	return place{index: c.index, draft: d, own: true}, nil

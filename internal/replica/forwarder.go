@@ -22,6 +22,7 @@ type forwarder struct {
 	group *peer.Group
 	// decideHere is for when this replica leads.
 	decideHere func(context.Context, parcel)
+	limit      func() time.Duration
 	raftStatus func() consensus.Status
 
 	// sender and lostCalls go into each [attempt].
@@ -42,7 +43,7 @@ func (c *forwarder) deliver(requests []*request, admitted func()) {
 		c.decideHere(context.Background(), p)
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), submitTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), c.limit())
 	defer cancel()
 	defer context.AfterFunc(to.Reign, func() {
 		c.awaitLoss(ctx, to)

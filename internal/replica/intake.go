@@ -58,7 +58,7 @@ func (in *intake) refusalOfAll() *decision {
 func (in *intake) decideParcel(ctx context.Context, p parcel) {
 	if l := in.leader.Load(); l != nil && l.raft.Term() == p.term && l.senders.note(p.attempt) {
 		// The sender should hear the reason before its own time runs out.
-		ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout-time.Second/4, errTooSlow)
+		ctx, cancel := context.WithTimeoutCause(ctx, l.submitLimit()-time.Second/4, errTooSlow)
 		defer cancel()
 		l.decideParcel(ctx, p)
 		return

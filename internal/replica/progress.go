@@ -32,7 +32,9 @@ type cosigned struct {
 
 // A publication marks one change of the view.
 type publication struct {
-	at   time.Time
+	at time.Time
+	// gap is the time since the one before.
+	gap  time.Duration
 	next relay // starts at the next
 	// stopped is a leader's refusal of all changes, if one has been heard since.
 	stopped atomic.Pointer[decision]
@@ -55,6 +57,13 @@ func (p *progress) quiet() time.Duration {
 	}
 	return time.Since(at)
 }
+
+// submitSlack returns how much longer than submitTimeout a change needs, at the pace of the last rounds.
+func (p *progress) submitSlack() time.Duration {
+	return max(0, p.roundTimes.Load().ToSave(p.published.Load().gap)-submitTimeout)
+}
+
+func (p *progress) submitLimit() time.Duration { return submitTimeout + p.submitSlack() }
 
 // reach reports whether the saved log grew to size before either context ended.
 func (p *progress) reach(ctx, other context.Context, size uint64) bool {

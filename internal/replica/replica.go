@@ -156,6 +156,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 		Index:       r.index,
 		Holds:       r.holdsShown,
 		BriefStatus: r.briefStatus,
+		SubmitSlack: r.submitSlack,
 	})
 	tasks.Go(func() error { return r.servePublic(listening, srv) })
 	if r.cfg.Metrics != nil {
@@ -237,7 +238,7 @@ func (r *Replica) assemble() {
 	cfg, group, progress := r.cfg, r.group, &r.progress
 	finder := &changeFinder{progress: progress, log: r.archive.Log, index: r.index, recent: r.recent, searches: newSearches(), surveyCosigners: r.surveyor.surveyCosigners}
 	intake := &intake{leader: &r.leader, finder: finder, arriving: witness.NewUploads(parcelRoom)}
-	r.forwarder = &forwarder{group: group, decideHere: intake.decideParcel, raftStatus: r.raftStatus, sender: rand.Uint64()}
+	r.forwarder = &forwarder{group: group, decideHere: intake.decideParcel, limit: progress.submitLimit, raftStatus: r.raftStatus, sender: rand.Uint64()}
 	r.submitter = &submitter{
 		progress: progress, group: group, finder: finder, intake: intake, metrics: r.metrics, raftStatus: r.raftStatus, momentOf: r.momentOf,
 		outbox: &outbox{deliver: r.forwarder.deliver, roundTrip: group.RoundTrip},
@@ -300,7 +301,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
 		if l := r.leader.Load(); l != nil {
-			l.drain()
+			l.leave(working)
 		}
 		stop()
 	})()
@@ -311,6 +312,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { r.readiness.serveOnceCurrent(working, newest); return nil })
 	tasks.Go(func() error { r.fence.run(working); return nil })
 	tasks.Go(func() error { r.keepCertificates(working); return nil })
+	tasks.Go(func() error { r.copies.seekProofs(working); return nil })
 	tasks.Go(func() error { r.copies.awaitLogKey(working); return nil })
 	tasks.Go(func() error { r.handover.watchDisk(working, node); return nil })
 	tasks.Go(func() error { r.keepWarm(working); return nil })

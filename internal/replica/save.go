@@ -55,6 +55,6 @@ func (a *advancer) publish(l line) error {
 	}
 	a.line.Store(&l)
 	a.noteReached(p.size())
-	a.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass()
+	a.published.Swap(&publication{at: time.Now(), gap: a.quiet(), next: newRelay()}).next.pass()
 	return nil
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// submitTimeout is the longest that a submission waits for its outcome.
+	// submitTimeout is the longest that a submission waits for its outcome, unless rounds are slow.
 	submitTimeout             = 8 * time.Second
 	resendPause, longestPause = 10 * time.Millisecond, 200 * time.Millisecond
 	// doubtPatience is the wait for a new leader's first round. An idle registry has none.
@@ -34,7 +34,7 @@ const (
 var (
 	errNoLeader   = errors.New("this replica cannot reach a leader: try another, or start more replicas")
 	errLeaderLost = errors.New("the leader was lost while it had the change")
-	errTooSlow    = fmt.Errorf("no outcome within %v", submitTimeout)
+	errTooSlow    = errors.New("no outcome within the time limit")
 )
 
 // A submitter sees the changes of this replica's clients through to their outcomes.
@@ -50,14 +50,21 @@ type submitter struct {
 	questions  singleflight.Group
 	// ended is set once the replica has left Raft, and only answers the requests that are under way.
 	ended atomic.Bool
+	// owed counts the open requests that came before leaving was set.
+	owed    atomic.Int64
+	leaving atomic.Bool
 }
 
 // Submit implements server.Backend. It follows the lead from replica to
 // replica, so that an election delays a change and does not lose it.
 func (u *submitter) Submit(ctx context.Context, batch []server.Submission) []server.Result {
-	ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout, errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, u.submitLimit(), errTooSlow)
 	defer cancel()
 	began := time.Now()
+	if !u.leaving.Load() {
+		u.owed.Add(1)
+		defer u.owed.Add(-1)
+	}
 	// A change in doubt cannot be refused. So this is only on arrival, and not for a change in an open round.
 	if len(batch) > 0 && u.outbox.refuses(batch[0].From) && !slices.ContainsFunc(batch, u.finder.isOpen) {
 		return u.conclude(ctx, began, batch, u.finder.refuseAll(ctx, batch, undone(errBacklog)), make([]lead.Doubt, len(batch)))
@@ -77,7 +84,7 @@ func (u *submitter) Shed(batch []server.Submission) error {
 // Enquire implements server.Backend. No change leaves this replica, so its sender
 // may take another replica's refusal as firm if this one never answers.
 func (u *submitter) Enquire(ctx context.Context, batch []server.Submission) []server.Result {
-	ctx, cancel := context.WithTimeoutCause(ctx, submitTimeout, errTooSlow)
+	ctx, cancel := context.WithTimeoutCause(ctx, u.submitLimit(), errTooSlow)
 	defer cancel()
 	began, open := time.Now(), false
 	decisions, doubts := u.pursue(ctx, batch, func(ctx context.Context, status consensus.Status, part []server.Submission, patience time.Duration) []decision {

@@ -43,28 +43,40 @@ type Config struct {
 	Holds func() []api.Hold
 	// BriefStatus, if set, is the backend's Status without the cosigners.
 	BriefStatus func() api.Status
+	// SubmitSlack, if set, returns how much longer than the default of Limits.Submit a write may take just now.
+	SubmitSlack func() time.Duration
+}
+
+// submitLimit returns how long a write may take. A limit that the operator has given never grows.
+func (c *Config) submitLimit() time.Duration {
+	limit := c.Limits.withDefaults().Submit
+	if c.SubmitSlack != nil && c.Limits.Submit == 0 {
+		limit += c.SubmitSlack()
+	}
+	return limit
 }
 
 // A Server answers the public API from a Backend.
 type Server struct {
-	backend  Reader
-	writer   Backend // nil on a follower
-	index    *logindex.Index
-	holds    func() []api.Hold
-	brief    func() api.Status
-	limits   Limits
-	tls      *tls.Config
-	proxies  direct.Proxies
-	log      *slog.Logger
-	table    *accountTable
-	surplus  surplus
-	heads    heads
-	feed     roundFeed
-	receipts chan struct{} // turns at making them
-	metrics  *metrics
-	routes   map[string]route
-	mounts   []mount
-	http     *fasthttp.Server
+	backend     Reader
+	writer      Backend // nil on a follower
+	index       *logindex.Index
+	holds       func() []api.Hold
+	submitLimit func() time.Duration
+	brief       func() api.Status
+	limits      Limits
+	tls         *tls.Config
+	proxies     direct.Proxies
+	log         *slog.Logger
+	table       *accountTable
+	surplus     surplus
+	heads       heads
+	feed        roundFeed
+	receipts    chan struct{} // turns at making them
+	metrics     *metrics
+	routes      map[string]route
+	mounts      []mount
+	http        *fasthttp.Server
 }
 
 type route struct {
@@ -81,18 +93,19 @@ type mount struct {
 func New(backend Backend, config Config) *Server {
 	limits := config.Limits.withDefaults()
 	s := &Server{
-		backend:  backend,
-		writer:   backend,
-		index:    config.Index,
-		holds:    config.Holds,
-		brief:    config.BriefStatus,
-		limits:   limits,
-		tls:      config.TLS,
-		proxies:  config.Proxies,
-		log:      cmp.Or(config.Logger, slog.Default()),
-		table:    newAccountTable(limits),
-		surplus:  newSurplus(limits.Connections),
-		receipts: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		backend:     backend,
+		writer:      backend,
+		index:       config.Index,
+		holds:       config.Holds,
+		brief:       config.BriefStatus,
+		submitLimit: config.submitLimit,
+		limits:      limits,
+		tls:         config.TLS,
+		proxies:     config.Proxies,
+		log:         cmp.Or(config.Logger, slog.Default()),
+		table:       newAccountTable(limits),
+		surplus:     newSurplus(limits.Connections),
+		receipts:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 	}
 	if s.holds == nil {
 		s.holds = func() []api.Hold { return nil }

@@ -94,7 +94,8 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api
 	}
 	// A read from a disk that hangs heeds no context, so the work is left behind when time is up.
 	settled, c, blank := make(chan api.SubmitReply, 1), connOf(ctx.Conn()), slices.Clone(reply.Results)
-	due := arrived.Add(s.limits.Submit - s.limits.Submit/20) // the rest is for the reply
+	limit := s.submitLimit()
+	due := arrived.Add(limit - s.limits.Submit/20) // the rest is for the reply
 	go func() {
 		defer close(settled)
 		defer func() {
@@ -119,7 +120,7 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api
 		reply = outcome
 	case <-late.C:
 		for _, i := range positions {
-			reply.Results[i] = api.Result{Outcome: api.Unknown, Reason: fmt.Sprintf("no outcome within %v; send the change again", s.limits.Submit)}
+			reply.Results[i] = api.Result{Outcome: api.Unknown, Reason: fmt.Sprintf("no outcome within %v; send the change again", limit)}
 		}
 	}
 	return s.sendResults(ctx, reply)

@@ -47,6 +47,16 @@ type RoundTimes [2]time.Duration
 // With returns the times after one more round.
 func (t RoundTimes) With(took time.Duration) RoundTimes { return RoundTimes{t[1], took} }
 
+// ToSave returns how long a change may need if rounds are slow, and otherwise 0. It waits for the round before its own too.
+// One long round may have been an outage. It was, if the gap between the last two checkpoints is short again.
+func (t RoundTimes) ToSave(gap time.Duration) time.Duration {
+	const slow, slowest = RefreshAfter + StaleAfter, 13 * time.Second // two calls to witnesses that take 6 s
+	if t[0] < slow && gap < slow {
+		return 0
+	}
+	return 2*min(t[1], slowest) + time.Second
+}
+
 // Pressed reports whether the length of an election decides if changes are saved within 2 s. A change
 // waits for two rounds and part of a third. Quicker rounds leave time, and slower ones use it all anyway.
 func (t RoundTimes) Pressed() bool {
