@@ -63,6 +63,8 @@ type Round struct {
 	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. It is nil in an
 	// epoch of the old kind. It may be called several times, and must return when its context ends.
 	Votes func(context.Context) ([]byte, error)
+	// Uploaded, if set, is called once the mirror has all that it will take without the votes.
+	Uploaded func()
 	// Earlier, if set, returns a newer note than Previous that may have come with the votes, or nil.
 	Earlier func() []byte
 	// Verdicts is the path of the epoch's quarantine, for a recovery's first checkpoint.
@@ -167,6 +169,9 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 			if lines, err = p.upload(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
 				break
 			}
+		}
+		if r.Uploaded != nil {
+			r.Uploaded()
 		}
 		var again bool
 		if lines, again, err = votes.wait(ctx); !again {

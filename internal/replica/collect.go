@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/mirror"
 	"meridian.example/cadastre/internal/replica/lead"
+	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
@@ -65,6 +66,7 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	options := cosign.Options{
 		Prove: l.replica.archive.Log.ProveConsistency, Push: push, Client: l.replica.cosigners,
 		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
+		CopyFirst: l.canBeLost,
 		StockLast: true, // unless push has the mirrors wait
 	}
 	if line := *l.line.Load(); len(line) > 1 && line[len(line)-2].epoch().Number == epoch.Number {
@@ -90,6 +92,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 	}
 	scouting, stop := context.WithCancel(l.ctx)
 	defer stop()
+	go l.awaitSpareCopy(scouting, round)
 	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
 	for inLastStep := false; ; {
 		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
@@ -139,6 +142,23 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		case u := <-l.upkeeps:
 			return nil, &u, nil
 		default:
+		}
+	}
+}
+
+// canBeLost reports whether tree ends an open round that only a copy could bring back. An upkeep's follows from its record.
+func (l *leader) canBeLost(tree checkpoint.Tree) bool {
+	line := *l.line.Load()
+	i := line.find(tree)
+	return i > 0 && len(line[i].round.record) == 0
+}
+
+// awaitSpareCopy spares the votes their wait for a mirror, if more replicas store the round than were needed to commit it.
+func (l *leader) awaitSpareCopy(ctx context.Context, round *cosign.Round) {
+	committed := l.replica.raftStatus().Commit
+	for pauses := retry.Doubling(time.Millisecond/2, resendPause); round.AwaitsCopy() && ctx.Err() == nil; pauses.Wait(ctx) {
+		if l.raft.HasSpareCopy(committed) {
+			round.Copied()
 		}
 	}
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/incident/upkeep"
@@ -90,4 +93,37 @@ func TestLostRoundWithAQuorumOfVotesWaitsForItsHolderOrAnUpkeep(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRoundThatIsLostWhileTheMirrorIsAwayStopsNoWrite(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 5)
+	g.hold(g.save(0, g.fresh()))
+	g.stop(3)
+	g.stop(4)
+	saved := g.save(0, g.fresh())
+	g.hold(saved)
+	var away atomic.Bool
+	g.intercept.Store(new(func(name string, _ *http.Request) bool {
+		if g.sealed(0, 1, 2) {
+			away.Store(true)
+		}
+		return name != "mirror" || !away.Load()
+	}))
+	lost := g.fresh()
+	g.eventually("the round stays open", func() bool {
+		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		g.at(0).Submit(briefly, []server.Submission{lost})
+		return away.Load()
+	})
+	for i := range 3 {
+		g.kill(i)
+	}
+	g.wipe(2)
+	g.silence()
+	for i := 2; i < 5; i++ {
+		g.start(i)
+	}
+	g.hold(saved, g.save(2, g.fresh()))
 }

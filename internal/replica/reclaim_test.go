@@ -73,6 +73,18 @@ func (g *registry) sealed(places ...int) bool {
 	})
 }
 
+// feignCopy has a leader ask for votes as if one more node had stored its open round, and then lost it.
+func (r *running) feignCopy() {
+	l, line := r.leader.Load(), *r.line.Load()
+	if l == nil || len(line) == 1 || l.asking.Load() == nil {
+		return
+	}
+	a := l.asking.Load()
+	if round, err := a.Begin(a.signer.Sign(line.tip().tree)); err == nil {
+		round.Copied()
+	}
+}
+
 // loseRound commits s on two replicas of three, while the calls that would show
 // it to the witnesses are held up. Its leader stops, and the other loses its
 // disk. That one and the third are left for the caller to start.
@@ -94,7 +106,10 @@ func loseRound(g *registry, s server.Submission, d *delay) (leader int) {
 	ctx, cancel := context.WithCancel(g.t.Context())
 	var wg sync.WaitGroup
 	wg.Go(func() { old.Submit(ctx, []server.Submission{s}) })
-	g.eventually("every witness's call is on its way", func() bool { return d.held.Load() >= 4 })
+	g.eventually("every witness's call is on its way", func() bool {
+		old.feignCopy()
+		return d.held.Load() >= 4
+	})
 	cancel()
 	wg.Wait()
 	g.kill(leader)

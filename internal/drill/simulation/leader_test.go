@@ -20,10 +20,12 @@ func (w *world) lead() *round {
 	r := w.sign(e, from, 0, 1+len(longest.entries)-len(from.entries))
 	config := &e.Config
 	t := tally.New(r.note, tally.Plan{
-		Escrows: e.Escrows(), Began: signedAt,
+		Escrows: e.Escrows(), CopyFirst: true, Began: signedAt,
 		Witnesses: tally.Group{Members: len(config.Witnesses.Members), Quorum: config.Witnesses.Quorum},
 		Mirrors:   tally.Group{Members: len(config.Mirrors.Members), Quorum: config.Mirrors.Quorum},
 	})
+	w.checkVotesAwaitACopy(r, *t)
+	t.Copied() // by a replica
 	for range 4 { // Each pass takes at least one of the steps, or waits for the stock witnesses.
 		for _, c := range w.some(w.cosigners(), len(w.cosigners())) {
 			w.ask(c, r, t)
@@ -45,6 +47,13 @@ func (w *world) lead() *round {
 	_, err := e.chain.Verify(t.SavedNote())
 	w.require(err == nil, unwitnessed, "the leader acknowledges %v: %v", r, err)
 	return r
+}
+
+// checkVotesAwaitACopy leaves a new round with no copy for as long as even stock witnesses are held back.
+func (w *world) checkVotesAwaitACopy(r *round, t tally.Tally) {
+	t.Elapsed(tally.StockPatience)
+	shown := t.Reached(tally.StockAsked) || slices.ContainsFunc(w.witnesses, func(c *cosigner) bool { return t.Wants(c.Name) != tally.Wants{} })
+	w.require(!shown || !r.epoch.Escrows(), stranded, "witnesses are shown %v, which has no copy", r)
 }
 
 // ask makes the call that the leader's tally wants, if any.

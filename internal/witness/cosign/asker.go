@@ -103,7 +103,12 @@ func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 	case a.to.Stock:
 		return r.await(ctx, tally.StockAsked)
 	case l == voting: // from the escrow on, the other lane asks for the vote too
-		return !r.has(tally.Escrowed)
+		select {
+		case <-r.copied:
+		case <-r.superseded:
+		case <-ctx.Done():
+		}
+		return !r.AwaitsCopy() && !r.has(tally.Escrowed)
 	}
 	return r.await(ctx, tally.Escrowed) && a.wants(r) != tally.Wants{}
 }

@@ -44,6 +44,8 @@ type Options struct {
 	// StockLast holds each new checkpoint back from stock witnesses until a quorum
 	// of mirrors has cosigned it, or Push waits for [Round.Witnessed]. An epoch that escrows has its own order.
 	StockLast bool
+	// CopyFirst, if set, says which rounds get no vote until a mirror has cosigned them, or [Round.Copied] is called.
+	CopyFirst func(checkpoint.Tree) bool
 	// Saved is the newest fully cosigned checkpoint, or nil. Most witnesses are at its size, and
 	// it brings the others there.
 	Saved *checkpoint.Signed
@@ -188,6 +190,7 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	c.escrow = cmp.Or(escrow, c.escrow)
 	plan := c.plan
 	plan.StockLast, plan.Began = c.options.StockLast && !refresh, time.Now()
+	plan.CopyFirst = plan.Mirrors.Quorum > 0 && c.options.CopyFirst != nil && c.options.CopyFirst(s.Tree)
 	r := newRound(s, plan)
 	r.refresh, r.mayBeTimely = refresh, last.has(tally.Timely)
 	r.note(func(t *tally.Tally) { t.Escrow(c.escrow) })

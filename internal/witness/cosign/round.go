@@ -22,6 +22,7 @@ type Round struct {
 	plan       tally.Plan
 	reached    [tally.Milestones]chan struct{}
 	mirrored   chan struct{} // see [tally.Tally.Mirrored]
+	copied     chan struct{} // see [tally.Tally.AwaitsCopy]
 	superseded chan struct{}
 	// before is the round that this one overlaps, or nil.
 	before atomic.Pointer[Round]
@@ -40,7 +41,7 @@ type Round struct {
 }
 
 func newRound(s *checkpoint.Signed, plan tally.Plan) *Round {
-	r := &Round{Signed: s, plan: plan, tally: tally.New(s, plan), mirrored: make(chan struct{}), superseded: make(chan struct{})}
+	r := &Round{Signed: s, plan: plan, tally: tally.New(s, plan), mirrored: make(chan struct{}), copied: make(chan struct{}), superseded: make(chan struct{})}
 	for m := range r.reached {
 		r.reached[m] = make(chan struct{})
 	}
@@ -61,7 +62,16 @@ func (r *Round) note(event func(*tally.Tally)) {
 	if !isClosed(r.mirrored) && r.tally.Mirrored() {
 		close(r.mirrored)
 	}
+	if !isClosed(r.copied) && !r.tally.AwaitsCopy() {
+		close(r.copied)
+	}
 }
+
+// Copied lets the witnesses be asked. See Options.CopyFirst.
+func (r *Round) Copied() { r.note((*tally.Tally).Copied) }
+
+// AwaitsCopy reports whether they may not be asked yet.
+func (r *Round) AwaitsCopy() bool { return !isClosed(r.copied) }
 
 // read asks the round's tally a question.
 func read[T any](r *Round, question func(*tally.Tally) T) T {

@@ -29,6 +29,8 @@ type Plan struct {
 	Witnesses, Mirrors Group
 	// StockLast holds stock witnesses back until the mirrors have cosigned. A round that escrows always does.
 	StockLast bool
+	// CopyFirst holds the votes back until Copied. A round with a quorum's votes and no copy in reach would stop all writes.
+	CopyFirst bool
 	// Began is the leader's time at the start.
 	Began time.Time
 }
@@ -72,6 +74,7 @@ type Tally struct {
 	// Only a quorum of each is kept, since mirrors and clients would pay to check more.
 	votes, witnesses, mirrors []checkpoint.Signature
 	voted, cosigned           map[string]bool
+	copied                    bool
 	stockReleased             bool
 	tries                     tries
 }
@@ -92,7 +95,7 @@ func (t *Tally) Reached(m Milestone) bool {
 		// A stock witness knows no terms, and is never released from a lost round. But no later
 		// leader gets the mirrors' quorum without taking back a round that they have cosigned.
 		if t.plan.Escrows {
-			return t.stockReleased || t.escrow != nil
+			return t.stockReleased && !t.AwaitsCopy() || t.escrow != nil
 		}
 		return t.stockReleased || !t.plan.StockLast || t.Mirrored()
 	case Witnessed:
@@ -112,10 +115,18 @@ func (t *Tally) Reached(m Milestone) bool {
 // Mirrored reports whether a quorum of mirrors has cosigned in reply to this round's calls.
 func (t *Tally) Mirrored() bool { return len(t.mirrors) == t.plan.Mirrors.Quorum }
 
+// Copied notes that the round is stored where it will outlast the replicas that committed it.
+func (t *Tally) Copied() { t.copied = true }
+
+// AwaitsCopy reports whether no witness may be shown the round yet.
+func (t *Tally) AwaitsCopy() bool {
+	return t.plan.Escrows && t.plan.CopyFirst && !t.copied && len(t.mirrors) == 0 && t.escrow == nil
+}
+
 // Wants says what to ask a witness for, unless it is a stock one. The cosignature does
 // not wait for the witness's own vote, which may be late or refused.
 func (t *Tally) Wants(witness string) Wants {
-	return Wants{Vote: t.plan.Escrows && !t.voted[witness], Cosignature: t.Reached(Escrowed) && !t.cosigned[witness]}
+	return Wants{Vote: t.plan.Escrows && !t.voted[witness] && !t.AwaitsCopy(), Cosignature: t.Reached(Escrowed) && !t.cosigned[witness]}
 }
 
 // Cosigned reports whether a witness or mirror has given its cosignature.
@@ -214,6 +225,8 @@ func (t *Tally) CosignedNote() *checkpoint.Signed {
 func (t *Tally) Shortfall() string {
 	witnesses, mirrors := t.plan.Witnesses.Quorum, t.plan.Mirrors.Quorum
 	switch {
+	case t.AwaitsCopy():
+		return fmt.Sprintf("0 of the %d mirrors that it needs", mirrors)
 	case !t.Reached(Voted):
 		return fmt.Sprintf("the votes of %d of the %d witnesses that it needs", len(t.votes), witnesses)
 	case !t.Reached(Escrowed):
