@@ -6,6 +6,7 @@
 package certificates
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
@@ -47,8 +49,33 @@ func Apart(c *certificate.Certificate) ([]byte, error) {
 	return apart.Marshal()
 }
 
+// lastValid is the last file that passed check. A node's disk and each of its honest peers give the very same one, in a row.
+var lastValid struct {
+	sync.Mutex
+	valid
+	chain *trust.Chain
+	sum   [sha256.Size]byte
+}
+
 // check verifies what Apart returned, but for the count of its verdicts.
 func check(chain *trust.Chain, file []byte) (*certificate.Certificate, *certificate.Verified, error) {
+	sum := sha256.Sum256(file)
+	lastValid.Lock()
+	last, same := lastValid.valid, lastValid.chain == chain && lastValid.sum == sum
+	lastValid.Unlock()
+	if same {
+		return new(*last.Certificate), last.proves, nil // callers give their copy its verdicts, or their count
+	}
+	c, v, err := verify(chain, file)
+	if err == nil {
+		lastValid.Lock()
+		defer lastValid.Unlock()
+		lastValid.valid, lastValid.chain, lastValid.sum = valid{new(*c), v}, chain, sum
+	}
+	return c, v, err
+}
+
+func verify(chain *trust.Chain, file []byte) (*certificate.Certificate, *certificate.Verified, error) {
 	if countValues(file) > maxValues {
 		return nil, nil, fmt.Errorf("the certificate is over the limit of %d JSON values", maxValues)
 	}

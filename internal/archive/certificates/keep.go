@@ -143,6 +143,7 @@ type keeper struct {
 	dir      string
 	recovery *trust.Record
 	whole    bool            // both are served
+	strength []uint64        // of the best that was offered and stored
 	heard    map[string]bool // the peers that have sent a valid certificate
 }
 
@@ -155,8 +156,10 @@ func (k *keeper) complete(ctx context.Context, chain *trust.Chain, peers []strin
 	}
 	unheard := slices.DeleteFunc(slices.Clone(peers), func(peer string) bool { return k.heard[peer] })
 	for r := range askAll(ctx, chain, k.recovery.Epoch, unheard) {
-		if r.Err == nil {
-			r.Err = k.take(ctx, chain, peers, r.Value)
+		if r.Err == nil && (!k.whole || slices.Compare(r.Value.strength(), k.strength) > 0) {
+			if r.Err = k.take(ctx, chain, peers, r.Value); r.Err == nil {
+				k.strength = r.Value.strength()
+			}
 		}
 		k.heard[r.From] = r.Err == nil
 		failures = append(failures, r.Err)

@@ -154,3 +154,15 @@ func TestJunkCertificateIsRefusedUnparsed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSameCertificateIsVerifiedOnce(t *testing.T) {
+	r := recoverOne(t)
+	_, first, err := check(r.chain, r.file(unchanged))
+	must(t, err)
+	if _, again, _ := check(r.chain, r.file(unchanged)); again != first {
+		t.Error("it was verified again")
+	}
+	if _, _, err := check(trusttest.Found(t, trusttest.Founding(5, 4, 1)), r.file(unchanged)); err == nil {
+		t.Error("it passed for another registry's too")
+	}
+}
