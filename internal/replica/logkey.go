@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -25,6 +26,8 @@ type logKeys struct {
 	found sync.Map
 	// reads keeps a mount that hangs from holding one more thread for each call.
 	reads singleflight.Group
+	// givenUp counts the reads that have hung since one ended.
+	givenUp atomic.Int32
 }
 
 // of returns the key that signs checkpoints under config.
@@ -35,11 +38,33 @@ func (k *logKeys) of(config *trust.Config) (*sig.PrivateKey, error) {
 	if key, read := k.found.Load(want); read {
 		return key.(*sig.PrivateKey), nil
 	}
+	read, err := k.await(want.String(), keyPatience, func() (any, error) { return k.find(want) })
+	key, _ := read.(*sig.PrivateKey)
+	return key, err
+}
+
+// list returns the keys in the files. One that is unreadable, or behind a read that hangs, is not listed.
+func (k *logKeys) list() []*sig.PrivateKey {
+	read, _ := k.await("", operatorTimeout/2, func() (any, error) { return k.read() })
+	keys, _ := read.([]*sig.PrivateKey)
+	return keys
+}
+
+// await joins the read of that name, or starts one. A read may never end although its mount is back, so
+// each is given up in time, and each after twice as long as the last.
+func (k *logKeys) await(name string, patience time.Duration, read func() (any, error)) (any, error) {
+	watched := func() (any, error) {
+		defer time.AfterFunc(operatorTimeout<<min(k.givenUp.Load(), 8), func() {
+			k.givenUp.Add(1)
+			k.reads.Forget(name)
+		}).Stop()
+		defer k.givenUp.Store(0)
+		return read()
+	}
 	select {
-	case read := <-k.reads.DoChan(want.String(), func() (any, error) { return k.find(want) }):
-		key, _ := read.Val.(*sig.PrivateKey)
-		return key, read.Err
-	case <-time.After(keyPatience):
+	case read := <-k.reads.DoChan(name, watched):
+		return read.Val, read.Err
+	case <-time.After(patience):
 		return nil, fmt.Errorf("replica %d: %w", k.replica, errKeyFileHangs)
 	}
 }

@@ -49,8 +49,7 @@ func (o *operatorCalls) serveReport(w http.ResponseWriter, _ *http.Request) {
 	for id := range uint64(o.group.Size()) {
 		report.Peers = append(report.Peers, o.group.Client(id+1).Member)
 	}
-	keys, _ := o.logKeys.read() // an unreadable key is simply not listed
-	for _, key := range keys {
+	for _, key := range o.logKeys.list() {
 		report.LogKeys = append(report.LogKeys, key.Public())
 	}
 	writeJSON(w, report)

@@ -25,7 +25,7 @@ func hangingOnce(t *testing.T) *logKeys {
 	}}
 }
 
-func TestKnownIssueAHungKeyFileHangsTheReport(t *testing.T) {
+func TestAHungKeyFileDoesNotHangTheReport(t *testing.T) {
 	var answered bool
 	synctest.Test(t, func(t *testing.T) {
 		calls := &operatorCalls{progress: new(progress), group: new(peer.Group), logKeys: hangingOnce(t), status: func() api.Status { return api.Status{} }}
@@ -41,11 +41,11 @@ func TestKnownIssueAHungKeyFileHangsTheReport(t *testing.T) {
 		}
 	})
 	if !answered {
-		t.Skip("known issue: the operator has no report after an hour")
+		t.Fatal("the operator has no report after an hour")
 	}
 }
 
-func TestKnownIssueAHungKeyFileIsNeverReadAgain(t *testing.T) {
+func TestAHungKeyFileIsReadAgain(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {
 		keys, config := hangingOnce(t), &trust.Config{LogKey: logKey.Public()}
@@ -54,7 +54,7 @@ func TestKnownIssueAHungKeyFileIsNeverReadAgain(t *testing.T) {
 		_, err = keys.of(config)
 	})
 	if errors.Is(err, errKeyFileHangs) {
-		t.Skipf("known issue: the file has been readable for an hour, and %v", err)
+		t.Fatalf("the file has been readable for an hour, and %v", err)
 	}
 	check(t, err)
 }
