@@ -167,6 +167,9 @@ func (s *sender) findBetter(e *endpoint) *endpoint {
 	if !other.Serving || other.Leader == "" || other.Problem != "" {
 		return nil
 	}
+	if own.err == nil && own.Term < other.Term { // e's leader has been replaced, and e does not know it yet
+		return other.from
+	}
 	if own.err == nil && own.Leader != "" && own.Checkpoint.Less(other.Checkpoint) {
 		time.Sleep(usualLag)
 		own.Status, own.err = e.status(patience)

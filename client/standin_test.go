@@ -116,6 +116,18 @@ func TestUpdateAtAFrozenLeaderAwaitsTheElectionAtAnotherReplica(t *testing.T) {
 	}
 }
 
+func TestUpdateDoesNotWaitAtALeaderThatHasBeenReplaced(t *testing.T) {
+	r, change := aliceWrites(t)
+	later := well
+	later.Term++
+	p := pair{other: &later}
+	c := p.client(t, r, &well, drops, saves)
+	defer close(p.release)
+	if must(c.Submit(t.Context(), change)); p.heldOut.Load() {
+		t.Error("the client waited for the leader of an earlier term")
+	}
+}
+
 func TestUpdateDoesNotWaitOutAStandInThatIsCutOffToo(t *testing.T) {
 	r, change := aliceWrites(t)
 	var requests, heldOut atomic.Int32

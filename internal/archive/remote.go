@@ -148,15 +148,36 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			return resp, nil
 		}
 		_, _ = readReply(resp, 0) // to keep the connection
-		bare, _, named := strings.Cut(challenge, nameMark)
-		if named && r.name != "" && challenge != bare+r.name {
-			return nil, fmt.Errorf("nothing was signed for %s, whose challenge names another node's key: check its URL in the trust file", r.URL)
+		if err := r.TakeChallenge(challenge); err != nil {
+			return nil, err
 		}
-		if r.insists {
-			challenge = bare + r.name
-		}
-		r.challenge.Store(&challenge)
 	}
+}
+
+// TakeChallenge has r sign its next requests for a challenge that its node gave.
+func (r *Remote) TakeChallenge(challenge string) error {
+	bare, _, named := strings.Cut(challenge, nameMark)
+	if named && r.name != "" && challenge != bare+r.name {
+		return fmt.Errorf("nothing was signed for %s, whose challenge names another node's key: check its URL in the trust file", r.URL)
+	}
+	if r.insists {
+		challenge = bare + r.name
+	}
+	r.challenge.Store(&challenge)
+	return nil
+}
+
+// AskChallenge returns the challenge that the node gives for a POST to path, or "". It signs nothing, unless r has a key.
+func (r *Remote) AskChallenge(ctx context.Context, path string) string {
+	resp, err := r.Do(ctx, http.MethodPost, path, nil)
+	if err != nil {
+		return ""
+	}
+	_, _ = readReply(resp, 0) // to keep the connection
+	if challenge, asked := strings.CutPrefix(resp.Header.Get("WWW-Authenticate"), scheme); asked {
+		return challenge
+	}
+	return ""
 }
 
 // readReply closes a reply. It returns the body, or else a *fetch.StatusError.

@@ -52,6 +52,9 @@ type feeder struct {
 func newFeeder(to trust.Cosigner, logKey *sig.PrivateKey, dial map[string]string) *feeder {
 	f := &feeder{Pusher: NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil)}
 	f.remote.For(to.Key) // or a lying mirror could pass our signed calls on to an honest one
+	if challenge, ok := warmChallenges.Load(f.remote.URL); ok && logKey != nil {
+		_ = f.remote.TakeChallenge(challenge.(string)) // A wrong or old one only costs the trip that it would have spared.
+	}
 	if dial[to.URL] == "" {
 		f.remote.Under(f.signed.Load)
 	}
@@ -68,15 +71,23 @@ func (f *feeder) follow(records [][]byte) {
 	}
 }
 
-// Warm opens as many connections to each mirror as a push uses at once, or keeps them open. It does not wait.
+// warmChallenges has each mirror's last challenge, by URL. Like patientClient's connections, they outlast a leadership.
+var warmChallenges sync.Map
+
+// Warm opens as many connections to each mirror as a push uses at once, or keeps them open, and fetches a challenge. It does not wait.
 func Warm(ctx context.Context, dial map[string]string, mirrors trust.Group) {
-	const callsAtOnce, patience = 3, 20 * time.Second
+	const callsAtOnce, patience = 4, 20 * time.Second
 	for _, m := range mirrors.Members {
-		for range callsAtOnce {
+		for call := range callsAtOnce {
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, patience)
 				defer cancel()
-				_, _ = archive.NewRemote(cmp.Or(dial[m.URL], m.URL), nil, patientClient).Get(ctx, "/healthz", 1<<10) // a push reports failures
+				remote := archive.NewRemote(cmp.Or(dial[m.URL], m.URL), nil, patientClient)
+				if call > 0 {
+					_, _ = remote.Get(ctx, "/healthz", 1<<10) // a push reports failures
+				} else if challenge := remote.AskChallenge(ctx, addDocumentsPath); challenge != "" {
+					warmChallenges.Store(remote.URL, challenge)
+				}
 			}()
 		}
 	}

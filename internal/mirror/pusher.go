@@ -97,6 +97,8 @@ type Pusher struct {
 	pending uint64
 	next    uint64
 	aligned bool // next is known, and the entries before it are ours
+	// inherits means that the next upload is of an open round that an earlier leader may have fed.
+	inherits bool
 	// unvoted is the tree of the last push, if that lacked only the votes.
 	unvoted checkpoint.Tree
 }
@@ -122,7 +124,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
 		if size, ok := r.likelySize(s); ok {
-			p.pending, p.next = size, size
+			p.pending, p.next, p.inherits = size, size, size < s.Size && r.Votes != nil
 			lines, err := p.push(ctx, r, s)
 			if gate.StatusOf(err) == 0 {
 				return lines, err
@@ -201,6 +203,16 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 			return err
 		})
 	}
+	var cosigned []byte
+	if p.inherits { // A mirror that has cosigned the round already says so a trip sooner.
+		p.inherits = false
+		if empty, err := p.emptyUpload(r, s); err == nil {
+			before.Go(func() error {
+				cosigned, _ = p.send(ctx, addEntriesPath, empty) // without them, the upload goes on
+				return nil
+			})
+		}
+	}
 	for resent := false; ; {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}
 		body, end, keys, err := p.pack(r.Log, u)
@@ -220,6 +232,9 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		}
 		if err := errors.Join(before.Wait(), err); err != nil {
 			return nil, err
+		}
+		if cosigned != nil {
+			return cosigned, nil
 		}
 		lines, err := p.send(ctx, path, body)
 		if reply, ok := errors.AsType[*fetch.StatusError](err); ok && reply.Code == http.StatusAccepted {
@@ -251,6 +266,12 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		}
 		return lines, err
 	}
+}
+
+// emptyUpload returns an add-entries body that ends at s, and has no entries.
+func (p *Pusher) emptyUpload(r Round, s *checkpoint.Signed) ([]byte, error) {
+	body, _, _, err := p.pack(r.Log, upload{s.Origin, s.Size, s.Size})
+	return body, err
 }
 
 // reached notes how far an upload has got.
@@ -324,7 +345,7 @@ func (p *Pusher) align(ctx context.Context, r Round, s *checkpoint.Signed) error
 // alignUnread is align for a mirror whose log cannot be read. An empty upload draws its size from it, as
 // tlog-mirror has it. The mirror proves whatever it is sent, so a wrong guess only costs time.
 func (p *Pusher) alignUnread(ctx context.Context, r Round, s *checkpoint.Signed) error {
-	empty, _, _, err := p.pack(r.Log, upload{s.Origin, s.Size, s.Size})
+	empty, err := p.emptyUpload(r, s)
 	if err != nil {
 		return err
 	}
