@@ -97,6 +97,7 @@ func TestOneOpenRoundDoesNotStopReadsAfterARestart(t *testing.T) {
 	g.eventually("a round is open", func() bool { return leader.line.Load().tip().size() > size })
 	cancel()
 	wg.Wait()
+	leader.feignCopy()
 	g.awaitWitnesses()
 	g.kill((missed + 1) % 3)
 	g.kill((missed + 2) % 3)
