@@ -25,7 +25,7 @@ func (w *world) lead() *round {
 		Mirrors:   tally.Group{Members: len(config.Mirrors.Members), Quorum: config.Mirrors.Quorum},
 	})
 	w.checkVotesAwaitACopy(r, *t)
-	t.Copied() // by a replica
+	t.Copied()    // by a replica
 	for range 4 { // Each pass takes at least one of the steps, or waits for the stock witnesses.
 		for _, c := range w.some(w.cosigners(), len(w.cosigners())) {
 			w.ask(c, r, t)
