@@ -1,0 +1,15 @@
+# Edits took over 2 s when the leader's site was lost (still open)
+
+**Found by** a model acting as tester of the record of requests.
+
+**How it showed.** With witnesses and mirrors 250 ms away, half or more of the losses of the leader's site took some edits to 2.0 to 2.5 s.
+
+**Cause.** Four waits add up: the old leader's draft, the election, the inherited round and the edit's own. The inherited round took three trips to the mirrors, and a client waited at a cut-off leader until that gave up.
+
+**Fix.** In part. Followers keep a challenge from each mirror. A new leader asks for the inherited round's cosignature with an empty upload, beside its other first calls. A client prefers a replica with a later term.
+
+**Test.** `TestNewLeaderNeedsOneTripForARoundThatTheMirrorHasCosigned`, `TestUpdateDoesNotWaitAtALeaderThatHasBeenReplaced`. The script still fails: 3 of 18 losses, on an overloaded machine. All three were cuts that hold packets back, and the slowest saved edit took about 2.3 s.
+
+**Cost.** One more call to each mirror at a new leader, and from each follower every 20 s.
+
+Not tried: sealing a new leader's first round as soon as the inherited one has its votes.
