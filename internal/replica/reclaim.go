@@ -100,6 +100,9 @@ func (l *leader) nextLostRound(ctx context.Context, s *shown) (*sealedState, err
 	now := l.line.Load()
 	if next := s.chain.Epoch(now.tip().epoch().Number + 1); next != nil {
 		if now.find(next.Record.Head) >= 0 {
+			if err := l.carryHoldsInto(ctx, next, s); err != nil {
+				return nil, err
+			}
 			return l.stateAfterUpkeep(next.Record)
 		}
 		return l.roundTowards(ctx, s, next.Record.Head, true)
@@ -113,6 +116,19 @@ func (l *leader) nextLostRound(ctx context.Context, s *shown) (*sealedState, err
 		failures = errors.Join(failures, err)
 	}
 	return nil, failures
+}
+
+// carryHoldsInto comes before a leader logs an upkeep's record by itself. The record may be from a trust
+// file, so only a round that the log signed since shows that an earlier leader has handed the holds on.
+func (l *leader) carryHoldsInto(ctx context.Context, next *trust.Epoch, s *shown) error {
+	last := s.chain.Current()
+	switch {
+	case len(s.witnesses) > 0 || last.Record.Head.Size > next.Record.Head.Size:
+		return nil
+	case last.Number == next.Number || l.keeper.Load() == nil:
+		return l.handHoldsOn(ctx, next.Record, false)
+	}
+	return l.awaitHolds(handOnPatience) // This upkeep was replaced, so its witnesses may never answer.
 }
 
 // roundTowards returns the first round on the way to tree that the line lacks.

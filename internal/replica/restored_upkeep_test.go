@@ -65,3 +65,25 @@ func TestDamagedCheckpointIsMadeUpForByTheSeedOrAMirror(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordInTheTrustFileOfARestoredReplicaDropsNoPause(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	sale := g.sale("AS7")
+	g.pause(0, true)
+	chain, err := g.chain.Extend(g.fenceForNewWitnesses())
+	check(t, err)
+	g.stop(0)
+	g.wipe(0)
+	g.silence("w1", "w2")
+	waits := g.logs("cannot take back what cosigners were shown")
+	g.chain = chain
+	g.start(0)
+	g.eventually("it opens the epoch, or waits for the old witnesses", func() bool {
+		v := g.at(0).View()
+		return waits.Load() || v != nil && v.Epoch == 2
+	})
+	g.silence()
+	g.save(0, g.fresh())
+	g.wantRefused(sale, "an alarm")
+}
