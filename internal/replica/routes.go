@@ -39,9 +39,7 @@ func (r *Replica) privateRoutes() *http.ServeMux {
 	mux.Handle(operator.PathMetrics, g.ForOperators(r.metrics.handler().ServeHTTP))
 	mux.Handle(operator.PathHeap, g.ForOperators(pprof.Handler("heap").ServeHTTP))
 	mux.Handle(operator.PathProfile, g.ForOperators(pprof.Profile))
-	mux.Handle("POST "+operator.PathReplace, g.ForOperators(r.operatorCalls.atLeader(inJSON(func(l *leader, _ context.Context, change operator.Replacement) (any, error) {
-		return nil, l.raft.Replace(change.Old, change.New)
-	}))))
+	mux.Handle("POST "+operator.PathReplace, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).replace))))
 	mux.Handle("POST "+operator.PathTicket, g.ForOperators(r.operatorCalls.atLeader(inJSON((*leader).ticket))))
 	mux.Handle("POST "+operator.PathPause, g.ForOperators(r.operatorCalls.atLeader(editCall((*leader).pause))))
 	mux.Handle("POST "+operator.PathHold, g.ForOperators(r.operatorCalls.atLeader(editCall((*leader).hold))))
