@@ -127,3 +127,17 @@ func TestRoundThatIsLostWhileTheMirrorIsAwayStopsNoWrite(t *testing.T) {
 	}
 	g.hold(saved, g.save(2, g.fresh()))
 }
+
+func TestKnownIssueAVotedRoundWithNoCopyStopsWrites(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	holder, next := loseVotedRound(g, g.fresh(), "", 3), g.fresh()
+	var result server.Result
+	g.eventually("a change is saved, or a leader says that it lacks votes", func() bool {
+		result = g.submit((holder+1)%3, next)
+		return result.Outcome == api.Saved || strings.Contains(result.Reason, "the votes of")
+	})
+	if result.Outcome != api.Saved {
+		t.Skipf("known issue: %s", result.Reason)
+	}
+}

@@ -35,7 +35,6 @@ func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"suspect-q06-replaced-key-comes-back",
 		"suspect-q60-removed-registrar-signs-a-backup",
 	)
 }
@@ -75,7 +74,6 @@ func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 func TestKnownIssueAReaderGetsAnOldState(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"cluster-slow-mirrors-hide-an-upkeep",
 		"watchers-unsealed-round-lets-a-lookup-go-back",
 		"cluster-thawed-follower-serves-ended-routes",
 		"watchers-follower-killed-first-goes-back",
@@ -122,26 +120,10 @@ func TestKnownIssueWorkTakesNoTurn(t *testing.T) {
 	)
 }
 
-func TestKnownIssueAnOrdinaryFaultStopsWrites(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"stress-q88-lost-round-stops-writes",
-		"stress-q98-proxy-refusal-stops-writes-for-good",
-		"stress-q104-broken-push-never-resumes",
-		"disk-restore-ignores-the-dropped-mirrors",
-		"disk-damaged-checkpoint-shuts-out-the-seed",
-		"disk-full-and-torn-disk-stops-the-start",
-		"documents-silent-mirror-lets-an-upgrade-stop-writes",
-	)
-}
-
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"history-site-loss-passes-two-seconds",
-		"history-clean-stop-is-slower-than-a-kill",
-		"stress-q95-slow-rounds-end-unknown",
-		"stress-bundle-gets-others-refused",
 	)
 }
 
@@ -151,7 +133,6 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 		"suspect-q72-audit-passes-its-memory-limit",
 		"suspect-q102-sparse-allocations-are-refused",
 		"suspect-q99-ended-sets-fill-an-as-number",
-		"ops-each-start-rechecks-all-certificates",
 		"disputes-orders-pages-fill-a-small-holder",
 	)
 }
