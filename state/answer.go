@@ -142,11 +142,11 @@ type Record struct {
 	// split has every piece of the extent, if there are several. They are
 	// decoded at once, since a proof's memory is reused for the next.
 	split []Record
-	// merged is a copy of the cell, if a merge has written to it.
+	// merged is a copy of the cell, if a merge has written to it, or it has routing.
 	merged string
 }
 
-// MergedSince reports whether r, a holding's own record, has taken a merge that was drafted after the entry
+// MergedSince reports whether r, a holding's own record, has only taken merges and edits since the entry
 // at index. It then returns r with only the fields written since, as it would be had that entry deleted it.
 func (r Record) MergedSince(index uint64) (Record, bool) {
 	cell, fields := rules.Cell(r.merged).Open(), map[string]string{}
@@ -156,7 +156,7 @@ func (r Record) MergedSince(index uint64) (Record, bool) {
 		}
 	}
 	r.Fields, r.split = fields, nil
-	return r, entry.NewFields(fields).HasMergeFlag()
+	return r, r.merged != "" && cell.Floor.Seen <= index || entry.NewFields(fields).HasMergeFlag()
 }
 
 // Extent is the unbroken run of live pieces that r belongs to.
@@ -226,7 +226,7 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 				Origin:     originOf(c.Last, c.Imported, c.Floor),
 				extent:     extent,
 			})
-			if c.Fields.IsMerged() {
+			if c.Fields.IsMerged() || it.Name.Kind == entry.KindHolding && c.Fields.HasRouting() {
 				pieces[len(pieces)-1].merged = string(p.Cell)
 			}
 		}
