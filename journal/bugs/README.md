@@ -94,6 +94,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cluster-far-mirrors-fail-a-pause](cluster-far-mirrors-fail-a-pause.md) | With mirrors that took 0.7 s, a new leader of a fenced epoch confirmed no pause |
 | [cluster-flood-of-bundles-stops-writes](cluster-flood-of-bundles-stops-writes.md) | One address that posted the trust file to two mirrors stopped writes |
 | [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
+| [cluster-slow-mirrors-hide-an-upkeep](cluster-slow-mirrors-hide-an-upkeep.md) | Slow mirrors never told restored replicas of an upkeep |
 | [cluster-slow-witness-strands-an-upkeep](cluster-slow-witness-strands-an-upkeep.md) | With a needed witness that took 6 s, an upkeep fenced the epoch and could never finish |
 | [cluster-unread-replies-stop-writes](cluster-unread-replies-stop-writes.md) | Four connections that read no reply stopped writes |
 | [cluster-untold-witnesses-hide-an-upkeep](cluster-untold-witnesses-hide-an-upkeep.md) | Restored replicas believed replaced witnesses, served an old state and lost a confirmed pause |
@@ -179,8 +180,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-cached-words-hide-bit-rot](disk-cached-words-hide-bit-rot.md) | A node's check did not read the dictionary from the disk |
 | [disk-check-misses-held-middle](disk-check-misses-held-middle.md) | `trustee check` missed entries in the middle of a hole |
 | [disk-damaged-alarms-file-is-overwritten](disk-damaged-alarms-file-is-overwritten.md) | A damaged `alarms.json` was overwritten by the next alarm |
+| [disk-damaged-checkpoint-shuts-out-the-seed](disk-damaged-checkpoint-shuts-out-the-seed.md) | A damaged checkpoint made a replica ignore its seed and the mirrors |
 | [disk-export-passes-over-a-slow-source](disk-export-passes-over-a-slow-source.md) | An export passed over a slow source, and replaced the published file with an older one |
 | [disk-failed-load-is-never-retried](disk-failed-load-is-never-retried.md) | Damaged replicas that started before the mirrors never served again |
+| [disk-full-and-torn-disk-stops-the-start](disk-full-and-torn-disk-stops-the-start.md) | A node with a torn tail did not start on a full disk |
 | [disk-half-copied-seed-is-taken-for-good](disk-half-copied-seed-is-taken-for-good.md) | A founding seed that was cut short was accepted, and the whole one was then ignored |
 | [disk-honest-mirrors-block-a-hole](disk-honest-mirrors-block-a-hole.md) | Honest mirrors that had lost a tile kept the trustees from giving it up |
 | [disk-junk-record-in-seed-wipes-replicas](disk-junk-record-in-seed-wipes-replicas.md) | A junk file in the seed cut replicas back to it, and then hid a real recovery's seed |
@@ -191,6 +194,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disk-rebuilt-tree-forgets-holes](disk-rebuilt-tree-forgets-holes.md) | A rebuilt tree file had no holes, so the node stayed incomplete for good |
 | [disk-replica-buffers-a-whole-pack](disk-replica-buffers-a-whole-pack.md) | A replica held a whole pack of documents in memory for each request |
 | [disk-replicas-ignore-a-moved-mirror](disk-replicas-ignore-a-moved-mirror.md) | Replicas ignored the trust file's address of a cosigner whose URL an upkeep had once changed |
+| [disk-restore-ignores-the-dropped-mirrors](disk-restore-ignores-the-dropped-mirrors.md) | Replicas that were restored during an upkeep never asked its old mirrors |
 | [disk-seeded-mirror-revives-erased-data](disk-seeded-mirror-revives-erased-data.md) | Personal data that every mirror had erased came back with a mirror's seed |
 | [disk-state-file-shared-with-seed](disk-state-file-shared-with-seed.md) | A replica's state file was a hard link to the seed's, so one flipped bit spoiled both |
 | [disk-stopping-leader-drops-admitted](disk-stopping-leader-drops-admitted.md) | A stopping leader abandoned a change whose round took over 2 s |
@@ -214,6 +218,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [documents-new-mirrors-revive-erased-data](documents-new-mirrors-revive-erased-data.md) | Erased personal data came back when seeded mirrors replaced all the old ones |
 | [documents-rekeyed-mirrors-shut-out-a-replica](documents-rekeyed-mirrors-shut-out-a-replica.md) | A replica could not start after it missed the replacement of two moved mirrors |
 | [documents-retired-mirrors-are-awaited-again](documents-retired-mirrors-are-awaited-again.md) | Mirrors waited for ever for retired ones that they had already heard out |
+| [documents-silent-mirror-lets-an-upgrade-stop-writes](documents-silent-mirror-lets-an-upgrade-stop-writes.md) | A document stopped all writes if a moved mirror was down while the replicas upgraded |
 | [documents-stale-addresses-stop-all-reads](documents-stale-addresses-stop-all-reads.md) | No replica started, and so all reads stopped, if two mirrors' addresses were out of date |
 | [documents-upgrade-stops-writes-at-moved-mirrors](documents-upgrade-stops-writes-at-moved-mirrors.md) | An upgraded leader stopped all writes at the first document, if most mirrors had moved |
 | [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that was tried once left a closed epoch's seals to a scan |
@@ -294,6 +299,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [feeds-refused-replace-breaks-a-saved-set](feeds-refused-replace-breaks-a-saved-set.md) | A refused `as-set replace` destroyed the set that a colleague had just saved |
 | [feeds-replace-signs-its-own-undoing](feeds-replace-signs-its-own-undoing.md) | An intruder had `as-set replace` sign a second change that erased the list just saved |
 | [feeds-restart-brings-an-ended-route-back](feeds-restart-brings-an-ended-route-back.md) | A follower that crashed in an outage rewrote its feeds at an older checkpoint |
+| [feeds-restored-routes-are-called-lost](feeds-restored-routes-are-called-lost.md) | A notice called routes lost that the recovery had restored |
 | [feeds-stuck-file-freezes-filters](feeds-stuck-file-freezes-filters.md) | One feed file that hung froze a follower's filters and other files |
 | [feeds-whole-prefix-cannot-be-routed-again](feeds-whole-prefix-cannot-be-routed-again.md) | A holder that had bought part of a block back could not route the block |
 | [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
@@ -319,9 +325,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
 | [history-balancer-fails-reads-at-a-new-epoch](history-balancer-fails-reads-at-a-new-epoch.md) | Behind a load balancer, reads failed at a new epoch |
 | [history-balancer-with-a-lagging-follower](history-balancer-with-a-lagging-follower.md) | Behind a load balancer, reads failed if one follower trailed |
+| [history-clean-stop-is-slower-than-a-kill](history-clean-stop-is-slower-than-a-kill.md) | Stopping the leader cleanly delayed updates more than killing it |
 | [history-late-release-undoes-a-hold](history-late-release-undoes-a-hold.md) | A release that had failed arrived late, and undid a confirmed hold |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
+| [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
@@ -351,6 +359,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
 | [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
 | [keeper-rotation-stops-backups-of-a-moved-replica](keeper-rotation-stops-backups-of-a-moved-replica.md) | Rotating the log key stopped backups from a replica at an unsigned address |
+| [keeper-signed-record-in-trust-file-drops-the-pause](keeper-signed-record-in-trust-file-drops-the-pause.md) | Restored replicas whose trust file had an upkeep's record dropped the pause |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
@@ -513,6 +522,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-checked-backup-restores-nothing](ops-checked-backup-restores-nothing.md) | `backup check` passed a backup from which no replica would start |
 | [ops-declined-record-stays-in-ledger](ops-declined-record-stays-in-ledger.md) | A record that a trustee's agent declined stayed in the ledger |
 | [ops-decoy-hides-a-revived-forgery](ops-decoy-hides-a-revived-forgery.md) | One unsigned decoy hid a revived forgery from the refusal |
+| [ops-each-start-rechecks-all-certificates](ops-each-start-rechecks-all-certificates.md) | Each start checked every certificate many times |
 | [ops-erasures-draft-passes-lagging-mirror](ops-erasures-draft-passes-lagging-mirror.md) | `erasures draft` called a mirror clear that was behind and still held the data |
 | [ops-explain-calls-a-revived-forgery-clean](ops-explain-calls-a-revived-forgery-clean.md) | explain said nothing of a revived forgery |
 | [ops-failed-resume-undoes-confirmed-pause](ops-failed-resume-undoes-confirmed-pause.md) | A resume that had failed was carried out later, and undid a confirmed pause |
@@ -828,13 +838,19 @@ An entry is named after the script that first showed its bug. The README lists t
 | [stop-during-read-back-flags-own-keys](stop-during-read-back-flags-own-keys.md) | Stopping `watch` while it reads back flags the holder's own key |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
+| [stress-bundle-gets-others-refused](stress-bundle-gets-others-refused.md) | One member's large bundle got other members' small changes refused |
 | [stress-one-address-stops-a-recovery](stress-one-address-stops-a-recovery.md) | One address took each witness's only turn at its history, and a recovery was refused after its fence |
+| [stress-q104-broken-push-never-resumes](stress-q104-broken-push-never-resumes.md) | A mirror that refused `/log/` was never fed again after one failed upload |
+| [stress-q88-lost-round-stops-writes](stress-q88-lost-round-stops-writes.md) | A lost round that reached the witnesses and no mirror stopped all writes |
+| [stress-q95-slow-rounds-end-unknown](stress-q95-slow-rounds-end-unknown.md) | With slow witnesses, a third of all changes ended as unknown |
+| [stress-q98-proxy-refusal-stops-writes-for-good](stress-q98-proxy-refusal-stops-writes-for-good.md) | A proxy that refused a large body with anything but 413 stopped all writes |
 | [stress-redated-note-stops-writes](stress-redated-note-stops-writes.md) | A stranger who posted a mirror's checkpoint back with later times stopped all writes |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [suspect-bind-restores-an-enrolment-key](suspect-bind-restores-an-enrolment-key.md) | `holder bind` restored an enrolment's key that `contact replace` had removed |
 | [suspect-new-trustee-signs-a-post-dated-order](suspect-new-trustee-signs-a-post-dated-order.md) | A trustee with a trust file from before its appointment signed a post-dated order |
 | [suspect-order-post-dated-by-its-seq](suspect-order-post-dated-by-its-seq.md) | An order that was post-dated by its `seq` passed `change sign` |
 | [suspect-q05-delete-wipes-hidden-routes](suspect-q05-delete-wipes-hidden-routes.md) | `record delete --holding` and `--replace` wiped routes that a thief had hidden |
+| [suspect-q06-replaced-key-comes-back](suspect-q06-replaced-key-comes-back.md) | A replaced replica's key voted again after three disks were lost |
 | [suspect-q07-sale-drops-an-uncounted-assignment](suspect-q07-sale-drops-an-uncounted-assignment.md) | A sale deleted an assignment that was saved while it was on its way |
 | [suspect-q10-honest-change-is-unauthorized](suspect-q10-honest-change-is-unauthorized.md) | A member who relied on a false seal was told only "unauthorized" |
 | [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |

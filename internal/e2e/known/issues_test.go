@@ -101,7 +101,6 @@ func TestKnownIssueExportsAndComparisonsAreWrong(t *testing.T) {
 func TestKnownIssueMembersAreToldWronglyAfterARecovery(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"feeds-restored-routes-are-called-lost",
 		"feeds-drafts-of-routes-refuse-each-other",
 	)
 }
