@@ -32,7 +32,23 @@ func newHead(chain *trust.Chain, verified *trust.Verified, wire api.Head) (*Head
 	if err != nil {
 		return nil, err
 	}
-	return &Head{Verified: verified, StateRoot: root, chain: chain, wire: wire, seen: time.Now(), min: "min=" + verified.Number.String()}, nil
+	return headWith(root, chain, verified, wire), nil
+}
+
+// newFloor is newHead for a checkpoint that is only remembered. An intruder's may end in no seal,
+// and must still keep older ones out. It then gets a root against which nothing can be proven.
+func newFloor(chain *trust.Chain, verified *trust.Verified, wire api.Head) (*Head, error) {
+	if _, isSeal := entry.ParseSeal(wire.Seal); isSeal {
+		return newHead(chain, verified, wire)
+	}
+	if err := verified.Tree.Includes(verified.Tree.Size-1, wire.Seal, wire.SealProof); err != nil {
+		return nil, err
+	}
+	return headWith(entry.Sum("cadastre/no-state/v1\n", nil), chain, verified, wire), nil
+}
+
+func headWith(root entry.Hash, chain *trust.Chain, verified *trust.Verified, wire api.Head) *Head {
+	return &Head{Verified: verified, StateRoot: root, chain: chain, wire: wire, seen: time.Now(), min: "min=" + verified.Number.String()}
 }
 
 // floor is the query argument that asks for nothing older than h, which may be nil.

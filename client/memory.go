@@ -97,7 +97,7 @@ func (m *memory) parse(file []byte) (*Head, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newHead(chain, verified, saved.Head)
+	return newFloor(chain, verified, saved.Head)
 }
 
 func (m *memory) save(h *Head) error {

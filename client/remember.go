@@ -68,7 +68,7 @@ func (k *headKeeper) remember(ctx context.Context, shown *trust.Chain, signed *c
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadCopy, err)
 	}
-	h, err := newHead(chain, verified, wire)
+	h, err := newFloor(chain, verified, wire)
 	if err != nil {
 		return err
 	}
