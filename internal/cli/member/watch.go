@@ -73,7 +73,7 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 		}
 		defer stored.Close()
 		if f.options.Save = stored.save; len(f.from) == 0 {
-			if err := stored.resume(targets); err != nil {
+			if err := stored.resume(targets, func(name string) (*state.Holder, error) { return c.Holder(cmd.Context(), name) }); err != nil {
 				return err
 			}
 		}

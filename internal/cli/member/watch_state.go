@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/internal/codec"
@@ -67,24 +68,49 @@ func openWatchState(dir string, names []string) (*watchState, error) {
 	return s, nil
 }
 
-// resume gives the targets their stored positions.
-func (s *watchState) resume(targets []watch.Target) error {
-	for i, key := range s.keys {
-		text, stored := s.file.Positions[key]
-		if !stored {
-			continue
-		}
+// resume gives the targets their stored positions. find asks the registry for the holder with a name.
+func (s *watchState) resume(targets []watch.Target, find func(name string) (*state.Holder, error)) error {
+	byName, byID := map[string]watch.Position{}, map[string]watch.Position{}
+	for key, text := range s.file.Positions {
 		p, err := watch.ParsePosition(text)
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.path, err)
 		}
-		// By its id, so that an intruder cannot end an unattended watch by moving the handle.
-		targets[i] = watch.Target{Holder: p.Holder, From: p}
+		// Releases up to 0.11.0 kept one for each of a holder's names, and only the earliest skips nothing.
+		if other, found := byID[p.Holder]; !found || p.Next < other.Next {
+			byID[p.Holder] = p
+		}
+		byName[key] = p
+	}
+	for i, key := range s.keys {
+		p, stored := byName[key]
+		if !stored {
+			p, stored = byID[strings.ToLower(key)]
+		}
+		if !stored && len(byID) > 0 {
+			holder, err := find(targets[i].Holder)
+			if err != nil {
+				return err
+			}
+			p, stored = byID[holder.ID.String()]
+		}
+		if stored { // By its id, so that an intruder cannot end an unattended watch by moving the handle.
+			targets[i] = watch.Target{Holder: p.Holder, From: p}
+		}
 	}
 	return nil
 }
 
 func (s *watchState) save(positions []watch.Position) error {
+	byID := map[string]string{}
+	for _, p := range positions {
+		byID[p.Holder] = p.String()
+	}
+	for key, text := range s.file.Positions { // a holder's other names
+		if old, err := watch.ParsePosition(text); err == nil && byID[old.Holder] != "" {
+			s.file.Positions[key] = byID[old.Holder]
+		}
+	}
 	for i, p := range positions {
 		s.file.Positions[s.keys[i]] = p.String()
 	}

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/client/watch"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/state"
 )
 
 func TestNoFlippedBitMovesAWatchsStoredPosition(t *testing.T) {
@@ -34,5 +37,21 @@ func TestNoFlippedBitMovesAWatchsStoredPosition(t *testing.T) {
 	}
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAWatchKeepsItsPlaceUnderEveryNameOfItsHolder(t *testing.T) {
+	dir, id, last := t.TempDir(), entry.HolderID{0xab}, uint64(0)
+	for _, name := range []string{"ALPHA", "ALPHA-NET", id.String(), "ALPHA"} {
+		s, err := openWatchState(dir, []string{name})
+		logtest.Must(t, err)
+		targets := []watch.Target{{Holder: name}}
+		logtest.Must(t, s.resume(targets, func(string) (*state.Holder, error) { return &state.Holder{ID: id}, nil }))
+		if targets[0].From.Next != last {
+			t.Errorf("as %s it goes on from entry %d, and had stopped at %d", name, targets[0].From.Next, last)
+		}
+		last += 10
+		logtest.Must(t, s.save([]watch.Position{{Epoch: 1, Next: last, Holder: id.String()}}))
+		logtest.Must(t, s.Close())
 	}
 }
