@@ -72,7 +72,7 @@ func TestAPositionOfAnEarlierReleaseLearnsTheDemand(t *testing.T) {
 	s.startAfresh()
 	contacts, err := s.position.contacts(overflow{})
 	logtest.Must(t, err)
-	b, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(s.position.Keys, keysForm))
+	b, err := base64.RawURLEncoding.DecodeString(strings.Split(s.position.Keys, ".")[1])
 	logtest.Must(t, err)
 	s.position.Keys = "v2." + base64.RawURLEncoding.EncodeToString(b[:len(b)-len(appendThreshold(nil, contacts.Demand))])
 	s.routeBy("ALICE", "second")
@@ -87,8 +87,7 @@ func TestAChangeToAFactIsToConfirm(t *testing.T) {
 	})
 }
 
-// A position without a demand takes the present one, which may not be that of its own entry.
-func TestKnownIssueAWatchFromAnIndexJudgesByThePresentDemand(t *testing.T) {
+func TestAWatchFromAnIndexJudgesByTheDemandOfItsOwnEntry(t *testing.T) {
 	fromAnIndex := func(s *scene) {
 		s.startAfresh()
 		s.position = Position{Epoch: s.position.Epoch, Next: s.position.Next, Holder: s.position.Holder}
@@ -103,7 +102,7 @@ func TestKnownIssueAWatchFromAnIndexJudgesByThePresentDemand(t *testing.T) {
 		s.routeBy("ALICE", "second")
 		s.wantForeign(s.routeBy("ALICE"))
 		if slices.ContainsFunc(events, func(e Event) bool { return e.Foreign }) {
-			t.Skip("known issue: the holder's own changes from before its demand are foreign")
+			t.Error("the holder's own changes from before its demand are foreign")
 		}
 	})
 	t.Run("lifted since", func(t *testing.T) {
@@ -117,7 +116,7 @@ func TestKnownIssueAWatchFromAnIndexJudgesByThePresentDemand(t *testing.T) {
 			t.Fatalf("want the lifting flagged, and then the route: %v", events)
 		}
 		if !events[1].Foreign {
-			t.Skip("known issue: one key lifted the demand, and its route is not marked")
+			t.Error("one key lifted the demand, and its route is not marked")
 		}
 	})
 }

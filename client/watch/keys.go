@@ -15,13 +15,14 @@ import (
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
 // A position's Keys has one of four forms:
 //
-//   - keysForm, and then a filter's contacts in base64;
+//   - keysForm, and then a filter's contacts in base64, and after 0.11.0 a dot and its records;
 //   - from 0.8.0 to 0.10.0, the same after undemandingForm, without the demand at the end;
 //   - from 0.7.0, fingerprints with commas between, and then rosterForm and a roster;
 //   - from 0.6.0, the fingerprints alone.
@@ -70,7 +71,8 @@ func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 		return nil, nil
 	}
 	encoded, hasDemand := strings.CutPrefix(whole, keysForm)
-	b, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(encoded, undemandingForm))
+	encoded, _, _ = strings.Cut(strings.TrimPrefix(encoded, undemandingForm), ".")
+	b, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil {
 		return nil, errBadKeys
 	}
@@ -94,6 +96,45 @@ func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 		return nil, errBadKeys
 	}
 	return c, nil
+}
+
+func formatRecords(r *filter.Records) string {
+	b := binary.AppendUvarint(r.Floor.Append(codec.AppendBool(nil, r.Unlisted)), uint64(len(r.Writes)))
+	for _, w := range r.Writes {
+		b = w.Stamp.Append(binary.AppendUvarint(b, w.Object))
+	}
+	for _, list := range [][]number.Range{r.Given, r.Bought} {
+		b = binary.AppendUvarint(b, uint64(len(list)))
+		for _, numbers := range list {
+			b = numbers.Append(b)
+		}
+	}
+	return "." + base64.RawURLEncoding.EncodeToString(b)
+}
+
+// records returns what p has of them, or nil.
+func (p Position) records(o overflow) (*filter.Records, error) {
+	whole, _ := o.restore(p.Keys)
+	parts := strings.SplitN(whole, ".", 3)
+	if !p.hasContacts() || len(parts) < 3 {
+		return nil, nil
+	}
+	b, err := base64.RawURLEncoding.DecodeString(parts[2])
+	r := codec.NewReader(b)
+	records := &filter.Records{Unlisted: r.Bool(), Floor: entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}}
+	for range r.Count(3) {
+		records.Writes = append(records.Writes, filter.Write{Object: r.Uint(), Stamp: entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}})
+	}
+	for range r.Count(1) {
+		records.Given = append(records.Given, r.Range())
+	}
+	for range r.Count(1) {
+		records.Bought = append(records.Bought, r.Range())
+	}
+	if err != nil || r.Finish() != nil {
+		return nil, errBadKeys
+	}
+	return records, nil
 }
 
 // roster reads TRANSFER.MANAGE.LASTRESORT, and then /ROLES.KEY for each contact.

@@ -36,7 +36,7 @@ func (p place) after(q place) bool { return p.epoch > q.epoch || p.epoch == q.ep
 // position is whole, however long.
 func (m *member) position() Position {
 	f := m.filter
-	p := Position{Epoch: m.epoch, Next: m.next, Holder: f.Holder.String(), Held: formatNumbers(f.Numbers), Keys: formatKeys(&f.Contacts)}
+	p := Position{Epoch: m.epoch, Next: m.next, Holder: f.Holder.String(), Held: formatNumbers(f.Numbers), Keys: formatKeys(&f.Contacts) + formatRecords(&f.Records)}
 	if len(f.Sold) > 0 {
 		p.Sold = formatSales(f.Sold)
 	}

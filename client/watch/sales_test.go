@@ -108,8 +108,8 @@ func TestAnHonestSaleIsToConfirmAndNotForeign(t *testing.T) {
 	}
 	for _, change := range drafts {
 		s.save(change)
-		events, isSale := s.wantForeign(), change.Op.(*entry.Transfer).From == s.alice
-		if len(events) != 1 || events[0].Confirm != isSale || events[0].Flagged() != isSale || len(s.warnings) > 0 {
+		events := s.wantForeign()
+		if len(events) != 1 || !events[0].Confirm || !events[0].Flagged() || len(s.warnings) > 0 {
 			t.Errorf("it printed %v, and warned %q", events, s.warnings)
 		}
 	}

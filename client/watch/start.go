@@ -1,11 +1,13 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
@@ -19,6 +21,12 @@ type starter struct {
 	options *Options
 	// unanswered is set once the replicas have failed, so that each holder does not wait for them again.
 	unanswered bool
+	// listings await settle.
+	listings []listing
+}
+
+func (s *starter) newFeed() *feed.Feed {
+	return feed.New(feed.Config{Client: s.client, Mirrors: s.options.Mirrors, TLS: s.options.TLS, Trouble: s.options.Trouble})
 }
 
 func (s *starter) start(ctx context.Context, target Target) (*member, error) {
@@ -38,7 +46,8 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 	numbers, missing, numbersErr := p.numbers(o)
 	sold, soldErr := p.sold(o)
 	contacts, keysErr := p.contacts(o)
-	if err := errors.Join(numbersErr, soldErr, keysErr); err != nil {
+	records, recordsErr := p.records(o)
+	if err := errors.Join(numbersErr, soldErr, cmp.Or(keysErr, recordsErr)); err != nil {
 		return nil, err
 	}
 	m.epoch, m.next, m.filter.Numbers, m.filter.Sold = p.Epoch, p.Next, numbers, sold
@@ -50,12 +59,15 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 	if contacts == nil && m.next == 1 { // only the founding record is earlier
 		m.filter.Contacts = filter.Unborn()
 		m.filter.Open(s.client.Chain().Effects()[:1])
-		contacts, listsNumbers = &m.filter.Contacts, true
+		contacts, records, listsNumbers = &m.filter.Contacts, new(filter.Records), true
 	}
 	if !listsNumbers || missing != "" || s.options.Relist || len(s.options.Drop) > 0 {
 		if err := s.listNumbers(ctx, m, !listsNumbers, missing); err != nil {
 			return nil, err
 		}
+	}
+	if m.filter.Records = *cmp.Or(records, new(filter.UnlistedRecords(m.next))); m.filter.Records.Unlisted || s.options.Relist {
+		s.listAssignments(ctx, m.filter)
 	}
 	if contacts != nil && !s.options.Relist {
 		if m.filter.Contacts = *contacts; contacts.Demand.Need == 0 {
@@ -166,45 +178,36 @@ func (s *starter) listDemand(ctx context.Context, m *member) {
 	if s.unanswered {
 		s.options.Trouble(errors.New("the position is an earlier release's, and lacks the holder's routing-threshold: until the watch is restarted while a replica answers, it flags no route for want of a second key"))
 	} else if answer.Holder != nil {
-		m.filter.Contacts.BelieveDemand(answer.Holder.Fields, m.next)
+		s.listings = append(s.listings, listing{member: m, holder: *answer.Holder, known: &m.filter.Contacts})
 	}
 }
 
-// listContacts believes the registry's present list, less what has been written since the
-// member's place. The filter follows that for itself, so a key that an intruder added there does not count.
+// listAssignments learns their statuses. If no replica answers, more changes are put to the holder, and the next run tries again.
+func (s *starter) listAssignments(ctx context.Context, f *filter.Filter) {
+	if s.unanswered || f.Holder == entry.Pool {
+		return
+	}
+	held, err := s.client.Held(ctx, f.Holder)
+	var assignments []state.Record
+	if err == nil {
+		assignments, err = s.client.Assignments(ctx, held...)
+	}
+	if err != nil {
+		s.options.Trouble(fmt.Errorf("the assignments of holder %s cannot be listed, so until the next run more changes to them may be marked: %w", f.Holder.Short(), err))
+		return
+	}
+	f.Records.Given, f.Records.Bought, f.Records.Unlisted = nil, nil, false
+	for _, a := range assignments {
+		f.Records.List(a.Name, a.Fields)
+	}
+}
+
+// listContacts takes the registry's present list, for settle to check.
 func (s *starter) listContacts(ctx context.Context, m *member, p Position, known *filter.Contacts) error {
 	answer, err := s.client.LookupAll(ctx, state.Query{Kind: state.QueryHolder, Holder: m.filter.Holder})
 	if err != nil {
 		return err
 	}
-	holder := state.Holder{ID: m.filter.Holder, LastResort: true}
-	if answer.Holder != nil {
-		holder = *answer.Holder
-	}
-	contacts, listed := filter.Listed(m.next, holder.TransferThreshold, holder.ManageThreshold, holder.LastResort), holder.Contacts
-	contacts.BelieveDemand(holder.Fields, m.next)
-	if p.hasFingerprints() && !s.options.Relist {
-		// Fingerprints lack the managers' threshold. A false one must not let fewer keys than a sale needs add another.
-		need := p.vouchedThreshold(listed)
-		contacts.Transfer.Need, contacts.Manage.Need = max(contacts.Transfer.Need, need), max(contacts.Manage.Need, need)
-	}
-	holder.Contacts = nil
-	for _, contact := range listed {
-		believed := contact.Index < m.next || p.Next == 0 || known != nil && known.Keys[contact.Key].Counts
-		if p.hasFingerprints() && !s.options.Relist {
-			contact.Roles, believed = p.vouchedRoles(contact, &holder)
-		}
-		if believed {
-			contacts.Believe(contact.Key, contact.Roles, min(contact.Index, m.next-1))
-			holder.Contacts = append(holder.Contacts, contact)
-		} else if contact.Index >= m.next {
-			contacts.Expect(contact.Key)
-		}
-	}
-	m.filter.Contacts = contacts
-	if p.Next > 0 && !s.options.Relist && !p.hasFingerprints() {
-		s.options.Trouble(fmt.Errorf("the position has no keys, so the watch believes those that the registry lists now, and dates from before entry %d", m.next))
-	}
-	s.options.Believes(&holder)
+	s.listings = append(s.listings, listing{m, *cmp.Or(answer.Holder, &state.Holder{ID: m.filter.Holder, LastResort: true}), p, known})
 	return nil
 }

@@ -39,6 +39,8 @@ const (
 	saveEvery = 10 * time.Second
 )
 
+var errNoMirror = errors.New("the registry has no mirror to watch through; name a copy of its log")
+
 // Options adjust a watch.
 type Options struct {
 	// Mirrors are the URLs to read. The default is the registry's mirrors.
@@ -114,7 +116,10 @@ func FollowAll(ctx context.Context, c *client.Client, targets []Target, options 
 		}
 		w.members = append(w.members, m)
 	}
-	w.feed = feed.New(feed.Config{Client: c, Mirrors: options.Mirrors, TLS: options.TLS, Trouble: options.Trouble})
+	if err := start.settle(ctx); err != nil {
+		return positions, err
+	}
+	w.feed = start.newFeed()
 	defer w.feed.Close()
 	if err = w.save(); err == nil {
 		err = w.run(ctx)
@@ -152,7 +157,7 @@ func (w *watcher) run(ctx context.Context) error {
 	defer cancel()
 	for turn := 1; len(w.members) > 0; turn++ {
 		if len(w.feed.Mirrors()) == 0 {
-			return errors.New("the registry has no mirror to watch through; name a copy of its log")
+			return errNoMirror
 		}
 		readErr := w.poll(ctx)
 		if err := cmp.Or(w.ended, ctx.Err()); err != nil {

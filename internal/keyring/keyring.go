@@ -99,8 +99,14 @@ func (k *Ring) Take(s *Step) (own bool) {
 	return own
 }
 
-func (k *Ring) apply(s *Step, op entry.Op) {
-	rules.ApplyUpper(k.state, &rules.Act{Index: s.Index, ID: s.ID, Context: s.Change.Context, Stamp: s.Change.Stamp, Op: op, Signers: s.Signers})
+// TakeFields follows a change to the holder's fields, which Take passes over, and reports whether it took effect.
+func (k *Ring) TakeFields(s *Step) bool {
+	op, ok := s.Change.Op.(*entry.SetFields)
+	return ok && !s.SetAside && k.apply(s, op).Effect
+}
+
+func (k *Ring) apply(s *Step, op entry.Op) rules.Outcome {
+	return rules.ApplyUpper(k.state, &rules.Act{Index: s.Index, ID: s.ID, Context: s.Change.Context, Stamp: s.Change.Stamp, Op: op, Signers: s.Signers})
 }
 
 // enrol takes the holder's enrolment, unless it has been taken. Its id is the holder's own, so

@@ -54,7 +54,7 @@ func TestAWatchFlagsOthersChangesFromAPurchaseOnAndTellsSoldNumbersApart(t *test
 	for _, from := range []uint64{0, before, bought} {
 		events, _, _ := r.watch("BUYER", "--from", fmt.Sprint(from))
 		for index, reason := range want {
-			if e, listed := events[index]; !listed || e.Reason != reason || e.Foreign != (reason != "") || e.Confirm != (index == sold || index == stolen) {
+			if e, listed := events[index]; !listed || e.Reason != reason || e.Foreign != (reason != "") || e.Confirm != (index == sold || index == stolen || index == bought || index == gift) {
 				t.Errorf("from %d: entry %d is listed: %t, as %v", from, index, listed, e)
 			}
 		}

@@ -75,11 +75,12 @@ func TestAWatchTrustsOnlyTheKeysThatTheHolderAdded(t *testing.T) {
 			}
 		}
 	}
-	// An index alone has no keys. One from after the intruder's was added shows that key, and still flags the sale.
-	if events, _, believed := r.watch("VICTIM", "--from", fmt.Sprint(sold)); !events[sold].Confirm || !slices.Contains(believed, r.mole.Public()) {
+	// An index alone has no keys. One from after the intruder's was added does not count that key, and nor does a first run.
+	if events, _, believed := r.watch("VICTIM", "--from", fmt.Sprint(sold)); !events[sold].Foreign || slices.Contains(believed, r.mole.Public()) {
 		t.Errorf("it believed %v, and printed %v", believed, events[sold])
 	}
-	r.says(0, []string{"watch", "VICTIM", "--once"}, fmt.Sprintf("%s (edit,transfer,manage), added or last changed by entry %d", r.mole.Public(), planted))
+	r.says(0, []string{"watch", "VICTIM", "--once"},
+		"the registry lists "+r.mole.Public().String(), r.victim.key.Public().String()+" (edit,transfer,manage), added or last changed by entry")
 }
 
 func TestAWatchDoesNotTrustAKeyThatTooFewManagersAdded(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -308,18 +308,18 @@ func (c *Contacts) forget(gone func(index uint64) bool) {
 
 // rewind makes the list one of no later entry than head. Floors from a branch that was given up would outrank honest changes.
 func (c *Contacts) rewind(head uint64) {
-	lower := func(floor *entry.Stamp) {
+	c.Since = min(c.Since, head)
+	lowerTo(head, &c.Floor, &c.Transfer.Floor, &c.Manage.Floor, &c.Demand.Floor)
+	for key, contact := range c.Keys {
+		lowerTo(head, &contact.Floor)
+		c.Keys[key] = contact
+	}
+}
+
+func lowerTo(head uint64, floors ...*entry.Stamp) {
+	for _, floor := range floors {
 		if floor.Seen >= head {
 			*floor = entry.Stamp{Seen: head}
 		}
-	}
-	c.Since = min(c.Since, head)
-	lower(&c.Floor)
-	lower(&c.Transfer.Floor)
-	lower(&c.Manage.Floor)
-	lower(&c.Demand.Floor)
-	for key, contact := range c.Keys {
-		lower(&contact.Floor)
-		c.Keys[key] = contact
 	}
 }

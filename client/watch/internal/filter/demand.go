@@ -34,9 +34,8 @@ func BearsOnContacts(op entry.Op) bool {
 	return setsDemand || keyring.BearsOn(op)
 }
 
-// BelieveDemand takes the demand from a holder's listed fields, as of an entry.
-func (c *Contacts) BelieveDemand(listed map[string]string, since uint64) {
-	need, _ := routes.ParseThreshold(listed[routes.FieldThreshold])
+// BelieveDemand sets the demand, as of an entry.
+func (c *Contacts) BelieveDemand(need int, since uint64) {
 	c.Demand = Threshold{Need: need, Floor: highestAt(since - 1)}
 }
 

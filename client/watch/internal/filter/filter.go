@@ -27,11 +27,12 @@ type Filter struct {
 	// Sold are those of them that the holder's keys, or the trustees, last signed away.
 	Sold     Sales
 	Contacts Contacts
+	Records  Records
 }
 
 // Clone returns a filter with a future of its own.
 func (f *Filter) Clone() *Filter {
-	return &Filter{f.Holder, slices.Clone(f.Numbers), slices.Clone(f.Sold), f.Contacts.clone()}
+	return &Filter{f.Holder, slices.Clone(f.Numbers), slices.Clone(f.Sold), f.Contacts.clone(), f.Records.clone()}
 }
 
 // Doubt is why a change is not shown to be the holder's own.
@@ -54,7 +55,7 @@ type Mark struct {
 	Doubt   Doubt
 	// Order says that a quorum of the trustees signed it, and that they are the holder's last resort.
 	Order bool
-	// Confirm is set on every order, and on any change that is not everyday work, whoever signed it.
+	// Confirm is set on every order, and on any change that is not everyday work or may be an old one, whoever signed it.
 	Confirm bool
 	// Uncounted says that it may have added a key or a power that the filter does not count.
 	Uncounted bool
@@ -64,6 +65,9 @@ type Mark struct {
 	contacts      *Contacts
 	gains, forged []number.Range
 	sales         []Sale
+	// leaves is as in its step, and given are the assignments that an import adds to Records.Given.
+	leaves entry.Stamp
+	given  []number.Range
 }
 
 // Shown reports whether the entry is a change that the holder is shown.
@@ -93,8 +97,8 @@ func Read(index uint64, logged []byte) *Entry {
 // filter. epochs are those that have opened by then, of which Open has been given every recovery since the filter began.
 func (f *Filter) Look(epochs []rules.Epoch, e *Entry) *Mark {
 	if entry.TypeOf(e.bytes) == entry.TypeImport && f.Contacts.Since == 0 {
-		gains, demand := imported(e.bytes, func(id entry.HolderID) bool { return id == f.Holder })
-		m := &Mark{gains: gains, contacts: new(f.Contacts)}
+		gains, given, demand := imported(e.bytes, func(id entry.HolderID) bool { return id == f.Holder })
+		m := &Mark{gains: gains, given: given, contacts: new(f.Contacts)}
 		m.contacts.Demand.Need = max(m.contacts.Demand.Need, demand)
 		return m
 	}
@@ -125,6 +129,14 @@ func (f *Filter) Pass(m *Mark) {
 	for _, sale := range m.sales {
 		f.Numbers.Add(sale.Range)
 		f.Sold.Add(sale)
+	}
+	for _, r := range m.given {
+		if f.Holder != entry.Pool && f.Numbers.Meets(r) {
+			f.Records.give(r)
+		}
+	}
+	if m.leaves != (entry.Stamp{}) {
+		f.Records.take(f.Holder, m.Change.Op, m.leaves)
 	}
 }
 
@@ -180,7 +192,8 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	m.Order = s.current && s.trustees && c.LastResort && !isEnrolment
 	s.authorized = m.Order || m.Doubt == ""
 	m.Uncounted = !c.take(f.Holder, change.Op, s) && s.authorized
-	m.Confirm = m.Order || !isEveryday(f.Holder, rules.AsApplied(change.Op, e.Index, epochs))
+	m.Confirm = m.Order || f.Records.mayBeOld(change) || !f.Records.isEveryday(rules.AsApplied(change.Op, e.Index, epochs))
+	m.leaves = s.leaves
 	m.move(f.Holder, s)
 	return m
 }
@@ -207,18 +220,22 @@ func moved(op entry.Op) (number.Range, bool) {
 }
 
 // imported returns the holdings that a chunk of the import gives to some holders, and the highest demand that it gives any.
-func imported(logged []byte, wanted func(entry.HolderID) bool) (ranges []number.Range, demand int) {
+// given are its assignments, of any holder, whose status says that the registry gave them out.
+func imported(logged []byte, wanted func(entry.HolderID) bool) (ranges, given []number.Range, demand int) {
 	_, items, _ := entry.ParseImport(logged) // junk gives nothing
 	for _, item := range items {
 		if item.What == entry.ImportHolding && wanted(item.Holder) {
 			ranges = append(ranges, item.Name.Range)
+		}
+		if item.What == entry.ImportRecord && givesStatus(item.Name, item.Fields) {
+			given = append(given, item.Name.Range)
 		}
 		if item.What == entry.ImportHolder && wanted(item.Holder) {
 			need, _ := demandIn(item.Fields)
 			demand = max(demand, need)
 		}
 	}
-	return ranges, demand
+	return ranges, given, demand
 }
 
 // Undo takes back a change that names the holder, and that a recovery has newly set aside. Give it those in order of index.
@@ -247,6 +264,7 @@ func (f *Filter) Lose(head uint64, lost func(index uint64) bool) {
 	gone := func(index uint64) bool { return index >= head || lost(index) }
 	f.Contacts.forget(gone)
 	f.Contacts.rewind(head)
+	f.Records.rewind(head)
 	f.Sold = slices.DeleteFunc(f.Sold, func(sale Sale) bool { return gone(sale.Index) })
 }
 

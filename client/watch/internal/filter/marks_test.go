@@ -20,6 +20,7 @@ import (
 var (
 	ownKeys   = []string{"one", "two", "three"}
 	ownBlocks = []string{"10.1.0.0/16", "10.1.5.0/24"}
+	traded    = servertest.Range("10.2.0.0/24")
 )
 
 // A watched is a true state, and one holder's filter beside it.
@@ -29,6 +30,7 @@ type watched struct {
 	txn    *state.Txn
 	epochs []rules.Epoch
 	next   uint64
+	logged []*entry.Change
 }
 
 func newWatched(t *testing.T, version, seed uint64) *watched {
@@ -44,20 +46,26 @@ func newWatched(t *testing.T, version, seed uint64) *watched {
 	slices.SortFunc(setup.Contacts, func(a, b entry.Contact) int { return slices.Compare(a.Key[:], b.Key[:]) })
 	w.log(&entry.Enrol{Fields: entry.Fields{}.With(entry.FieldHandle, "ALICE"), Setup: setup}, "one", "registrar")
 	w.log(&entry.AddNumbers{Range: servertest.Range(ownBlocks[0])}, "registrar")
+	w.log(&entry.AddNumbers{Range: traded}, "registrar")
 	w.log(&entry.Transfer{From: entry.Pool, To: w.Holder, Range: servertest.Range(ownBlocks[0])}, "one", "registrar")
 	return w
 }
 
 // log applies a change that no leader has checked.
 func (w *watched) log(op entry.Op, signers ...string) (*Mark, rules.Outcome, rules.Irregularity) {
-	w.next++
-	change := &entry.Change{Context: w.epochs[0].Context, Stamp: entry.Stamp{Seen: w.next, Seq: 1}, Op: op}
+	change := &entry.Change{Context: w.epochs[0].Context, Stamp: entry.Stamp{Seen: w.next + 1, Seq: 1}, Op: op}
 	for _, name := range signers {
 		change.Sign(trusttest.Key(name))
 	}
 	if op.Code() == entry.CodeEnrol {
 		w.Holder = change.ID()
 	}
+	w.logged = append(w.logged, change)
+	return w.apply(change)
+}
+
+func (w *watched) apply(change *entry.Change) (*Mark, rules.Outcome, rules.Irregularity) {
+	w.next++
 	m := w.Look(w.epochs, Read(w.next, change.Bytes()))
 	if m != nil {
 		w.Pass(m)
@@ -98,6 +106,7 @@ func (w *watched) rareWork() entry.Op {
 	document := entry.Hash{1, byte(w.next)}
 	written := pick(w, field("descr", "x"), field("country", pick(w, "NL", "US")), field("route-as64500", "max-length 24"))
 	return pick(w,
+		pick[entry.Op](w, &entry.Transfer{From: w.Holder, To: entry.Pool, Range: traded}, &entry.Transfer{From: entry.Pool, To: w.Holder, Range: traded}),
 		w.record(entry.KindHolding, entry.CodeCreateRecord, written),
 		w.record(entry.KindHolding, entry.CodeCreateRecord, written.WithMergeFlag()),
 		w.record(entry.KindHolding, entry.CodeEditRecord, written),
@@ -162,13 +171,14 @@ func TestWhateverIsForgedOrIrregularOrAltersWhatIsGuardedIsMarked(t *testing.T) 
 	met := map[string]int{}
 	eachHistory(t, func(t *testing.T, w *watched) {
 		for range 60 {
-			op, signers := pick(w, w.rareWork, w.rareWork, w.dailyWork)(), pick(w, ownKeys, ownKeys[:1], ownKeys[1:2], []string{"stranger"})
+			op, signers := pick(w, w.rareWork, w.rareWork, w.dailyWork)(), pick(w, ownKeys, ownKeys[:1], ownKeys[1:2], []string{"one", "registrar"}, []string{"stranger"})
 			holder, _ := w.txn.Holder(w.Holder)
 			own, routing := w.guarded()
 			m, out, irregular := w.log(op, signers...)
 			ownAfter, routingAfter := w.guarded()
 			for why, holds := range map[string]bool{
-				"is forged":                       out.Fault == rules.NoAuthority,
+				"is forged":                       slices.ContainsFunc(out.Shortfalls, func(s rules.Shortfall) bool { return s.Holder == w.Holder }),
+				"lacks any party's authority":     out.Fault == rules.NoAuthority,
 				"is irregular":                    irregular != rules.Regular,
 				"alters what is guarded":          own != ownAfter,
 				"erases a document":               op.Code() == entry.CodeErase,
@@ -183,7 +193,7 @@ func TestWhateverIsForgedOrIrregularOrAltersWhatIsGuardedIsMarked(t *testing.T) 
 			}
 		}
 	})
-	if len(met) < 5 {
+	if len(met) < 6 {
 		t.Errorf("the histories have only %v", met)
 	}
 }
@@ -192,6 +202,7 @@ func TestAnHonestHistoryIsMarkedOnlyAtItsRareChanges(t *testing.T) {
 	t.Parallel()
 	changes, marks := 0, 0
 	eachHistory(t, func(t *testing.T, w *watched) {
+		given := map[entry.Name]bool{}
 		for i := range 40 {
 			op, daily := w.dailyWork(), i%10 != 0
 			if !daily {
@@ -204,6 +215,13 @@ func TestAnHonestHistoryIsMarkedOnlyAtItsRareChanges(t *testing.T) {
 			if changes++; m.Confirm {
 				marks++
 			}
+			// Beside a status that the registry gave, a country is a fact.
+			if record, ok := op.(*entry.RecordOp); ok && record.Name.Kind == entry.KindAssignment {
+				written := record.Fields.Map()
+				if given[record.Name] = given[record.Name] || written["status"] == "ALLOCATED PA"; given[record.Name] && written["country"] == "PT" {
+					changes, marks, daily = changes-1, marks-1, false
+				}
+			}
 			if m.Doubt != "" || m.Confirm && daily {
 				t.Errorf("%s has the mark %q, %v", op, m.Doubt, m.Confirm)
 			}
@@ -212,4 +230,21 @@ func TestAnHonestHistoryIsMarkedOnlyAtItsRareChanges(t *testing.T) {
 	if t.Logf("%d of %d changes are marked", marks, changes); changes < 2000 || marks*10 > changes {
 		t.Error("want at least 2,000 changes, and at most a tenth marked")
 	}
+}
+
+func TestWhateverIsLoggedAgainAndBearsOnWhatIsGuardedIsMarked(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	eachHistory(t, func(t *testing.T, w *watched) {
+		for range 30 {
+			w.log(pick(w, w.rareWork, w.dailyWork)(), "one", "two", "three", "registrar")
+			old := pick(w, w.logged...)
+			if record, ok := old.Op.(*entry.RecordOp); ok && record.Name.Kind == entry.KindAssignment || !slices.Contains(old.Parties(), w.Holder) {
+				continue
+			}
+			if m, _, _ := w.apply(old); m.Doubt == "" && !m.Confirm {
+				t.Errorf("%s is logged again, and has no mark", old.Op)
+			}
+		}
+	})
 }

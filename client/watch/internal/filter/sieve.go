@@ -53,9 +53,8 @@ func (d *Describer) Describe(logged []byte) (a About) {
 	wanted := func(id entry.HolderID) bool { return d.holders[id] }
 	switch entry.TypeOf(logged) {
 	case entry.TypeImport:
-		var demand int
-		a.widens, demand = imported(logged, wanted)
-		a.named = len(a.widens) > 0 || demand > 1
+		held, given, demand := imported(logged, wanted)
+		a.widens, a.named = held, len(held)+len(given) > 0 || demand > 1
 	case entry.TypeChange:
 		if _, err := d.decoder.Decode(logged, &d.change); err != nil {
 			return a

@@ -1,0 +1,107 @@
+package watch
+
+import (
+	"testing"
+
+	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/servertest"
+)
+
+// withAndWithoutHistory runs a test with a replica that serves histories, and with one that does not.
+func withAndWithoutHistory(t *testing.T, test func(s *scene)) {
+	t.Run("from the log", func(t *testing.T) { test(newScene(t)) })
+	t.Run("from a history", func(t *testing.T) {
+		s := newScene(t)
+		c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{servertest.Serve(t, s.Registry, server.Config{Index: s.Index()})}})
+		logtest.Must(t, err)
+		defer c.Close()
+		s.client = c
+		test(s)
+	})
+}
+
+func TestAFirstWatchCountsNoPlantedKey(t *testing.T) {
+	forge := func(s *scene, signers ...string) {
+		op := s.add("planted", entry.AllRoles)
+		s.Forge(s.Change(op, "heir", "second"), s.Change(op, signers...))
+	}
+	for name, plant := range map[string]func(s *scene){
+		"by a stranger":    func(s *scene) { forge(s, "THIEF") },
+		"by a removed key": func(s *scene) { forge(s, "ALICE") },
+		"by no entry": func(s *scene) {
+			s.Forge(s.Change(s.add("planted", entry.AllRoles), "heir"), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
+		},
+		"behind its own details": func(s *scene) {
+			forge(s, "THIEF")
+			s.save(s.Change(&entry.SetDetails{Holder: s.alice, Key: key("planted"), Details: entry.Hash{1}}, "planted"))
+		},
+		"by one manager of two": func(s *scene) {
+			s.Do(s.need(entry.RoleManage, 2), "heir")
+			forge(s, "heir")
+		},
+		"by one key where two are demanded": func(s *scene) {
+			s.Do(s.demand("2"), "heir", "second")
+			forge(s, "heir")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutHistory(t, func(s *scene) {
+				s.Do(s.add("heir", entry.AllRoles), "ALICE")
+				s.Do(s.remove("ALICE"), "heir")
+				s.Do(s.add("second", entry.AllRoles), "heir")
+				plant(s)
+				s.startAfresh()
+				s.wantWarning(key("planted").String())
+				s.routeBy("heir", "second")
+				s.wantForeign(s.editBy("planted"))
+				s.options.Relist = true
+				s.wantForeign(s.editBy("planted"))
+			})
+		})
+	}
+}
+
+func TestAWatchFromAnIndexJudgesByTheThresholdOfItsOwnEntry(t *testing.T) {
+	withAndWithoutHistory(t, func(s *scene) {
+		s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+		s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+		s.position = Position{Next: s.size()}
+		theft := s.log(s.Change(s.sale("10.1.5.0/24"), deal...))
+		s.Do(s.need(entry.RoleTransfer, 1), "ALICE")
+		s.wantForeign(theft)
+	})
+}
+
+func TestARouteThatIsLoggedAgainIsToConfirm(t *testing.T) {
+	var route *entry.Change
+	inEveryForm(t, func(s *scene) {
+		route = s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("route-as64666", "24")), "ALICE")
+		s.log(route)
+	}, func(s *scene) {
+		s.routeBy("ALICE")
+		s.want("flagged", Event.Flagged, nil)
+		s.want("flagged", Event.Flagged, []entry.ID{s.log(route)})
+	})
+}
+
+func TestACountryIsToConfirmOnlyWhereAStoredStatusMakesItAFact(t *testing.T) {
+	assign := func(s *scene, numbers string, written entry.Fields) *entry.Change {
+		name := entry.Name{Kind: entry.KindAssignment, Range: block(numbers)}
+		return s.Change(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.alice, Name: name, Addresses: name.Range, Fields: written.WithMergeFlag()}, "ALICE")
+	}
+	independent, moved := entry.Fields{}.With("status", "ASSIGNED PI"), entry.Fields{}.With("country", "UG")
+	inEveryForm(t, func(s *scene) { s.save(assign(s, "10.1.5.0/24", independent)) }, func(s *scene) {
+		s.save(assign(s, "10.1.6.0/24", independent))
+		s.events()
+		s.log(assign(s, "10.1.7.0/24", moved))
+		s.want("flagged", Event.Flagged, []entry.ID{s.log(assign(s, "10.1.5.0/24", moved)), s.log(assign(s, "10.1.6.0/24", moved))})
+	})
+}
+
+func TestAPurchaseThatNoRegistrarApprovedIsToConfirm(t *testing.T) {
+	s := newScene(t)
+	s.want("flagged", Event.Flagged, []entry.ID{s.save(s.Change(s.purchase("10.2.5.0/24"), "ALICE", "THIEF"))})
+}

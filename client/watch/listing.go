@@ -1,0 +1,137 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/keyring"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// A listing is the registry's present word on a member's contacts and thresholds, yet to be checked against the holder's past.
+type listing struct {
+	member *member
+	holder state.Holder
+	from   Position
+	// known are the position's contacts, or nil.
+	known *filter.Contacts
+}
+
+// powers are the contacts and thresholds that a past leads to. They implement rules.Keyring.
+type powers struct {
+	*state.Holder
+	demand int
+}
+
+func (p powers) rolesOf(key sig.PublicKey) (roles entry.Roles, live bool) {
+	if i := slices.IndexFunc(p.Contacts, func(c state.Contact) bool { return c.Key == key }); i >= 0 {
+		return p.Contacts[i].Roles, true
+	}
+	return 0, false
+}
+
+func (p powers) HasRole(_ entry.HolderID, key sig.PublicKey, wanted entry.Roles) bool {
+	roles, _ := p.rolesOf(key)
+	return roles&wanted != 0
+}
+
+func (p powers) Demand(entry.HolderID) int { return p.demand }
+
+// powersBefore applies the rules to the steps before an entry. It leaves out any that
+// lacks the keys which the holder demanded, unless a recovery has let that stand.
+func (p *past) powersBefore(index uint64, id entry.HolderID, chain *trust.Chain) powers {
+	ring, epochs, demand := keyring.New(id), chain.Effects(), rules.DemandIn(&entry.SetFields{Fields: p.imported})
+	var judged uint64
+	if recovery := history.LatestRecovery(chain, chain.Current().Number); recovery != nil {
+		judged = recovery.Head.Size
+	}
+	isIrregular := func(step keyring.Step) bool {
+		epoch, then := signers.EpochAt(chain, step.Index), powers{ring.Holder(), demand}
+		isOrder := then.LastResort && signers.Quorum(epoch, step.Signers)
+		return !isOrder && (&rules.Meta{Version: epoch.Effect().Version}).CountsKeys() && rules.LacksDemandedKeys(then, step.Change.Op, step.Signers)
+	}
+	for _, step := range p.steps {
+		if step.Index >= index {
+			break
+		}
+		if ring.Open(epochs, step.Index); step.Index >= judged && isIrregular(step) {
+			continue
+		}
+		if ring.Take(&step); ring.TakeFields(&step) && filter.BearsOnContacts(step.Change.Op) {
+			demand = rules.DemandIn(step.Change.Op)
+		}
+	}
+	ring.Open(epochs, index)
+	return powers{ring.Holder(), demand}
+}
+
+// thresholdThen returns a threshold at a member's place, given what its past makes it there and now, and what is listed now.
+func thresholdThen(then, now, listed int) int {
+	if then != now {
+		return then
+	}
+	return max(then, listed)
+}
+
+// settle gives each listed member its contacts.
+func (s *starter) settle(ctx context.Context) error {
+	pasts, err := s.readPasts(ctx)
+	if err != nil {
+		return fmt.Errorf("checking the registry's list of contacts against the log: %w", err)
+	}
+	for _, l := range s.listings {
+		m, id, chain := l.member, l.member.filter.Holder, s.client.Chain()
+		then, now := pasts[id].powersBefore(m.next, id, chain), pasts[id].powersBefore(math.MaxUint64, id, chain)
+		if l.known == nil || s.options.Relist {
+			s.takeContacts(l, then, now)
+		}
+		m.filter.Contacts.BelieveDemand(thresholdThen(then.demand, now.demand, rules.DemandIn(&entry.SetFields{Fields: entry.NewFields(l.holder.Fields)})), m.next)
+	}
+	return nil
+}
+
+// takeContacts counts the listed keys that the holder's past bears out, less those that have been
+// written since the member's place. The filter follows that for itself.
+func (s *starter) takeContacts(l listing, then, now powers) {
+	m, p, holder, listed := l.member, l.from, l.holder, l.holder.Contacts
+	holder.TransferThreshold = thresholdThen(then.TransferThreshold, now.TransferThreshold, holder.TransferThreshold)
+	holder.ManageThreshold = thresholdThen(then.ManageThreshold, now.ManageThreshold, holder.ManageThreshold)
+	contacts := filter.Listed(m.next, holder.TransferThreshold, holder.ManageThreshold, holder.LastResort && now.LastResort)
+	if p.hasFingerprints() && !s.options.Relist {
+		// Fingerprints lack the managers' threshold. A false one must not let fewer keys than a sale needs add another.
+		need := p.vouchedThreshold(listed)
+		contacts.Transfer.Need, contacts.Manage.Need = max(contacts.Transfer.Need, need), max(contacts.Manage.Need, need)
+	}
+	holder.Contacts = nil
+	for _, contact := range listed {
+		believed := contact.Index < m.next || p.Next == 0 || l.known != nil && l.known.Keys[contact.Key].Counts
+		if p.hasFingerprints() && !s.options.Relist {
+			contact.Roles, believed = p.vouchedRoles(contact, &l.holder)
+		}
+		roles, added := now.rolesOf(contact.Key)
+		switch contact.Roles &= roles; {
+		case !added:
+			s.options.Trouble(fmt.Errorf("the registry lists %s as a contact of holder %s, but the log does not show that enough of its keys or the trustees added it: "+
+				"it does not count, and you should tell the registry", contact.Key, holder.ID.Short()))
+		case believed:
+			contacts.Believe(contact.Key, contact.Roles, min(contact.Index, m.next-1))
+			holder.Contacts = append(holder.Contacts, contact)
+		case contact.Index >= m.next:
+			contacts.Expect(contact.Key)
+		}
+	}
+	m.filter.Contacts = contacts
+	if p.Next > 0 && !s.options.Relist && !p.hasFingerprints() {
+		s.options.Trouble(fmt.Errorf("the position has no keys, so the watch counts those that the registry lists now, and dates from before entry %d", m.next))
+	}
+	s.options.Believes(&holder)
+}

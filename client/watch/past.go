@@ -1,0 +1,149 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"meridian.example/cadastre/client/watch/internal/feed"
+	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
+	"meridian.example/cadastre/internal/keyring"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/trust"
+)
+
+// longestHistory is the most pages of a holder's history that are read. Each entry comes with a proof, so the log itself is cheaper beyond.
+const longestHistory = 200
+
+// A past is the logged changes to one holder's contacts and thresholds, in order. An intruder
+// writes the registry's list as it likes, but cannot make these lead to a key of its own.
+type past struct {
+	steps []keyring.Step
+	// imported are the fields that the founding gave the holder.
+	imported entry.Fields
+}
+
+func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
+	for _, item := range items {
+		if item.What == entry.ImportHolder && item.Holder == id {
+			p.imported = slices.Clone(item.Fields)
+		}
+	}
+}
+
+// Any of a holder's fields can supersede a change to its demand.
+func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == entry.CodeSetFields }
+
+// readPasts asks for each listed holder's history. For those that have none, it reads the whole log once.
+func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, error) {
+	pasts, unread := map[entry.HolderID]*past{}, map[entry.HolderID]*past{}
+	for _, l := range s.listings {
+		id := l.member.filter.Holder
+		p, err := s.readHistory(ctx, id)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if err != nil {
+			s.options.Trouble(fmt.Errorf("the whole log is read once to check the contacts of holder %s, for want of its history: %w", id.Short(), err))
+			p = new(past)
+			unread[id] = p
+		}
+		pasts[id] = p
+	}
+	if len(unread) == 0 {
+		return pasts, nil
+	}
+	return pasts, s.readLog(ctx, unread)
+}
+
+func (s *starter) readHistory(ctx context.Context, id entry.HolderID) (*past, error) {
+	p, before := new(past), uint64(history.Newest)
+	for page := 0; before > 0; page++ {
+		if page == longestHistory {
+			return nil, fmt.Errorf("it has over %d entries", longestHistory*history.MaxLimit)
+		}
+		h, err := s.client.History(ctx, history.Subject{Holder: id}, before, history.MaxLimit)
+		if err != nil {
+			return nil, err
+		}
+		if history.AnyUnknown(h.Items) {
+			return nil, fmt.Errorf("the replica at checkpoint %s lacks a recovery's verdicts", h.Checkpoint)
+		}
+		for _, item := range h.Items {
+			if p.takeImports(id, item.Imports); item.Change != nil && bearsOnPast(item.Change.Op) {
+				p.steps = append(p.steps, keyring.Step{Index: item.Index, ID: item.ID, Change: item.Change, Signers: item.Signers, SetAside: item.Verdict != nil})
+			}
+		}
+		before = h.Next
+	}
+	slices.Reverse(p.steps)
+	return p, nil
+}
+
+// readLog fills in pasts up to the client's checkpoint.
+func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) error {
+	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
+	defer cancel()
+	head, source := s.client.Head(), s.newFeed()
+	defer source.Close()
+	setAside, err := setAsideOf(ctx, source, pasts)
+	if err != nil {
+		return err
+	}
+	var filters []*filter.Filter
+	for id := range pasts {
+		filters = append(filters, &filter.Filter{Holder: id})
+	}
+	for next := uint64(1); next < head.Tree.Size; {
+		var entries []feed.Entry
+		if entries, next, err = source.Read(ctx, filter.NewSieve(filters...), next, head.Tree.Size, head.Verified); err != nil {
+			return err
+		}
+		for _, e := range entries {
+			takeEntry(pasts, e, setAside[e.Index])
+		}
+	}
+	return nil
+}
+
+func setAsideOf(ctx context.Context, source *feed.Feed, pasts map[entry.HolderID]*past) (map[uint64]bool, error) {
+	if len(source.Mirrors()) == 0 {
+		return nil, errNoMirror
+	}
+	setAside := map[uint64]bool{}
+	for _, record := range source.Chain().Records(0) {
+		if record.Kind != trust.Recovery {
+			continue
+		}
+		for id := range pasts {
+			items, err := source.RevisionsOf(record).Naming(ctx, id)
+			if err != nil {
+				return nil, err
+			}
+			for _, item := range items {
+				setAside[item.Index] = true
+			}
+		}
+	}
+	return setAside, nil
+}
+
+func takeEntry(pasts map[entry.HolderID]*past, e feed.Entry, setAside bool) {
+	if entry.TypeOf(e.Bytes) == entry.TypeImport {
+		_, items, _ := entry.ParseImport(e.Bytes) // junk gives nothing
+		for id, p := range pasts {
+			p.takeImports(id, items)
+		}
+	}
+	change, err := entry.ParseChange(e.Bytes)
+	if err != nil || !bearsOnPast(change.Op) {
+		return
+	}
+	for _, id := range change.Parties() {
+		if p := pasts[id]; p != nil {
+			p.steps = append(p.steps, keyring.Step{Index: e.Index, ID: change.ID(), Change: change, Signers: signers.Of(change), SetAside: setAside})
+		}
+	}
+}
