@@ -57,7 +57,7 @@ const HealthAlarm = "alarm\n"
 
 // An Alarm is the first change or seal that a follower found to fail the rules. It is not proven.
 type Alarm struct {
-	// Kind is "forgery", "wrong-seal" or "fork".
+	// Kind is "forgery", "irregular", "wrong-seal", "unsealed" or "fork".
 	Kind   string `json:"kind"`
 	Index  uint64 `json:"index"`
 	Reason string `json:"reason"`

@@ -21,6 +21,8 @@ import (
 const (
 	// lookEvery separates two passes, so that a busy registry does not keep the disk writing.
 	lookEvery = 200 * time.Millisecond
+	// currentFor is how long a state is taken for the newest without another look.
+	currentFor = 5 * time.Second
 	// refreshAfter is the age of cosignatures at which a file whose data is unchanged gets newer ones.
 	refreshAfter = 10 * time.Minute
 	retryAfter   = 2 * time.Second
@@ -41,6 +43,8 @@ type Live struct {
 	Options
 
 	current atomic.Pointer[Feed]
+	// taken is when the state of current was the newest.
+	taken atomic.Pointer[time.Time]
 	// caughtUp is set once no file is known to be of a later checkpoint than the state.
 	caughtUp atomic.Bool
 	// unwritten has, by name, the time since which each file has waited for a write to succeed.
@@ -69,7 +73,16 @@ func (l *Live) Problem(now time.Time) string {
 }
 
 // Current returns the newest feed, or nil while there is no current state.
-func (l *Live) Current() *Feed { return l.current.Load() }
+func (l *Live) Current() *Feed {
+	if taken := l.taken.Load(); taken == nil || HasLapsed(*taken) {
+		return nil
+	}
+	return l.current.Load()
+}
+
+// HasLapsed reports whether what was current at a time may no longer be taken for that.
+// The monotonic clock stands still while the machine is suspended, so the wall clock is asked too.
+func HasLapsed(at time.Time) bool { return max(time.Since(at), time.Since(at.Round(0))) > currentFor }
 
 // IsAhead reports whether the files that an earlier run left may be newer than any state so far. l may be nil.
 func (l *Live) IsAhead() bool { return l != nil && !l.caughtUp.Load() }
@@ -122,6 +135,7 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 			log.Warn("closed a connection, since its filter would lack members", "cause", *l.withheld.Swap(nil))
 			warned = time.Now()
 		}
+		taken := time.Now()
 		s, from := newest()
 		if s == nil || written.holdsBack(from, log) {
 			l.current.Store(nil)
@@ -134,6 +148,7 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 			index = index.Next(s)
 		}
 		l.current.Store(&Feed{index, from, l.Options})
+		l.taken.Store(&taken)
 	}
 	ending, ended := context.WithCancel(context.WithoutCancel(ctx))
 	go func() { writers.Wait(); ended() }()
@@ -143,7 +158,7 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 // keepWritten brings one file up to the newest feed, until ctx ends.
 func (l *Live) keepWritten(ctx context.Context, file *feedFile, log *slog.Logger) {
 	for sleep.For(ctx, lookEvery/4) {
-		feed := l.Current()
+		feed := l.current.Load()
 		if feed == nil {
 			continue
 		}

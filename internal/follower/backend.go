@@ -31,6 +31,14 @@ type backend struct {
 	seeking atomic.Bool
 	// near says that the legitimate state is current, and answering that readers are served. They differ after an alarm, or behind the feeds.
 	near, answering atomic.Bool
+	// judged is when those two were last decided.
+	judged atomic.Pointer[time.Time]
+}
+
+// wasFrozen reports whether near and answering are too old to go by, as after a pause of the process.
+func (b *backend) wasFrozen() bool {
+	judged := b.judged.Load()
+	return judged != nil && feeds.HasLapsed(*judged)
 }
 
 func (b *backend) publish(s standing, seeking bool) {
@@ -62,7 +70,7 @@ func (s *standing) publicAlarm() *api.Alarm {
 
 // View implements server.Reader.
 func (b *backend) View() *server.View {
-	if !b.answering.Load() {
+	if b.wasFrozen() || !b.answering.Load() {
 		return nil
 	}
 	return b.view.Load()
@@ -79,7 +87,7 @@ func (b *backend) checkpoint() ([]byte, *trust.Chain) {
 // feedState is the legitimate state, which goes on past an alarm. A follower that
 // is catching up has none, since its feeds would pass through routes that have long ended.
 func (b *backend) feedState() (*state.State, feeds.Source) {
-	if !b.near.Load() {
+	if b.wasFrozen() || !b.near.Load() {
 		return nil, feeds.Source{}
 	}
 	s := b.standing.Load()
@@ -87,7 +95,10 @@ func (b *backend) feedState() (*state.State, feeds.Source) {
 }
 
 // Stalled implements server.Reader.
-func (b *backend) Stalled() bool { return b.upstreams.quiet() }
+func (b *backend) Stalled() bool {
+	view := b.view.Load()
+	return b.upstreams.quiet() || view != nil && view.Fence != nil
+}
 
 // Status implements server.Reader.
 func (b *backend) Status() api.Status {
@@ -144,6 +155,14 @@ func (b *backend) markFence() {
 func (b *backend) keepCurrent(ctx context.Context) {
 	var meter lagMeter
 	for sleep.For(ctx, 50*time.Millisecond) {
+		now := time.Now()
+		if b.wasFrozen() {
+			b.log.Warn("not serving until it has heard its upstreams again, since it was paused")
+			b.near.Store(false)
+			b.answering.Store(false)
+			b.upstreams.startOver()
+		}
+		b.judged.Store(&now)
 		b.markFence()
 		s, was := b.standing.Load(), b.answering.Load()
 		if s == nil || !was && !b.upstreams.heardEnough() {

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -55,6 +56,35 @@ func TestAHeldFollowerFeedsNoRoutesUntilItHasReplayedWhatFollowsItsAlarm(t *test
 			if fed, _ := b.feedState(); b.View() == nil || (fed != nil) != (size == 1000) {
 				t.Errorf("at entry %d of 1000, it answers: %v, and feeds routers: %v", size, b.View() != nil, fed != nil)
 			}
+		}
+	})
+}
+
+func TestAThawedFollowerAnswersOnlyOnceItHasHeardItsUpstreamsAgain(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	synctest.Test(t, func(t *testing.T) {
+		b := &backend{upstreams: newUpstreams(Config{Trust: chain, From: []string{"feed"}}, chain, nil, nil), log: slog.New(slog.DiscardHandler)}
+		b.view.Store(&server.View{Chain: chain})
+		want := func(answers bool, when string) {
+			if fed, _ := b.feedState(); (b.View() != nil) != answers || (fed != nil) != answers {
+				t.Errorf("%s it answers: %v, and feeds routers: %v", when, b.View() != nil, fed != nil)
+			}
+		}
+		for size := range uint64(3) {
+			running, freeze := context.WithCancel(t.Context())
+			go b.keepCurrent(running)
+			time.Sleep(2 * pollEvery)
+			want(false, "before it has heard any upstream")
+			at := cosigned{new(checkpoint.Signed), checkpoint.Number{Epoch: 1, Size: 10 + size}, time.Now(), chain}
+			b.upstreams.mu.Lock()
+			b.upstreams.best.cosigned = at
+			b.upstreams.mu.Unlock()
+			b.standing.Store(&standing{legitimate: position{at, state.Empty()}})
+			time.Sleep(pollEvery)
+			want(true, "at the newest checkpoint")
+			freeze()
+			time.Sleep(3 * farLag)
+			want(false, "as it thaws")
 		}
 	})
 }

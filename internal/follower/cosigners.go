@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// surveyEvery separates the questions to the cosigners, which are asked only while no checkpoint comes.
+// surveyEvery separates the questions to the cosigners, which are asked only while no fresh checkpoint comes.
 const surveyEvery = 2 * time.Second
 
 // mirrorsPatience is enough to connect across an ocean, and ask twice.
@@ -20,14 +20,21 @@ const mirrorsPatience = 3 * time.Second
 // keepSurveying learns of a fence, of later rounds, and of a later epoch whose nodes may all be new. The upstreams may hide each.
 func (u *upstreams) keepSurveying(ctx context.Context) {
 	for u.survey(ctx); sleep.For(ctx, surveyEvery/20); {
-		if u.quiet() {
+		if u.mayBeOld() {
 			u.survey(ctx)
 			sleep.For(ctx, surveyEvery)
 		}
 	}
 }
 
+// mayBeOld reports whether the newest checkpoint came, or was cosigned, a while ago. An upstream can hand out old ones at any pace.
+func (u *upstreams) mayBeOld() bool {
+	best, _ := u.newest()
+	return u.quiet() || !best.isFresh()
+}
+
 func (u *upstreams) survey(ctx context.Context) {
+	asked := time.Now()
 	u.mu.Lock()
 	chain, best, heard := u.lead, u.best.number, gate.Survey{}
 	u.mu.Unlock()
@@ -46,7 +53,7 @@ func (u *upstreams) survey(ctx context.Context) {
 	} else if u.saved == (checkpoint.Number{Epoch: epoch.Number, Size: heard.Saved(epoch)}) {
 		u.saved = saved // the mirrors were silent when that round was taken for saved
 	}
-	u.surveyed = true
+	u.surveyed = !asked.Before(u.started)
 	u.mu.Unlock()
 	if err != nil || found.Fence != nil {
 		found.Chain, _ = cosigners.Learn(ctx, u.cosigners, chain) // what it learned stands, and the next survey asks again
@@ -66,7 +73,7 @@ const longestSeekPause = time.Minute
 func (u *upstreams) keepSeekingLastRound(ctx context.Context, feedsAreAhead func() bool) {
 	for pause := pollEvery; sleep.For(ctx, pause); {
 		best, _ := u.newest()
-		if best.note == nil || !u.quiet() || u.fenceOf(best.chain.Current()) == nil && !feedsAreAhead() {
+		if best.note == nil || !u.mayBeOld() || u.fenceOf(best.chain.Current()) == nil && !feedsAreAhead() {
 			pause = pollEvery
 			continue
 		}

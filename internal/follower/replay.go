@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,10 @@ import (
 	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
 )
 
 // entriesPerCore is the fewest entries that are worth another core.
@@ -71,11 +75,38 @@ func (r replayer) extend(ctx context.Context, start replay.Start, to cosigned, l
 		return nil, nil, err
 	}
 	job.CheckSeals, job.Workers = true, min(runtime.GOMAXPROCS(0), 1+int((job.Size-start.Size)/entriesPerCore))
-	result, err := replay.RunAfter(ctx, job, start)
+	result, alarm, err := withoutIrregular(job, to.chain, start.Size, func(job replay.Job) (*replay.Result, error) { return replay.RunAfter(ctx, job, start) })
 	if err != nil {
 		return nil, nil, err
 	}
-	return result.State, earlier(monitor.FirstForgery(result, start.Size), sealAlarm(result.FalseSeals)), nil
+	end, err := r.archive.Log.Entry(job.Size - 1)
+	return result.State, cmp.Or(earlier(alarm, sealAlarm(result.FalseSeals)), monitor.Unsealed(end, job.Size, to.chain.Current())), err
+}
+
+// isIrregular reports whether no honest leader can have logged a change, whatever a member sent. Before the rules counted keys, leaders of
+// early releases had fewer limits. The kinds that rest on the witnesses' clocks, or on a second pass, are in no remark's Irregular.
+func isIrregular(remark *replay.Remark, chain *trust.Chain) bool {
+	meta := rules.Meta{Version: signers.EpochAt(chain, remark.Index).Effect().Version}
+	return remark.Irregular == rules.Unapproved || remark.Irregular != rules.Regular && meta.CountsKeys()
+}
+
+// withoutIrregular runs a job, and returns the alarm for its first forged or irregular change from index first on. The
+// rules apply an irregular change, so it then runs the job as a recovery that voids such changes would, to keep them out of the feeds.
+func withoutIrregular(job replay.Job, chain *trust.Chain, first uint64, run func(replay.Job) (*replay.Result, error)) (*replay.Result, *findings.Alarm, error) {
+	result, err := run(job)
+	if err != nil {
+		return nil, nil, err
+	}
+	alarm := monitor.FirstForgery(result, first)
+	for remark := range result.Remarks(first) {
+		if isIrregular(remark, chain) {
+			change := findings.DescribeRemark(remark)
+			change.Irregular, job.Pending.VoidIrregular = remark.Irregular, &rules.Stretch{First: remark.Index, End: job.Size}
+			result, err = run(job)
+			return result, earlier(alarm, findings.IrregularAlarm(change)), err
+		}
+	}
+	return result, alarm, nil
 }
 
 func sealAlarm(found replay.FalseSeals) *findings.Alarm {
@@ -123,18 +154,18 @@ func (r replayer) whole(ctx context.Context, to cosigned) (*state.State, *findin
 		return nil, nil, err
 	}
 	job.ForLookups = true
-	result, err := replay.Run(ctx, job)
+	dealtWith := findings.LatestRecoverySize(to.chain)
+	result, alarm, err := withoutIrregular(job, to.chain, dealtWith, func(job replay.Job) (*replay.Result, error) { return replay.Run(ctx, job) })
 	if err != nil {
 		return nil, nil, err
 	}
-	dealtWith := findings.LatestRecoverySize(to.chain)
 	// An epoch that has yet to log anything has sealed nothing.
-	if alarm := monitor.FirstForgery(result, dealtWith); alarm != nil || to.note.Tree == to.chain.Current().Record.Head {
+	if alarm != nil || to.note.Tree == to.chain.Current().Record.Head {
 		return result.State, alarm, nil
 	}
 	last, err := r.archive.Log.Entry(job.Size - 1)
 	if err != nil || !monitor.IsFalseSeal(last, result) {
-		return result.State, nil, err
+		return result.State, monitor.Unsealed(last, job.Size, to.chain.Current()), err
 	}
 	job.From = result
 	found, err := replay.CheckSeals(ctx, job, dealtWith, nil)

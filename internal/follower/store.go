@@ -119,7 +119,7 @@ func (d *store) storedAlarm(chain *trust.Chain) (first *findings.Alarm) {
 		d.log.Warn("the stored alarms cannot be read; the replay will find them again", "cause", err)
 	}
 	for _, a := range all {
-		// A monitor in the same directory raises other kinds too.
+		// A monitor in the same directory raises these more widely. The replay finds a follower's irregular changes again.
 		if !a.DealtWith && a.Kind != findings.AlarmIrregular && a.Kind != findings.AlarmWithheld {
 			first = earlier(first, &a)
 		}

@@ -80,9 +80,10 @@ type upstreams struct {
 	web       *http.Client
 	cosigners *cosign.Client
 	log       *slog.Logger
-	started   time.Time
 
 	mu sync.Mutex
+	// started is when the process started, or last thawed. Answers to earlier questions do not show the present.
+	started time.Time
 	// opened ends with the newest epoch that is known to have opened. lead may have later records, which never may.
 	opened, lead *trust.Chain
 	fence        *trust.Fence
@@ -93,7 +94,7 @@ type upstreams struct {
 	// improved is closed when best changes.
 	improved   chan struct{}
 	improvedAt time.Time
-	// polled has each upstream whose first poll has ended, and polling those with one under way.
+	// polled has each upstream that has been polled since then, and polling those with one under way.
 	polled, polling map[string]bool
 	// turn picks the feed.
 	turn    int
@@ -153,6 +154,14 @@ func (u *upstreams) quiet() bool {
 	return time.Since(u.improvedAt) > freshFor
 }
 
+// startOver has the upstreams and the witnesses heard afresh.
+func (u *upstreams) startOver() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.started, u.surveyed = time.Now(), false
+	clear(u.polled)
+}
+
 // heardEnough reports whether waiting is unlikely to bring a much newer checkpoint.
 func (u *upstreams) heardEnough() bool {
 	urls := u.urls()
@@ -180,12 +189,13 @@ func (u *upstreams) keepPolling(ctx context.Context) {
 }
 
 func (u *upstreams) poll(ctx context.Context, url string) {
+	asked := time.Now()
 	if note, err := u.get(ctx, url, "/log/checkpoint", checkpoint.MaxNoteBytes); err == nil {
 		u.consider(ctx, url, note)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.polled[url], u.polling[url] = true, false
+	u.polled[url], u.polling[url] = !asked.Before(u.started), false
 }
 
 func (u *upstreams) get(ctx context.Context, url, path string, limit int64) ([]byte, error) {

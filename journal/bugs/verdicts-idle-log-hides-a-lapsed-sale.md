@@ -1,6 +1,6 @@
-# On a quiet log, a sale that lapsed any time ago raises no alarm (open)
+# On a quiet log, a sale that lapsed any time ago raises no alarm (partly open)
 
-**Found by** a model acting as tester of the fixes to irregular changes. No fix has been tried. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to irregular changes. The README's [known issues](../../README.md#known-issues) name its test.
 
 - **Kind:** WRONG (the new manual admits it)
 - **Needs:** the log key, and an expired signed sale
@@ -10,3 +10,11 @@
 - **Cause:** 74b3a72b takes it for a stalled round. Witnesses retain nothing of the idle refreshes that would refute that.
 - **In 0.11.0:** No, but any member could raise a lasting false alarm there.
 - **Runs:** 2 of 2 on eab466ff. `CONTROL=1` passes.
+
+**Fix, for a running monitor.** It already read each source's newest checkpoint every 5 s, and now keeps their sizes and times. A leader completes at most one refresh and two rounds between a change's admission and its own round.
+So if ten fully cosigned checkpoints lack the sale and are dated after its expiry, no stall explains it, and the alarm is `irregular`. That takes about 50 s. The bound comes from reading the leader's code.
+
+**Test.** `TestFreshCosignaturesTellAnIdleLogFromAStalledRound`. With the real programs, a sale that was logged after 66 idle seconds raised no alarm before, and does now.
+
+**Still open.** An audit, or a monitor that was not running then, has only the log and the witnesses' rows. Those are the same for an honest round that stalled from before the expiry, so no rule over them can alarm at one alone.
+It would take witnesses that store and sign when they last refreshed each size, which is a new format of their rings and of their answer. That was not built.

@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
@@ -77,4 +79,67 @@ func TestAFalseSealAfterTrueOnesIsANewAlarm(t *testing.T) {
 	m.stop()
 	unwatched := sealFalsely(s, 1)
 	follow(t, s, "--past-alarms").awaitAlarm(s, findings.AlarmWrongSeal, unwatched)
+}
+
+// sealAnotherState logs a round of the registrar's changes, in which the intruder also alters its state unlogged.
+func sealAnotherState(s *site.Site, valid ...entry.Op) (index uint64) {
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
+		for _, op := range valid {
+			site.Must(in.Log(op, site.Keys{s.Registrar()}))
+		}
+		index = in.Size()
+		in.AddMole(entry.Pool, sig.GenerateKey().Public(), site.Keys{sig.GenerateKey()})
+		site.Must(in.Seal())
+		s.Check(in.Rewind(index))
+	})
+	return index
+}
+
+func TestASecondFalseStateWithNoChangeBetweenIsANewAlarm(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundSmall(t)
+	s.StopReplicas()
+	first := sealAnotherState(s)
+	follow(t, s).awaitAlarm(s, findings.AlarmWrongSeal, first)
+	unwatched := sealAnotherState(s)
+	follow(t, s, "--past-alarms").awaitAlarm(s, findings.AlarmWrongSeal, unwatched)
+	m := follow(t, s, "--past-alarms")
+	m.await("following from")
+	m.awaitAlarm(s, findings.AlarmWrongSeal, sealAnotherState(s))
+}
+
+func TestARoundWithNoSealRaisesAnAlarm(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundSmall(t)
+	s.StopReplicas()
+	forge := func() uint64 {
+		return s.ForgeUnsealed(func(in *intruder.Intruder) {
+			site.Must(in.Log(&entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With("descr", "valid")}, site.Keys{s.Registrar()}))
+		}).Size - 1
+	}
+	unwatched := forge()
+	follow(t, s).awaitAlarm(s, findings.AlarmUnsealed, unwatched)
+	m := follow(t, s, "--past-alarms")
+	m.await("following from")
+	m.awaitAlarm(s, findings.AlarmUnsealed, forge())
+}
+
+func TestKnownIssueAChangeHidesASecondFalseState(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundSmall(t)
+	s.StopReplicas()
+	first := sealAnotherState(s)
+	follow(t, s).awaitAlarm(s, findings.AlarmWrongSeal, first)
+	sealAnotherState(s, &entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With("descr", "valid")})
+	m := follow(t, s, "--past-alarms")
+	for !strings.Contains(m.said(), "ALARM: ") {
+		if time.Sleep(20 * time.Millisecond); strings.Contains(m.said(), "nothing new is wrong") {
+			t.Skip("known issue: the change explains why the root differs")
+		} else if len(m.status) > 0 && !strings.Contains(m.said(), "ALARM: ") {
+			t.Fatal(m.said())
+		}
+	}
 }

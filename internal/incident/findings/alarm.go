@@ -16,6 +16,7 @@ const (
 	AlarmForgery   = "forgery"
 	AlarmIrregular = "irregular"
 	AlarmWrongSeal = "wrong-seal"
+	AlarmUnsealed  = "unsealed"
 	AlarmFork      = "fork"
 	AlarmWithheld  = "withheld"
 )

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/trust"
 )
 
 // FirstForgery returns the alarm for the first entry from index first on that a replay did not let stand, or nil.
@@ -42,6 +43,37 @@ func IsFalseSeal(last []byte, r *replay.Result) bool {
 	return isSeal && root != r.State.Root()
 }
 
+// Unsealed returns the alarm for a checkpoint of an epoch if its last entry is no seal, or else nil.
+// Honest leaders sign none such, and no answer can be proven at one, so readers would stay behind it unwarned.
+func Unsealed(last []byte, size uint64, epoch *trust.Epoch) *findings.Alarm {
+	// An epoch that has yet to log anything has sealed nothing.
+	if _, isSeal := entry.ParseSeal(last); isSeal || size <= epoch.Record.Head.Size {
+		return nil
+	}
+	reason := fmt.Sprintf("the checkpoint of %d entries does not end in a seal, so someone else has the log key", size)
+	return findings.NewAlarm(findings.AlarmUnsealed, size-1, reason)
+}
+
+// altersUnlogged reports whether two neighbouring entries seal different states. That takes no knowledge of either state.
+func altersUnlogged(before, after []byte) bool {
+	was, wasSeal := entry.ParseSeal(before)
+	is, isSeal := entry.ParseSeal(after)
+	return wasSeal && isSeal && was != is
+}
+
+// firstUnlogged returns the alarm for the first entry from index first up to end that altersUnlogged, or nil.
+func firstUnlogged(first, end uint64, entryAt func(uint64) []byte) *findings.Alarm {
+	var before []byte
+	for index := first - 1; index < end; index++ {
+		e := entryAt(index)
+		if altersUnlogged(before, e) {
+			return findings.NewAlarm(findings.AlarmWrongSeal, index, fmt.Sprintf("the seal at entry %d holds another state than the one before it, though no change lies between", index))
+		}
+		before = append(before[:0], e...)
+	}
+	return nil
+}
+
 func endsInFalseSeal(r *audit.Result) bool {
 	return IsFalseSeal(r.Head.Tree.NewReader().Entry(r.Replay.Size-1), r.Replay)
 }
@@ -60,6 +92,9 @@ func followsTrueSeal(found replay.FalseSeals, entries [][]byte, start uint64) bo
 // firstIrregular returns the alarm for a replay's first irregular change from index first on, or nil.
 func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first uint64) *findings.Alarm {
 	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), r, first, m.auditor.Dir)
+	if quiet > 0 && c == nil {
+		c = m.sightings.firstLapsed(r, first)
+	}
 	if quiet > 0 {
 		if err := findings.NoteIrregularFrom(m.auditor.Dir, first); err != nil {
 			m.auditor.Log.Printf("WARNING: run an audit before any recovery here, since an irregular change could not be noted: %v", err)
@@ -77,7 +112,7 @@ func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first ui
 type standingAlarms struct {
 	count          int
 	first, through uint64
-	// sealsFalse says that the replicas had a false state then. Each later seal is false too, and is no news.
+	// sealsFalse says that the replicas had a false state then. Each later seal is false too, and is news only if it altersUnlogged.
 	sealsFalse bool
 }
 
@@ -88,7 +123,7 @@ func (m *monitor) standing() standingAlarms {
 			continue
 		}
 		s.count++
-		if a.Kind == findings.AlarmFork || a.Kind == findings.AlarmWithheld {
+		if a.Kind == findings.AlarmFork || a.Kind == findings.AlarmWithheld || a.Kind == findings.AlarmUnsealed {
 			continue
 		}
 		s.first = min(s.first, a.Index)
@@ -136,10 +171,13 @@ func (s standingAlarms) newFalseSeal(r *audit.Result, dealtWith uint64) *finding
 			return findings.WrongSealAlarm(found.Last)
 		}
 	}
-	if !s.sealsFalse && r.Replay.Size > s.through && len(r.Findings.Missing) == 0 && endsInFalseSeal(r) {
-		return findings.WrongSealAlarm(r.Replay.Size - 1)
+	switch {
+	case r.Replay.Size <= s.through || len(r.Findings.Missing) > 0 || !endsInFalseSeal(r):
+		return nil
+	case s.sealsFalse:
+		return firstUnlogged(s.through, r.Replay.Size, r.Head.Tree.NewReader().Entry)
 	}
-	return nil
+	return findings.WrongSealAlarm(r.Replay.Size - 1)
 }
 
 // unlessRaised returns a fork or a withholding as an error, unless it is nil or that very one was raised before.

@@ -45,8 +45,10 @@ type follower struct {
 	trouble string
 	// unheard says that no quorum of them answered in this turn.
 	unheard bool
-	// sealsFalse says that the last entry was a false seal, which a raised alarm covers.
-	sealsFalse bool
+	// falseSeal is the last entry if that was a false seal, which a raised alarm covers, and otherwise nil.
+	falseSeal []byte
+	// outageTold is when it last warned that the sources are down.
+	outageTold time.Time
 	// tooLarge says that the next entries may be too large to hold at once, as a turn does and an audit does not.
 	tooLarge bool
 	// limit is how long they get to answer.
@@ -175,12 +177,16 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	}
 	if entries == nil {
 		f.awaited = target
-		// If neither witnesses nor sources answer, it is the monitor that is cut off.
-		if f.unheard && f.monitor.couldHideASavedRound(func(location string) bool { return sizes[location] == 0 }) {
-			f.wait = entryWait{}
+		// A source that takes the call and never answers gets only so long, unless it is the monitor that is cut off.
+		isDown := func(location string) bool { return sizes[location] == 0 && (f.unheard || !slow[location]) }
+		if f.monitor.couldHideASavedRound(isDown) {
+			if f.wait = (entryWait{}); time.Since(f.outageTold) > staleAfter {
+				f.outageTold = time.Now()
+				f.monitor.auditor.Log.Printf("WARNING: nothing from entry %d on can be checked, since the mirrors cannot be reached; waiting", start)
+			}
 			return ctx.Err()
 		}
-		if !f.wait.overdue(asked, sizes, slow, f.monitor.feedingQuorum()) || ctx.Err() != nil {
+		if !f.wait.overdue(asked, sizes, len(slow), f.monitor.feedingQuorum()) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		reason := fmt.Sprintf("the witnesses have cosigned %d entries, and no source shows entries from %d on that lead to their root: either the sources are down, or someone else has the log key", target.Size, start)
@@ -196,15 +202,25 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 		return err
 	}
 	alarm := FirstForgery(next, start)
-	if alarm == nil && next.FalseSeals.Count > 0 && (!f.sealsFalse || followsTrueSeal(next.FalseSeals, entries, start)) {
+	if alarm == nil && next.FalseSeals.Count > 0 && (f.falseSeal == nil || followsTrueSeal(next.FalseSeals, entries, start)) {
 		alarm = findings.WrongSealAlarm(next.FalseSeals.First)
+	}
+	if alarm == nil && next.FalseSeals.Count > 0 {
+		since := append([][]byte{f.falseSeal}, entries...)
+		alarm = firstUnlogged(start, next.FalseSeals.Last+1, func(index uint64) []byte { return since[index+1-start] })
 	}
 	if alarm == nil {
 		alarm = f.monitor.firstIrregular(ctx, next, start)
 	}
-	f.sealsFalse = IsFalseSeal(entries[len(entries)-1], next)
+	last := entries[len(entries)-1]
+	if f.falseSeal = nil; IsFalseSeal(last, next) {
+		f.falseSeal = slices.Clone(last)
+	}
 	if alarm != nil {
-		alarm.Through, alarm.SealsFalse = next.Size, f.sealsFalse
+		alarm.Through, alarm.SealsFalse = next.Size, f.falseSeal != nil
+		return alarm
+	}
+	if alarm := f.monitor.unlessRaised(Unsealed(last, target.Size, f.monitor.auditor.Chain.Current())); alarm != nil {
 		return alarm
 	}
 	f.replayed = next
@@ -219,9 +235,9 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 }
 
 // fetch returns the entries that lead from the edge to target. Failing that, it returns the sizes
-// of the sources that lack them, and how many had not finished answering.
+// of the sources that lack them, and those that had not finished answering.
 // The source that worked last gets a short start, so the others are seldom asked.
-func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [][]byte, sizes map[string]uint64, slow int) {
+func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [][]byte, sizes map[string]uint64, slow map[string]bool) {
 	type fetched struct {
 		entries  [][]byte
 		size     uint64
@@ -239,16 +255,16 @@ func (f *follower) fetch(ctx context.Context, target checkpoint.Tree) (entries [
 		entries, size := provenlog.Extension(ctx, location, edge, target, buf)
 		return fetched{entries, size, buf.Full()}, ctx.Err()
 	}
-	sizes = map[string]uint64{}
+	sizes, slow = map[string]uint64{}, map[string]bool{}
 	for answer := range fetch.AtOnce(ctx, locations, ask) {
 		switch r := answer.Value; {
 		case r.entries != nil:
 			f.best, f.tooLarge = answer.From, false
-			return r.entries, nil, 0
+			return r.entries, nil, nil
 		case r.tooLarge:
 			f.tooLarge = true
 		case answer.Err != nil:
-			slow++
+			slow[answer.From] = true
 		case r.size > 0:
 			sizes[answer.From] = r.size
 		}

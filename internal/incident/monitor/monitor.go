@@ -47,8 +47,9 @@ type monitor struct {
 	// sealsBehind asks the audits that run beside the follower to check the old seals.
 	sealsBehind *atomic.Bool
 	// raised are the alarms to watch past, and warned has the places of those that it has met again.
-	raised []findings.Alarm
-	warned *sync.Map
+	raised    []findings.Alarm
+	warned    *sync.Map
+	sightings *sightings
 }
 
 // Follow audits the registry with a, and then checks each new entry as the witnesses
@@ -68,7 +69,7 @@ func FollowPastAlarms(ctx context.Context, a audit.Auditor) error {
 
 func watch(ctx context.Context, a audit.Auditor, raised []findings.Alarm) error {
 	a.Purpose = audit.ForMonitor
-	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool), raised: raised, warned: new(sync.Map)}
+	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool), raised: raised, warned: new(sync.Map), sightings: new(sightings)}
 	ctx, stop := context.WithCancelCause(ctx)
 	var beside sync.WaitGroup
 	// The other audits outlive each follower, or a burst of entries could end them early.
@@ -143,6 +144,12 @@ func (m *monitor) followFrom(ctx context.Context, r *audit.Result) error {
 	if err != nil {
 		return err
 	}
+	last := r.Head.Tree.NewReader().Entry(edge.Size() - 1)
+	if last != nil {
+		if alarm := m.unlessRaised(Unsealed(last, edge.Size(), m.auditor.Chain.Current())); alarm != nil {
+			return alarm
+		}
+	}
 	// Stock witnesses can keep writes going, and the follower's surveys too, with too few others for a recovery.
 	verdict := ": " + m.standing().verdict()
 	if refusal := r.Findings.Refusal; refusal != nil {
@@ -162,7 +169,10 @@ func (m *monitor) followFrom(ctx context.Context, r *audit.Result) error {
 	}
 	f := &follower{monitor: m, replayed: r.Replay, edge: edge, audited: r.Head.Tree, rounds: map[checkpoint.Tree]bool{}}
 	f.own = owncopy.NewExtender(filepath.Join(m.auditor.Dir, workdir.CopyDir))
-	f.sealsFalse = m.standing().sealsFalse && endsInFalseSeal(r)
+	if m.standing().sealsFalse && IsFalseSeal(last, r.Replay) {
+		f.falseSeal = slices.Clone(last)
+		m.auditor.Log.Printf("WARNING: the replicas' state is false, so until a recovery an alteration of it goes unseen if its round has a change: serve readers from followers")
+	}
 	return m.withinEpoch(ctx, f.run)
 }
 

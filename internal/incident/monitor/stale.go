@@ -60,22 +60,24 @@ func (m *monitor) watchCosigned(ctx context.Context, location string, times chan
 		if err != nil {
 			continue
 		}
+		newest := m.lastCosigned(c)
+		m.sightings.add(newest)
 		select {
-		case times <- m.lastCosigned(c):
+		case times <- newest.time:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (m *monitor) lastCosigned(c *archive.Copy) (newest time.Time) {
+func (m *monitor) lastCosigned(c *archive.Copy) (newest sighting) {
 	for _, note := range c.Checkpoints() {
 		signed, err := checkpoint.Parse(note)
 		if err != nil {
 			continue
 		}
 		verified, err := m.auditor.Chain.Current().Verify(signed)
-		if err == nil && verified.Time.After(newest) {
-			newest = verified.Time
+		if err == nil && verified.Time.After(newest.time) {
+			newest = sighting{verified.Tree.Size, verified.Time}
 		}
 	}
 	return newest

@@ -157,8 +157,7 @@ func TestTheMonitorRaisesTheAlarm(t *testing.T) {
 		},
 		findings.AlarmWithheld: func(s *scene, in *intruder.Intruder) uint64 {
 			index := must(in.Log(s.rename("forged"), keys(s.Key("thief")))).Index
-			setDown(true, s.mirrors...)
-			s.cosignWithout(in, nil)
+			s.cosignWithout(in, s.mirrors)
 			return index
 		},
 		findings.AlarmFork: func(s *scene, in *intruder.Intruder) uint64 {

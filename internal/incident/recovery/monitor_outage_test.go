@@ -141,6 +141,14 @@ func TestAnOutageDuringTheCheckOfSealsDoesNotStopTheMonitor(t *testing.T) {
 }
 
 func TestAMonitorThatLosesItsWholeNetworkRaisesNoAlarm(t *testing.T) {
+	loseAfterARound(t, func(s *scene) []*node { return slices.Concat(s.witnesses, s.mirrors) })
+}
+
+func TestAnOutageOfTheMirrorsJustAfterARoundRaisesNoAlarm(t *testing.T) {
+	loseAfterARound(t, func(s *scene) []*node { return s.mirrors })
+}
+
+func loseAfterARound(t *testing.T, lost func(*scene) []*node) {
 	s, in, _ := breakIn(t)
 	following, stopped := s.monitor()
 	<-following
@@ -163,10 +171,9 @@ func TestAMonitorThatLosesItsWholeNetworkRaisesNoAlarm(t *testing.T) {
 	}
 	s.saveHonestRound(in)
 	<-asked
-	everyone := slices.Concat(s.witnesses, s.mirrors)
-	setDown(true, everyone...)
+	setDown(true, lost(s)...)
 	close(saved)
 	time.Sleep(6 * time.Second) // twice as long as entries may be withheld
-	setDown(false, everyone...)
+	setDown(false, lost(s)...)
 	s.wantStillWatching(in, stopped)
 }
