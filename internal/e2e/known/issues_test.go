@@ -39,28 +39,6 @@ func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 	)
 }
 
-func TestKnownIssueTheWatchPassesATheft(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"suspect-q25-first-watch-counts-a-planted-key",
-		"suspect-q26-watch-passes-a-replayed-route",
-		"suspect-q24-watch-judges-by-todays-demand",
-		"reader-watch-forgets-its-place-under-another-name",
-		"watchers-claims-country-has-no-mark",
-		"watchers-unapproved-purchase-has-no-mark",
-	)
-}
-
-func TestKnownIssueAFollowerCallsItselfHealthy(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"suspect-q31-follower-feeds-an-irregular-route",
-		"reader-unsealed-rounds-freeze-followers",
-		"reader-old-checkpoints-hide-a-fence-from-followers",
-		"suspect-q66-past-alarms-miss-a-second-false-state",
-	)
-}
-
 func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -68,15 +46,6 @@ func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 		"ops-full-disk-serves-erased-document",
 		"documents-retired-trustee-revives-erased-data",
 		"member-voided-holders-data-cannot-be-erased",
-	)
-}
-
-func TestKnownIssueAReaderGetsAnOldState(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"watchers-unsealed-round-lets-a-lookup-go-back",
-		"cluster-thawed-follower-serves-ended-routes",
-		"watchers-follower-killed-first-goes-back",
 	)
 }
 
@@ -140,13 +109,6 @@ func TestKnownIssueASoundRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"ops-slow-agent-fails-pause-and-backup",
-	)
-}
-
-func TestKnownIssueTheMonitorAlarmsAtAnOutage(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"incident-monitor-alarms-at-a-mirror-outage",
 	)
 }
 
