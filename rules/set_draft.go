@@ -1,6 +1,10 @@
 package rules
 
-import "meridian.example/cadastre/entry"
+import (
+	"fmt"
+
+	"meridian.example/cadastre/entry"
+)
 
 // DraftSet returns the unsigned change that does action with some parsed members, and the pages
 // that must be saved before it, if one entry cannot hold the members. A replacement with none ends the set.
@@ -13,6 +17,8 @@ func DraftSet(context entry.Hash, stamp entry.Stamp, holder entry.HolderID, acti
 	switch {
 	case len(texts) == 0 && action == SetReplace:
 		change.Action = SetEnd
+	case len(texts) > MaxSetPages:
+		return nil, nil, fmt.Errorf("%d members are too many for %s: put some in another set, and make that a member", len(members), name)
 	case len(texts) == 1:
 		change.Text, texts = texts[0], nil
 	}
