@@ -80,7 +80,12 @@ var (
 // ParseQuery reads a query: numbers as people write them, a handle or holder id,
 // or one of the forms above, and then perhaps " after=HEX" and " limit=N". A bare
 // integer is an AS number, so a numeric handle needs "holder:".
-func ParseQuery(s string) (Query, error) {
+func ParseQuery(s string) (Query, error) { return parseQuery(s, kindNames) }
+
+// ParseWithoutSets is ParseQuery as it was before sets: and set:. WHOIS takes neither, and its saved answers quote the errors.
+func ParseWithoutSets(s string) (Query, error) { return parseQuery(s, kindNames[:QuerySets]) }
+
+func parseQuery(s string, kinds []string) (Query, error) {
 	if len(s) > maxQueryText {
 		return Query{}, fmt.Errorf("the query has %d bytes, and the limit is %d", len(s), maxQueryText)
 	}
@@ -91,7 +96,7 @@ func ParseQuery(s string) (Query, error) {
 		return Query{}, fmt.Errorf("query %q: %w", s, err)
 	}
 	if i := strings.IndexAny(text, ": "); i > 0 {
-		if kind := slices.IndexFunc(kindNames, func(name string) bool { return strings.EqualFold(name, text[:i]) }); kind > 0 {
+		if kind := slices.IndexFunc(kinds, func(name string) bool { return strings.EqualFold(name, text[:i]) }); kind > 0 {
 			q.Kind = QueryKind(kind)
 			text = strings.TrimSpace(text[i+1:])
 		}

@@ -87,7 +87,7 @@ func TestKnownIssueEarlierProgramsMissAnEditThatFoundNoSlot(t *testing.T) {
 }
 
 func TestAnEndedSetStaysEndedThoughAForgeryHidAnEdit(t *testing.T) {
-	for name, version := range map[string]uint32{"version 4": 4, "newest": rules.Version} {
+	for name, version := range map[string]uint32{"version 4": 4, "version 6": rules.MoveAsideVersion} {
 		t.Run(name, func(t *testing.T) {
 			s := newSceneUnder(t, version)
 			fill, hide, _ := fillSlots(1)

@@ -175,7 +175,7 @@ func (q *query) readKey() {
 		text = "holder:" + text // so that a numeric handle is not an AS number
 	}
 	var err error
-	q.Query, err = state.ParseQuery(text)
+	q.Query, err = state.ParseWithoutSets(text)
 	switch {
 	case err != nil:
 		q.fail("115: invalid search key", "%v", err)
