@@ -214,3 +214,29 @@ func TestAnOrderRemovesNoPage(t *testing.T) {
 	})
 	d.must("route as-set replace " + customers + " AS1" + byTrustees)
 }
+
+func TestAPageThatWasMovedAsideEndsOnlyWithItsOwnSet(t *testing.T) {
+	d := newDeskWithASNumber(t)
+	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB" + byParties)
+	members := d.list("list", 300)
+	d.must(replaceSet)
+	write := func(at number.Range, fields entry.Fields) {
+		change := d.Change(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: d.alice, Name: inforce.Name(at), Addresses: at, Fields: fields.WithMergeFlag()}, "ALICE")
+		d.Forge(change, change)
+	}
+	other := routes.Set{Name: "AS64496:AS-OTHER"}
+	_ = other.Fill([]string{"AS1"}, 0, func(fields entry.Fields) (number.Range, error) {
+		at, err := number.Parse("10.1.0.0")
+		write(at, fields)
+		return at, err
+	})
+	write(routes.ASN(64496).Range(), entry.NewFields(other.Fields()))
+	d.must("route as-set show "+other.Name, "AS1\n")
+	d.must("route as-set replace " + other.Name + " none --key ALICE.key")
+	d.expectMembers(members)
+	d.must("transfer 10.1.0.0 --to BOB --out sale.change", "takes a page of members from the set "+customers)
+	d.must("route as-set replace " + customers + " none --key ALICE.key")
+	if left := fieldsAt(d.View().State, entry.KindHolding, "10.1.0.0"); len(left) > 0 {
+		t.Errorf("%d fields of pages are left", len(left))
+	}
+}

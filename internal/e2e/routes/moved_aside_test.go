@@ -69,7 +69,6 @@ func TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress(t *testing.T) {
 	}
 	s.run("route as-set replace --key victim.key AS64496:AS-NEW none")
 	s.Expect(s.run("route as-set show AS64496:AS-HIDDEN"), "AS102399")
-	s.Expect(s.run("transfer 10.1.0.0 --from VICTIM --to OTHER --key victim.key --out sale.change"), "takes a page of members from the set AS64496:AS-HIDDEN")
 	s.run("route as-set replace --key victim.key AS64496:AS-HIDDEN none")
 	s.Expect(s.run("lookup --json 10.1.0.0"), "!as-set-")
 }
