@@ -59,6 +59,7 @@ func (p *Program) Main() int {
 			return p.Print(cmd, version, func(w io.Writer) { fmt.Fprintln(w, p.Name, "version", version) })
 		},
 	})
+	readAsDecimal(root)
 	ctx, stop := untilSignal()
 	defer stop()
 	stdout := &checkedOutput{to: os.Stdout}

@@ -79,7 +79,10 @@ func parseFile(path string) (f file, err error) {
 // parse never quotes text in an error, since text may hold a secret.
 func parse(text []byte) (f file, err error) {
 	if !bytes.Contains(text, []byte("-----BEGIN ")) {
-		if public, _, _, _, notSSH := ssh.ParseAuthorizedKey(text); notSSH == nil {
+		if public, _, _, rest, notSSH := ssh.ParseAuthorizedKey(text); notSSH == nil {
+			if _, _, _, _, noMore := ssh.ParseAuthorizedKey(rest); noMore == nil {
+				return f, errors.New("it has several public keys: keep only the line of the one that you mean")
+			}
 			f.public, err = publicOf(public)
 		} else if f.key, err = sig.ParseKeyFile(text); err == nil {
 			f.public = f.key.Public()

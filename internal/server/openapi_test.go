@@ -37,6 +37,12 @@ func TestOpenAPIDescriptionDoesNotDrift(t *testing.T) {
 			t.Errorf("%s %s is not described", route.method, path)
 		}
 	}
+	for _, files := range []string{"/certificates/{name}", "/log/{name}"} { // these are served by prefix
+		if description.Paths[files]["get"] == nil {
+			t.Errorf("%s is not described", files)
+		}
+		delete(description.Paths, files)
+	}
 	if len(description.Paths) != len(routes) {
 		t.Errorf("%d paths are described, and %d are served", len(description.Paths), len(routes))
 	}

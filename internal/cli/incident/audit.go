@@ -31,7 +31,7 @@ func auditCommand() *cobra.Command {
 
 An audit only reads, so it can run while the registry is live. It keeps its progress
 in DIR: a later audit, or a recovery with the same --dir and ruling, pays only for
-new entries. The exit status is 2 if a recovery would be refused, and otherwise 4 if
+new entries. The exit status is 2 if a recovery would be refused for more than undecided changes, and otherwise 4 if
 it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.
 It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.
 It is 6 if it found nothing, and left some seals unchecked, which --scan checks, or only tried a changed ruling.`,
