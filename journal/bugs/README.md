@@ -96,6 +96,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
 | [cluster-slow-mirrors-hide-an-upkeep](cluster-slow-mirrors-hide-an-upkeep.md) | Slow mirrors never told restored replicas of an upkeep |
 | [cluster-slow-witness-strands-an-upkeep](cluster-slow-witness-strands-an-upkeep.md) | With a needed witness that took 6 s, an upkeep fenced the epoch and could never finish |
+| [cluster-thawed-follower-serves-ended-routes](cluster-thawed-follower-serves-ended-routes.md) | A thawed follower gave filters from before its pause |
 | [cluster-unread-replies-stop-writes](cluster-unread-replies-stop-writes.md) | Four connections that read no reply stopped writes |
 | [cluster-untold-witnesses-hide-an-upkeep](cluster-untold-witnesses-hide-an-upkeep.md) | Restored replicas believed replaced witnesses, served an old state and lost a confirmed pause |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
@@ -346,6 +347,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [incident-confirmation-saves-nothing](incident-confirmation-saves-nothing.md) | A dispute that only confirmed a change did not save it |
 | [incident-dispute-voids-others-changes-uncautioned](incident-dispute-voids-others-changes-uncautioned.md) | A dispute voided other holders' changes with no caution |
 | [incident-keys-at-hand-fence-before-reading](incident-keys-at-hand-fence-before-reading.md) | With the trustees' keys at hand, `recover` fenced before it had read the log |
+| [incident-monitor-alarms-at-a-mirror-outage](incident-monitor-alarms-at-a-mirror-outage.md) | The monitor exited seconds into an outage of the mirrors |
 | [incident-one-bit-moves-a-ruling](incident-one-bit-moves-a-ruling.md) | One flipped bit moved a theft to entry 0, and another cleared a false seal |
 | [incident-own-copy-hides-lost-entries](incident-own-copy-hides-lost-entries.md) | A recovery exited 0 while only its own directory had some saved entries |
 | [incident-ruling-hides-an-irregular-route](incident-ruling-hides-an-irregular-route.md) | A ruling made an intruder's route regular, and nothing listed it |
@@ -423,6 +425,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [lost-log-reader-kills-replicas](lost-log-reader-kills-replicas.md) | Replicas whose log's reader had gone all died at the next election |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
 | [make-test-times-out-on-two-cores](make-test-times-out-on-two-cores.md) | `make test` failed on two cores |
+| [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself and the programs |
 | [many-checkpoints-push-out-a-saved-sale](many-checkpoints-push-out-a-saved-sale.md) | 3,600 checkpoints made the ruling on offer drop a saved sale |
 | [many-keys-end-unknown](many-keys-end-unknown.md) | Orders that bound many keys stopped all writes, and ended as unknown |
 | [many-revived-changes-cannot-be-decided](many-revived-changes-cannot-be-decided.md) | Very many revived changes could not be decided on |
@@ -587,9 +590,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [reader-fenced-watch-misses-the-last-round](reader-fenced-watch-misses-the-last-round.md) | In a fenced epoch, `watch --once` exited 0 and left out a saved sale |
 | [reader-lookalike-id-stops-all-notices](reader-lookalike-id-stops-all-notices.md) | One junk entry stopped every notice |
 | [reader-lookup-goes-back-behind-the-watch](reader-lookup-goes-back-behind-the-watch.md) | After `watch` had shown a sale, a lookup with the same memory showed the old holder |
+| [reader-old-checkpoints-hide-a-fence-from-followers](reader-old-checkpoints-hide-a-fence-from-followers.md) | Old checkpoints hid a fence from a follower |
 | [reader-stripped-copy-gets-a-clean-receipt](reader-stripped-copy-gets-a-clean-receipt.md) | A copy that lacked a needed signature got a clean receipt |
 | [reader-thief-takes-the-name-pool](reader-thief-takes-the-name-pool.md) | A thief with the registrar's key took the name `pool`, and got the numbers of a closure |
+| [reader-unsealed-rounds-freeze-followers](reader-unsealed-rounds-freeze-followers.md) | Rounds with no seal froze followers in silence |
 | [reader-verify-proves-a-hidden-departure](reader-verify-proves-a-hidden-departure.md) | `verify` called an answer whole from which a departure had been cut |
+| [reader-watch-forgets-its-place-under-another-name](reader-watch-forgets-its-place-under-another-name.md) | Under another name for its holder, a watch skipped its downtime |
 | [reader-watch-lowers-its-demand-for-a-dead-change](reader-watch-lowers-its-demand-for-a-dead-change.md) | `watch` lowered its demand for a change that the rules skipped |
 | [reader-watch-misses-a-change-of-details](reader-watch-misses-a-change-of-details.md) | `watch` gave no mark when a stolen key rewrote a contact's details |
 | [reader-watch-misses-wiped-facts](reader-watch-misses-wiped-facts.md) | `watch` gave no mark when one key wiped a holding's facts |
@@ -825,10 +831,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-customer-empties-upstream-filter](spec-customer-empties-upstream-filter.md) | One customer could make `bgpq4` print an empty filter for its upstream |
 | [spec-export-delegates-a-zone-twice](spec-export-delegates-a-zone-twice.md) | An RPSL export had two `domain` objects for one zone |
 | [spec-import-drops-members-by-reference](spec-import-drops-members-by-reference.md) | An import dropped the members that join a set by `mbrs-by-ref` |
+| [spec-leading-zero-is-octal](spec-leading-zero-is-octal.md) | `--max-length 024` was saved as 20 |
 | [spec-no-warning-of-invalid-part](spec-no-warning-of-invalid-part.md) | Nothing warned that a part becomes invalid when a more specific route stays |
 | [spec-rdap-domain-not-referred](spec-rdap-domain-not-referred.md) | RDAP and WHOIS did not say where a reverse zone had gone |
 | [spec-reconcile-ends-unchanged-set](spec-reconcile-ends-unchanged-set.md) | `reconcile` deleted an AS set that the dump still had |
 | [spec-reconcile-gives-old-name-to-new-set](spec-reconcile-gives-old-name-to-new-set.md) | After `reconcile`, an imported set's name led to another set |
+| [spec-several-keys-mean-the-first](spec-several-keys-mean-the-first.md) | A `.pub` file with several keys meant its first |
 | [spec-whois-proves-routes-absent](spec-whois-proves-routes-absent.md) | WHOIS "proved" that a block had no more specific routes when it had some |
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
@@ -856,6 +864,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |
 | [suspect-q18-cut-dump-deletes-records](suspect-q18-cut-dump-deletes-records.md) | `reconcile` deleted the routes that a cut dump lacked |
 | [suspect-q23-broken-set-shortens-a-filter](suspect-q23-broken-set-shortens-a-filter.md) | A set that had lost a page silently shortened the filters that included it |
+| [suspect-q24-watch-judges-by-todays-demand](suspect-q24-watch-judges-by-todays-demand.md) | A watch from an index judged by today's demand |
+| [suspect-q25-first-watch-counts-a-planted-key](suspect-q25-first-watch-counts-a-planted-key.md) | A first watch counted a key that an intruder had planted |
+| [suspect-q26-watch-passes-a-replayed-route](suspect-q26-watch-passes-a-replayed-route.md) | A withdrawn route that was logged again had no mark |
+| [suspect-q31-follower-feeds-an-irregular-route](suspect-q31-follower-feeds-an-irregular-route.md) | A follower fed a route that lacked its second key |
 | [suspect-q34-sale-is-saved-after-its-expiry](suspect-q34-sale-is-saved-after-its-expiry.md) | An outage of the witnesses made a timely sale raise an alarm |
 | [suspect-q35-void-takes-the-innocent-handle](suspect-q35-void-takes-the-innocent-handle.md) | `--irregular void` gave an honest member's handle to the intruder |
 | [suspect-q42-one-sale-renames-the-export](suspect-q42-one-sale-renames-the-export.md) | One sale changed the registry's name in its exports |
@@ -868,6 +880,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q61-restored-audit-reuses-nonces](suspect-q61-restored-audit-reuses-nonces.md) | A restored audit's directory showed a mirror the same nonce again |
 | [suspect-q64-swapped-member-key](suspect-q64-swapped-member-key.md) | A record with the true digest could carry another key for a member |
 | [suspect-q65-false-dispute-is-taken](suspect-q65-false-dispute-is-taken.md) | A thief's dispute went into the ruling, and the recovery removed the owner's key |
+| [suspect-q66-past-alarms-miss-a-second-false-state](suspect-q66-past-alarms-miss-a-second-false-state.md) | `--past-alarms` missed a second false state (partly open) |
 | [suspect-q67-mistyped-key-locks-out](suspect-q67-mistyped-key-locks-out.md) | One mistyped digit in a key's rotation locked a holder out for good |
 | [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
 | [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
@@ -973,12 +986,16 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
 | [watch-stalls-on-a-batch-of-sales](watch-stalls-on-a-batch-of-sales.md) | `watch` takes quadratic time over sales that were drafted together |
+| [watchers-claims-country-has-no-mark](watchers-claims-country-has-no-mark.md) | A new country beside a stored status had no mark |
 | [watchers-fenced-watch-stops-lookups](watchers-fenced-watch-stops-lookups.md) | After a `watch` in a fenced epoch, no follower could answer that client |
 | [watchers-follower-goes-back-under-an-intruder](watchers-follower-goes-back-under-an-intruder.md) | A follower that was killed after an intruder's round came back at an older checkpoint |
+| [watchers-follower-killed-first-goes-back](watchers-follower-killed-first-goes-back.md) | A follower that was killed before an intruder's round went back |
 | [watchers-held-feeds-fail-filter-queries](watchers-held-feeds-fail-filter-queries.md) | A follower that was behind its own feeds called itself healthy, and dropped every query for a filter |
 | [watchers-locked-memory-silences-the-watch](watchers-locked-memory-silences-the-watch.md) | A stopped process that held the memory's lock kept `watch` from reporting a sale |
 | [watchers-quiet-watch-shuts-out-an-alarmed-follower](watchers-quiet-watch-shuts-out-an-alarmed-follower.md) | A `watch --once` that showed nothing cut its client off from a follower with an alarm |
 | [watchers-stopped-once-passes-for-a-clean-check](watchers-stopped-once-passes-for-a-clean-check.md) | `watch --once` exited 0 when it was stopped before it had read anything |
+| [watchers-unapproved-purchase-has-no-mark](watchers-unapproved-purchase-has-no-mark.md) | A purchase that no registrar approved had no mark |
+| [watchers-unsealed-round-lets-a-lookup-go-back](watchers-unsealed-round-lets-a-lookup-go-back.md) | After a round with no seal, a lookup went back behind the watch |
 | [watchers-whois-proves-an-edges-zones-absent](watchers-whois-proves-an-edges-zones-absent.md) | WHOIS proved zones absent from a range that is no prefix |
 | [whois-M-too-long-at-split-records](whois-M-too-long-at-split-records.md) | WHOIS had no list of a range whose edge many large split records crossed |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |
