@@ -31,7 +31,11 @@ func (s *State) registrars(a Act) int { return s.signedAs(a, Pool, RoleTransfer)
 
 func (s *State) unapprovedFact(a Act) bool {
 	switch {
-	case s.registrars(a) > 0 || a.Holder == Pool:
+	case s.registrars(a) > 0:
+		return false
+	case s.Version >= 7 && a.Op >= CreateRecord && !a.Name.Assignment && a.Fields["as-set-aliases"] != "":
+		return true
+	case a.Holder == Pool:
 		return false
 	case a.Op == SetFields:
 		return Count(holderFacts, func(f string) bool { return a.names(f) && a.Fields[f] != s.Holders[a.Holder].Fields[f].Value }) > 0
@@ -51,11 +55,13 @@ func (s *State) unapprovedFact(a Act) bool {
 // wipes reports whether the record change a ends the fields that it does not name.
 func (s *State) wipes(a Act) bool { return a.Op != EditRecord && !s.isMerge(a.Change) }
 
+func (s *State) shortOfDemand(a Act, threshold string) bool {
+	demand, err := strconv.Atoi(threshold)
+	return err == nil && 1 < demand && demand <= 64 && s.signedAs(a, a.Holder, RoleEdit|RoleTransfer|RoleManage) < demand
+}
+
 func (s *State) tooFewKeys(a Act) bool {
-	short := func(threshold string) bool {
-		demand, err := strconv.Atoi(threshold)
-		return err == nil && 1 < demand && demand <= 64 && s.signedAs(a, a.Holder, RoleEdit|RoleTransfer|RoleManage) < demand
-	}
+	short := func(threshold string) bool { return s.shortOfDemand(a, threshold) }
 	standing := s.Holders[a.Holder].Fields["routing-threshold"].Value
 	switch {
 	case a.Op == AddContact, a.Op == SetRole && a.Flag, a.Op == Move:

@@ -71,6 +71,9 @@ func (s *State) Apply(a Act) Outcome {
 		return Outcome{Fault: noAuthority, short: short}
 	}
 	a.rank = s.rankOf(a)
+	if sc := a.setChange(s.Version); sc != nil {
+		return s.applyToSet(a, sc)
+	}
 	if a.Numbers.Family != 0 {
 		return s.applyByNumber(a)
 	}
@@ -154,14 +157,15 @@ func (s *State) authority(a Act) (short []demand, ok bool) {
 	return short, len(short) == 0
 }
 
-func (s *State) add(holder Hash, m Member, stamp Stamp) {
-	s.Contacts[Seat{holder, m.Key}] = Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.Details}
+func (s *State) add(holder Hash, m Member, stamp Stamp, w Write) {
+	s.Contacts[Seat{holder, m.Key}] = Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.detailsAt(w.Index), Write: w}
 }
 
 // readd replaces a contact, but keeps the stamp of its details if that is the higher.
-func (s *State) readd(holder Hash, m Member, stamp Stamp) {
-	c := Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.Details}
-	if old := s.Contacts[Seat{holder, m.Key}]; old.DetailsStamp.exceeds(stamp) {
+func (s *State) readd(a Act, holder Hash, m Member) {
+	old, stamp := s.Contacts[Seat{holder, m.Key}], a.rank.judged
+	c := Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.detailsAt(a.At), Write: s.writeOver(a, old.Write)}
+	if old.DetailsStamp.exceeds(stamp) {
 		c.DetailsStamp = old.DetailsStamp
 		s.Met[Case{What: "details' stamp kept"}]++
 	}
@@ -199,11 +203,11 @@ func (s *State) applyWhole(a Act) Fault {
 		if _, exists := s.Holders[a.ID]; exists {
 			return superseded
 		}
-		h = Holder{Object: newObject(a.rank.judged, a.Fields), LastResort: a.Flag}
+		h = Holder{Object: newObject(a.rank.judged, a.Fields), LastResort: a.Flag, Write: s.write(a)}
 		h.setThresholds(a.Setup, a.rank.judged)
 		s.Holders[a.ID] = h
 		for _, m := range a.Setup.Members {
-			s.add(a.ID, m, a.rank.judged)
+			s.add(a.ID, m, a.rank.judged, h.Write)
 		}
 	case SetFields:
 		if !h.freshFor(a.rank.judged, a.Fields) {
@@ -213,12 +217,14 @@ func (s *State) applyWhole(a Act) Fault {
 		if s.Version >= 4 && a.rank.judged.Seen > 0 && slices.Contains(slices.Collect(maps.Values(a.Fields)), "") {
 			s.free(&h, Stamp{a.rank.judged.Seen - 1, math.MaxUint64})
 		}
+		h.Write = s.writeOver(a, h.Write)
 		s.Holders[a.Holder] = h
 	case SetThreshold:
 		if !a.rank.judged.exceeds(h.Thresholds[a.Role].Stamp) {
 			return superseded
 		}
 		h.Thresholds[a.Role] = Threshold{a.Need, a.rank.judged}
+		h.Write = s.writeOver(a, h.Write)
 		s.Holders[a.Holder] = h
 	case BindKeys:
 		return s.bind(a)
@@ -287,7 +293,7 @@ func (s *State) bind(a Act) Fault {
 	}
 	for _, seat := range a.Seats {
 		if !s.replaces(seat) {
-			s.readd(seat.Holder, Member{Key: seat.Key, Roles: RoleEdit | RoleTransfer | RoleManage}, a.rank.judged)
+			s.readd(a, seat.Holder, Member{Key: seat.Key, Roles: RoleEdit | RoleTransfer | RoleManage})
 		}
 	}
 	return none
@@ -299,7 +305,7 @@ func (s *State) applyToContact(a Act) Fault {
 	case AddContact:
 		f := s.mayAdd(a, a.Seat())
 		if f == none {
-			s.readd(a.Holder, a.Member, a.rank.judged)
+			s.readd(a, a.Holder, a.Member)
 		}
 		return f
 	case RemoveContact:
@@ -332,7 +338,10 @@ func (s *State) applyToContact(a Act) Fault {
 		if !c.Live {
 			return noContact
 		}
-		c.Details, c.DetailsStamp = a.Member.Details, a.rank.judged
+		c.Details, c.DetailsStamp = a.Member.detailsAt(a.At), a.rank.judged
+	}
+	if c.Live || s.Version >= 4 {
+		c.Write = s.writeOver(a, s.Contacts[a.Seat()].Write)
 	}
 	s.Contacts[a.Seat()] = c
 	return none

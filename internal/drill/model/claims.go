@@ -10,6 +10,7 @@ type Thing struct {
 	role   byte
 	name   Name
 	Atom   Range
+	page   PageRow
 }
 
 func HolderExists(h Hash) Thing  { return Thing{kind: "holder", holder: h} }
@@ -20,6 +21,11 @@ func HasRole(s Seat, role byte) Thing {
 func ThresholdOf(h Hash, r byte) Thing { return Thing{kind: "threshold", holder: h, role: r} }
 func Holds(h Hash, atom Range) Thing   { return Thing{kind: "holds", holder: h, Atom: atom} }
 func RecordAt(n Name, a Range) Thing   { return Thing{kind: "record", name: n, Atom: a} }
+
+// pageWaits is the same thing whatever the page's stamp, and whether or not it is an order.
+func pageWaits(set Set, list, hash Hash) Thing {
+	return Thing{kind: "page", page: PageRow{Set: set, For: list, Hash: hash}}
+}
 
 // Provides lists what c would provide at these atoms.
 func (c *Change) Provides(atoms Atoms) (things []Thing) {
@@ -46,6 +52,9 @@ func (c *Change) Provides(atoms Atoms) (things []Thing) {
 		}
 	case SetThreshold:
 		things = append(things, ThresholdOf(c.Holder, c.Role))
+	}
+	if sc := c.SetForm(); sc != nil && sc.Action == "page" {
+		things = append(things, pageWaits(sc.Set, sc.For, sc.pageHash()))
 	}
 	for _, atom := range atoms {
 		switch c.Op {
@@ -172,10 +181,14 @@ func (all claims) account(s *State, a Act, o Outcome) (links []uint64) {
 		}
 	}
 	for atom, f := range o.Misses {
-		switch f {
-		case notHeld:
+		switch sc := a.setChange(s.Version); {
+		case f == notHeld:
 			lacked = append(lacked, Holds(a.Holder, atom))
-		case noRecord:
+		case f == noRecord && sc != nil:
+			for _, row := range s.lackedPages(a, sc) {
+				lacked = append(lacked, pageWaits(row.Set, row.For, row.Hash))
+			}
+		case f == noRecord:
 			lacked = append(lacked, RecordAt(a.Name, atom))
 		}
 	}

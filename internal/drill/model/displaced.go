@@ -25,7 +25,7 @@ var (
 
 func digits(text string) string { return Hash(sha256.Sum256([]byte(text))).String() }
 
-// FieldFor is Field(T) under "Displaced edits and pages".
+// FieldFor is Field(T) under "Set changes" in docs/entries.md.
 func FieldFor(text string) string { return "as-set-" + digits(text)[:16] }
 
 func setOfEdit(value string) string {
@@ -51,7 +51,7 @@ type displacement struct {
 
 func (s *State) displace(c *Change, old Cell) displacement {
 	d := displacement{change: c, old: old, now: old}
-	if s.Version < 6 || c.Op != EditRecord && !s.isMerge(c) || !old.Live || c.Name.Assignment {
+	if s.Version != 6 || c.Op != EditRecord && !s.isMerge(c) || !old.Live || c.Name.Assignment {
 		return d
 	}
 	for _, slot := range Slots {

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"maps"
 	"math"
 	"slices"
 )
@@ -27,7 +28,7 @@ func LatestRecovery(epochs []Epoch) (size uint64) {
 }
 
 // Newest is the newest version of the rules.
-const Newest = 6
+const Newest = 7
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.
@@ -74,7 +75,7 @@ func (r Ruling) judge(a *Act) {
 }
 
 func (s *State) Open(e Epoch) {
-	stamp := Stamp{e.Index, 0}
+	stamp, converts := Stamp{e.Index, 0}, 0 < s.Version && s.Version < 7 && e.Version >= 7
 	if 0 < s.Version && s.Version < Ranked && e.Version >= Ranked {
 		s.Met[Case{What: "adoption"}]++
 		s.Subjects[adoption] = Stamp{e.Index, math.MaxUint64}
@@ -88,18 +89,27 @@ func (s *State) Open(e Epoch) {
 			s.Contacts[seat] = Contact{Floor: stamp}
 		}
 	}
-	if e.Pool == nil {
-		return
+	if e.Pool != nil {
+		s.setUpPool(e)
 	}
+	if converts {
+		s.Subjects[setsAdoption] = stamp
+		s.convertSets(e.Index)
+	}
+}
+
+func (s *State) setUpPool(e Epoch) {
+	stamp := Stamp{e.Index, 0}
 	h, founded := s.Holders[Pool]
 	if !founded {
 		h = Holder{Object: newObject(stamp, map[string]string{"handle": "POOL"}), LastResort: true}
 	}
 	h.setThresholds(*e.Pool, stamp)
+	h.Write = Write{Index: e.Index, Order: true}
 	s.Holders[Pool] = h
 	for _, m := range e.Pool.Members {
 		if !s.stolen(m.Key) {
-			s.add(Pool, m, stamp)
+			s.add(Pool, m, stamp, h.Write)
 		}
 	}
 }
@@ -109,26 +119,35 @@ func (s *State) Load(index uint64, c *chunk) bool {
 	if c == nil || c.hash != s.NextImport {
 		return false
 	}
+	if s.Version < 7 && slices.ContainsFunc(c.items, func(it item) bool { return it.what == importList }) {
+		return false
+	}
 	s.NextImport = c.next
-	stamp := Stamp{index, 0}
+	stamp, write := Stamp{index, 0}, Write{Index: index}
 	for _, it := range c.items {
 		_, exists := s.Holders[it.holder]
 		atoms := s.Atoms.In(it.name.Range)
 		overlaps := Count(atoms, func(a Range) bool { _, held := s.Holdings[a]; return held }) > 0
 		switch {
 		case it.what == importHolder && !exists:
-			h := Holder{Object: newObject(stamp, it.fields), LastResort: true, Imported: true}
+			h := Holder{Object: newObject(stamp, it.fields), LastResort: true, Imported: true, Write: write}
 			h.setThresholds(Setup{Transfer: 1, Manage: 1}, stamp)
 			s.Holders[it.holder] = h
 		case it.what == importHolding && exists && !overlaps:
 			s.pieces++
 			for _, a := range atoms {
-				s.Holdings[a] = Holding{it.holder, stamp, nil, s.pieces}
+				s.Holdings[a] = Holding{Holder: it.holder, Stamp: stamp, Piece: s.pieces, Imported: true, Write: write}
 			}
+		case it.what == importList:
+			s.loadList(index, it)
 		case it.what == importRecord:
+			fields := maps.Clone(it.fields)
+			if s.Version >= 7 && !it.name.Assignment {
+				maps.DeleteFunc(fields, func(name, _ string) bool { return retired(name) })
+			}
 			for _, a := range atoms {
 				if _, taken := s.Cells[Place{it.name, a}]; !taken {
-					s.Cells[Place{it.name, a}] = Cell{Object: newObject(stamp, it.fields), Live: true, Imported: true, Write: Write{Index: index}}
+					s.Cells[Place{it.name, a}] = Cell{Object: newObject(stamp, fields), Live: true, Imported: true, Write: write}
 				}
 			}
 		}

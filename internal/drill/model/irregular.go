@@ -24,6 +24,7 @@ func (s *State) Trial(a Act) (*State, Outcome) {
 	after := *s
 	after.Holders, after.Contacts, after.Marks = maps.Clone(s.Holders), maps.Clone(s.Contacts), maps.Clone(s.Marks)
 	after.Subjects, after.Holdings, after.Cells = maps.Clone(s.Subjects), maps.Clone(s.Holdings), maps.Clone(s.Cells)
+	after.Heads, after.Lists, after.Pages = maps.Clone(s.Heads), maps.Clone(s.Lists), maps.Clone(s.Pages)
 	after.Met = map[Case]int{}
 	return &after, after.Apply(a)
 }
@@ -41,6 +42,9 @@ func (s *State) irregularity(a Act) string {
 	if a.Op != Enrol && s.order(a.Holder, a.Keys) || a.Op == Move && s.order(a.Buyer, a.Keys) {
 		return ""
 	}
+	if sc := a.setChange(s.Version); sc != nil {
+		return s.setIrregularity(a, sc, after)
+	}
 
 	holder := a.Holder
 	if a.Op == Enrol {
@@ -51,6 +55,7 @@ func (s *State) irregularity(a Act) string {
 	overfull := func(atom Range) bool { return len(after.Holdings[atom].Evidence) > 256 }
 	live := func(atom Range) bool { return s.Cells[Place{a.Name, atom}].Live }
 	start := a.Op >= CreateRecord && Count(named, live) == 0
+	limited := a.Op >= CreateRecord && !s.isMarker(a.Change)
 	switch {
 	case handled && (!wellFormedHandle.MatchString(handle) || readsAsNumbers(handle)):
 		return "bad-handle"
@@ -72,9 +77,9 @@ func (s *State) irregularity(a Act) string {
 	case start && len(effective) < len(named):
 		return "part-of-name"
 	case (a.Op == Enrol || a.Op == SetFields) && outgrows(s.Holders[holder].size(), after.Holders[holder].size()),
-		a.Op >= CreateRecord && outgrows(s.largest(a.Name, named), after.largest(a.Name, named)):
+		limited && outgrows(s.largest(a.Name, named), after.largest(a.Name, named)):
 		return "too-large"
-	case a.Op >= CreateRecord && s.Version >= 4 && tooManyParts(s.Whole(a.Name, a.At), after.Whole(a.Name, a.At)):
+	case limited && s.Version >= 4 && tooManyParts(s.Whole(a.Name, a.At), after.Whole(a.Name, a.At)):
 		return "too-many-parts"
 	case s.Version >= 5 && s.unapprovedFact(a):
 		return "unapproved-fact"

@@ -1,5 +1,5 @@
-// Package model is a second implementation of docs/entries.md and
-// docs/rules.md, written to be checked by eye against those pages. It is slow,
+// Package model is a second implementation of docs/entries.md, docs/rules.md
+// and the root in docs/state.md, written to be checked by eye against those pages. It is slow,
 // keeps everything in plain maps, and imports nothing from the product. Package
 // modeltest compares the two on random histories.
 //
@@ -109,6 +109,7 @@ type Holder struct {
 	Thresholds [RoleManage + 1]Threshold
 	LastResort bool
 	Imported   bool
+	Write      Write
 }
 
 func (h *Holder) setThresholds(s Setup, stamp Stamp) {
@@ -123,14 +124,21 @@ type Seat struct {
 	Key    Key
 }
 
+// A Document is a hash, and the index of the entry that brought it.
+type Document struct {
+	Index uint64
+	Hash  Hash
+}
+
 // A Contact that is not Live is a tombstone.
 type Contact struct {
 	Live         bool
 	Floor        Stamp
 	Roles        byte
 	RoleStamps   [RoleManage + 1]Stamp
-	Details      Hash
+	Details      Document
 	DetailsStamp Stamp
+	Write        Write
 }
 
 func (c Contact) fresh(s Stamp, version int) bool {
@@ -141,8 +149,10 @@ func (c Contact) fresh(s Stamp, version int) bool {
 type Holding struct {
 	Holder   Hash
 	Stamp    Stamp
-	Evidence []Hash
+	Evidence []Document
 	Piece    int
+	Imported bool
+	Write    Write
 }
 
 // A Name names a record.
@@ -165,7 +175,7 @@ type Cell struct {
 	Write    Write
 }
 
-// A Write names the entry that last wrote a cell. It is zero for a tombstone that names none.
+// A Write names the entry that last wrote a value. It is zero for a tombstone that names none.
 type Write struct {
 	Index  uint64
 	Signer uint32
@@ -213,6 +223,9 @@ type State struct {
 	Subjects map[Hash]Stamp // of the latest order on each
 	Holdings map[Range]Holding
 	Cells    map[Place]Cell
+	Heads    map[Set]Head
+	Lists    map[ListRow]List
+	Pages    map[PageRow]string // the texts that wait
 
 	// Irregular has the kind of each irregular change since the latest recovery. It is no part of the registry.
 	Irregular map[uint64]string
@@ -231,6 +244,7 @@ func NewState(atoms Atoms) *State {
 	return &State{
 		Atoms: atoms, Holders: map[Hash]Holder{}, Contacts: map[Seat]Contact{}, Subjects: map[Hash]Stamp{},
 		Marks: map[Mark]bool{}, Holdings: map[Range]Holding{}, Cells: map[Place]Cell{},
+		Heads: map[Set]Head{}, Lists: map[ListRow]List{}, Pages: map[PageRow]string{},
 		Irregular: map[uint64]string{}, Met: map[Case]int{},
 	}
 }

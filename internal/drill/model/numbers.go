@@ -1,9 +1,6 @@
 package model
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 func (s *State) applyByNumber(a Act) Outcome {
 	withdrew := func(party Hash) bool { return s.withdrew(a, party, a.ID) }
@@ -22,6 +19,7 @@ func (s *State) applyByNumber(a Act) Outcome {
 			misses[atom] = f
 		} else {
 			s.effectAt(a, atom, d.now, renamed)
+			s.dropSets(a, atom)
 			applied = true
 		}
 	}
@@ -38,7 +36,7 @@ func (s *State) faultAt(a Act, atom Range, cell Cell) Fault {
 	case Move:
 		fresh = !held || a.rank.judged.exceeds(h.Stamp)
 	case AddEvidence:
-		fresh = !held || a.rank.judged.exceeds(h.Stamp) && !slices.Contains(h.Evidence, a.Hash)
+		fresh = !held || a.rank.judged.exceeds(h.Stamp) && !h.HasEvidence(a.Hash)
 	case EditRecord:
 		fresh = cell.freshFor(a.rank.judged, a.Fields)
 	case CreateRecord, DeleteRecord:
@@ -48,7 +46,7 @@ func (s *State) faultAt(a Act, atom Range, cell Cell) Fault {
 		}
 	}
 	switch {
-	case !fresh:
+	case !fresh, s.writesOldSets(a.Change):
 		return superseded
 	case a.Op != AddNumbers && (!held || h.Holder != a.Holder):
 		return notHeld
@@ -56,6 +54,11 @@ func (s *State) faultAt(a Act, atom Range, cell Cell) Fault {
 		return noRecord
 	}
 	return none
+}
+
+// HasEvidence reports whether the holding has this document.
+func (h Holding) HasEvidence(hash Hash) bool {
+	return slices.ContainsFunc(h.Evidence, func(d Document) bool { return d.Hash == hash })
 }
 
 // piece returns the new piece for what one change takes from an old one.
@@ -70,9 +73,13 @@ func (s *State) piece(renamed map[int]int, old int) int {
 func (s *State) effectAt(a Act, atom Range, old Cell, renamed map[int]int) {
 	switch a.Op {
 	case AddNumbers:
-		s.Holdings[atom] = Holding{Pool, a.rank.judged, nil, s.piece(renamed, 0)}
+		s.Holdings[atom] = Holding{Holder: Pool, Stamp: a.rank.judged, Piece: s.piece(renamed, 0), Write: s.write(a)}
 	case Move:
-		s.Holdings[atom] = Holding{a.Buyer, a.rank.moved, a.evidence, s.piece(renamed, 0)}
+		var evidence []Document
+		for _, hash := range a.evidence {
+			evidence = append(evidence, Document{a.At, hash})
+		}
+		s.Holdings[atom] = Holding{Holder: a.Buyer, Stamp: a.rank.moved, Evidence: evidence, Piece: s.piece(renamed, 0), Write: s.write(a)}
 		for p, cell := range s.Cells {
 			if kept := p.Name.Assignment && a.Flag; p.Atom == atom && cell.Live && !kept {
 				s.Cells[p] = Cell{Object: Object{Floor: cell.highest()}}
@@ -80,21 +87,22 @@ func (s *State) effectAt(a Act, atom Range, old Cell, renamed map[int]int) {
 		}
 	case AddEvidence:
 		h := s.Holdings[atom]
-		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), a.Hash), s.piece(renamed, h.Piece)
+		h.Evidence, h.Piece = append(slices.Clone(h.Evidence), Document{a.At, a.Hash}), s.piece(renamed, h.Piece)
 		s.Holdings[atom] = h
 	default:
 		s.Cells[Place{a.Name, atom}] = s.written(a, old)
 	}
 }
 
-func (s *State) write(a Act) Write {
-	return Write{a.At, binary.BigEndian.Uint32(a.Keys[0][:]), s.order(a.Holder, a.Keys)}
-}
+// period is the first in which a tombstone with this floor is left out.
+func (s Stamp) period() uint64 { return s.Seen>>16 + 65 }
 
-func (c Cell) leftOut(index uint64) bool { return !c.Live && c.Floor.Seen>>16+65 <= index>>16 }
+func (s Stamp) leftOut(index uint64) bool { return s.period() <= index>>16 }
+func (c Cell) leftOut(index uint64) bool  { return !c.Live && c.Floor.leftOut(index) }
 
-// prune leaves out the tombstones that cannot matter after the change at index.
+// prune leaves out the tombstones, heads and waiting pages that cannot matter after the change at index.
 func (s *State) prune(index uint64) {
+	s.pruneSets(index)
 	for p, cell := range s.Cells {
 		if cell.leftOut(index) {
 			delete(s.Cells, p)

@@ -38,6 +38,14 @@ type Member struct {
 	Details Hash
 }
 
+// detailsAt returns the contact's details, if any, as the entry at index brings them.
+func (m Member) detailsAt(index uint64) Document {
+	if m.Details == (Hash{}) {
+		return Document{}
+	}
+	return Document{index, m.Details}
+}
+
 // A Setup is a holder's first contacts and thresholds.
 type Setup struct {
 	Members          []Member
@@ -198,12 +206,17 @@ type item struct {
 	holder Hash
 	name   Name
 	fields map[string]string
+
+	// Only a list has these.
+	set, text string
+	position  uint32
 }
 
 const (
 	importHolder = iota + 1
 	importHolding
 	importRecord
+	importList
 )
 
 // ParseChunk returns nil unless b is a well-formed import chunk.
@@ -212,7 +225,7 @@ func ParseChunk(b []byte) *chunk {
 	r.oneOf(4)
 	c := &chunk{hash: Digest("cadastre/import/v1", b), next: r.hash()}
 	for r.more() {
-		it := item{what: r.byteIn(importHolder, importRecord)}
+		it := item{what: r.byteIn(importHolder, importList)}
 		switch it.what {
 		case importHolder:
 			it.holder, it.fields = r.hash(), r.fields()
@@ -220,6 +233,11 @@ func ParseChunk(b []byte) *chunk {
 			it.holder, it.name.Range = r.hash(), r.numbers()
 		case importRecord:
 			it.name, it.fields = r.name(), r.fields()
+		case importList:
+			it.name.Range, it.set = r.numbers(), r.text()
+			position := r.uint()
+			r.require(position < 1<<32)
+			it.position, it.text = uint32(position), r.text()
 		}
 		c.items = append(c.items, it)
 	}

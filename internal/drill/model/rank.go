@@ -25,13 +25,15 @@ const (
 	ofRecordField
 	ofEdits
 	ofReplaced
+	ofSet
+	ofSetsAdoption
 )
 
 func subject(kind byte, holder Hash, detail ...byte) Hash {
 	return Digest("cadastre/subject/v1", slices.Concat([]byte{kind}, holder[:], detail))
 }
 
-var adoption = subject(ofAdoption, Pool)
+var adoption, setsAdoption = subject(ofAdoption, Pool), subject(ofSetsAdoption, Pool)
 
 func (s Seat) subject(kind byte, role ...byte) Hash {
 	return subject(kind, s.Holder, slices.Concat(s.Key[:], role)...)
@@ -47,6 +49,10 @@ func (s Seat) parts() []Hash { return append(s.roles(), s.subject(ofDetails)) }
 // subjects returns what an order writes, and its further rivals. It also writes the noted subjects, which are no rivals.
 // From version 5 a record order's subjects name the pool, and those that name its holder are only rivals.
 func (c *Change) subjects(version int) (written, further, noted []Hash) {
+	if sc := c.setChange(version); sc != nil {
+		written, further = c.setSubjects(sc)
+		return written, further, nil
+	}
 	written, further, noted = c.tableSubjects(version)
 	if version < 5 || c.Op < CreateRecord {
 		return written, further, noted
@@ -57,7 +63,19 @@ func (c *Change) subjects(version int) (written, further, noted []Hash) {
 	return written, slices.Concat(further, holderRivals), noted
 }
 
-// tableSubjects is the table under Rank.
+// setSubjects is the last three rows of the table under Rank.
+func (c *Change) setSubjects(sc *SetChange) (written, further []Hash) {
+	set, change := subject(ofSet, Pool, []byte(sc.Set.Name)...), subject(ofChange, c.Holder, c.ID[:]...)
+	switch sc.Action {
+	case "replace", "end":
+		return []Hash{set}, nil
+	case "add", "remove":
+		return []Hash{change}, []Hash{set}
+	}
+	return []Hash{change}, nil
+}
+
+// tableSubjects is the rest of that table.
 func (c *Change) tableSubjects(version int) (written, further, noted []Hash) {
 	record, edits := subject(ofRecord, c.Holder, c.Name.bytes()...), subject(ofEdits, c.Holder, c.Name.bytes()...)
 	switch {
@@ -185,7 +203,7 @@ func (s *State) writeSubjects(a Act, applied bool) {
 	if a.rank.applies {
 		write(written)
 		s.meet(a, applied)
-		if applied && a.Op >= CreateRecord {
+		if applied && a.Op >= CreateRecord && a.setChange(s.Version) == nil {
 			s.noteRecordOrder(a)
 		}
 	}

@@ -90,12 +90,18 @@ var fieldName = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)
 
 func control(c rune) bool { return c < ' ' && c != '\n' || c == 0x7f }
 
+func (r *reader) text() string {
+	text := string(r.bytes())
+	r.require(utf8.ValidString(text) && !strings.ContainsFunc(text, control))
+	return text
+}
+
 func (r *reader) fields() map[string]string {
 	pairs, fields, last := reader{b: r.bytes()}, map[string]string{}, ""
 	for pairs.more() {
-		name, value := string(pairs.bytes()), string(pairs.bytes())
+		name, value := string(pairs.bytes()), pairs.text()
 		pairs.require(fieldName.MatchString(name) && name > last)
-		pairs.require(len(value) <= 8192 && utf8.ValidString(value) && !strings.ContainsFunc(value, control))
+		pairs.require(len(value) <= 8192)
 		fields[name], last = value, name
 	}
 	r.require(pairs.done())

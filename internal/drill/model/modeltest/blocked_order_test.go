@@ -61,7 +61,7 @@ func (d *duel) overtakenByNumber(c *model.Change) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(atoms, func(atom model.Range) bool { return slices.Contains(d.believed.Holdings[atom].Evidence, c.Hash) })
+	return slices.ContainsFunc(atoms, func(atom model.Range) bool { return d.believed.Holdings[atom].HasEvidence(c.Hash) })
 }
 
 // contradicts reports whether a later order decides something that an earlier one

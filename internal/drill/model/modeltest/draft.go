@@ -231,6 +231,10 @@ func (g *tangle) draft() ([]byte, bool) {
 }
 
 func (g *tangle) change() {
+	if g.setsFoundedIn > 0 && g.percent(50) {
+		g.setStep()
+		return
+	}
 	b, forged := g.draft()
 	switch {
 	case g.percent(2):

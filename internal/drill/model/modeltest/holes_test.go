@@ -36,7 +36,7 @@ func (s *site) lose(tile uint64) (string, stitch.Span) {
 func TestGivingUpEntriesFreesNothingThatAnEarlierRecoveryQuarantined(t *testing.T) {
 	var seen tally
 	Seeds(t, 6, func(t *testing.T, seed uint64) {
-		s, ledgers := newSite(t, seed), t.TempDir()
+		s, ledgers := newSite(t, newTangle(seed)), t.TempDir()
 		s.grow(60, false)
 		// The second tile holds a short stretch of the story, on which the rest hangs.
 		s.Size = 2*segment.TileSize - 30

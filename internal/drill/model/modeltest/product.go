@@ -81,6 +81,10 @@ func objectOf(floor entry.Stamp, t rules.Table) model.Object {
 	return o
 }
 
+func documentOf(d rules.DocumentRef) model.Document {
+	return model.Document{Index: d.Index, Hash: model.Hash(d.Hash)}
+}
+
 // facts is a state or a quarantine as lines of text, by subject.
 type facts map[string]string
 
@@ -121,7 +125,7 @@ func modelFacts(s *model.State) facts {
 	for atom, h := range s.Holdings {
 		for _, run := range slices.DeleteFunc(slices.Clone(s.Atoms), func(a model.Range) bool { return s.Holdings[a].Piece != h.Piece }).Runs() {
 			if run.Contains(atom) {
-				f.put([]any{run, h.Holder, h.Stamp, h.Evidence}, "holding %v", atom)
+				f.put([]any{run, h.Holder, h.Stamp, h.Evidence, h.Imported, h.Write}, "holding %v", atom)
 			}
 		}
 		for _, n := range []model.Number{atom.First, atom.Last} {
@@ -146,12 +150,12 @@ func stateFacts(s *state.State, atoms model.Atoms) facts {
 			model.RoleEdit:     {Need: 1},
 			model.RoleTransfer: {Need: int(h.Transfer.Need), Stamp: model.Stamp(h.Transfer.Stamp)},
 			model.RoleManage:   {Need: int(h.Manage.Need), Stamp: model.Stamp(h.Manage.Stamp)},
-		}, LastResort: h.LastResort, Imported: h.Imported}, "holder %v", model.Hash(id))
+		}, LastResort: h.LastResort, Imported: h.Imported, Write: model.Write(h.Last)}, "holder %v", model.Hash(id))
 		contacts := maps.Collect(s.Tombstones(id))
 		maps.Insert(contacts, s.Contacts(id))
 		for k, c := range contacts {
 			stamps := [...]model.Stamp{model.RoleEdit: model.Stamp(c.RoleStamps[0]), model.RoleTransfer: model.Stamp(c.RoleStamps[1]), model.RoleManage: model.Stamp(c.RoleStamps[2])}
-			f.put(model.Contact{Live: c.Live, Floor: model.Stamp(c.Floor), Roles: byte(c.Roles), RoleStamps: stamps, Details: model.Hash(c.Details.Hash), DetailsStamp: model.Stamp(c.DetailsStamp)}, "contact %v", model.Seat{Holder: model.Hash(id), Key: model.Key(k)})
+			f.put(model.Contact{Live: c.Live, Floor: model.Stamp(c.Floor), Roles: byte(c.Roles), RoleStamps: stamps, Details: documentOf(c.Details), DetailsStamp: model.Stamp(c.DetailsStamp), Write: model.Write(c.Last)}, "contact %v", model.Seat{Holder: model.Hash(id), Key: model.Key(k)})
 		}
 	}
 	for m := range s.Marks() {
@@ -170,12 +174,12 @@ func stateFacts(s *state.State, atoms model.Atoms) facts {
 			}
 		}
 		for _, h := range s.Holdings(family.All(), nil) {
-			var evidence []model.Hash
+			var evidence []model.Document
 			for _, e := range h.Evidence {
-				evidence = append(evidence, model.Hash(e.Hash))
+				evidence = append(evidence, documentOf(e))
 			}
 			for _, atom := range split(h.Range) {
-				f.put([]any{rangeOf(h.Range), model.Hash(h.Holder), model.Stamp(h.Stamp), evidence}, "holding %v", atom)
+				f.put([]any{rangeOf(h.Range), model.Hash(h.Holder), model.Stamp(h.Stamp), evidence, h.Imported, model.Write(h.Since)}, "holding %v", atom)
 				for _, n := range []model.Number{atom.First, atom.Last} {
 					f.put(lookup(s, model.Range{Family: atom.Family, First: n, Last: n}), "lookup %v", model.Range{Family: atom.Family, First: n, Last: n})
 				}
@@ -282,5 +286,9 @@ func disagreement(s *model.State, q model.Quarantine, got *replay.Result) []stri
 	if lines := modelVerdictFacts(q).differences(verdictFacts(got.Quarantine)); len(lines) > 0 {
 		return lines
 	}
-	return modelFacts(s).differences(stateFacts(got.State, s.Atoms))
+	want, have := modelFacts(s), stateFacts(got.State, s.Atoms)
+	putSets(want, have, s, got.State)
+	want.put(s.Root(), "the state's root")
+	have.put(model.Hash(got.State.Root()), "the state's root")
+	return want.differences(have)
 }

@@ -160,13 +160,13 @@ func (d *duel) stands(c *model.Change) bool {
 	case model.SetThreshold:
 		return s.Holders[c.Holder].Thresholds[c.Role].Need == c.Need
 	case model.AddContact:
-		return contact.Live && contact.Roles == c.Member.Roles && contact.Details == c.Member.Details
+		return contact.Live && contact.Roles == c.Member.Roles && contact.Details.Hash == c.Member.Details
 	case model.RemoveContact:
 		return !contact.Live
 	case model.SetRole:
 		return s.Has(c.Holder, c.Member.Key, c.Role) == c.Flag
 	case model.SetDetails:
-		return contact.Details == c.Member.Details
+		return contact.Details.Hash == c.Member.Details
 	case model.BindKeys:
 		for seat, contact := range s.Contacts {
 			bound, replaced := slices.Contains(c.Seats, seat), slices.Contains(c.Seats, model.Seat{Holder: seat.Holder})
@@ -182,7 +182,7 @@ func (d *duel) stands(c *model.Change) bool {
 		case model.Move:
 			return s.Holdings[atom].Holder != c.Buyer
 		case model.AddEvidence:
-			return !slices.Contains(s.Holdings[atom].Evidence, c.Hash)
+			return !s.Holdings[atom].HasEvidence(c.Hash)
 		case model.CreateRecord, model.EditRecord:
 			mayEmpty := s.Version >= 5 && asked == model.EditRecord && !c.Name.Assignment
 			return !cell.Live && !mayEmpty || !shows(cell.Object)

@@ -179,10 +179,13 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 	return c
 }
 
-func newSite(t *testing.T, seed uint64) *site {
-	s := &site{T: t, tangle: newTangle(seed), client: cosign.NewClient(nil)}
+func newSite(t *testing.T, g *tangle) *site {
+	s := &site{T: t, tangle: g, client: cosign.NewClient(nil)}
 	t.Cleanup(s.client.Close)
 	founding := trusttest.Founding(4, 3, 0)
+	if g.sets || g.setsFoundedIn == 6 {
+		founding.Config.Rules = 6
+	}
 	founding.Pool, founding.Import = s.setup(), s.firstChunk()
 	founding.Pool.Contacts[0].Roles, founding.Pool.Contacts[1].Roles = entry.AllRoles, entry.AllRoles
 	var witnesses []*witnesstest.Node
@@ -195,9 +198,12 @@ func newSite(t *testing.T, seed uint64) *site {
 
 func TestRecoveriesNeverCertifyWhatTheModelDoesNot(t *testing.T) {
 	var seen tally
-	Seeds(t, 5, func(t *testing.T, seed uint64) {
-		s := newSite(t, seed)
-		s.sets = seed%5 == 4
+	Seeds(t, 6, func(t *testing.T, seed uint64) {
+		g := newTangle(seed)
+		if g.sets = seed%6 == 4; seed%6 == 5 {
+			g = newSetTangle(seed, 6)
+		}
+		s := newSite(t, g)
 		monitor, ledgers := t.TempDir(), t.TempDir()
 		for round := range 4 {
 			s.grow(50+s.IntN(100), false)
@@ -220,7 +226,8 @@ func TestRecoveriesNeverCertifyWhatTheModelDoesNot(t *testing.T) {
 				s.recover(s.options(a, ledgers))
 			}
 		}
-		end, _ := s.expected()
+		// Only the first epoch is sure to be of version 6.
+		end, _ := expect(model.Read(s.Entries), s.Job(s.Epochs[1].Index, 1))
 		seen.add(1, "histories")
 		seen.met(end)
 	})

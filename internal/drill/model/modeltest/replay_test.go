@@ -147,16 +147,19 @@ func everyCase() []string {
 	return cases
 }
 
-// agreed compares a job, and repeats one of version 6 under version 5, whose epochs stay in logs for good.
+// agreed compares a job, and repeats it under versions 5 and 6, whose epochs stay in logs for good.
 func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Result {
 	t.Helper()
-	if slices.ContainsFunc(job.Epochs, func(e rules.Epoch) bool { return e.Version > 5 }) {
+	for _, version := range []uint64{5, 6} {
+		if !slices.ContainsFunc(job.Epochs, func(e rules.Epoch) bool { return e.Version > version }) {
+			break
+		}
 		older := job
 		older.Epochs, older.From = slices.Clone(job.Epochs), nil
 		for i, e := range older.Epochs {
-			older.Epochs[i].Version = min(e.Version, 5)
+			older.Epochs[i].Version = min(e.Version, version)
 		}
-		compared(t, how+", under version 5", l, older)
+		compared(t, fmt.Sprint(how, ", under version ", version), l, older)
 	}
 	return compared(t, how, l, job)
 }
@@ -255,9 +258,12 @@ func sameParse(t *testing.T, b []byte) (wellFormed bool) {
 
 func TestNoEntryParsesDifferently(t *testing.T) {
 	var seen tally
-	Seeds(t, 4, func(t *testing.T, seed uint64) {
+	Seeds(t, 5, func(t *testing.T, seed uint64) {
 		seen.add(1, "histories")
 		h, d := Tangled(seed, false), dice{rand.New(rand.NewPCG(seed, 3))}
+		if seed%5 == 4 {
+			h = TangledWithSetChanges(seed, false)
+		}
 		for index := range h.Size {
 			b := h.Entries[index]
 			// Without signatures, most of the damage falls on bytes that a parser reads.

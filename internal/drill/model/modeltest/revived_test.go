@@ -28,6 +28,10 @@ type revival struct {
 // revives, it lets them stand as an operator would, runs it again, and returns them.
 func (s *site) runReviving(o recovery.Options) (listed revival) {
 	_, err := recovery.Run(s.Context(), o)
+	// To keep irregular changes covers only those that an audit has listed, as this refusal's has.
+	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.UndecidedIrregular {
+		_, err = recovery.Run(s.Context(), o)
+	}
 	if !refusedAsRevived(err) {
 		s.check(err)
 		return listed

@@ -87,7 +87,6 @@ func TestAHiddenRemovalLosesToLaterDetailsOnlyBeforeVersionThree(t *testing.T) {
 
 func TestEdgesOfTheFormatDoNotDiffer(t *testing.T) {
 	text := func(n int) []byte { return bytes.Repeat([]byte{'a'}, n) }
-	sized := func(b []byte) []byte { return append(binary.AppendUvarint(nil, uint64(len(b))), b...) }
 	list := func(n int, item []byte) []byte {
 		return append(binary.AppendUvarint(nil, uint64(n)), bytes.Repeat(item, n)...)
 	}

@@ -78,6 +78,9 @@ type tangle struct {
 	// In a history with sets, half the changes are to the AS sets in a few records.
 	sets       bool
 	setRecords []model.Range
+	// In a history with set changes, this is the version of the founding. In any other it is 0.
+	setsFoundedIn uint64
+	lateChunks    [][]byte // of the import, logged long after the others
 
 	holders  []model.Hash
 	names    []model.Name
@@ -139,8 +142,14 @@ func (g *tangle) either(ordinary, contested int) int {
 	return ordinary
 }
 
-// version returns a new epoch's version of the rules. Nothing keeps it from falling.
+// version returns a new epoch's version of the rules. It may fall, but not from 7.
 func (g *tangle) version() uint64 {
+	if g.setsFoundedIn > 0 && len(g.Epochs) == 0 {
+		return g.setsFoundedIn
+	}
+	if g.setsFoundedIn > 0 {
+		return oneOf(g.versions, uint64(g.believed.Version), 7, 7, 7)
+	}
 	if g.sets {
 		return oneOf[uint64](g.versions, 5, 6, 6)
 	}

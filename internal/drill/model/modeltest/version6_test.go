@@ -29,7 +29,7 @@ const (
 	setB, editB = "AS1:AS-B", "remove from AS1:AS-B\nAS3"
 )
 
-// A setScene is about one holding record of the pool's, which is imported.
+// A setScene is about one holding record of the pool's, which is imported under version 6.
 type setScene struct {
 	*scene
 	name model.Name
@@ -40,6 +40,7 @@ func newSetScene(numbers int) setScene {
 	chunk := theirRange(s.name.Range).Append(append(append([]byte{4}, make([]byte, 32)...), append([]byte{2}, model.Pool[:]...)...))
 	chunk = append(theirName(s.name).Append(append(chunk, 3)), 0)
 	s.Epochs[0].Import = entry.Hash(model.Digest("cadastre/import/v1", chunk))
+	s.Epochs[0].Version = 6
 	s.log(chunk)
 	return s
 }
@@ -96,6 +97,7 @@ func TestARecoveryKeepsWhatAForgeryHidOnlyFromVersionSix(t *testing.T) {
 			s.upgrade(c.signed)
 			s.do(s.write(honest), registrar)
 			s.recover(spareKeys[0], rules.Ruling{})
+			s.Epochs[len(s.Epochs)-1].Version = 6
 			s.has(t, c.want)
 		})
 	}

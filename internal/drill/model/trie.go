@@ -1,0 +1,47 @@
+package model
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A trie is "The trie" in docs/state.md. Its keys have a byte, 0 or 1, for each bit.
+type trie map[string][]byte
+
+func (t trie) put(first byte, rest, value []byte) { t[bits(encode(first, rest))] = value }
+
+func bits(b []byte) string {
+	key := make([]byte, 8*len(b))
+	for i := range key {
+		key[i] = b[i/8] >> (7 - i%8) & 1
+	}
+	return string(key)
+}
+
+func commonPrefix(a, b string) string {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
+}
+
+// hash is that of the shortest node over these keys, which ascend.
+func (t trie) hash(keys []string) Hash {
+	key := commonPrefix(keys[0], keys[len(keys)-1])
+	padded := make([]byte, (len(key)+7)/8)
+	for i := range len(key) {
+		padded[i/8] |= key[i] << (7 - i%8)
+	}
+	var parts byte
+	rest := append(binary.BigEndian.AppendUint16(nil, uint16(len(key))), padded...)
+	if keys[0] == key {
+		parts, rest, keys = 1, encode(rest, sum(t[key])), keys[1:]
+	}
+	for side := range byte(2) {
+		if below := slices.DeleteFunc(slices.Clone(keys), func(k string) bool { return k[len(key)] != side }); len(below) > 0 {
+			parts, rest = parts+2<<side, encode(rest, t.hash(below))
+		}
+	}
+	return sum(encode(parts, rest))
+}
