@@ -72,8 +72,9 @@ signatures are awaited.`,
 		}
 		file := filepath.Join(job.Dir, upkeep.TrustFile)
 		var paused *api.Pause
+		var since string
 		if report, err := c.Report(ctx); err == nil { // The epoch is open, whether or not the replica still answers.
-			paused = report.Paused
+			paused, since = report.Paused, sinceOpening(record.Epoch, report)
 		}
 		return output.Print(cmd, map[string]any{
 			"status": "complete",
@@ -83,6 +84,10 @@ signatures are awaited.`,
 			"rules":  record.Config.Rules,
 			"trust":  file,
 		}, func(w io.Writer) {
+			if since != "" {
+				fmt.Fprintf(w, "This upkeep has opened epoch %d, but %s.\n", record.Epoch, since)
+				return
+			}
 			fmt.Fprintf(w, "Epoch %d is open, under version %d of the rules, and writes have resumed. Old trust files still work; the newest is %s.\n",
 				record.Epoch, record.Config.Rules, file)
 			if paused != nil {
@@ -90,6 +95,17 @@ signatures are awaited.`,
 			}
 		})
 	})
+}
+
+// sinceOpening says what has ended an epoch whose upkeep is being run again, or returns "".
+func sinceOpening(epoch uint64, report *operator.Report) string {
+	switch {
+	case report.Fenced >= epoch:
+		return fmt.Sprintf("the trustees have since fenced epoch %d, so writes are stopped until the next opens", report.Fenced)
+	case report.Checkpoint.Epoch > epoch:
+		return fmt.Sprintf("epoch %d has followed, and has a newer trust file", report.Checkpoint.Epoch)
+	}
+	return ""
 }
 
 // setEdit tells the job what the flags change in the config.
