@@ -155,5 +155,6 @@ func (l *leader) describeCosigners(s *api.Status) {
 			}
 			*list = append(*list, api.Cosigner{Name: signer.Name, Signing: signer.Signing, Size: int64(signer.Size), Error: signer.Error})
 		}
+		l.copies.markUnproven(s.Mirrors)
 	}
 }

@@ -35,7 +35,7 @@ type copyList struct {
 	// othersGoOn reports whether the registry can do without this replica, in a chain's epoch.
 	othersGoOn func(*trust.Chain) bool
 
-	// proven has each mirror that has proved its key at an unsigned address since this replica started.
+	// proven says of each mirror that has answered at an unsigned address whether it has proved its key there.
 	proven sync.Map
 
 	mu sync.Mutex

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/recipient"
@@ -17,8 +19,8 @@ import (
 func (c *copyList) unproven(chain *trust.Chain) []trust.Cosigner {
 	epoch := chain.Current()
 	return slices.DeleteFunc(slices.Clone(epoch.Config.Mirrors.Members), func(m trust.Cosigner) bool {
-		_, proven := c.proven.Load(m)
-		return proven || c.dial[m.URL] != "" || slices.Contains(epoch.Record.Config.Mirrors.Members, m)
+		proven, _ := c.proven.Load(m)
+		return proven == true || c.dial[m.URL] != "" || slices.Contains(epoch.Record.Config.Mirrors.Members, m)
 	})
 }
 
@@ -32,10 +34,20 @@ func (c *copyList) checkProven(chain *trust.Chain) error {
 		"the operators must start or upgrade %s, with its address in its own trust file", unproven[0].Name)
 }
 
-// seekProofs asks the unproven mirrors for as long as they are too many.
+// markUnproven corrects the status of mirrors that give no proof. They cosign rounds without documents, and so look well.
+func (c *copyList) markUnproven(mirrors []api.Cosigner) {
+	for _, m := range c.unproven(c.line.Load().tip().chain) {
+		i := slices.IndexFunc(mirrors, func(shown api.Cosigner) bool { return shown.Name == m.Name && shown.Signing })
+		if _, answered := c.proven.Load(m); answered && i >= 0 {
+			mirrors[i].Signing, mirrors[i].Error = false, "it can be sent no documents: upgrade it, and restart it with its new URL in its own trust file"
+		}
+	}
+}
+
+// seekProofs asks the unproven mirrors until each has given its proof.
 func (c *copyList) seekProofs(ctx context.Context) {
 	for pause := time.Duration(0); sleep.For(ctx, pause); pause = retryPause {
-		if chain := c.line.Load().tip().chain; c.checkProven(chain) != nil {
+		if chain := c.line.Load().tip().chain; len(c.unproven(chain)) > 0 {
 			c.askForProofs(ctx, chain)
 		}
 	}
@@ -50,8 +62,8 @@ func (c *copyList) askForProofs(ctx context.Context, chain *trust.Chain) {
 		})
 	}
 	for answer := range fetch.AtOnce(ctx, c.unproven(chain), ask) {
-		if answer.Err == nil {
-			c.proven.Store(answer.From, true)
+		if answer.Err == nil || errors.Is(answer.Err, recipient.ErrUnproven) || fetch.IsAbsent(answer.Err) {
+			c.proven.Store(answer.From, answer.Err == nil)
 		}
 	}
 }

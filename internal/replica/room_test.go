@@ -50,10 +50,12 @@ func TestDocumentThatNoQuorumOfMirrorsMayBeSentStopsNoOtherWrite(t *testing.T) {
 	g.stop(0)
 	signed, err := url.Parse(g.chain.Current().Config.Mirrors.Members[0].URL)
 	check(t, err)
-	moved := httptest.NewServer(httputil.NewSingleHostReverseProxy(signed))
+	front := http.NewServeMux()
+	front.Handle("/", httputil.NewSingleHostReverseProxy(signed))
+	front.Handle(recipient.Path, http.NotFoundHandler())
+	moved := httptest.NewServer(front)
 	defer moved.Close()
 	defer g.stop(0)
-	g.intercept.Store(new(func(_ string, r *http.Request) bool { return r.URL.Path != recipient.Path }))
 	g.chain = g.chain.WithAddresses(trust.Addresses{Cosigners: map[string]string{"mirror": moved.URL}})
 	g.start(0)
 	g.save(0, g.fresh())
@@ -64,6 +66,10 @@ func TestDocumentThatNoQuorumOfMirrorsMayBeSentStopsNoOtherWrite(t *testing.T) {
 			t.Fatalf("the document ends as %+v", result)
 		}
 		return strings.Contains(result.Reason, "proved their keys")
+	})
+	g.eventually("the status marks the mirror", func() bool {
+		mirrors := g.at(0).Status().Mirrors
+		return len(mirrors) == 1 && strings.Contains(mirrors[0].Error, "no documents")
 	})
 	g.save(0, g.fresh())
 }
