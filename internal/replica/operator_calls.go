@@ -46,9 +46,6 @@ func (o *operatorCalls) serveReport(w http.ResponseWriter, _ *http.Request) {
 			report.Line = append(report.Line, p.tree)
 		}
 	}
-	if view := o.view.Load(); view != nil && view.Fence != nil {
-		report.Fenced = view.Fence.Epoch
-	}
 	for id := range uint64(o.group.Size()) {
 		report.Peers = append(report.Peers, o.group.Client(id+1).Member)
 	}

@@ -6,8 +6,10 @@
 
 **Cause.** The closing sentence was fixed.
 
-**Fix.** A replica's report names a fence, and the command says what has ended its epoch. It still exits 0, since its own work is done.
+**Fix.** The command asks the witnesses, and says what has ended its epoch. It still exits 0, since its own work is done.
 
 **Test.** `TestAnUpkeepThatIsRunAgainSaysWhatHasEndedItsEpoch`, which tests the new function. Only the script was seen to fail before.
 
-**Cost.** The report has a new key, `fenced`, which a replica of 0.11.0 does not give.
+**Cost.** One survey at the end of an upkeep.
+
+Asking the replica failed: a follower learns of a fence some seconds later.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,8 @@ import (
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
@@ -72,9 +75,9 @@ signatures are awaited.`,
 		}
 		file := filepath.Join(job.Dir, upkeep.TrustFile)
 		var paused *api.Pause
-		var since string
+		since := sinceOpening(ctx, job.Chain, record)
 		if report, err := c.Report(ctx); err == nil { // The epoch is open, whether or not the replica still answers.
-			paused, since = report.Paused, sinceOpening(record.Epoch, report)
+			paused = report.Paused
 		}
 		return output.Print(cmd, map[string]any{
 			"status": "complete",
@@ -97,13 +100,19 @@ signatures are awaited.`,
 	})
 }
 
-// sinceOpening says what has ended an epoch whose upkeep is being run again, or returns "".
-func sinceOpening(epoch uint64, report *operator.Report) string {
+// sinceOpening says what has ended the epoch of an upkeep that is being run again, or returns "". A replica may not know yet.
+func sinceOpening(ctx context.Context, chain *trust.Chain, record *trust.Record) string {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	witnesses := cosign.NewClient(nil)
+	defer witnesses.Close()
+	chain, _ = chain.Salvage(record)                        // the survey fills a gap
+	shown, _ := witnesses.Survey(ctx, chain, gate.Survey{}) // what fewer than a quorum show is signed all the same
 	switch {
-	case report.Fenced >= epoch:
-		return fmt.Sprintf("the trustees have since fenced epoch %d, so writes are stopped until the next opens", report.Fenced)
-	case report.Checkpoint.Epoch > epoch:
-		return fmt.Sprintf("epoch %d has followed, and has a newer trust file", report.Checkpoint.Epoch)
+	case shown.Fence != nil && shown.Fence.Epoch >= record.Epoch:
+		return fmt.Sprintf("the trustees have since fenced epoch %d, so writes are stopped until the next opens", shown.Fence.Epoch)
+	case shown.Chain.Current().Number > record.Epoch:
+		return fmt.Sprintf("epoch %d has followed, and has a newer trust file", shown.Chain.Current().Number)
 	}
 	return ""
 }

@@ -4,18 +4,27 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/witness/witnesstest"
 )
 
 func TestAnUpkeepThatIsRunAgainSaysWhatHasEndedItsEpoch(t *testing.T) {
-	for _, c := range []struct {
-		saved, fenced uint64
-		want          string
-	}{{2, 0, ""}, {1, 1, ""}, {2, 2, "fenced epoch 2"}, {3, 0, "epoch 3 has followed"}, {3, 3, "fenced epoch 3"}} {
-		report := &operator.Report{Fenced: c.fenced}
-		report.Checkpoint.Epoch = c.saved
-		if got := sinceOpening(2, report); !strings.Contains(got, c.want) || c.want == "" && got != "" {
-			t.Errorf("%+v gives %q", c, got)
-		}
+	chain, witnesses := witnesstest.New(t, trusttest.Found(t, trusttest.Founding(1, 1, 0)))
+	witnesstest.Start(witnesses...)
+	epoch, client := chain.Current(), cosign.NewClient(nil)
+	defer client.Close()
+	if got := sinceOpening(t.Context(), chain, epoch.Record); got != "" {
+		t.Errorf("of an open epoch it says %q", got)
+	}
+	order := epoch.Fence("upkeep")
+	for _, trustee := range epoch.Config.Trustees {
+		order.Sign(trusttest.Key(trustee.Name))
+	}
+	if _, err := client.Fence(t.Context(), epoch.Config.Witnesses.Members[0], chain, order); err != nil {
+		t.Fatal(err)
+	}
+	if got := sinceOpening(t.Context(), chain, epoch.Record); !strings.Contains(got, "fenced epoch 1") {
+		t.Errorf("of a fenced epoch it says %q", got)
 	}
 }

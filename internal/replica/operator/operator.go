@@ -48,8 +48,6 @@ type Report struct {
 	Line []checkpoint.Tree `json:"line"`
 	// Records are those of the epochs after the first, up to the line's end.
 	Records []*trust.Record `json:"records"`
-	// Fenced is the epoch of its saved checkpoint if it has seen the order that closes that, or else 0.
-	Fenced uint64 `json:"fenced,omitempty"`
 	// Rules is the newest version of the rules that it knows.
 	Rules uint32 `json:"rules"`
 	// Lines is its trust.Lines, or 0 at release 0.7.0.
