@@ -47,12 +47,14 @@ const (
 	BreaksPolicy   Irregularity = 15
 	// FalseClaim does too, and is found after a replay (irregular_facts.go).
 	FalseClaim Irregularity = 16
-	// LateOrder is found after a replay, and is the only kind that an order can be (late_orders.go).
+	// LateOrder is found after a replay, among the orders (late_orders.go).
 	LateOrder Irregularity = 17
 	// Undated is a transfer that may be Lapsed, for all that the witnesses show.
 	Undated Irregularity = 18
 	// EndsUnseen is a set change of which EndsUnseenList is true. Its signers may have meant it, so the trustees decide on each.
 	EndsUnseen Irregularity = 19
+	// TakesCustody is an order that gives a custodian a holder which is not in its custody (custody_orders.go).
+	TakesCustody Irregularity = 20
 )
 
 var irregularities = [...]struct{ name, meaning string }{
@@ -74,6 +76,7 @@ var irregularities = [...]struct{ name, meaning string }{
 	BreaksPolicy:    {"breaks-policy", "too few of the registrar's keys approved it, or it enrols a holder without the last resort that the registry requires"},
 	FalseClaim:      {"false-claim", "it gives numbers a country, status or date that is not the registry's, and no key of the registrar approved it"},
 	LateOrder:       {"late-order", "it is an order that undoes one which the trustees drafted later"},
+	TakesCustody:    {"takes-custody", "it is an order that gives a holder which signs for itself to the custodian, or any holder to a former one"},
 	Undated:         {"undated", "its expiry has passed, and too few witnesses show when it was logged"},
 	EndsUnseen:      {"ends-unseen-list", "it replaces or ends an AS set, and so undoes a change that was saved after it was drafted"},
 }
@@ -81,7 +84,7 @@ var irregularities = [...]struct{ name, meaning string }{
 // IsVoidedByStretch reports whether a ruling's VoidIrregular takes changes of this kind.
 // It cannot take those that are found only once the replay is over.
 func (i Irregularity) IsVoidedByStretch() bool {
-	return i != Lapsed && i != Undated && i != SwellsAnswers && i != FalseClaim && i != LateOrder && i != EndsUnseen
+	return i != Lapsed && i != Undated && i != SwellsAnswers && i != FalseClaim && i != LateOrder && i != TakesCustody && i != EndsUnseen
 }
 
 func (i Irregularity) String() string {

@@ -243,3 +243,22 @@ func TestVoidingAStrippedCopyTakesTheSignedOneOnlyIfThatIsNamedToo(t *testing.T)
 		t.Errorf("a stretch does not spare the signed sale: %v", f.Refusal)
 	}
 }
+
+func TestAnOrderThatGivesTheCustodianAMembersHolderIsListed(t *testing.T) {
+	l := newSharedLog(t)
+	trustees, custodian := l.ordered(), l.Key("custodian").Public()
+	l.admitted(setting(entry.Pool, fields.CustodianKeys, custodian.String()), trustees...)
+	bind := &entry.BindKeys{Bindings: []entry.Binding{{Holder: l.holders[0]}, {Holder: l.holders[0], Key: custodian}}}
+	want := []uint64{l.round(l.signed(bind, trustees...), false).Index, l.round(l.signed(l.contact(l.holders[1], "custodian"), trustees...), false).Index}
+	l.admitted(l.contact(l.holders[2], "heir"), trustees...)
+	l.save(l.in)
+	var got []uint64
+	for _, c := range l.examine(ruling.Draft{}, nil).Irregular {
+		if got = append(got, c.Index); !c.Doubtful {
+			t.Errorf("entry %d would be voided unasked", c.Index)
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("it lists entries %v, not %v", got, want)
+	}
+}

@@ -71,7 +71,7 @@ func isCutShort(op *entry.RecordOp, v *verdict.Verdict) bool {
 	return v != nil && v.Class == verdict.Dependent && op.Addresses == op.Name.Range
 }
 
-// foundLater gives the kinds that are known only once a replay is over.
+// foundLater gives the kinds that no stretch voids. Most are known only once a replay is over.
 func foundLater(remark *replay.Remark, when timing, isLateOrder func(*replay.Remark) bool) rules.Irregularity {
 	switch {
 	case remark.Swells:
@@ -84,6 +84,8 @@ func foundLater(remark *replay.Remark, when timing, isLateOrder func(*replay.Rem
 		return rules.FalseClaim
 	case remark.EndsUnseenList:
 		return rules.EndsUnseen
+	case remark.Besides == rules.TakesCustody:
+		return rules.TakesCustody
 	case isLateOrder(remark):
 		return rules.LateOrder
 	}

@@ -35,7 +35,7 @@ func AppendNotes(skips []Skip, first uint64, notes Notes) []Skip {
 type Reasons struct {
 	// Irregular is a kind that the rules define. For the others, see Expires and Swells.
 	Irregular rules.Irregularity
-	// Besides is what rules.Besides gives, if that kind is PartOfName.
+	// Besides is what rules.Besides gives, if that kind is PartOfName. For an order, which has no such kind, it may be TakesCustody.
 	Besides rules.Irregularity
 	// Voided says that a ruling's VoidIrregular took the change. Otherwise it was applied.
 	Voided bool
@@ -66,6 +66,13 @@ type Reasons struct {
 func (why *Reasons) NoteStated(s rules.Statement, out *rules.Outcome) {
 	if out.Effect && !out.Order && s.Claimed != 0 {
 		why.Stated = s
+	}
+}
+
+// NoteCustody takes what rules.MayTakeCustody said before the change was applied.
+func (why *Reasons) NoteCustody(mayTake bool, out *rules.Outcome) {
+	if mayTake && out.Effect && out.Order {
+		why.Besides = rules.TakesCustody
 	}
 }
 
