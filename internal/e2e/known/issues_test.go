@@ -25,7 +25,6 @@ func TestKnownIssueAHoldUpsetsReconciledRoutes(t *testing.T) {
 func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"sets-refused-appointment-takes-a-claimed-holder",
 		"feeds-order-on-a-set-is-outrun",
 		"suspect-q59-deletion-stops-an-order",
 		"last-doubt-lets-trustees-sign-a-deletion-by-name",
