@@ -223,7 +223,7 @@ func TestOrderKeepsItsOutcomeAfterARecovery(t *testing.T) {
 	order, voidedOrder := g.save(0, won.order), g.save(0, voided.order)
 	g.hold(voidedOrder)
 	unsent := g.race("Unsent")
-	seed := g.recoverWithout(voided.copied)
+	seed := g.recoverWithout(voided.copied, voidedOrder) // a ruling must name both
 	check(t, os.Rename(g.data(0), g.data(0)+".suspect"))
 	g.startFrom(0, seed)
 	g.hold(order)

@@ -35,8 +35,12 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// recoverWithout stops the replicas, recovers with a ruling that voids c, and returns the seed.
-func (g *registry) recoverWithout(c savedChange) string {
+// recoverWithout stops the replicas, recovers with a ruling that voids some changes, and returns the seed.
+func (g *registry) recoverWithout(changes ...savedChange) string {
+	var voids []rules.Void
+	for _, c := range changes {
+		voids = append(voids, rules.Void{Index: uint64(c.index), ID: c.Change.ID()})
+	}
 	for i := range g.running {
 		g.stop(i)
 	}
@@ -44,7 +48,7 @@ func (g *registry) recoverWithout(c savedChange) string {
 	defer cosigners.Close()
 	o := recovery.Options{
 		Setup:  audit.Setup{Chain: g.chain, Dir: g.t.TempDir(), Client: cosigners, Sources: provenlog.Sources{Locations: []string{g.data(0)}, Key: trusteeKey}},
-		Ruling: new(ruling.DraftOf(rules.Ruling{Void: []rules.Void{{Index: uint64(c.index), ID: c.Change.ID()}}})),
+		Ruling: new(ruling.DraftOf(rules.Ruling{Void: voids})),
 		LogKey: next,
 		Pool:   entry.Setup{Contacts: []entry.Contact{{Key: testKey("next registrar").Public(), Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1},
 
