@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // maxWrites bounds a position. Honest changes to more objects than that are seldom saved out of their order.
@@ -68,6 +69,10 @@ func (r *Records) storedStatus(name entry.Name) []byte {
 
 // objectOf returns what op writes, if that has its stamp in Writes.
 func objectOf(op entry.Op) (object uint64, stamped bool) {
+	if set, ok := rules.SetChangeOf(rules.SetsVersion, op); ok { // a page has its list's stamp, and does nothing by itself
+		digest := sha256.Sum256([]byte(set.Name))
+		return uint64(binary.BigEndian.Uint32(digest[:])), set.Action != rules.SetPage
+	}
 	if op, ok := op.(*entry.RecordOp); ok && op.Name.Kind != entry.KindAssignment && op.Holder != entry.Pool {
 		digest := sha256.Sum256(op.Name.Range.Append([]byte{byte(op.Name.Kind)}))
 		return uint64(binary.BigEndian.Uint32(digest[:])), true
