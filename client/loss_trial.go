@@ -62,7 +62,7 @@ func recordsAfter(head *Head, pieces []state.Record, within number.Range, change
 	t, records := newTrial(), map[entry.Name]rules.Record{}
 	meta := *t.Meta()
 	if meta.Version = rules.MoveAsideVersion; head.HasSets() { // which bars the fields that held sets until then
-		meta.Version = max(rules.Version, rules.SetsVersion)
+		meta.Version = rules.SetsVersion
 	}
 	t.PutMeta(meta)
 	for _, piece := range pieces {

@@ -23,16 +23,19 @@ import (
 )
 
 // Version is the newest version of the rules. Version 2 changed only how a skipped
-// change is explained. Versions 3 to 6 changed validity, which therefore follows
+// change is explained. Versions 3 to 7 changed validity, which therefore follows
 // the version in the state's Meta.
-const Version = 6
+const Version = 7
 
 // Outdated says what a registry risks by staying on a version of the rules, or returns "" for the newest.
 func Outdated(version uint64) string {
 	if version >= Version {
 		return ""
 	}
-	risk := "members of an AS set that a forgery hid"
+	risk := "a large AS set together with the unrelated addresses that hold its pages"
+	if version < MoveAsideVersion {
+		risk = "members of an AS set that a forgery hid"
+	}
 	if version < MergeVersion {
 		risk = "fields that a forgery hid, and no audit lists a fact that lacks the registrar's key or a route that lacks a second key"
 	}

@@ -73,7 +73,7 @@ func (l *Loader) Read(r io.Reader) (*State, error) {
 // adopt returns the state in a tree that another process made.
 func adopt(t trie.Tree) (*State, error) {
 	s, err := newState(t)
-	if err == nil && s.Meta().Version > max(rules.Version, rules.SetsVersion) {
+	if err == nil && s.Meta().Version > rules.Version {
 		return nil, fmt.Errorf("the state is under version %d of the rules, and this release knows up to version %d: upgrade it", s.Meta().Version, rules.Version)
 	}
 	return s, err

@@ -10,7 +10,7 @@ import (
 
 // Replicas of release 0.4.0 apply any version of the rules as version 3, and read only the first format.
 func TestAStateIsUnreadableToAReleaseThatDoesNotKnowItsRules(t *testing.T) {
-	for version := uint64(3); version <= rules.SetsVersion+1; version++ {
+	for version := uint64(3); version <= rules.Version+1; version++ {
 		txn := state.Empty().Begin()
 		txn.PutMeta(rules.Meta{Version: version})
 		var file bytes.Buffer
@@ -20,7 +20,7 @@ func TestAStateIsUnreadableToAReleaseThatDoesNotKnowItsRules(t *testing.T) {
 		if old := bytes.HasPrefix(file.Bytes(), []byte("cadastre state v1\n")); old != (version == 3) {
 			t.Errorf("under version %d of the rules, the file starts %.18q", version, file.Bytes())
 		}
-		if _, err := state.ReadSnapshot(&file); (err == nil) != (version <= rules.SetsVersion) {
+		if _, err := state.ReadSnapshot(&file); (err == nil) != (version <= rules.Version) {
 			t.Errorf("under version %d of the rules, reading it gives %v", version, err)
 		}
 	}

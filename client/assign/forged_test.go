@@ -139,7 +139,7 @@ func TestASyncFailsIfALateDeletionTookAListedRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAFullRecordHasNoRoomForAMarker(t *testing.T) {
+func TestAFullRecordTakesAMarker(t *testing.T) {
 	t.Parallel()
 	const name = "10.1.0.0/28"
 	s := newSyncer(t)
@@ -161,7 +161,7 @@ func TestKnownIssueAFullRecordHasNoRoomForAMarker(t *testing.T) {
 	plan := s.plan(rowB, Options{})
 	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
 		if plan.Steps[i].Failed(result) {
-			t.Skipf("known issue: %v", result.Err)
+			t.Error(result.Err)
 		}
 	}
 }

@@ -83,10 +83,12 @@ func TestReconcilingKeepsWhatTheDumpStillHas(t *testing.T) {
 }
 
 func TestASetDoesNotFollowItsASNumberToABuyer(t *testing.T) {
-	r := newCustodial(t, transitRows, transitObjects)
-	r.take(r.plan(strings.NewReplacer("asn|1|", "asn|2|", "asn|2|", "asn|1|").Replace(transitRows), strings.Replace(transitObjects, "# of the set", "\norg: A", 1)).Steps)
-	if got := r.objects(); !strings.Contains(got, "AS2:AS-TRANSIT") {
-		t.Errorf("the export is\n%s", got)
+	for version, want := range map[uint64]string{6: "AS2:AS-TRANSIT", 7: " AS-TRANSIT\nowner-as:       AS2"} {
+		r := newCustodialUnder(t, version, transitRows, transitObjects)
+		r.take(r.plan(strings.NewReplacer("asn|1|", "asn|2|", "asn|2|", "asn|1|").Replace(transitRows), strings.Replace(transitObjects, "# of the set", "\norg: A", 1)).Steps)
+		if got := r.objects(); !strings.Contains(got, want) {
+			t.Errorf("the export is\n%s", got)
+		}
 	}
 }
 

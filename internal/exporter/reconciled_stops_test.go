@@ -102,11 +102,3 @@ func TestKnownIssueAForgottenOmitPassesInNewObjects(t *testing.T) {
 		t.Skip("known issue: a field that only new objects have is published")
 	}
 }
-
-func TestKnownIssueATransferEndsASetsImportedName(t *testing.T) {
-	const set = "as-set: AS-TRANSIT\nmembers: AS2\nowner-as: AS1\n"
-	r := newCustodial(t, transitRows, set)
-	if plan := r.plan(strings.ReplaceAll(transitRows, "|A\n", "|B\n"), set); len(plan.Refused) > 0 {
-		t.Skipf("known issue: refused: %q", plan.Refused)
-	}
-}

@@ -102,7 +102,7 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 	})
 	p := setPlacer{
 		records: records, holdings: holdings, held: map[*holder][]number.Range{}, maintained: map[string][]number.Range{}, pagesTried: map[*holder]int{},
-		inRecords: l.options.Rules != nil && l.options.Rules() < rules.SetsVersion || l.options.Rules == nil && rules.Version < rules.SetsVersion, taken: map[string]bool{}, sizes: map[number.Range]uint64{},
+		inRecords: l.options.Rules != nil && l.options.Rules() < rules.SetsVersion, taken: map[string]bool{}, sizes: map[number.Range]uint64{},
 	}
 	if l.options.Stored != nil {
 		p.stored = l.options.Stored().staying(holdings)

@@ -59,7 +59,7 @@ type temper struct {
 	calm, ordersToo bool
 }
 
-const newestVersion = max(rules.Version, rules.SetsVersion)
+const newestVersion = rules.Version
 
 const never = 1 << 30
 

@@ -322,7 +322,7 @@ func (job *Job) check() error {
 		return errors.New("replay needs the founding epoch")
 	}
 	for i, e := range job.Epochs {
-		if e.Version == 0 || e.Version > max(rules.Version, rules.SetsVersion) {
+		if e.Version == 0 || e.Version > rules.Version {
 			return fmt.Errorf("an epoch uses version %d of the rules, and this program knows up to version %d: upgrade it", e.Version, rules.Version)
 		}
 		if e.Index > job.Size || i > 0 && e.Index < job.Epochs[i-1].Index {

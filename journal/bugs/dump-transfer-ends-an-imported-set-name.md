@@ -1,12 +1,14 @@
-# A sale of its AS number ends an imported set's name (open)
+# A sale of its AS number ended an imported set's name
 
-**Found by** a model acting as tester of the fixes to `reconcile` and `record sync`. No fix has been tried. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to `reconcile` and `record sync`.
 
-- **Kind:** LOSS
-- **Needs:** plain use
-- **Promise:** I12, N15
-- **Trigger:** The AS number of an imported AS-TRANSIT is sold, and the dump keeps the set. CONTROL=1 has no sale.
-- **Got:** Status 2, and only the full name is left.
-- **Cause:** Only an import can write `as-set-aliases`.
-- **0.11.0:** has it too.
-- **Runs:** 2 of 2 at b77f7498. The control passes.
+**How it showed.** The AS number of an imported `AS-TRANSIT` was sold, and the dump kept the set. `reconcile` exited 2, and only the full name was left.
+
+**Cause.** A transfer drops `as-set-aliases`, and only an import could write it.
+
+**Fix.** Under [version 7](../rules-7.md#4-short-names), a registrar's key can write it, and `reconcile` does. That also covers a set which is new in the dump, since a run that was stopped after the transfer cannot tell the two apart.
+
+**Test.** `TestASetKeepsItsImportedNameThroughATransferWhereverTheRunStops`, `TestOnlyTheRegistrarGivesASetItsShortName`.
+
+**Cost.** A new version of the rules. A registry has the bug until it adopts that. A stolen registrar's key, or the log key with a member's, can now take a short name until a recovery.
+The leader does not check that a name is given only once. `reconcile` does, and readers take the first.

@@ -1,4 +1,4 @@
-# A full record has no room for a sync's marker (open)
+# A full record had no room for a sync's marker
 
 **Found by** a model acting as tester of the fixes to the clients.
 
@@ -6,7 +6,9 @@
 
 **Cause.** A removed field keeps a row in the record's table.
 
-**Fix.** None. The status is true: the late edit may still change what the run keeps. A marker with no new row must write a value that was only read, which [can launder a forgery](restore-signs-a-forged-field.md).
+**Fix.** Under [version 7](../rules-7.md#3-markers), a marker on whole pieces passes every limit, and `record sync` marks whole pieces. A registry has the bug until it adopts that.
+
+**A first attempt** found no fix. The status is true: the late edit may still change what the run keeps. A marker with no new row must write a value that was only read, which [can launder a forgery](restore-signs-a-forged-field.md).
 A sync whose file gives that record's fields ends it. Guarding was kept, since the bug that it mends loses data silently.
 
 **A second attempt** looked for another guard, on a record of exactly 32,768 bytes. The leader refused a marker with a name of one letter. It refused an edit that writes a field's present value too, since the field then gets a stamp of its own.
@@ -16,4 +18,4 @@ The leader could keep room for a marker, but only by refusing records that the d
 **A third attempt** built that: "Try letting a sync's marker pass a record's limit", which was reverted. The sync then succeeded, but `rules.Irregular` called each marker `too-large`.
 The monitor would raise an alarm over an honest member's sync, and each released verifier would agree with it. So no fix is possible under version 4 of the rules.
 
-**Test.** `TestKnownIssueAFullRecordHasNoRoomForAMarker`, which is expected to fail.
+**Test.** `TestAFullRecordTakesAMarker`, and `TestOnlyAMarkerPassesTheLimitOfAFullRecord`, which shows both versions.

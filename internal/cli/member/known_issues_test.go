@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-func TestKnownIssueANewLeaderForgetsAnOverlookedWrite(t *testing.T) {
+func TestANewLeaderKnowsOfAnOverlookedWrite(t *testing.T) {
 	d := newDesk(t)
 	d.must("contact add ALICE BOB.key --roles manage --key ALICE.key")
 	d.must("contact add ALICE x.key --key ALICE.key")
@@ -21,7 +21,7 @@ func TestKnownIssueANewLeaderForgetsAnOverlookedWrite(t *testing.T) {
 	d.alter("second.change", func(c *client.Change) {
 		act := rules.NewAct(uint64(d.View().Tree.N), c.ID(), c.Change, func(int) bool { return true })
 		if rules.Admit(d.View().State.Begin(), act, time.Now()) == nil {
-			t.Skip("known issue: by the state alone, a key that a colleague removed unseen is added again")
+			t.Error("by the state alone, a key that a colleague removed unseen is added again")
 		}
 	})
 }

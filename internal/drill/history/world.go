@@ -117,7 +117,7 @@ func newWorld(o Options) (*world, error) {
 	if most := trust.MaxCosigners - Mirrors; o.WitnessCount() < minWitnesses || o.WitnessCount() > most {
 		return nil, fmt.Errorf("a history cannot have %d witnesses: ask for %d to %d", o.Witnesses, minWitnesses, most)
 	}
-	if o.Rules > max(rules.Version, rules.SetsVersion) {
+	if o.Rules > rules.Version {
 		return nil, fmt.Errorf("there is no version %d of the rules: ask for 1 to %d", o.Rules, rules.Version)
 	}
 	if err := o.sizeImport(); err != nil {

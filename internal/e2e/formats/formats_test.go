@@ -76,6 +76,9 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			if semver.Compare(set, "v0.9.0") >= 0 {
 				t.Run("files since 0.9.0", func(t *testing.T) { openRoutesAndStatements(t, binary) })
 			}
+			if semver.Compare(set, "v0.12.0") >= 0 {
+				t.Run("AS sets", func(t *testing.T) { openASSets(t, binary) })
+			}
 		})
 	}
 }
@@ -130,6 +133,17 @@ func openRoutesAndStatements(t *testing.T, binary string) {
 	d := must(dispute.Parse(must(os.ReadFile("dispute"))))
 	if s := d.Signatures[0]; s.Key != change.Signatures[0].Key || !sig.Verify(s.Key, d.Digest(), s.Value) {
 		t.Error("the dispute is not signed by the member")
+	}
+}
+
+func openASSets(t *testing.T, binary string) {
+	out, err := exec.CommandContext(t.Context(), binary, "export", "--trust", "trust", "--source", "replica", "--format", "rpsl").CombinedOutput()
+	if text := string(out); err != nil || !strings.Contains(text, " AS-IMPORTED") || strings.Count(text, "AS-0") != 300 || strings.Contains(text, "AS64501") {
+		t.Errorf("the sets are not exported: %v\n%.2000s", err, out)
+	}
+	stored := must(state.ReadSnapshot(bytes.NewReader(must(os.ReadFile(archive.StatePath("replica"))))))
+	if members, err := stored.ShowSet("AS64497:AS-PAGED").Members(); len(members) != 300 {
+		t.Errorf("the stored set has %d members: %v", len(members), err)
 	}
 }
 

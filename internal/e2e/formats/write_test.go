@@ -19,7 +19,9 @@ import (
 
 var write = flag.String("write", "", "write a new data set of this `name` under testdata")
 
-const delegated = `2|example|20210101|2|00000000|20210101|+0000
+const delegated = `2|example|20210101|4|00000000|20210101|+0000
+example|NL|asn|64496|1|20200101|allocated|IMPORTED
+example|ZZ|asn|64497|1||available|
 example|NL|ipv4|192.0.2.0|256|20200101|allocated|IMPORTED
 example|ZZ|ipv4|198.51.100.0|256||available|
 `
@@ -31,11 +33,13 @@ func TestWrite(t *testing.T) {
 	}
 	set, work := must(filepath.Abs(filepath.Join("testdata", *write))), t.TempDir()
 	check(t, os.Mkdir(set, 0o755))
-	for name, text := range map[string]string{"delegated": delegated, "details": "to be erased", "contract": contract} {
+	for name, text := range map[string]string{
+		"delegated": delegated, "dump": "as-set: AS-IMPORTED\nowner-as: AS64496\nmembers: AS64500\n", "details": "to be erased", "contract": contract,
+	} {
 		check(t, os.WriteFile(filepath.Join(work, name), []byte(text), 0o644))
 	}
 	c := must(cluster.Up(t.Context(), cluster.Options{
-		Dir: filepath.Join(work, "cluster"), Replicas: 1, Witnesses: 3, Mirrors: 1, Imports: []string{filepath.Join(work, "delegated")},
+		Dir: filepath.Join(work, "cluster"), Replicas: 1, Witnesses: 3, Mirrors: 1, Imports: []string{filepath.Join(work, "delegated"), filepath.Join(work, "dump")},
 	}))
 	defer c.Down() //nolint:errcheck // the first call, below, is checked
 	run := func(format string, args ...any) {
@@ -47,7 +51,7 @@ func TestWrite(t *testing.T) {
 		}
 	}
 	registrar, trustees := c.Keys.Registrars[0], c.Keys.Trustees
-	run("import --out manifest delegated")
+	run("import --out manifest delegated dump")
 	for _, name := range []string{"member", "log", "registrar"} {
 		run("key new %s.key", name)
 	}
@@ -65,6 +69,14 @@ func TestWrite(t *testing.T) {
 	run("holder set MEMBER country=NL --key member.key --key registrar.key")
 	run("transfer 198.51.100.0/25 --to IMPORTED --drop-assignments --evidence contract --key member.key --out change")
 	run("route add 198.51.100.0/25 AS64496 --key member.key")
+	run("transfer AS64497 --to MEMBER --key member.key --key registrar.key")
+	var paged strings.Builder
+	for i := range 300 {
+		fmt.Fprintf(&paged, " AS-%0190d", i)
+	}
+	for _, change := range []string{"replace AS64497:AS-PAGED AS64501" + paged.String(), "remove AS64497:AS-PAGED AS64501", "add AS64497:AS-ENDED AS64501", "replace AS64497:AS-ENDED none"} {
+		run("route as-set %s --key member.key", change)
+	}
 	run("change bundle change --out bundle")
 	run("dispute MEMBER --mine %d --key member.key --out dispute", allocated)
 	run("lookup 198.51.100.1 --save answer")

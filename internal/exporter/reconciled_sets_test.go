@@ -1,0 +1,61 @@
+package exporter
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/internal/feeds"
+	"meridian.example/cadastre/internal/routes/inforce"
+)
+
+func transitSet(members int) string {
+	var text strings.Builder
+	text.WriteString("as-set: AS-TRANSIT\nowner-as: AS1\n")
+	for i := range members {
+		fmt.Fprintf(&text, "members: AS%d\n", 4200000000+i)
+	}
+	return text.String()
+}
+
+func TestAReconciledSetIsWholeAfterEveryStep(t *testing.T) {
+	t.Parallel()
+	r, was := newCustodial(t, transitRows, transitSet(400)), 400
+	for _, size := range []int{401, 12000, 11999, 0, 3} {
+		for step := range slices.Chunk(r.plan(transitRows, transitSet(size)).Steps, 1) {
+			r.take(step)
+			if members, err := inforce.Members(r.txn.Commit(), "AS1:AS-TRANSIT"); err != nil || len(members) != was && len(members) != size {
+				t.Fatalf("between %d and %d members the set has %d: %v", was, size, len(members), err)
+			}
+		}
+		if again := r.plan(transitRows, transitSet(size)); len(again.Steps)+len(again.Refused) > 0 {
+			t.Fatalf("a second run for %d members has %d steps, and is refused %q", size, len(again.Steps), again.Refused)
+		}
+		was = size
+	}
+}
+
+func TestASetKeepsItsImportedNameThroughATransferWhereverTheRunStops(t *testing.T) {
+	t.Parallel()
+	sold := strings.ReplaceAll(transitRows, "|A\n", "|B\n")
+	for stop, steps := 0, 1; stop < steps; stop++ {
+		r := newCustodial(t, transitRows, transitSet(1))
+		plan := r.plan(sold, transitSet(1))
+		steps = len(plan.Steps)
+		r.take(plan.Steps[:stop])
+		plan = r.plan(sold, transitSet(1))
+		r.take(plan.Steps)
+		if members, err := feeds.NewIndex(r.txn.Commit()).Members("AS-TRANSIT"); len(members) != 1 || len(plan.Refused) > 0 {
+			t.Fatalf("after a stop at step %d, AS-TRANSIT has %v (%v), and the run is refused %q", stop, members, err, plan.Refused)
+		}
+	}
+}
+
+func TestAnExportCallsASetByOneName(t *testing.T) {
+	t.Parallel()
+	r := newCustodial(t, transitRows, transitSet(1)+"\nas-set: AS1:AS-UP\nmembers: AS1:AS-TRANSIT\n")
+	if text := r.export("rpsl", everything); strings.Contains(text, "AS1:AS-TRANSIT") || strings.Count(text, "AS-TRANSIT") != 2 {
+		t.Errorf("a member names a set that the export lacks:\n%s", text)
+	}
+}
