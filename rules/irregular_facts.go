@@ -6,6 +6,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
 )
 
@@ -26,13 +27,14 @@ func (t Table) HasFacts() bool {
 	return false
 }
 
-// MayStateFacts is true of every record change that has a Statement, and quickly false of an everyday one.
+// MayStateFacts is true of every record change that has a Statement or gives a set its short name, and quickly false of an everyday one.
 func MayStateFacts(kind entry.Kind, family number.Family, action entry.Code, written entry.Fields, was Record) bool {
 	switch {
 	case len(was) > 0 && was[0] != 0: // it is split
 		return true
 	case kind == entry.KindHolding:
-		return fields.NamesAFact(written) || action != entry.CodeEditRecord && was.whole().Open().Fields.HasFacts()
+		_, namesAliases := fieldIn(written, routes.FieldAliases)
+		return namesAliases || fields.NamesAFact(written) || action != entry.CodeEditRecord && was.whole().Open().Fields.HasFacts()
 	}
 	return fields.MayClaim(family, written, func() []byte { return was.whole().Open().Fields.value("status") })
 }

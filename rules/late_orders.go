@@ -31,7 +31,7 @@ func IsLateOrder(order, logged *entry.Change) bool {
 		return false
 	}
 	newest := &Meta{Version: SetsVersion}
-	if IsSetChange(newest, op) { // sets were always ranked whoever held them
+	if IsSetChange(newest, op) || IsSetChange(newest, other) { // sets were always ranked whoever held them
 		return false
 	}
 	rivals := recordScope(newest, entry.Pool, op).rivals

@@ -288,8 +288,11 @@ func TestTheSizesOfSetsAreTheSumsOfTheirRowsAndAllButListsExpire(t *testing.T) {
 
 func TestOnlyTheRegistrarGivesASetItsShortName(t *testing.T) {
 	l := newSetLeader(t)
-	naming := func(sets string) entry.Op {
+	naming := func(sets string) *entry.RecordOp {
 		return merging(l.write(entry.CodeCreateRecord, entry.KindHolding, setOwner, map[string]string{routes.FieldAliases: sets}))
+	}
+	if op := naming(editedSet); !rules.MayStateFacts(op.Name.Kind, op.Addresses.Family, op.Action, op.Fields, nil) {
+		t.Error("the fast replay would not ask who signed it")
 	}
 	l.want(rules.RefusedApproval, l.draft(naming(editedSet), alice))
 	l.want(rules.RefusedValue, l.draft(naming("AS1:AS-EDITED"), alice, registrar))

@@ -226,7 +226,7 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 				Origin:     originOf(c.Last, c.Imported, c.Floor),
 				extent:     extent,
 			})
-			if c.Fields.IsMerged() || it.Name.Kind == entry.KindHolding && c.Fields.HasRouting() {
+			if c.Fields.IsMerged() || it.Kind == entry.KindHolding && c.Fields.HasRouting() {
 				pieces[len(pieces)-1].merged = string(p.Cell)
 			}
 		}
