@@ -7,7 +7,6 @@ func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 	expectToFail(t,
 		"feeds-recovery-ends-an-innocent-set",
 		"suspect-q17-sale-ends-an-unrelated-set",
-		"spec-reconcile-empties-large-set-meanwhile",
 		"history-set-shown-as-broken-during-a-replace",
 		"feeds-restored-set-is-not-listed",
 	)
@@ -56,13 +55,6 @@ func TestKnownIssueReconcilingDisagreesWithAnImport(t *testing.T) {
 		"pilot-reconciled-organisation-proven-absent",
 		"pilot-reconcile-misses-a-false-other-registry",
 		"pilot-reconcile-alarms-on-a-true-dump",
-	)
-}
-
-func TestKnownIssueExportsAndComparisonsAreWrong(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"feeds-export-names-a-set-that-it-lacks",
 	)
 }
 
