@@ -168,7 +168,8 @@ func (m admission) routingRecord(op *entry.RecordOp) error {
 	}
 	last, stored := lastRouting(op.Name, m.d.Record(op.Name), op.Addresses)
 	// Two commands at once, even with one key, may both create the record or add to a set. The second would undo the first.
-	if stored && last >= m.a.Stamp.Seen && !m.order {
+	// From version 7 no record has sets, so an edit or a merge is judged as that of any field is.
+	if stored && last >= m.a.Stamp.Seen && !m.order && (op.Replaces() || !m.d.Meta().since7()) {
 		return refuse(RefusedConflict, "entry %d changed the routing of %s after this change was drafted: look again and sign afresh", last, op.Name.Range)
 	}
 	return nil

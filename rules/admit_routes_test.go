@@ -46,6 +46,20 @@ func TestTwoRoutingChangesAtOnceLoseNoOrigin(t *testing.T) {
 	l.want(rules.RefusedConflict, second)
 }
 
+func TestOneKeysDraftsForOnePrefixAreSavedInTurn(t *testing.T) {
+	l := newLeader(t)
+	l.want("", l.draft(l.route(entry.CodeCreateRecord, "10.0.0/24", "as3=max-length 24"), alice))
+	var drafts []*rules.Act
+	for i, field := range []string{"as1=max-length 24", "as2=max-length 24", "as1="} {
+		draft := l.draft(l.route(entry.CodeEditRecord, "10.0.0/24", field), alice)
+		draft.Stamp.Seq = uint64(i)
+		drafts = append(drafts, draft)
+	}
+	for _, draft := range drafts {
+		l.want("", draft)
+	}
+}
+
 func TestOneKeyGetsNoWayRoundADemandForTwo(t *testing.T) {
 	demand := func(l *leader, need string) entry.Op {
 		return &entry.SetFields{Holder: l.a, Fields: entry.Fields{}.With(routes.FieldThreshold, need)}

@@ -15,7 +15,9 @@ var (
 // decimal is an integer flag that reads 024 as 24. pflag takes it for octal.
 type decimal struct{ pflag.Value }
 
-func (d decimal) Set(text string) error { return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2")) }
+func (d decimal) Set(text string) error {
+	return d.Value.Set(leadingZeros.ReplaceAllString(text, "$1$2"))
+}
 
 // readAsDecimal applies that to the integer flags of cmd, and of all below it.
 func readAsDecimal(cmd *cobra.Command) {

@@ -17,9 +17,9 @@ import (
 	"filippo.io/torchwood"
 	"github.com/valyala/fasthttp"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/trust"
