@@ -296,6 +296,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [false-claim-hidden-by-a-sale](false-claim-hidden-by-a-sale.md) | A sale or a new fact hid a false claim from every later audit |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
+| [feeds-drafts-of-routes-refuse-each-other](feeds-drafts-of-routes-refuse-each-other.md) | A notice's drafts for one prefix refused each other |
+| [feeds-export-names-a-set-that-it-lacks](feeds-export-names-a-set-that-it-lacks.md) | An RPSL export renamed an imported set, and not the members that name it |
 | [feeds-failed-replace-blocks-the-next](feeds-failed-replace-blocks-the-next.md) | After one unfinished `as-set replace`, a large set could no longer be signed |
 | [feeds-refused-replace-breaks-a-saved-set](feeds-refused-replace-breaks-a-saved-set.md) | A refused `as-set replace` destroyed the set that a colleague had just saved |
 | [feeds-replace-signs-its-own-undoing](feeds-replace-signs-its-own-undoing.md) | An intruder had `as-set replace` sign a second change that erased the list just saved |
@@ -360,6 +362,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
 | [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
 | [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
+| [keeper-finished-upkeep-reports-false-success](keeper-finished-upkeep-reports-false-success.md) | An earlier upkeep that was run again said that writes had resumed in a fenced epoch |
+| [keeper-move-to-tls-stops-writes](keeper-move-to-tls-stops-writes.md) | The steps for a move to TLS stopped writes at the second mirror |
 | [keeper-rotation-stops-backups-of-a-moved-replica](keeper-rotation-stops-backups-of-a-moved-replica.md) | Rotating the log key stopped backups from a replica at an unsigned address |
 | [keeper-signed-record-in-trust-file-drops-the-pause](keeper-signed-record-in-trust-file-drops-the-pause.md) | Restored replicas whose trust file had an upkeep's record dropped the pause |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
@@ -784,6 +788,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [set-edit-is-overwritten-in-silence](set-edit-is-overwritten-in-silence.md) | A recovered AS set lacked an edit or a page, and nobody was told |
 | [set-edit-takes-a-hidden-slot](set-edit-takes-a-hidden-slot.md) | An AS set's new edit or page overwrote, by chance, one that a forgery had hidden |
 | [sets-advice-deletes-a-hidden-sets-pages](sets-advice-deletes-a-hidden-sets-pages.md) | A refusal told the holder to delete the pages of a list that a thief had hidden |
+| [sets-refused-appointment-takes-a-claimed-holder](sets-refused-appointment-takes-a-claimed-holder.md) | A refused appointment took a member's holder back into custody, and no audit listed it |
 | [sets-rerun-saves-a-list-without-its-pages](sets-rerun-saves-a-list-without-its-pages.md) | A rerun saved a list whose pages were gone, and so ended the whole set |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [sign-forgets-a-failed-check](sign-forgets-a-failed-check.md) | `trustee sign` signed a record that the check had called wrong |
@@ -834,6 +839,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-leading-zero-is-octal](spec-leading-zero-is-octal.md) | `--max-length 024` was saved as 20 |
 | [spec-no-warning-of-invalid-part](spec-no-warning-of-invalid-part.md) | Nothing warned that a part becomes invalid when a more specific route stays |
 | [spec-rdap-domain-not-referred](spec-rdap-domain-not-referred.md) | RDAP and WHOIS did not say where a reverse zone had gone |
+| [spec-reconcile-empties-large-set-meanwhile](spec-reconcile-empties-large-set-meanwhile.md) | During a clean `reconcile`, a large AS set did not exist for seconds |
 | [spec-reconcile-ends-unchanged-set](spec-reconcile-ends-unchanged-set.md) | `reconcile` deleted an AS set that the dump still had |
 | [spec-reconcile-gives-old-name-to-new-set](spec-reconcile-gives-old-name-to-new-set.md) | After `reconcile`, an imported set's name led to another set |
 | [spec-several-keys-mean-the-first](spec-several-keys-mean-the-first.md) | A `.pub` file with several keys meant its first |

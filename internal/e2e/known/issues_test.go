@@ -58,13 +58,6 @@ func TestKnownIssueReconcilingDisagreesWithAnImport(t *testing.T) {
 	)
 }
 
-func TestKnownIssueMembersAreToldWronglyAfterARecovery(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"feeds-drafts-of-routes-refuse-each-other",
-	)
-}
-
 func TestKnownIssueWorkTakesNoTurn(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
