@@ -203,7 +203,7 @@ func (s *State) writeSubjects(a Act, applied bool) {
 	if a.rank.applies {
 		write(written)
 		s.meet(a, applied)
-		if applied && a.Op >= CreateRecord && a.setChange(s.Version) == nil {
+		if applied && a.Op >= CreateRecord && a.SetForm() == nil {
 			s.noteRecordOrder(a)
 		}
 	}

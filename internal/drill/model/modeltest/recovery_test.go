@@ -141,6 +141,15 @@ func (s *site) acceptableRuling() *ruling.Draft {
 			return !slices.Contains(model.ParseChange(s.Entries[index]).Signers(), model.Key(t.Key))
 		})
 	}
+	// A void takes the later copies of its change, which the ruling must then name too.
+	for _, v := range r.Void {
+		for _, index := range s.logged {
+			later := rules.Void{Index: index, ID: v.ID}
+			if index > v.Index && model.ParseChange(s.Entries[index]).ID == model.Hash(v.ID) && !slices.Contains(r.Void, later) {
+				r.Void = append(r.Void, later)
+			}
+		}
+	}
 	draft := ruling.DraftOf(r)
 	draft.Irregular = findings.Keep
 	return &draft

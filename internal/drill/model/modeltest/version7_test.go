@@ -215,3 +215,30 @@ func TestEdgesOfTheFormsOfSetsDoNotDiffer(t *testing.T) {
 		t.Error("the limit on pages is not where it should be")
 	}
 }
+
+func TestNewAliasesNeedARegistrarInBoth(t *testing.T) {
+	s, key := newestSetScene(1), spareKeys[0]
+	holder := s.do(&entry.Enrol{Fields: fieldsOf(values{"handle": "H"}), Setup: everyRole(key)}, registrar, key).ID
+	s.do(&entry.Transfer{To: holder, Range: theirRange(s.name.Range)}, registrar, key)
+	write := func(aliases string, keys ...model.Key) uint64 {
+		op := s.write(values{"as-set-aliases": aliases})
+		op.Holder = holder
+		return s.do(op, keys...).Index
+	}
+	write("AS-A", key, registrar)
+	alone, again := write("AS-B", key), write("AS-B", key)
+	write("", key)
+	s.isIrregular(t, map[uint64]string{alone: "unapproved-fact", again: "unapproved-fact"})
+	s.end(t)
+}
+
+func TestEvenThePoolsAliasesNeedARegistrar(t *testing.T) {
+	s, editor := newestSetScene(1), everyRole(spareKeys[0]).Contacts[0]
+	editor.Roles = entry.RoleEdit
+	s.do(&entry.AddContact{Contact: editor}, registrar)
+	s.do(s.write(values{"as-set-aliases": "AS-A"}), registrar)
+	again := s.do(s.write(values{"as-set-aliases": "AS-A"}), spareKeys[0])
+	s.do(s.write(values{"as-set-aliases": "", "a": "x"}), spareKeys[0])
+	s.isIrregular(t, map[uint64]string{again.Index: "unapproved-fact"})
+	s.end(t)
+}
