@@ -46,8 +46,8 @@ type Step struct {
 	*client.Change
 	Signers int
 	ties    []tie
-	// undo writes again the whole record that the step deletes some or all of.
-	undo entry.Op
+	// was has the fields of the whole record that a step with ties edits or deletes from. It is nil if there is none.
+	was entry.Fields
 }
 
 // Signers puts the custodian's key first, and refuses any that is neither it nor the registrar's.
@@ -89,7 +89,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{Txn: s.Begin(), index: size, now: now}
+	t := &trial{Txn: s.Begin(), before: s, index: size, now: now}
 	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: newLosses(files)}
 	t.plan.ofRecords, t.plan.ofHolders = newDisclosure(), newDisclosure()
 	for _, key := range keys {
@@ -103,19 +103,20 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	(&recordWriter{t, holders, disputed, moved}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
-	t.plan.withhold(tiedTo(t.refused[:refusedMoves], t.plan.Steps), nil)
+	t.plan.withhold(t.refused[:refusedMoves], tiedTo(t.refused[:refusedMoves], t.plan.Steps), nil)
 	// A record that the rules refuse is refused in every run, so a transfer that waited for it would never be made.
-	t.plan.withhold(t.plan.tiedOnceMoved(t.refused[refusedMoves:]), nil)
+	t.plan.withhold(t.refused[refusedMoves:], t.plan.tiedOnceMoved(t.refused[refusedMoves:]), nil)
 	return &t.plan, t.lacksKey
 }
 
 // A trial is a copy of the state, with the plan so far applied.
 type trial struct {
 	*state.Txn
-	plan  Plan
-	index uint64
-	keys  []sig.PublicKey
-	now   time.Time
+	before *state.State
+	plan   Plan
+	index  uint64
+	keys   []sig.PublicKey
+	now    time.Time
 	// hasMoved is set once every transfer is planned.
 	hasMoved bool
 	// refused are the ties of the changes that no leader would admit.
@@ -150,27 +151,17 @@ func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
 	for _, signers := range []int{1, len(t.keys)} {
 		act := t.actOf(change.Change, signers)
 		if err = rules.Admit(t.Txn, act, t.now); err == nil {
-			t.plan.Steps = append(t.plan.Steps, Step{change, signers, t.tiesOf(op), t.undoOf(op)})
+			step := Step{Change: change, Signers: signers, ties: t.tiesOf(op)}
+			if len(step.ties) > 0 {
+				step.was = t.recordBefore(op)
+			}
+			t.plan.Steps = append(t.plan.Steps, step)
 			rules.Apply(t.Txn, act)
 			t.index++
 			return act.ID, nil
 		}
 	}
 	return id, err
-}
-
-// undoOf returns what writes a record again as it is now, if op deletes from one that is whole.
-func (t *trial) undoOf(op entry.Op) entry.Op {
-	deletion, ok := op.(*entry.RecordOp)
-	if !ok || deletion.Action != entry.CodeDeleteRecord {
-		return nil
-	}
-	name := deletion.Name
-	cell, whole := t.wholeRecord(name)
-	if !whole {
-		return nil
-	}
-	return &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: deletion.Holder, Name: name, Addresses: name.Range, Fields: entry.NewFields(admissible(cell.Fields.Map(), nil))}
 }
 
 // do is try, but notes a refusal in the plan.

@@ -188,7 +188,11 @@ func (t *trial) erase(name entry.Name, r number.Range) {
 
 // wholeRecord returns a record that is live and alike at all of its numbers.
 func (t *trial) wholeRecord(name entry.Name) (rules.Content, bool) {
-	for p := range t.Record(name).Pieces(name) {
+	return wholeOf(name, t.Record(name))
+}
+
+func wholeOf(name entry.Name, rec rules.Record) (rules.Content, bool) {
+	for p := range rec.Pieces(name) {
 		if p.Range == name.Range && p.Cell.Live() {
 			return p.Cell.Open(), true
 		}

@@ -24,19 +24,19 @@ type Submitter interface {
 type Sent struct {
 	Saved   int
 	Refused []string
-	// Restored counts the records that were deleted, and written again because what was to replace them was refused.
+	// Restored counts the records that were deleted or lost a route, and were written again because what was to replace them was refused.
 	Restored int
 }
 
 // Send goes on past a refusal that the plan did not foresee, as under a hold that has just begun, so that one holder does not stop all others.
 func (p *Plan) Send(ctx context.Context, c Submitter, keys []*sig.PrivateKey) (Sent, error) {
-	s := &sender{to: c, keys: keys, steps: p.Steps, saved: make([]bool, len(p.Steps))}
+	s := &sender{to: c, keys: keys, plan: p, steps: p.Steps, saved: make([]bool, len(p.Steps))}
 	err := s.send(ctx, 0, p.Moves)
 	if err == nil {
 		err = s.send(ctx, p.Moves, len(p.Steps))
 	}
 	if err == nil {
-		err = s.restore(ctx, p.drafter.Draft)
+		err = s.restore(ctx)
 	}
 	return s.Sent, err
 }
@@ -45,6 +45,7 @@ type sender struct {
 	Sent
 	to      Submitter
 	keys    []*sig.PrivateKey
+	plan    *Plan
 	steps   []Step
 	saved   []bool
 	refused []tie
@@ -80,35 +81,49 @@ func (s *sender) send(ctx context.Context, first, end int) error {
 	return nil
 }
 
-// restore writes again each record that was deleted to make way for a change which was then refused. The registrar
-// signs only what the custodian alone is refused. A refusal of both is no news: a successor is there, or the same hold.
-func (s *sender) restore(ctx context.Context, draft func(...entry.Op) client.Bundle) error {
-	var undo []entry.Op
-	for i, tied := range tiedTo(s.refused, s.steps) {
-		if tied && s.saved[i] && s.steps[i].undo != nil {
-			undo = append(undo, s.steps[i].undo)
+// restore writes again what was ended to make way for a change which was then refused, and withdraws the routes that
+// need not wait with the steps that were left out. The registrar signs only what the custodian alone is refused.
+// A refusal of every attempt is no news: a successor is there, or the same hold.
+func (s *sender) restore(ctx context.Context) error {
+	tied := tiedTo(s.refused, s.steps)
+	isStuck := stuckWith(s.refused, s.steps, tied)
+	var undo [][3]entry.Op
+	var withdrawals []Step
+	for i, step := range slices.Backward(s.steps) {
+		if !tied[i] {
+			continue
+		}
+		if s.saved[i] {
+			whole, onlyRoutes := step.undo(isStuck)
+			undo = append(undo, [3]entry.Op{whole, whole, onlyRoutes})
+		} else if part, ok := s.plan.withdrawal(step, isStuck); ok {
+			withdrawals = append(withdrawals, part)
 		}
 	}
-	slices.Reverse(undo)
-	for _, signers := range slices.Compact([]int{1, len(s.keys)}) {
+	for attempt, signers := range [3]int{1, len(s.keys), 1} {
+		undo = slices.DeleteFunc(undo, func(ops [3]entry.Op) bool { return ops[attempt] == nil })
 		var steps []Step
-		for _, change := range draft(undo...) {
-			steps = append(steps, Step{Change: change, Signers: signers})
+		for _, ops := range undo {
+			steps = append(steps, Step{Change: s.plan.drafter.Draft(ops[attempt])[0], Signers: signers})
 		}
 		results, err := s.submit(ctx, steps)
-		undo = nil
 		for i, result := range results {
 			if result.Err == nil {
 				s.Restored++
-			} else {
-				undo = append(undo, steps[i].Op)
+				undo[i] = [3]entry.Op{}
 			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	results, err := s.submit(ctx, withdrawals)
+	for _, result := range results {
+		if result.Err == nil {
+			s.Saved++
+		}
+	}
+	return err
 }
 
 func (s *sender) submit(ctx context.Context, steps []Step) (results []client.Result, err error) {

@@ -41,7 +41,7 @@ type tie struct {
 func (t *trial) tiesOf(op entry.Op) []tie {
 	switch op := op.(type) {
 	case *entry.Transfer:
-		return []tie{{layer: rowLayer, Range: op.Range}, {layer: movedLayer, Range: op.Range}}
+		return append(t.routesEndedBy(op), tie{layer: rowLayer, Range: op.Range}, tie{layer: movedLayer, Range: op.Range})
 	case *entry.AddNumbers:
 		return []tie{{layer: rowLayer, Range: op.Range}, {layer: movedLayer, Range: op.Range}}
 	case *entry.RecordOp:
@@ -180,8 +180,20 @@ func (p *Plan) tiedOnceMoved(refused []tie) []bool {
 	return append(make([]bool, p.Moves), tiedTo(refused, steps)...)
 }
 
+// stuckWith is stuckBehind for the refused changes together with the steps that wait for them.
+func stuckWith(refused []tie, steps []Step, waits []bool) func(tie) bool {
+	all := slices.Clone(refused)
+	for i, step := range steps {
+		if waits[i] {
+			all = append(all, step.ties...)
+		}
+	}
+	return stuckBehind(all)
+}
+
 // withhold takes out the steps that are refused or must wait.
-func (p *Plan) withhold(waits []bool, isRefused map[int]bool) {
+func (p *Plan) withhold(refused []tie, waits []bool, isRefused map[int]bool) {
+	isStuck := stuckWith(refused, p.Steps, waits)
 	var steps []Step
 	moves := 0
 	for i, tied := range waits {
@@ -189,6 +201,9 @@ func (p *Plan) withhold(waits []bool, isRefused map[int]bool) {
 		case isRefused[i]:
 		case tied:
 			p.Waiting++
+			if part, ok := p.withdrawal(p.Steps[i], isStuck); ok {
+				steps = append(steps, part)
+			}
 		default:
 			if steps = append(steps, p.Steps[i]); i < p.Moves {
 				moves++
@@ -217,5 +232,5 @@ func (p *Plan) Heed(holds Holds, keys []*sig.PrivateKey, now time.Time) {
 			ties, isRefused[i] = append(ties, step.ties...), true
 		}
 	}
-	p.withhold(tiedTo(ties, p.Steps), isRefused)
+	p.withhold(ties, tiedTo(ties, p.Steps), isRefused)
 }

@@ -1,0 +1,107 @@
+package exporter
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/replica/holds"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/number"
+)
+
+// routeObjects takes prefixes and origins in turn.
+func routeObjects(words string) (dump string) {
+	for pair := range slices.Chunk(strings.Fields(words), 2) {
+		dump += fmt.Sprintf("route: %s\norigin: %s\n\n", pair[0], pair[1])
+	}
+	return dump
+}
+
+// reconcileUnder runs under a hold, which the plan does not know of if it is late.
+func (r *registry) reconcileUnder(list holds.List, isLate bool, files ...string) {
+	plan := r.plan(files...)
+	if !isLate {
+		plan.Heed(list, reconcilers, time.Time{})
+	}
+	if sent := must(plan.Send(r.t.Context(), heldLeader{r, list}, reconcilers)); !isLate && len(sent.Refused) > 0 {
+		r.t.Errorf("the plan did not foresee %q", sent.Refused)
+	}
+}
+
+func TestUnderAHoldARouteEndsOnlyIfNoSuccessorWaits(t *testing.T) {
+	sold := delegatedFile("ipv4|10.0.0.0|256|20210101|allocated|B", "ipv4|10.0.1.0|256|20200101|allocated|A")
+	recut := delegatedFile("ipv4|10.0.0.0|128|20200101|allocated|A", "ipv4|10.0.0.128|128|20200101|allocated|A", "ipv4|10.0.1.0|256|20200101|allocated|A")
+	const halves, joined = "10.0.0.0/24 AS1 10.0.1.0/24 AS1", "10.0.0.0/23 AS1"
+	for name, c := range map[string]struct {
+		first, rows, later, want string
+		isLate                   bool
+	}{
+		"a sale":                   {joined, sold, "10.0.1.0/24 AS1", joined, false},
+		"a row's route, late":      {halves, twoAlike, joined, halves, true},
+		"a split row's, late":      {halves, recut, joined, halves, true},
+		"a withdrawn origin":       {halves + " 10.0.0.0/24 AS666", twoAlike, joined, halves, false},
+		"a withdrawn origin, late": {"10.0.0.0/25 AS1 10.0.0.0/25 AS666", twoAlike, joined, "10.0.0.0/25 AS1", true},
+	} {
+		r := newCustodial(t, twoAlike, routeObjects(c.first))
+		r.reconcileUnder(holdOn("10.0.1.0/25"), c.isLate, c.rows, routeObjects(c.later))
+		if got, want := r.routing(), newCustodial(t, twoAlike, routeObjects(c.want)).routing(); !slices.Equal(got, want) {
+			t.Errorf("%s: the routes are %q, want %q", name, got, want)
+		}
+	}
+}
+
+// routedBy returns the addresses that lie in a route of an origin.
+func (r *registry) routedBy(origin string) (routed []number.Range) {
+	for _, object := range r.routing() {
+		if words := strings.Fields(object); slices.Contains(words, origin) {
+			routed = append(routed, parse(words[1]))
+		}
+	}
+	return number.Union(routed...)
+}
+
+// randomRoutes returns four rows, and routes that may lie across those of one holder.
+func randomRoutes(dice *rand.Rand) []string {
+	var rows []string
+	var holders, routes string
+	for i := range 4 {
+		holders += string("AAAB"[dice.IntN(4)])
+		rows = append(rows, fmt.Sprintf("ipv4|10.0.%d.0|256|20200101|allocated|%s", i, holders[i:]))
+	}
+	for count := 0; count < 4; {
+		bits := dice.IntN(3)
+		first := dice.IntN(4) >> bits << bits
+		if strings.Count(holders[first:first+1<<bits], holders[first:first+1]) == 1<<bits {
+			routes += fmt.Sprintf("10.0.%d.0/%d AS%d ", first, 24-bits, 1+dice.IntN(2))
+			count++
+		}
+	}
+	return []string{delegatedFile(rows...), routeObjects(routes)}
+}
+
+// Addresses that an origin may announce before a run, and in its dump, are routed after it.
+func TestNoHoldMakesReconcilingLoseARoute(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for seed := range uint64(30) {
+		dice := rand.New(rand.NewPCG(seed, 2))
+		r, later := newCustodial(t, randomRoutes(dice)...), randomRoutes(dice)
+		had, wanted := r.routedBy("AS1"), newCustodial(t, later...)
+		r.reconcileUnder(holdOn(fmt.Sprintf("10.0.%d.0/25", dice.IntN(4))), false, later...)
+		for _, want := range wanted.routedBy("AS1") {
+			for _, missing := range want.Without(r.routedBy("AS1")) {
+				if slices.ContainsFunc(had, missing.Overlaps) {
+					t.Errorf("seed %d: %s lost its route", seed, missing)
+				}
+			}
+		}
+		r.reconcileUnder(holds.List{}, false, later...)
+		if got, want := r.objects(), wanted.objects(); got != want {
+			t.Errorf("seed %d: got objects\n%s\nwant\n%s", seed, got, want)
+		}
+	}
+}
