@@ -2,9 +2,11 @@ package exporter
 
 import (
 	"cmp"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -38,12 +40,21 @@ func (st standing) holderSource(id entry.HolderID, h rules.Holder) source {
 	return source{fields: h.Fields, imported: h.Imported, mirrored: id != entry.Pool && st.mirrored[id]}
 }
 
-// chosenID is the id that a holder has in delegated files, if no other holder has it too.
-func (st standing) chosenID(h rules.Holder) string {
+// chosenID is the id that a holder has in delegated files, if no other holder has it too. That of its rows
+// prevails if the holder has no place for it: a custody-id cannot change, and a handle may have to stay the organisation's key.
+func (st standing) chosenID(h rules.Holder, inRows string) string {
 	if !st.hasCustodian {
 		return h.Handle()
 	}
-	return cmp.Or(h.Fields.Get(fields.CustodyID), h.Handle())
+	enrolledAs := h.Fields.Get(fields.CustodyID)
+	if enrolledAs == "" && !goesByOrganisation(h) {
+		return h.Handle()
+	}
+	return cmp.Or(inRows, enrolledAs, h.Handle())
+}
+
+func goesByOrganisation(h rules.Holder) bool {
+	return strings.EqualFold(h.Handle(), h.Fields.Get(rpsl.FieldOrganisation))
 }
 
 // standingFields names those of a holder that are no part of a dump. Where they mean nothing, they are its own words.

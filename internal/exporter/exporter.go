@@ -278,19 +278,19 @@ func (t *table) nameRegistries(otherwise string) {
 // nameHolders lets each holder have the names that it chose, if they fit both
 // formats and could stand for nobody else. Otherwise it goes by its id.
 func (t *table) nameHolders(s *state.State) {
-	handles, labels := map[string]int{}, map[string]int{}
+	handles, labels, inRows := map[string]int{}, map[string]int{}, t.idsInRows()
 	for id, h := range s.Holders() {
 		t.ids[id] = id.String()[:32]
-		for _, name := range []string{rules.FoldHandle(t.ids[id]), rules.FoldHandle(t.chosenID(h))} {
+		for _, name := range []string{rules.FoldHandle(t.ids[id]), rules.FoldHandle(t.chosenID(h, inRows[id]))} {
 			handles[name]++
 			labels[name]++
 		}
-		if org := rules.FoldHandle(t.importedLabel(id, h)); org != rules.FoldHandle(t.chosenID(h)) {
+		if org := rules.FoldHandle(t.importedLabel(id, h)); org != rules.FoldHandle(t.chosenID(h, inRows[id])) {
 			labels[org]++
 		}
 	}
 	for id, h := range s.Holders() {
-		if handle := t.chosenID(h); importer.CheckID(handle) == nil && handles[rules.FoldHandle(handle)] == 1 {
+		if handle := t.chosenID(h, inRows[id]); importer.CheckID(handle) == nil && handles[rules.FoldHandle(handle)] == 1 {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
@@ -303,7 +303,10 @@ func (t *table) nameHolders(s *state.State) {
 }
 
 // importedLabel is the key of the holder's organisation object in the import. Any editor
-// can write that field, so a later value names nobody.
+// can write that field, so a later value names nobody, unless it is the handle, which the registrar has approved.
 func (t *table) importedLabel(id entry.HolderID, h rules.Holder) string {
+	if t.hasCustodian && goesByOrganisation(h) {
+		return h.Fields.Get(rpsl.FieldOrganisation)
+	}
 	return t.holderSource(id, h).importedValue(rpsl.FieldOrganisation)
 }

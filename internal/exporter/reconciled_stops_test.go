@@ -96,9 +96,3 @@ func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 		t.Error("the return is undone")
 	}
 }
-
-func TestKnownIssueAForgottenOmitPassesInNewObjects(t *testing.T) {
-	if newCustodial(t, transitRows, customers("")).plan(transitRows, customers("", "descr: High Street")).CheckPublished(nil) == nil {
-		t.Skip("known issue: a field that only new objects have is published")
-	}
-}

@@ -152,6 +152,12 @@ func (p *rpslWriter) row(r row) {
 		}
 		return
 	}
+	p.loadHeld(r)
+	p.ownNumbers(r)
+}
+
+// loadHeld sets the attributes of a row that is not the pool's.
+func (p *rpslWriter) loadHeld(r row) {
 	p.load(r.source, "org")
 	if namesHolder(r) {
 		p.attrs = append(p.attrs, attr("org", p.org(r)))
@@ -162,7 +168,6 @@ func (p *rpslWriter) row(r row) {
 	if code := p.receiversCountry(r); code != "" && countryIn(r.fields) == "" {
 		p.attrs = append(p.attrs, attr("country", p.country(r)))
 	}
-	p.ownNumbers(r)
 }
 
 func (p *rpslWriter) ownNumbers(r row) {

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/sig"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	Custodian sig.PublicKey
 	// Stored is set if the files are a later dump for a registry, and returns its AS sets. It is called once the files are read.
 	Stored func() StoredSets
+	// Rows is set with Stored, and returns the registry's rows. It may wait as Stored does.
+	Rows func() []StoredRow
 	// Rules, if set, returns the registry's version of the rules, which decides the form of AS sets. It may wait as Stored does.
 	Rules func() uint64
 }
@@ -105,17 +108,44 @@ func subjectOf(item entry.Imported) fields.Subject {
 	return fields.Numbers
 }
 
-// disclose counts fields that will be public.
-func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) {
+// disclose counts fields that are to be public, and returns as much of them as may be.
+func (l *loader) disclose(about fields.Subject, written entry.Fields, at Place) entry.Fields {
+	isPersonal := false
 	for name, value := range written.All() {
 		// The objects inside that field are counted under their own attributes' names.
-		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) && len(l.personal[name]) < mostStrays {
-			l.personal[name] = append(l.personal[name], at)
+		if name != rpsl.FieldDuplicates && l.public.Add(about, name, value) {
+			isPersonal = true
+			if len(l.personal[name]) < mostStrays {
+				l.personal[name] = append(l.personal[name], at)
+			}
 		}
 		if err := fields.Check(name, value); err != nil {
 			l.report.add(at, Note, "%v; it is imported, and answers show it as a remark", err)
 		}
 	}
+	if isPersonal {
+		return l.withoutStrays(about, written)
+	}
+	return written
+}
+
+// withoutStrays takes out the lines that need consent and lack it. Unless those are rare, checkConsent stops the import instead.
+func (l *loader) withoutStrays(about fields.Subject, written entry.Fields) entry.Fields {
+	kept := written.Map()
+	for name, value := range kept {
+		if isFreeText(name) && !slices.Contains(l.options.Publish, name) {
+			lines := slices.DeleteFunc(strings.Split(value, "\n"), func(line string) bool { return !about.Public(name, line) })
+			if kept[name] = strings.Join(lines, "\n"); strings.Trim(kept[name], "\n") == "" {
+				delete(kept, name)
+			}
+		}
+	}
+	return entry.NewFields(kept)
+}
+
+// isFreeText reports whether a field is known, and means nothing to the registry itself.
+func isFreeText(name string) bool {
+	return fields.Numbers.Known(name) && name != "org" && name != "status" && name != rpsl.FieldDuplicates && !rpsl.RowField(name) && !routes.IsField(name)
 }
 
 // strayShare is how many values a field must have for each personal one, for those to be
@@ -163,13 +193,14 @@ func (l *loader) checkConsent() {
 	}
 	l.checkClasses()
 	l.report.Public = l.public.Fields()
-	for _, field := range l.report.Public {
+	for i, field := range l.report.Public {
 		places := l.personal[field.Name]
 		switch {
 		case len(places) == 0 || slices.Contains(l.options.Publish, field.Name):
-		case field.Personal*strayShare < field.Values && fields.Numbers.Known(field.Name):
+		case field.Personal*strayShare < field.Values && isFreeText(field.Name):
+			l.report.Withheld[field.Name], l.report.Public[i].Personal = field.Personal, 0
 			for _, at := range places {
-				l.report.add(at, Note, "this object's %s has an e-mail address or a name, which becomes public", field.Name)
+				l.report.add(at, Note, "a line of this object's %s has an e-mail address or a name, and is left out; to keep it, pass --publish %[1]s", field.Name)
 			}
 		default:
 			l.report.add(places[0], Conflict, "%[1]s is not known as a public field, or holds personal data, in %[2]d of %[3]d values, and the log is public and permanent; pass --omit %[1]s or --publish %[1]s",

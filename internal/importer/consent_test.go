@@ -80,3 +80,18 @@ func TestFileNamesDoNotChooseTheHoldingsOwnRecord(t *testing.T) {
 		t.Errorf("got manifests %s and %s, and %v", one.Manifest, another.Manifest, items)
 	}
 }
+
+func TestARareAddressIsPublishedOnlyIfItsFieldIsNamed(t *testing.T) {
+	var dump strings.Builder
+	// The first of these two objects ends up inside the other's duplicate-objects.
+	dump.WriteString(alpha + "\ninetnum: 10.0.0.0/17\ndescr: jo@example.net\n\ninetnum: 10.0.0.0/17\ndescr: Bakery\ndescr: Jo Doe, jo@example.net\n")
+	for i := range 2 * strayShare {
+		fmt.Fprintf(&dump, "\ninetnum: 10.0.%d.%d/32\ndescr: Customer\n", i/256, i%256)
+	}
+	for want, o := range map[int]Options{0: {}, 2: {Publish: []string{"descr"}}} {
+		items, _ := contentsWith(t, o, dump.String())
+		if got := items["assignment 10.0.0.0/17"]; strings.Count(got, "jo@") != want || !strings.Contains(got, "Bakery") {
+			t.Errorf("with --publish %q: got %s", o.Publish, got)
+		}
+	}
+}

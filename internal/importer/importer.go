@@ -39,6 +39,8 @@ type Result struct {
 	LeftOut []LeftOut
 	// Whole means that every file shows where it ends, so an object that they lack was not merely cut off.
 	Whole bool
+	// StoredRows is what Options.Rows returned.
+	StoredRows []StoredRow
 }
 
 // Load reads delegated-extended files and RPSL dumps, in any order, or one
@@ -65,6 +67,9 @@ func (o Options) Load(paths ...string) (*Result, error) {
 			return nil, fmt.Errorf("%s is a finished manifest, so --custodian cannot change it; make it again from the source files", path)
 		}
 		if saved != nil {
+			if o.Rows != nil {
+				saved.StoredRows = o.Rows()
+			}
 			return saved, nil
 		}
 	}
@@ -118,7 +123,7 @@ type holding struct {
 
 func newLoader(o Options) *loader {
 	return &loader{
-		report:  &Report{Findings: []Finding{}, Public: []fields.PublicField{}, NotImported: map[string]int{}},
+		report:  &Report{Findings: []Finding{}, Public: []fields.PublicField{}, NotImported: map[string]int{}, Withheld: map[string]int{}},
 		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, firstOfClass: map[string]Place{},
 		store: newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}

@@ -69,6 +69,8 @@ type Report struct {
 	NotImported map[string]int `json:"not_imported,omitempty"`
 	// Public lists the fields that enter the log.
 	Public []fields.PublicField `json:"public_fields"`
+	// Withheld counts, by field, the values that lose a line of personal data.
+	Withheld map[string]int `json:"withheld,omitempty"`
 }
 
 func (r *Report) add(at Place, kind, format string, args ...any) {
@@ -131,6 +133,9 @@ func (r *Report) printPublic(w io.Writer) {
 	}
 	if len(list) > 0 {
 		fmt.Fprintf(w, "Public for good: %s\n", strings.Join(list, ", "))
+	}
+	for _, field := range slices.Sorted(maps.Keys(r.Withheld)) {
+		fmt.Fprintf(w, "Left out: the lines with an e-mail address or a name in %d value(s) of %s; --publish %[2]s keeps them\n", r.Withheld[field], field)
 	}
 }
 

@@ -20,7 +20,12 @@ import (
 func (l *loader) finish() (*Result, error) {
 	l.checkDisjoint(l.rows)
 	chunks := newChunkList()
+	var stored []StoredRow
 	if l.report.Count(Conflict) == 0 {
+		if l.options.Rows != nil {
+			stored = l.options.Rows()
+			l.restoreIDs(stored)
+		}
 		l.resolve(chunks)
 	}
 	if err := cmp.Or(l.store.err, chunks.list.Err()); err != nil {
@@ -34,7 +39,7 @@ func (l *loader) finish() (*Result, error) {
 		return nil, &Refusal{l.report}
 	}
 	l.report.Manifest = chunks.link()
-	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut}, nil
+	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut, StoredRows: stored}, nil
 }
 
 func (l *loader) resolve(chunks *chunkList) {
@@ -67,7 +72,7 @@ func (l *loader) resolve(chunks *chunkList) {
 	var m entry.Manifest
 	add := func(at Place, count *int, item entry.Imported) {
 		*count++
-		l.disclose(subjectOf(item), item.Fields, at)
+		item.Fields = l.disclose(subjectOf(item), item.Fields, at)
 		if err := m.Add(item); err != nil {
 			l.report.add(at, Conflict, "it cannot be stored: %v", err)
 		}
@@ -323,8 +328,7 @@ func (l *loader) fold(group []object) *object {
 	for _, o := range group[:len(group)-1] {
 		l.report.add(o.at, Duplicate, "%s is also at %s, and is kept in that record's %s field", o.Range, last.at, rpsl.FieldDuplicates)
 		l.report.Objects.Duplicates++
-		fields := l.fieldsOf(&o)
-		l.disclose(subjectOf(entry.Imported{What: entry.ImportRecord}), fields, o.at)
+		fields := l.disclose(subjectOf(entry.Imported{What: entry.ImportRecord}), l.fieldsOf(&o), o.at)
 		var text []string
 		for name, value := range fields.All() {
 			for line := range strings.SplitSeq(value, "\n") {

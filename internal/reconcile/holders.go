@@ -7,10 +7,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -21,71 +24,155 @@ type holders struct {
 	custodians []sig.PublicKey
 	// matched gives the registry's id for the dump's. It lacks a holder that could not be enrolled.
 	matched map[entry.HolderID]entry.HolderID
+	// labels has what the dump's objects call each of its holders.
+	labels map[entry.HolderID]string
 	// independent are the holders that sign for themselves, and abroad those that stand for other registries.
 	independent, abroad map[entry.HolderID]bool
 	// unknown is the holder for fields.UnknownRegistry, once there is one.
 	unknown entry.HolderID
 }
 
-// matchHolders goes by identity first, since a member may have changed its handle. It enrols the holders that are new.
+// matchHolders enrols the holders that are new.
 func matchHolders(t *trial, d *dump) *holders {
 	h := &holders{
 		t: t, custodians: rules.Custodians(t), matched: map[entry.HolderID]entry.HolderID{entry.Pool: entry.Pool},
-		independent: map[entry.HolderID]bool{}, abroad: map[entry.HolderID]bool{},
+		labels: map[entry.HolderID]string{}, independent: map[entry.HolderID]bool{}, abroad: map[entry.HolderID]bool{},
 	}
-	for _, item := range d.holders {
-		if _, exists := t.Holder(item.Holder); exists {
-			h.matched[item.Holder] = item.Holder
-		}
-	}
-	byOldID, byHandle := map[string]entry.HolderID{}, map[string]entry.HolderID{}
+	inDump := h.match(d)
 	for id, holder := range t.Holders() {
 		if id == entry.Pool {
 			continue
 		}
-		registry := holder.OtherRegistry()
-		h.independent[id], h.abroad[id] = !rules.InCustody(t, id, holder, h.custodians), registry != ""
-		if registry == fields.UnknownRegistry && !h.independent[id] {
+		h.independent[id] = !rules.InCustody(t, id, holder, h.custodians)
+		// describe takes that standing from a custodial holder which the dump has.
+		h.abroad[id] = holder.OtherRegistry() != "" && (h.independent[id] || !inDump[id])
+		if holder.OtherRegistry() == fields.UnknownRegistry && !h.independent[id] && !inDump[id] {
 			h.unknown = id
-		} else if _, taken := h.matched[id]; !taken {
-			byOldID[rules.FoldHandle(holder.Fields.Get(fields.CustodyID))], byHandle[rules.FoldHandle(holder.Handle())] = id, id
 		}
 	}
 	for _, item := range d.holders {
+		described := item.Fields.Map()
+		h.labels[item.Holder] = cmp.Or(described[rpsl.FieldOrganisation], described[entry.FieldHandle])
 		if _, done := h.matched[item.Holder]; done {
 			continue
 		}
-		described := item.Fields.Map()
 		described[fields.CustodyID] = described[entry.FieldHandle]
-		name := rules.FoldHandle(described[entry.FieldHandle])
-		if id := cmp.Or(byOldID[name], byHandle[name]); !id.IsZero() {
-			h.matched[item.Holder] = id
-		} else if id, ok := h.enrol(admissible(described, nil)); ok {
+		if id, ok := h.enrol(admissible(described, nil)); ok {
 			h.matched[item.Holder] = id
 		}
 	}
 	return h
 }
 
-// enrol makes a custodial holder. Its handle is made up if its id cannot be one, as a number cannot.
-func (h *holders) enrol(described map[string]string) (entry.HolderID, bool) {
-	custodian, name := h.custodians[0], described[entry.FieldHandle]
-	described[fields.Custody] = fields.CustodyMark(custodian)
-	enrolment := func(handle string) entry.Op {
-		described[entry.FieldHandle] = handle
-		setup := entry.Setup{Contacts: []entry.Contact{{Key: custodian, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
-		return &entry.Enrol{Fields: entry.NewFields(described), Setup: setup, LastResort: true}
+// match pairs the dump's holders with the registry's, one to one, and returns those of the registry that it has paired. It goes by identity first, since
+// a member may have changed its handle, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
+func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
+	taken = map[entry.HolderID]bool{entry.Pool: true}
+	pairBy := func(candidate func(entry.Imported) entry.HolderID) {
+		for _, item := range d.holders {
+			if _, done := h.matched[item.Holder]; !done {
+				id := candidate(item)
+				if _, exists := h.t.Holder(id); exists && !taken[id] {
+					h.matched[item.Holder], taken[id] = id, true
+				}
+			}
+		}
 	}
-	for _, handle := range []string{name, "ID-" + name} {
-		id, err := h.t.try(enrolment(handle))
+	pairByField := func(field string, index map[string]entry.HolderID) {
+		delete(index, "")
+		pairBy(func(item entry.Imported) entry.HolderID { return index[rules.FoldHandle(item.Fields.Map()[field])] })
+	}
+	byRowID, byOldID, byHandle, byKey := map[string]entry.HolderID{}, map[string]entry.HolderID{}, map[string]entry.HolderID{}, map[string]entry.HolderID{}
+	for _, row := range h.t.exported {
+		byRowID[rules.FoldHandle(row.ID)] = row.Holder
+	}
+	for id, holder := range h.t.Holders() {
+		byOldID[rules.FoldHandle(holder.Fields.Get(fields.CustodyID))] = id
+		inCustody := rules.InCustody(h.t, id, holder, h.custodians)
+		if holder.OtherRegistry() != fields.UnknownRegistry || !inCustody {
+			byHandle[rules.FoldHandle(holder.Handle())] = id
+		}
+		if inCustody { // a member may write any key there
+			byKey[rules.FoldHandle(holder.Fields.Get(rpsl.FieldOrganisation))] = id
+		}
+	}
+	pairBy(func(item entry.Imported) entry.HolderID { return item.Holder })
+	pairByField(entry.FieldHandle, byRowID)
+	pairByField(entry.FieldHandle, byOldID)
+	pairByField(entry.FieldHandle, byHandle)
+	pairBy(func(item entry.Imported) entry.HolderID {
+		return entry.ImportedOrganisation(item.Fields.Map()[rpsl.FieldOrganisation])
+	})
+	pairBy(func(item entry.Imported) entry.HolderID {
+		return entry.ImportedHolder(item.Fields.Map()[rpsl.FieldOrganisation])
+	})
+	pairByField(rpsl.FieldOrganisation, byHandle)
+	pairByField(rpsl.FieldOrganisation, byKey)
+	return taken
+}
+
+// handlesFor returns the handles that an enrolled holder may have, the best first. Only an import can make a holder
+// findable by two names, so the organisation's key goes before the id. A handle is made up if neither can be one, as a number cannot.
+func handlesFor(described map[string]string) []string {
+	id := described[entry.FieldHandle]
+	return slices.Compact([]string{cmp.Or(described[rpsl.FieldOrganisation], id), id, "ID-" + id, "ID-" + entry.ImportedHolder(id).String()[:16]})
+}
+
+// withFreeHandle does an operation with the first of some handles that a leader would admit.
+func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.Op) (entry.HolderID, bool) {
+	for ; len(handles) > 1; handles = handles[1:] {
+		id, err := h.t.try(op(handles[0]))
 		if err == nil {
 			return id, true
 		}
 		if refusal, ok := errors.AsType[*rules.Refusal](err); !ok || refusal.Code != rules.RefusedHandle {
-			return h.t.do(enrolment(handle))
+			break
 		}
 	}
-	return h.t.do(enrolment("ID-" + entry.ImportedHolder(name).String()[:16]))
+	return h.t.do(op(handles[0]))
+}
+
+// enrol makes a custodial holder.
+func (h *holders) enrol(described map[string]string) (entry.HolderID, bool) {
+	custodian := h.custodians[0]
+	described[fields.Custody] = fields.CustodyMark(custodian)
+	return h.withFreeHandle(handlesFor(described), func(handle string) entry.Op {
+		described[entry.FieldHandle] = handle
+		setup := entry.Setup{Contacts: []entry.Contact{{Key: custodian, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
+		return &entry.Enrol{Fields: entry.NewFields(described), Setup: setup, LastResort: true}
+	})
+}
+
+// isFoundOnlyByHandle reports whether a holder's handle is all that leads to it from its organisation's key.
+func isFoundOnlyByHandle(id entry.HolderID, holder rules.Holder, key string) bool {
+	return strings.EqualFold(holder.Handle(), key) && id != entry.ImportedOrganisation(key)
+}
+
+// stateIDs has the dump's rows state their id, if neither the custody-id nor the handle of their holder can. An export then takes it from there.
+func (h *holders) stateIDs(d *dump) {
+	unplaced := map[entry.HolderID]string{}
+	for _, item := range d.holders {
+		id, wanted := h.matched[item.Holder], item.Fields.Map()
+		holder, _ := h.t.Holder(id)
+		fixed := holder.Fields.Get(fields.CustodyID)
+		if fixed == "" && isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation]) {
+			fixed = holder.Handle()
+		}
+		if fixed != "" && fixed != wanted[entry.FieldHandle] {
+			unplaced[item.Holder] = wanted[entry.FieldHandle]
+		}
+	}
+	for i, item := range d.records {
+		if item.Name.Kind != entry.KindHolding {
+			continue
+		}
+		if rows := spans.Overlapping(d.holdings, item.Name.Range); len(rows) > 0 && unplaced[rows[0].holder] != "" {
+			if described := item.Fields.Map(); described[rpsl.FieldStatus] != "" && described[rpsl.FieldTail] == "" {
+				described[rpsl.FieldTail] = "|" + unplaced[rows[0].holder]
+				d.records[i].Fields = entry.NewFields(described)
+			}
+		}
+	}
 }
 
 // elsewhere returns the holder of the numbers that have left the dump.
@@ -137,27 +224,48 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 		last := lastWrite(holder)
 		stored, wanted := holder.Fields.Map(), item.Fields.Map()
 		edits := difference(stored, admissible(wanted, stored))
-		for _, name := range fields.Standing {
-			delete(edits, name)
-		}
-		if stored[fields.CustodyID] != "" || h.independent[id] {
-			delete(edits, entry.FieldHandle)
-		}
+		delete(edits, fields.Custody)
+		delete(edits, fields.CustodyID)
+		delete(edits, entry.FieldHandle)
 		if h.independent[id] {
-			if names := h.contradicted(edits, last); len(names) > 0 {
-				h.t.alarm("%s signs for itself, and the dump differs in its fields %v", h.name(id), names)
-			}
+			h.compare(id, holder, wanted, edits)
 			continue
 		}
 		if _, isOld := before.Holder(id); isOld && stored[rpsl.FieldOrganisation]+stored["org-name"] != "" {
 			h.t.plan.ofHolders.note(holder.Fields, last, edits)
+		} else {
+			h.t.plan.ofHolders.noteNew(item.Fields)
 		}
 		h.t.plan.Losses.Holders.count(removesAField(edits))
 		if slices.ContainsFunc([]string{rpsl.FieldOrganisation, "org-name", abuseMailbox}, func(field string) bool { return stored[field] != "" && wanted[field] == "" }) {
 			h.t.plan.Losses.noteMissing("holder "+h.name(id), last)
 		}
-		if len(edits) > 0 {
+		handles := []string{wanted[entry.FieldHandle]}
+		if stored[fields.CustodyID] != "" {
+			handles = handlesFor(wanted)
+		}
+		if !slices.Contains(handles, holder.Handle()) && !isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation]) {
+			h.withFreeHandle(handles, func(handle string) entry.Op {
+				edits[entry.FieldHandle] = handle
+				return &entry.SetFields{Holder: id, Fields: entry.NewFields(edits)}
+			})
+		} else if len(edits) > 0 {
 			h.t.do(&entry.SetFields{Holder: id, Fields: entry.NewFields(edits)})
 		}
+	}
+}
+
+// compare raises an alarm if the dump differs in the fields of a holder that signs for itself.
+func (h *holders) compare(id entry.HolderID, holder rules.Holder, wanted, edits map[string]string) {
+	if h.abroad[id] {
+		h.t.alarm("%s signs for itself and stands for another registry, and the dump has it as the holder %q", h.name(id), wanted[entry.FieldHandle])
+	}
+	// An export gives a holder that has no organisation one, named for its id, and gives every object a source.
+	maps.DeleteFunc(edits, func(name, value string) bool {
+		isSource := name == "source" && slices.ContainsFunc(h.t.exported, func(row importer.StoredRow) bool { return strings.EqualFold(row.Registry, value) })
+		return holder.Fields.Get(name) == "" && (isSource || name == rpsl.FieldOrganisation && value == wanted[entry.FieldHandle])
+	})
+	if names := h.contradicted(edits, lastWrite(holder)); len(names) > 0 {
+		h.t.alarm("%s signs for itself, and the dump differs in its fields %v", h.name(id), names)
 	}
 }

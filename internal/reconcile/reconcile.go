@@ -83,13 +83,13 @@ type Past interface {
 	DayMoved(rules.Holding) string
 }
 
-// Make compares the state of a log of this size with files that were read with its StoredSets. The keys are from Signers, and sign nothing here.
+// Make compares the state of a log of this size with files that were read with its StoredSets and rows. The keys are from Signers, and sign nothing here.
 func Make(s *state.State, size uint64, past Past, files *importer.Result, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
 	d, err := readDump(files)
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{Txn: s.Begin(), before: s, index: size, now: now}
+	t := &trial{Txn: s.Begin(), before: s, exported: files.StoredRows, index: size, now: now}
 	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: newLosses(files)}
 	t.plan.ofRecords, t.plan.ofHolders = newDisclosure(), newDisclosure()
 	for _, key := range keys {
@@ -99,8 +99,9 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	disputed, moved := moveNumbers(t, holders, d.holdings, past)
 	t.plan.Moves, t.hasMoved = len(t.plan.Steps), true
 	refusedMoves := len(t.refused)
+	holders.stateIDs(d)
 	t.listRows(d, past.ImportedRows())
-	(&recordWriter{t, holders, disputed, moved}).run(s, d)
+	(&recordWriter{t, holders, disputed, moved, d.holdings}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
 	t.plan.withhold(t.refused[:refusedMoves], tiedTo(t.refused[:refusedMoves], t.plan.Steps), nil)
@@ -113,10 +114,12 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 type trial struct {
 	*state.Txn
 	before *state.State
-	plan   Plan
-	index  uint64
-	keys   []sig.PublicKey
-	now    time.Time
+	// exported are the rows that an export had before the plan.
+	exported []importer.StoredRow
+	plan     Plan
+	index    uint64
+	keys     []sig.PublicKey
+	now      time.Time
 	// hasMoved is set once every transfer is planned.
 	hasMoved bool
 	// refused are the ties of the changes that no leader would admit.

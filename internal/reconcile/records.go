@@ -22,6 +22,8 @@ type recordWriter struct {
 	*trial
 	holders         *holders
 	disputed, moved []holding
+	// rows are those of the dump.
+	rows []holding
 }
 
 // run deletes before it writes, since a new record may not overlap an old one.
@@ -51,6 +53,9 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 	var blocked []entry.Op
 	for _, item := range d.records {
 		if op := w.change(item); op != nil {
+			if !describesAnObject(item.Name, before.Record(item.Name)) {
+				w.plan.ofRecords.noteNew(item.Fields)
+			}
 			// It may overlap a record that a later change leaves with only routes.
 			if _, err := w.try(op); err != nil {
 				blocked = append(blocked, op)
@@ -134,6 +139,15 @@ func lacksAnObject(name entry.Name, stored, wanted map[string]string) bool {
 	return wanted[rpsl.FieldStatus] != "" && hasObject(stored) && !hasObject(wanted)
 }
 
+func describesAnObject(name entry.Name, rec rules.Record) bool {
+	for p := range rec.Pieces(name) {
+		if p.Cell.Live() {
+			return hasObject(p.Cell.Open().Fields.Map())
+		}
+	}
+	return false
+}
+
 func hasObject(record map[string]string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(record)), isFromAnObject)
 }
@@ -156,6 +170,10 @@ func (w *recordWriter) remove(name entry.Name) {
 		w.erase(name, r)
 	}
 	if cell, whole := w.wholeRecord(name); whole && !w.holders.byMember(cell.Last) {
+		// An export joins the alike parts of one row.
+		if rows := w.exportedRows(name); len(rows) == 1 && rows[0].Range != name.Range && !cell.Fields.HasRouting() && !hasObject(cell.Fields.Map()) {
+			return
+		}
 		w.alarmAbout(name, "the dump lacks it")
 	}
 }
@@ -204,13 +222,17 @@ func wholeOf(name entry.Name, rec rules.Record) (rules.Content, bool) {
 func (w *recordWriter) change(item entry.Imported) entry.Op {
 	name := item.Name
 	cell, whole := w.wholeRecord(name)
+	if !whole && w.isDisputed(name.Range) {
+		cell, whole = w.remnantExportedAs(name)
+	}
 	if whole && sameFields(cell.Fields, item.Fields) {
 		return nil
 	}
 	stored := cell.Fields.Map()
 	edits := difference(stored, admissible(item.Fields.Map(), stored))
 	if w.isDisputed(name.Range) {
-		if !whole {
+		w.dropExported(item, edits)
+		if !whole && (len(edits) > 0 || len(item.Fields) == 0) {
 			w.alarmAbout(name, "only the dump has it whole")
 		} else if names := w.holders.contradicted(edits, cell.Last); len(names) > 0 {
 			w.alarmAbout(name, "the dump differs in its "+strings.Join(names, ", "))

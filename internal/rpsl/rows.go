@@ -32,3 +32,10 @@ func CutIntoRows(r number.Range, tail string) (rows []number.Range) {
 	}
 	return append(rows, r)
 }
+
+// CutTail returns the id in a value of FieldTail, and the columns after it.
+func CutTail(tail string) (id, extensions string) {
+	columns, _, _ := strings.Cut(tail, "\n")
+	id, extensions, _ = strings.Cut(strings.TrimPrefix(columns, "|"), "|")
+	return id, extensions
+}

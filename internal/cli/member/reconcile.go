@@ -156,6 +156,12 @@ func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string) (dump *imp
 	replayed := make(chan *state.State, 1)
 	stored := sync.OnceValue(func() *state.State { return cmp.Or(<-replayed, state.Empty()) })
 	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(stored()) }
+	options.Rows = func() []importer.StoredRow {
+		if s := stored(); s != view.State { // the replay failed
+			return nil
+		}
+		return view.StoredRows()
+	}
 	options.Rules = func() uint64 { return stored().Meta().Version }
 	group.Go(func() (err error) {
 		dump, err = options.Load(files...)

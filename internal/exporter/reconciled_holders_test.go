@@ -1,0 +1,185 @@
+package exporter
+
+import (
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/fields"
+)
+
+func (r *registry) holderOf(numbers string) entry.HolderID {
+	return r.txn.Holdings(parse(numbers), nil)[0].Holder
+}
+
+func (r *registry) claim(id entry.HolderID) {
+	r.do(&entry.AddContact{Holder: id, Contact: entry.Contact{Key: key("alice"), Roles: entry.AllRoles}}, "custodian", "registrar")
+	r.do(&entry.RemoveContact{Holder: id, Key: key("custodian")}, "alice")
+}
+
+func (r *registry) wantNoDifference(files ...string) {
+	r.t.Helper()
+	if plan := r.plan(files...); len(plan.Steps) > 0 {
+		r.t.Errorf("the files call for %s", plan.Steps[0].Op)
+	} else if len(plan.Alarms)+len(plan.Refused) > 0 {
+		r.t.Errorf("alarms: %q; refused: %q", plan.Alarms, plan.Refused)
+	}
+}
+
+func TestAnOrganisationIsOneHolderWithOrWithoutNumbers(t *testing.T) {
+	t.Parallel()
+	const other, org = "ipv4|10.0.0.0|256|20200101|allocated|F1", "organisation: ORG-B\norg-name: Beta\n\n"
+	free := delegatedFile(other, "ipv4|10.0.1.0|256||available|")
+	dumps := map[string][]string{
+		"absent": {free},
+		"empty":  {free, org},
+		"holds":  {delegatedFile(other, "ipv4|10.0.1.0|256|20230101|allocated|F2"), org + "inetnum: 10.0.1.0/24\nnetname: B\norg: ORG-B\n"},
+	}
+	for _, history := range []string{"empty holds", "absent holds", "absent empty holds", "holds empty holds"} {
+		t.Run(history, func(t *testing.T) {
+			stages := strings.Fields(history)
+			r := newCustodial(t, dumps[stages[0]]...)
+			for _, stage := range stages[1:] {
+				r.take(r.plan(dumps[stage]...).Steps)
+				r.wantRows(dumps[stage][0])
+				r.wantNoDifference(dumps[stage]...)
+				if got := r.export("rpsl", everything); strings.Count(got, "Beta") != 1 {
+					t.Errorf("%s: the export is\n%s", stage, got)
+				}
+			}
+			id := r.holderOf("10.0.1.0/24")
+			if holder, _ := r.txn.Holder(id); holder.Handle() != "ORG-B" && id != entry.ImportedOrganisation("ORG-B") {
+				t.Errorf("the key does not lead to %s", holder.Handle())
+			}
+			r.claim(id)
+			r.wantRows(dumps["holds"][0])
+			r.wantNoDifference(dumps["holds"]...)
+			if got := r.export("rpsl", everything); !regexp.MustCompile(`(?m)^organisation: +ORG-B`).MatchString(got) {
+				t.Errorf("after a claim the export is\n%s", got)
+			}
+		})
+	}
+}
+
+func withFreshIDs(rows string) string {
+	return strings.ReplaceAll(rows, "|allocated|", "|allocated|fresh")
+}
+
+func TestFreshIDsAreNoSales(t *testing.T) {
+	r := newCustodial(t, transitRows)
+	r.wantNoDifference(withFreshIDs(transitRows))
+	r.take(r.plan(withFreshIDs(soldRows)).Steps)
+	r.wantRows(soldRows)
+	// While other ids stay, a new one with all of a holder's rows is a buyer.
+	r.take(r.plan(strings.ReplaceAll(soldRows, "|B\n", "|C\n")).Steps)
+	if r.holderOf("AS2") == entry.ImportedHolder("B") {
+		t.Error("a sale is taken for a fresh id")
+	}
+}
+
+func TestAFileOfFreshIDsWithANewMemberCanBeRunAgain(t *testing.T) {
+	r, later := newCustodial(t, transitRows), withFreshIDs(strings.Replace(soldRows, "20210101|allocated|B", "20210101|allocated|NEW", 1))
+	r.take(r.plan(later).Steps)
+	r.wantNoDifference(later)
+	r.wantNoDifference(withFreshIDs(later))
+}
+
+func TestNoDumpChangesARegistryByFreshIDsAlone(t *testing.T) {
+	t.Parallel()
+	eachLaterDump(t, func(*registry) {}, func(r *registry, files []string, _ *rand.Rand) {
+		r.take(r.plan(files...).Steps)
+		files[0] = withFreshIDs(files[0])
+		r.wantNoDifference(files...)
+	})
+}
+
+func TestReconcilingUndoesAFalseOtherRegistry(t *testing.T) {
+	later := strings.ReplaceAll(transitRows, "|B\n", "|NEW\n")
+	for _, numbers := range []string{"AS1", "AS2"} {
+		for _, registry := range []string{"ripencc", fields.UnknownRegistry} {
+			r := newCustodial(t, transitRows)
+			r.take(r.plan(later).Steps)
+			id := r.holderOf(numbers)
+			was, _ := r.txn.Holder(id)
+			forged := map[string]string{entry.FieldHandle: "OTHER-REGISTRY-X", fields.OtherRegistry: registry, fields.OtherRDAP: "https://rdap.thief.example"}
+			r.do(&entry.SetFields{Holder: id, Fields: entry.NewFields(forged)}, "custodian", "registrar")
+			r.take(r.plan(later).Steps)
+			r.wantRows(later)
+			if is, _ := r.txn.Holder(id); is.Handle() != was.Handle() || is.Fields.Get(fields.OtherRegistry)+is.Fields.Get(fields.OtherRDAP) != "" {
+				t.Errorf("%s has %v", was.Handle(), is.Fields.Map())
+			}
+		}
+	}
+}
+
+func TestAMembersOwnTransfersRaiseNoAlarmOnceTheDumpHasThem(t *testing.T) {
+	first := delegatedFile("ipv4|10.0.0.0|512|20200101|allocated|A", "ipv4|10.0.2.0|256|20200101|allocated|B", "ipv4|10.0.9.0|256||available|")
+	for _, files := range [][]string{{first}, {first, "inetnum: 10.0.0.0/23\nnetname: OWN\n"}} {
+		r, member := newCustodial(t, files...), entry.ImportedHolder("A")
+		r.claim(member)
+		r.do(&entry.Transfer{From: entry.Pool, To: member, Range: parse("10.0.9.0/24")}, "alice", "registrar")
+		r.do(&entry.Transfer{From: member, To: entry.ImportedHolder("B"), Range: parse("10.0.0.0/24")}, "alice", "custodian", "registrar")
+		rows, objects := r.export("delegated", everything), r.export("rpsl", everything)
+		for _, own := range [][]string{{rows}, {rows, objects}}[len(files)-1:] {
+			if alarms := r.plan(own...).Alarms; len(alarms) > 0 {
+				t.Errorf("%q raises %q", own, alarms)
+			}
+		}
+		for _, altered := range [][]string{
+			{strings.ReplaceAll(rows, "20200101|allocated|A", "20200102|allocated|A"), objects},
+			{strings.ReplaceAll(rows, "allocated|A", "assigned|A"), objects},
+			{rows, regexp.MustCompile(`inetnum: +10.0.1.0.*\n`).ReplaceAllString(objects, "${0}descr: Other\n")},
+		} {
+			if len(r.plan(altered...).Alarms) == 0 {
+				t.Errorf("%q raises no alarm", altered)
+			}
+		}
+	}
+}
+
+func TestItsOwnExportRaisesNoAlarmWhateverAMemberHasTransferred(t *testing.T) {
+	t.Parallel()
+	member := entry.ImportedHolder("MEMBER")
+	eachLaterDump(t, func(r *registry) { r.claim(member) }, func(r *registry, _ []string, dice *rand.Rand) {
+		for _, held := range r.txn.Holdings(parse("10.0.0.0/8"), nil) {
+			part := held.Range
+			part.Last.Lo = part.First.Lo + 255
+			if held.Holder == member {
+				r.do(&entry.Transfer{From: member, To: entry.Pool, Range: part}, "alice", "registrar")
+			} else if dice.IntN(3) == 0 {
+				r.do(&entry.Transfer{From: held.Holder, To: member, Range: part}, "alice", "custodian", "registrar")
+			}
+		}
+		if alarms := r.plan(r.export("delegated", everything), r.export("rpsl", everything)).Alarms; len(alarms) > 0 {
+			r.t.Errorf("alarms: %q", alarms)
+		}
+	})
+}
+
+func TestAForgottenOmitStopsAFieldThatOnlyNewObjectsHave(t *testing.T) {
+	const org, street = "organisation: A\norg-name: Alpha\n\n", "descr: High Street"
+	for name, c := range map[string]struct {
+		first, later string
+		stops        bool
+	}{
+		"an assignment":               {customers(""), customers("", street), true},
+		"a row's first object":        {customers(""), customers("") + "inetnum: 10.0.0.0/22\n" + street + "\n", true},
+		"an organisation":             {org, org + "organisation: NEW\norg-name: New\n" + street + "\n", true},
+		"a field of the founding":     {customers(street), customers(street, street, street), false},
+		"the first objects of a kind": {org, org + customers(street), false},
+	} {
+		if err := newCustodial(t, transitRows, c.first).plan(transitRows, c.later).CheckPublished(nil); (err != nil) != c.stops {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestKnownIssueAHoldersLaterOrganisationIsProvenAbsent(t *testing.T) {
+	r := newCustodial(t, transitRows)
+	r.take(r.plan(transitRows, "organisation: ORG-B\norg-name: Beta\n\naut-num: AS2\norg: ORG-B\n\naut-num: AS1\n").Steps)
+	if len(r.txn.HoldersByHandle("ORG-B")) == 0 {
+		t.Skip("known issue: the key does not lead to a holder that the registry had before it")
+	}
+}

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/number"
+)
+
+// A StoredRow is a holder's row in the delegated file that a registry would export.
+type StoredRow struct {
+	number.Range
+	Holder             entry.HolderID
+	Registry, ID, Date string
+	// Since is the log entry that gave the holder the oldest of its holdings, or 0 for the import.
+	Since uint64
+	// Fields returns what the two exports say of the row, as the fields of a record.
+	Fields func() map[string]string
+}
+
+// restoreIDs gives the holders of a later dump the ids that the registry has for them, if their producer
+// has drawn all of its ids afresh. The format promises that an id stays the same only within one file.
+// Otherwise a new id is a new holder, even with all the rows of an old one.
+func (l *loader) restoreIDs(stored []StoredRow) {
+	byRegistry, oldIDs := map[string][]StoredRow{}, map[*holder]string{}
+	for _, row := range stored {
+		name := strings.ToLower(row.Registry)
+		byRegistry[name] = append(byRegistry[name], row)
+	}
+	for registry, rows := range byRegistry {
+		maps.Copy(oldIDs, l.oldIDsIn(registry, rows))
+	}
+	for i, row := range l.rows {
+		if id := oldIDs[row.holder]; id != "" && get(row.row, rpsl.FieldTail) != "" {
+			columns := row.row.Map()
+			columns[rpsl.FieldTail] = strings.Replace(columns[rpsl.FieldTail], row.holder.id, id, 1)
+			l.rows[i].row = entry.NewFields(columns)
+		}
+	}
+	for h, id := range oldIDs { // l.holders keeps the fresh id as its key, since objects may name that
+		h.id, h.identity = id, entry.ImportedHolder(id)
+	}
+}
+
+// oldIDsIn returns nil unless one registry's ids are fresh. Even then some may stay: those of the
+// holders that an earlier run on these very files brought in. But none of the oldest holders is among those.
+func (l *loader) oldIDsIn(registry string, stored []StoredRow) map[*holder]string {
+	oldest := slices.MinFunc(stored, func(a, b StoredRow) int { return cmp.Compare(a.Since, b.Since) }).Since
+	var departed []StoredRow
+	staying := map[*holder]bool{}
+	for _, row := range stored {
+		switch h := l.holders[strings.ToUpper(row.ID)]; {
+		case h == nil:
+			departed = append(departed, row)
+		case row.Since == oldest:
+			return nil
+		default:
+			staying[h] = true
+		}
+	}
+	unknown := slices.DeleteFunc(slices.Clone(l.rows), func(row holding) bool {
+		return row.holder == nil || row.holder.registry != registry || staying[row.holder]
+	})
+	// One holder alone may well have sold everything.
+	if oldIDs := matchByRows(unknown, departed); len(oldIDs) >= max(2, len(staying)) {
+		return oldIDs
+	}
+	return nil
+}
+
+// matchByRows pairs holders with stored ids, one to one. The pairs that share the most rows of an unchanged date go first.
+func matchByRows(rows []holding, stored []StoredRow) map[*holder]string {
+	type pair struct {
+		holder *holder
+		id     string
+	}
+	var pairs []pair
+	shared := map[pair]int{}
+	for _, row := range rows {
+		for _, old := range spans.Overlapping(stored, row.Range) {
+			if p := (pair{row.holder, old.ID}); old.Date == get(row.row, rpsl.FieldDate) {
+				if shared[p]++; shared[p] == 1 {
+					pairs = append(pairs, p)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Compare(shared[b], shared[a]) })
+	oldIDs, taken := map[*holder]string{}, map[string]bool{}
+	for _, p := range pairs {
+		if oldIDs[p.holder] == "" && !taken[p.id] {
+			oldIDs[p.holder], taken[p.id] = p.id, true
+		}
+	}
+	return oldIDs
+}
