@@ -12,15 +12,6 @@ func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 	)
 }
 
-func TestKnownIssueAHoldUpsetsReconciledRoutes(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"last-sale-cuts-a-route-whose-successor-is-held",
-		"last-late-hold-loses-a-rows-route",
-		"last-waiting-route-keeps-a-withdrawn-origin",
-	)
-}
-
 func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -40,21 +31,9 @@ func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"suspect-q53-import-publishes-an-address",
 		"ops-full-disk-serves-erased-document",
 		"documents-retired-trustee-revives-erased-data",
 		"member-voided-holders-data-cannot-be-erased",
-	)
-}
-
-func TestKnownIssueReconcilingDisagreesWithAnImport(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"spec-reconcile-takes-new-ids-for-sales",
-		"pilot-reconcile-splits-an-organisation",
-		"pilot-reconciled-organisation-proven-absent",
-		"pilot-reconcile-misses-a-false-other-registry",
-		"pilot-reconcile-alarms-on-a-true-dump",
 	)
 }
 
