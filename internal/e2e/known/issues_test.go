@@ -5,9 +5,6 @@ import "testing"
 func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"feeds-recovery-ends-an-innocent-set",
-		"suspect-q17-sale-ends-an-unrelated-set",
-		"history-set-shown-as-broken-during-a-replace",
 		"feeds-restored-set-is-not-listed",
 	)
 }
@@ -15,7 +12,6 @@ func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
 func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
-		"feeds-order-on-a-set-is-outrun",
 		"suspect-q59-deletion-stops-an-order",
 		"last-doubt-lets-trustees-sign-a-deletion-by-name",
 	)
@@ -63,8 +59,6 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 	expectToFail(t,
 		"suspect-q72-audit-passes-its-memory-limit",
 		"suspect-q102-sparse-allocations-are-refused",
-		"suspect-q99-ended-sets-fill-an-as-number",
-		"disputes-orders-pages-fill-a-small-holder",
 	)
 }
 
