@@ -124,23 +124,43 @@ func (h Holes) Hides(level int, n uint64) bool {
 // must be a multiple of their count rounded up to a power of two. Entries in
 // holes are ignored. The result is zero if a larger hole hides it.
 func RootOf(entries [][]byte, first uint64, holes Holes) Hash {
-	holes = holes.Within(first, first+uint64(len(entries)))
 	var e Edge
-	for e.size < uint64(len(entries)) {
+	return e.rootWith(entries, first, holes)
+}
+
+// RootAfter is RootOf for the entries that t has in [first, from), and then these. It reads only hashes of t.
+func RootAfter(t Tree, first, from uint64, entries [][]byte, holes Holes) (Hash, error) {
+	if hole, lost := holes.Covering(from); lost { // A part of a hole has no hash.
+		start := max(first, hole.First())
+		entries, from = append(make([][]byte, from-start), entries...), start
+	}
+	e, err := EdgeOf(t, first, from)
+	if err != nil {
+		return Hash{}, err
+	}
+	return e.rootWith(entries, first, holes), nil
+}
+
+// rootWith appends entries to e, which begins at index first, and returns its root.
+func (e *Edge) rootWith(entries [][]byte, first uint64, holes Holes) Hash {
+	had := e.size
+	size := had + uint64(len(entries))
+	holes = holes.Within(first+had, first+size)
+	for e.size < size {
 		if len(holes) > 0 && holes[0].First() <= first+e.size {
-			if holes[0].First() < first || holes[0].End() > first+uint64(len(entries)) {
+			if holes[0].First() < first || holes[0].End() > first+size {
 				return Hash{}
 			}
 			e.AppendSubtree(holes[0].Level, holes[0].Hash)
 			holes = holes[1:]
 			continue
 		}
-		if rest := entries[e.size:]; e.size%runSize == 0 && len(rest) >= runSize &&
+		if rest := entries[e.size-had:]; e.size%runSize == 0 && len(rest) >= runSize &&
 			(len(holes) == 0 || holes[0].First() >= first+e.size+runSize) {
 			e.AppendSubtree(runLevel, rootOfRun((*[runSize][]byte)(rest)))
 			continue
 		}
-		e.Append(Leaf(entries[e.size]))
+		e.Append(Leaf(entries[e.size-had]))
 	}
 	return e.Root()
 }

@@ -235,14 +235,14 @@ func (m *Mirror) provePackage(target *gate.Approval, p *entryPackage, holes merk
 	if p.lost {
 		return nil
 	}
-	tile, err := m.archive.Log.Read(p.tileStart(), int(p.start-p.tileStart()), new(segment.Buffer))
+	// Anyone may have sent p, so the tile's earlier entries, which can take 16 MiB, are not read.
+	sub, err := merkle.RootAfter(m.archive.Log, p.tileStart(), p.start, p.entries, holes)
 	if errors.Is(err, merkle.ErrBeyond) { // The log was cut meanwhile.
 		return &progress{http.StatusConflict, target.Signed.Size, m.archive.Log.Size()}
 	}
 	if err != nil {
 		return err
 	}
-	sub := merkle.RootOf(append(tile, p.entries...), p.tileStart(), holes)
 	if err := merkle.CheckSubtree(p.proof, p.tileStart(), p.end, sub, target.Signed.Size, target.Signed.Root); err != nil {
 		return gate.Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
