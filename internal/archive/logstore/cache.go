@@ -15,6 +15,28 @@ type cache struct {
 	mu         sync.Mutex
 	young, old map[merkle.Subtree]*merkle.Pyramid
 	cleared    int
+
+	// Loads that wait for a peer have turns of their own, since that peer may be waiting for this disk.
+	fromDisk, fromPeers tileTurns
+}
+
+// maxHashing bounds the tiles that are read at once for their hashes. Anyone can ask for a hash, and a tile can take 16 MiB.
+const maxHashing = 8
+
+// tileTurns are maxHashing turns. The zero value has them all free.
+type tileTurns struct {
+	made  sync.Once
+	taken chan struct{}
+}
+
+// getInTurn is get for a load that needs one of the turns.
+func (c *cache) getInTurn(top merkle.Subtree, turns *tileTurns, load func() (*merkle.Pyramid, error)) (*merkle.Pyramid, error) {
+	return c.get(top, func() (*merkle.Pyramid, error) {
+		turns.made.Do(func() { turns.taken = make(chan struct{}, maxHashing) })
+		turns.taken <- struct{}{}
+		defer func() { <-turns.taken }()
+		return c.get(top, load) // An earlier turn may have loaded it.
+	})
 }
 
 // clear drops all that is kept, or is being loaded.

@@ -157,13 +157,22 @@ func (v view) tileNodes(tile uint64) (*merkle.Pyramid, error) {
 		return nil, err
 	}
 	top := merkle.Subtree{Level: segment.TileLevel, N: tile, Hash: want}
-	return v.l.cache.get(top, func() (*merkle.Pyramid, error) {
+	p, err := view{v.l, false}.hashTile(top, &v.l.cache.fromDisk)
+	if v.peers && errors.Is(err, ErrUnavailable) {
+		return v.hashTile(top, &v.l.cache.fromPeers)
+	}
+	return p, err
+}
+
+// hashTile returns the nodes under top. Unless they are cached, it reads the tile in one of the turns.
+func (v view) hashTile(top merkle.Subtree, turns *tileTurns) (*merkle.Pyramid, error) {
+	return v.l.cache.getInTurn(top, turns, func() (*merkle.Pyramid, error) {
 		entries, err := v.Read(top.First(), segment.TileSize, new(segment.Buffer))
 		if err != nil {
 			return nil, err
 		}
 		p := merkle.NewPyramid(0, top.First(), leaves(entries), v.Holes())
-		if p.Row(segment.TileLevel)[0] != want {
+		if p.Row(segment.TileLevel)[0] != top.Hash {
 			return nil, fmt.Errorf("the log was replaced while reading entry %d; try again", top.First())
 		}
 		return p, nil

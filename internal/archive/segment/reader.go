@@ -79,10 +79,11 @@ type Dir struct {
 	path   string
 	mu     sync.Mutex
 	recent []*dictionary // most recently used last
+	large  chan struct{} // turns at decoding a large block for a part of it
 }
 
 // NewDir returns a reader for the segments in path.
-func NewDir(path string) *Dir { return &Dir{path: path} }
+func NewDir(path string) *Dir { return &Dir{path: path, large: make(chan struct{}, largeAtOnce)} }
 
 // A dictionary is the words of one version of one file.
 type dictionary struct {
@@ -227,10 +228,7 @@ func (d *Dir) Read(first uint64, out [][]byte, buf *Buffer) error {
 		}
 		skip := int(first % BlockSize)
 		part := out[:min(len(out), BlockSize-skip)]
-		err := f.readBlock(s, table[first%ChunkSize/BlockSize*8:], buf)
-		if err == nil {
-			err = decodeStrictly(buf, words, skip, part)
-		}
+		err := d.readPart(f, s, table[first%ChunkSize/BlockSize*8:], words, skip, part, buf)
 		if err != nil && (fault == nil || Unread(err)) {
 			fault = fmt.Errorf("%s: block with entry %d: %w", f.Name(), first, err)
 		}
@@ -238,6 +236,36 @@ func (d *Dir) Read(first uint64, out [][]byte, buf *Buffer) error {
 		out = out[len(part):]
 	}
 	return fault
+}
+
+// A block can take 128 MiB, and anyone can ask a node for one entry of it. So only
+// largeAtOnce blocks of over largeBlock bytes are decoded at once for a part of them.
+const largeBlock, largeAtOnce = 4 << 20, 2
+
+// readPart fills out with a block's entries after the first skip. Of a large block, buf keeps no others.
+func (d *Dir) readPart(f *file, s slot, table, words []byte, skip int, out [][]byte, buf *Buffer) error {
+	whole := len(out) == BlockSize
+	if stored := binary.BigEndian.Uint64(table[8:]) - binary.BigEndian.Uint64(table); whole || stored <= largeBlock {
+		if err := f.readBlock(s, table, buf); err != nil {
+			return err
+		}
+		if decoded, _ := binary.Uvarint(buf.stored); whole || decoded <= largeBlock {
+			return decodeStrictly(buf, words, skip, out)
+		}
+	}
+	d.large <- struct{}{}
+	defer func() { <-d.large }()
+	var block Buffer
+	if err := f.readBlock(s, table, &block); err != nil {
+		return err
+	}
+	err := decodeStrictly(&block, words, skip, out)
+	for i, e := range out {
+		if e != nil {
+			out[i] = append(buf.Alloc(len(e))[:0], e...)
+		}
+	}
+	return err
 }
 
 // Unread reports whether an error says nothing of the bytes in a file. The others are damage.
