@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -17,6 +18,7 @@ type account struct {
 	connections          int // guarded by table.mu
 	work                 *rate.Limiter
 	cores, disk, mirrors *semaphore.Weighted
+	hashes               *semaphore.Weighted // reads of the log that lookups wait for
 	pending              *semaphore.Weighted
 	memory               *semaphore.Weighted
 }
@@ -57,6 +59,7 @@ func (l *accountTable) open(address netip.Prefix) *account {
 			work:    rate.NewLimiter(rate.Limit(l.limits.Rate), l.limits.Rate),
 			cores:   semaphore.NewWeighted(int64(l.limits.CoresPerAddress)),
 			disk:    semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
+			hashes:  semaphore.NewWeighted(int64(l.limits.DiskReadsPerAddress)),
 			mirrors: semaphore.NewWeighted(questionsPerAddress),
 			pending: semaphore.NewWeighted(int64(l.limits.PendingPerAddress)),
 			memory:  semaphore.NewWeighted(l.limits.MemoryPerAddress),
@@ -101,6 +104,9 @@ type conn struct {
 	*account
 	table  *accountTable
 	closed sync.Once
+	// open ends when this side closes the connection, as a server that stops does.
+	open context.Context
+	end  context.CancelFunc
 	// credit is work already paid for. Paying ahead keeps a busy address's
 	// connections from queueing on its limiter.
 	credit int
@@ -119,6 +125,7 @@ func connOf(c net.Conn) *conn {
 }
 
 func (c *conn) Close() error {
+	c.end()
 	c.closed.Do(func() { c.table.close(addressOf(c.RemoteAddr()), c.account) })
 	return c.Conn.Close()
 }
@@ -198,7 +205,8 @@ func (l listener) Accept() (net.Conn, error) {
 			continue
 		}
 		if a := l.table.open(addressOf(c.RemoteAddr())); a != nil {
-			return &conn{Conn: c, account: a, table: l.table}, nil
+			open, end := context.WithCancel(context.Background())
+			return &conn{Conn: c, account: a, table: l.table, open: open, end: end}, nil
 		}
 		l.refuse(c)
 	}

@@ -24,14 +24,29 @@ func (s *Server) Limits() Limits { return s.limits }
 
 // Answer runs write on a reading of the newest view, in that version of the wording, and charges c for the work.
 // A long answer waits its address's turn, as does one that proves to be long.
-// An error is fit to show to the client.
-func (s *Server) Answer(c net.Conn, version byte, request string, long bool, write func(*reading.Reading)) error {
+// It returns what write appended, held against c's address, or an error that is fit to show to the client.
+func (s *Server) Answer(c net.Conn, version byte, request string, long bool, write func([]byte, *reading.Reading) []byte) (reply *Reply, _ error) {
+	err := s.read(c, version, request, long, func(r *reading.Reading) {
+		reply = NewReply() // only now, so that a query has no buffer while it waits
+		reply.Bytes = write(reply.Bytes, r)
+	})
+	if err == nil {
+		err = reply.Hold(c)
+	}
+	if err != nil && reply != nil {
+		_ = reply.Close()
+		return nil, err
+	}
+	return reply, err
+}
+
+func (s *Server) read(c net.Conn, version byte, request string, long bool, write func(*reading.Reading)) error {
 	if !Spend(c, costLookup) {
 		return errRate
 	}
 	turns, hasTurn := connOf(c).cores, false
 	awaitTurn := func() error {
-		err := takeTurn(turns)
+		err := takeTurn(connOf(c).open, turns)
 		hasTurn = err == nil
 		return err
 	}
@@ -77,6 +92,9 @@ type Reply struct {
 	holder *conn
 }
 
+// maxPooled is the largest buffer that is used again. Its next user is charged only for what it writes.
+const maxPooled = 2 * smallReply
+
 var replies = sync.Pool{New: func() any { return new(Reply) }}
 
 // NewReply returns an empty reply, which must be closed.
@@ -112,8 +130,9 @@ func (r *Reply) Close() error {
 	if r.holder != nil {
 		r.holder.release(len(r.Bytes))
 	}
-	*r = Reply{Bytes: r.Bytes[:0]}
-	replies.Put(r)
+	if *r = (Reply{Bytes: r.Bytes[:0]}); cap(r.Bytes) <= maxPooled {
+		replies.Put(r)
+	}
 	return nil
 }
 

@@ -50,10 +50,8 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 		})
 	}
 	ask := func() error {
-		if !Spend(ctx.Conn(), costSlow) {
-			return errRate
-		}
-		return inTurn(connOf(ctx.Conn()).mirrors, func() (err error) {
+		c := connOf(ctx.Conn())
+		return c.slowly(c.mirrors, func() (err error) {
 			read = readByMirrors
 			page, err = s.index.AskMirrors(context.Background(), v.Chain, v.Number, q)
 			if errors.Is(err, logindex.ErrBusy) {

@@ -50,18 +50,18 @@ func (s *Server) consistency(ctx *fasthttp.RequestCtx) error {
 		return err
 	}
 	// Every lookup at a new checkpoint waits for this call, so it must not queue
-	// behind its address's bulk work. It reads at most two paths of hashes.
-	if !Spend(ctx.Conn(), costSlow) {
-		return errRate
-	}
-	var reply api.Consistency
-	if reply.Root, err = tlog.TreeHash(int64(from), s.backend); err != nil {
-		return err
-	}
-	if reply.Proof, err = tlog.ProveTree(int64(to), int64(from), s.backend); err != nil {
-		return err
-	}
-	return writeJSON(ctx, reply)
+	// behind its address's bulk work. It has turns of its own, since an old hash costs a tile's read.
+	c := connOf(ctx.Conn())
+	return c.slowly(c.hashes, func() error {
+		var reply api.Consistency
+		if reply.Root, err = tlog.TreeHash(int64(from), s.backend); err != nil {
+			return err
+		}
+		if reply.Proof, err = tlog.ProveTree(int64(to), int64(from), s.backend); err != nil {
+			return err
+		}
+		return writeJSON(ctx, reply)
+	})
 }
 
 func (s *Server) epochs(ctx *fasthttp.RequestCtx) error {

@@ -2,15 +2,12 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/semaphore"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
@@ -55,6 +52,7 @@ func (s *Server) public(request string, err error) *api.Error {
 func (s *Server) fail(ctx *fasthttp.RequestCtx, err error) {
 	reply := s.public(string(ctx.Path()), err)
 	ctx.Response.Reset()
+	ctx.Response.SwapBody(nil) // or the connection would keep a refused reply's buffer, uncharged
 	ctx.SetStatusCode(reply.Status())
 	_ = writeJSON(ctx, reply) // two strings always encode
 }
@@ -115,39 +113,6 @@ func withBody(ctx *fasthttp.RequestCtx, limit int, use func([]byte) error) error
 	}
 	ctx.SetUserValue(bodyRead{}, true)
 	return use(body)
-}
-
-// OnCore runs a call that keeps a core busy for much longer than a lookup, in
-// its address's turn. However many connections one address opens, it then
-// leaves a core for others.
-func OnCore(c net.Conn, call func() error) error { return inTurn(connOf(c).cores, call) }
-
-// onDisk runs a call that reads the log or a document, in its address's turn.
-func onDisk(ctx *fasthttp.RequestCtx, call func() error) error {
-	c := connOf(ctx.Conn())
-	if !c.spend(costSlow) {
-		return errRate
-	}
-	return inTurn(c.disk, call)
-}
-
-func inTurn(turns *semaphore.Weighted, call func() error) error {
-	if err := takeTurn(turns); err != nil {
-		return err
-	}
-	defer turns.Release(1)
-	return call()
-}
-
-func takeTurn(turns *semaphore.Weighted) error {
-	if !turns.TryAcquire(1) {
-		wait, cancel := context.WithTimeout(context.Background(), turnWait)
-		defer cancel()
-		if turns.Acquire(wait, 1) != nil {
-			return failure(api.CodeBusy, "your address has too many long requests waiting; send fewer at once")
-		}
-	}
-	return nil
 }
 
 // holdLargeReply counts a large reply against its address until it is sent,

@@ -153,8 +153,13 @@ func (s *Server) settle(wait context.Context, c *conn, changes []api.Submission,
 		s.receipts <- struct{}{}
 		defer func() { <-s.receipts }()
 	}
-	if viewErr == nil {
-		s.readSaved(results)
+	// Anyone can send a saved change again, and its entry and proof are read from the log.
+	var unread error
+	if viewErr == nil && slices.ContainsFunc(results, Result.savedBefore) {
+		if unread = takeTurn(wait, c.disk); unread == nil {
+			defer c.disk.Release(1)
+			c.owe(s.readSaved(results) / storedPerLookup)
+		}
 	}
 	verdictBytes := 0
 	for j, r := range results {
@@ -165,6 +170,8 @@ func (s *Server) settle(wait context.Context, c *conn, changes []api.Submission,
 		case r.Outcome != api.Saved:
 		case viewErr != nil:
 			err = viewErr
+		case unread != nil && r.savedBefore():
+			result = api.Result{Outcome: api.Unknown, Reason: "your address has too many reads of the log waiting; send the change again"}
 		case verdictBytes > batchVerdictBytes:
 			result = api.Result{Outcome: api.Unknown, Reason: "the reply has no room for this change's proof; send the change again"}
 		default:
@@ -199,12 +206,14 @@ func extraCost(batch []Submission, results []Result) (cost int) {
 	return cost
 }
 
+func (r Result) savedBefore() bool { return r.Outcome == api.Saved && r.Entry == nil }
+
 // readSaved fills in the entries of changes that were saved before. Reading one entry
 // costs as much as reading its tile, so it reads each tile once. It leaves failures to proveSaved.
-func (s *Server) readSaved(results []Result) {
+func (s *Server) readSaved(results []Result) (bytesRead int) {
 	tiles := map[int64][]*Result{}
 	for i, r := range results {
-		if r.Outcome == api.Saved && r.Entry == nil {
+		if r.savedBefore() {
 			tiles[r.Index/segment.TileSize] = append(tiles[r.Index/segment.TileSize], &results[i])
 		}
 	}
@@ -212,6 +221,9 @@ func (s *Server) readSaved(results []Result) {
 		slices.SortFunc(wanted, func(a, b *Result) int { return cmp.Compare(a.Index, b.Index) })
 		first, last := wanted[0].Index, wanted[len(wanted)-1].Index
 		entries, err := s.backend.Entries(first, int(last-first+1))
+		for _, e := range entries {
+			bytesRead += len(e)
+		}
 		if err != nil || int64(len(entries)) <= last-first {
 			continue
 		}
@@ -219,6 +231,7 @@ func (s *Server) readSaved(results []Result) {
 			r.Entry = slices.Clone(entries[r.Index-first])
 		}
 	}
+	return bytesRead
 }
 
 func (s *Server) sendResults(ctx *fasthttp.RequestCtx, reply api.SubmitReply) error {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"meridian.example/cadastre/internal/feeds"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/server"
@@ -18,11 +20,18 @@ import (
 func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) whois.Dialect {
 	source := strings.ToUpper(rpsl.RegistryName(registry))
 	// One filter can take a query for each AS number, so a rate would cut it short. Half the cores are left for the rest.
-	cores := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
-	inTurn := func(feed *feeds.Feed, query string) (string, error) {
-		cores <- struct{}{}
-		defer func() { <-cores }()
-		return answer(feed.Index, source, query)
+	cores := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	// The address's own turn comes first, so that its flood waits for itself and not ahead of others.
+	inTurn := func(c net.Conn, feed *feeds.Feed, query string) (reply string, err error) {
+		err = server.OnCore(c, func() error {
+			return server.InTurn(c, cores, func() (err error) {
+				if reply, err = answer(feed.Index, source, query); err != nil {
+					withheld(err)
+				}
+				return err
+			})
+		})
+		return reply, err
 	}
 	return func(c net.Conn, in *bufio.Reader, limits server.Limits) {
 		for stays := false; ; {
@@ -38,10 +47,7 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 				stays = true
 			case query == "":
 			default:
-				reply, err := inTurn(feed, query)
-				if err != nil {
-					withheld(err)
-				}
+				reply, err := inTurn(c, feed, query)
 				if err != nil || !send(c, reply, limits) || !stays {
 					return
 				}

@@ -29,6 +29,7 @@ import (
 func ask(r *servertest.Registry, query string) (reply, logged string) {
 	feed := &feeds.Feed{Index: feeds.NewIndex(r.View().State)}
 	near, far := net.Pipe()
+	far, _ = server.New(r, server.Config{}).Limit(readyListener{conn: far}).Accept()
 	go func() {
 		defer far.Close()
 		Dialect("T", func() *feeds.Feed { return feed }, func(err error) { logged = err.Error() })(far, bufio.NewReader(far), server.Limits{Idle: time.Hour, Transfer: time.Hour})

@@ -54,18 +54,16 @@ func (f *frontend) handle(ctx *fasthttp.RequestCtx) {
 		f.refuse(ctx, http.StatusMethodNotAllowed, "RDAP only reads: use GET or HEAD")
 		return
 	}
-	reply, status, location := server.NewReply(), 0, ""
+	status, location := 0, ""
 	path := string(ctx.URI().Path())
 	isLong := strings.HasPrefix(path, "/entity/") || strings.HasPrefix(path, f.root+"/entity/")
-	err := f.server.Answer(ctx.Conn(), reading.RDAPVersion, f.requestURL(ctx), isLong, func(r *reading.Reading) {
+	reply, err := f.server.Answer(ctx.Conn(), reading.RDAPVersion, f.requestURL(ctx), isLong, func(b []byte, r *reading.Reading) []byte {
 		if f.head.Load() != r.Head {
 			f.head.Store(r.Head)
 		}
-		reply.Bytes, status, location = appendResponse(reply.Bytes, r)
+		b, status, location = appendResponse(b, r)
+		return b
 	})
-	if err == nil {
-		err = reply.Hold(ctx.Conn())
-	}
 	if err == nil {
 		if location != "" {
 			header.Set("Location", location)
@@ -74,7 +72,6 @@ func (f *frontend) handle(ctx *fasthttp.RequestCtx) {
 		reply.Send(ctx)
 		return
 	}
-	_ = reply.Close()
 	status = http.StatusServiceUnavailable
 	if public, ok := errors.AsType[*api.Error](err); ok && public.Code == api.CodeBusy {
 		status = http.StatusTooManyRequests

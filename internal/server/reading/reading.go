@@ -93,6 +93,9 @@ type Reading struct {
 	unproven string
 }
 
+// maxPooled is the largest buffer that is used again, since its next reading may hold it while it waits for a turn.
+const maxPooled = 32 << 10
+
 var readings = sync.Pool{New: func() any { return new(Reading) }}
 
 // Begin starts a replica's reading of s, the state at head. Call Free afterwards.
@@ -105,8 +108,9 @@ func Begin(head *Head, s *state.State, version byte, request string) *Reading {
 
 // Free ends a reading from Begin.
 func (r *Reading) Free() {
-	*r = Reading{proof: r.proof}
-	readings.Put(r)
+	if *r = (Reading{proof: r.proof}); cap(r.proof) <= maxPooled {
+		readings.Put(r)
+	}
 }
 
 // Open starts a verifier's reading from the two parts of a proof, in base64.

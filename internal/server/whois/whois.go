@@ -88,16 +88,12 @@ func converse(s *server.Server, c net.Conn, irr Dialect) {
 }
 
 func answer(s *server.Server, c net.Conn, text string, q query) (sent bool) {
-	reply := server.NewReply()
-	defer reply.Close()
-	err := s.Answer(c, reading.WhoisVersion, text, q.long(), func(r *reading.Reading) { reply.Bytes = appendAnswer(reply.Bytes, r, q) })
-	if err == nil {
-		err = reply.Hold(c)
-	}
+	reply, err := s.Answer(c, reading.WhoisVersion, text, q.long(), func(b []byte, r *reading.Reading) []byte { return appendAnswer(b, r, q) })
 	if err != nil {
 		refuse(c, "201: access denied for now", err.Error())
 		return false
 	}
+	defer reply.Close()
 	_ = c.SetWriteDeadline(time.Now().Add(s.Limits().Transfer))
 	_, err = c.Write(reply.Bytes)
 	return err == nil
