@@ -61,7 +61,7 @@ func (g *Group) Serve(ctx context.Context, l net.Listener, h http.Handler, log *
 		key := remoteKey(state)
 		return g.Number(key) != 0 || g.isOperator(key) || g.Guest != nil && g.Guest(key) || g.hasGoodIntroduction(state)
 	}
-	return serve(ctx, l, g.cert, known, h, log)
+	return serve(ctx, l, g.cert, known, limited(h), log)
 }
 
 // Serve runs h on l, as the holder of key and for the keys that are known, until ctx ends.
@@ -80,7 +80,7 @@ func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func
 	server := &http.Server{
 		Handler:           h,
 		TLSConfig:         pinned(cert, known),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1 << 15, SendPingTimeout: 15 * time.Second},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxOpen, SendPingTimeout: 15 * time.Second},
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}

@@ -153,6 +153,6 @@ func TestRestOfARequestDoesNotOvertakeAChangeThatFoundTheRoundFull(t *testing.T)
 
 // decideAlone puts one batch in a parcel of its own.
 func decideAlone(ctx context.Context, decide func(context.Context, parcel), a attempt, batch []server.Submission) (decisions []decision) {
-	decide(ctx, parcel{a, [][]server.Submission{batch}, func() {}, func(_ int, d []decision) { decisions = d }})
+	decide(ctx, parcel{a, [][]server.Submission{batch}, 0, func() {}, func(_ int, d []decision) { decisions = d }})
 	return decisions
 }

@@ -19,12 +19,14 @@ type intake struct {
 	finder *changeFinder
 	// arriving bounds the memory of the parcels that are being read.
 	arriving *witness.Uploads
+	// undecided is the memory of those that were read, and await their decisions.
+	undecided atomic.Int64
 }
 
 // parcelRoom is far more than honest replicas have on the way, since nearly all parcels are within parcelBytes.
 const parcelRoom = 8 * api.MaxRequest
 
-// receive reads a parcel. It is charged only until then, so none is dropped while it is being decided.
+// receive reads a parcel. It is charged as arriving only until then, so none is dropped while it is being decided.
 func (in *intake) receive(w http.ResponseWriter, req *http.Request, most int) (p parcel, err error) {
 	in.arriving.Charge(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		p, err = readParcel(http.MaxBytesReader(w, req.Body, api.MaxRequest), most)
@@ -63,15 +65,24 @@ func (in *intake) decideParcel(ctx context.Context, p parcel) {
 		l.decideParcel(ctx, p)
 		return
 	}
+	p.refuse(errNotLeading)
+}
+
+func (p parcel) refuse(why error) {
 	p.admitted()
 	for i, batch := range p.batches {
-		p.decided(i, slices.Repeat([]decision{undone(errNotLeading)}, len(batch)))
+		p.decided(i, slices.Repeat([]decision{undone(why)}, len(batch)))
 	}
 }
 
 // decideForwarded is decideParcel for another replica. That one looks for an order's
 // own copy too, but may have yet to learn of the trustees who signed the order.
 func (in *intake) decideForwarded(ctx context.Context, p parcel) {
+	defer in.undecided.Add(-p.memory)
+	if in.undecided.Add(p.memory) > parcelRoom {
+		p.refuse(errOverloaded)
+		return
+	}
 	catchUp, reply := sync.OnceValue(func() error { return in.finder.reachWitnessed(ctx) }), p.decided
 	p.decided = func(batch int, decisions []decision) {
 		for i, d := range decisions {

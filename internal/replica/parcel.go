@@ -2,10 +2,12 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/server"
@@ -24,6 +26,8 @@ const (
 type parcel struct {
 	attempt
 	batches [][]server.Submission
+	// memory is about how many bytes the parcel takes once parsed. It is 0 for a leader's own.
+	memory int64
 	// admitted is called once no batch is in the queue for admission any more.
 	admitted func()
 	// decided is called once for each batch, in any order.
@@ -76,21 +80,36 @@ func appendBatch(b []byte, batch []server.Submission) []byte {
 	return b
 }
 
+// parcelDocuments bounds a parcel's documents, since an empty one is sent as one byte and parsed to 24.
+// The API lets fewer into one batch, and a parcel of several batches has no more bytes.
+const parcelDocuments = parcelBytes
+
 // readParcel parses what appendRequests made, of at most so many batches.
 func readParcel(from io.Reader, most int) (p parcel, _ error) {
 	body, err := io.ReadAll(from)
 	in := codec.NewReader(body)
 	in.Fail(err)
 	p.attempt = attempt{term: in.Uint(), sender: in.Uint(), lost: in.Uint()}
+	changes, documents := 0, 0
 	for len(p.batches) == 0 || len(p.batches) < most && in.Len() > 0 {
+		count := in.Count(2)
+		if changes += count; changes > api.MaxBulkChanges {
+			return parcel{}, fmt.Errorf("a parcel takes at most %d changes", api.MaxBulkChanges)
+		}
 		var batch []server.Submission
-		for range in.Count(2) {
+		for range count {
 			change, err := entry.ParseChange(in.Bytes())
 			in.Fail(err)
+			ahead := in
+			if documents += ahead.Count(1); documents > parcelDocuments {
+				return parcel{}, fmt.Errorf("a parcel takes at most %d documents", parcelDocuments)
+			}
 			batch = append(batch, server.Submission{Change: change, Documents: readList(&in)})
 		}
 		p.batches = append(p.batches, batch)
 	}
+	const perChange, perDocument = 512, 24
+	p.memory = int64(len(body) + changes*perChange + documents*perDocument)
 	return p, in.Finish()
 }
 
