@@ -143,26 +143,54 @@ func authorization(key *sig.PrivateKey, challenge, method, path string, body []b
 	return fmt.Sprintf("%s%s %s %s %x", scheme, key.Public(), challenge, bodyHash, s[:])
 }
 
+// answerIn returns the key, challenge, body's hash and signature that r gives, or nil unless the challenge is g's.
+func (g *Guard) answerIn(r *http.Request) []string {
+	fields := strings.Fields(strings.TrimPrefix(r.Header.Get("Authorization"), scheme))
+	if len(fields) != 4 || !g.issued(fields[1]) {
+		return nil
+	}
+	return fields
+}
+
+// signer returns the key in r's answer, and whether g accepts it and it signed.
+func (g *Guard) signer(r *http.Request, fields []string) (sig.PublicKey, bool) {
+	key, err := sig.ParsePublicKey(fields[0])
+	var s sig.Signature
+	return key, err == nil && s.UnmarshalText([]byte(fields[3])) == nil && g.accepts(key) &&
+		sig.Verify(key, requestDigest(fields[1], r.Method, r.URL.RequestURI(), fields[2]), s)
+}
+
+// Challenge puts a challenge in the header of the reply to r.
+func (g *Guard) Challenge(w http.ResponseWriter, r *http.Request) {
+	socket := fmt.Sprint(r.Context().Value(http.LocalAddrContextKey))
+	challenge := g.challenge(time.Since(g.started), tagOf(socket))
+	if g.insists {
+		challenge += g.name
+	}
+	w.Header().Set("WWW-Authenticate", scheme+challenge)
+}
+
+// Knows reports whether a key that g accepts signed r's header. Unlike Require, it says nothing of the body.
+func (g *Guard) Knows(r *http.Request) (known bool) {
+	if fields := g.answerIn(r); fields != nil {
+		_, known = g.signer(r, fields)
+	}
+	return known
+}
+
 // Require wraps a handler, which then reads a body that the signer vouched for.
 func (g *Guard) Require(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		fields := strings.Fields(strings.TrimPrefix(r.Header.Get("Authorization"), scheme))
-		if len(fields) != 4 || !g.issued(fields[1]) {
+		fields := g.answerIn(r)
+		if fields == nil {
 			// A client that is still sending would see a broken connection instead.
 			_, _ = io.Copy(io.Discard, io.LimitReader(r.Body, MaxRequest))
-			socket := fmt.Sprint(r.Context().Value(http.LocalAddrContextKey))
-			challenge := g.challenge(time.Since(g.started), tagOf(socket))
-			if g.insists {
-				challenge += g.name
-			}
-			w.Header().Set("WWW-Authenticate", scheme+challenge)
+			g.Challenge(w, r)
 			http.Error(w, "sign this request with a trustee's key or the log key", http.StatusUnauthorized)
 			return
 		}
-		key, err := sig.ParsePublicKey(fields[0])
-		var s sig.Signature
-		if err != nil || s.UnmarshalText([]byte(fields[3])) != nil || !g.accepts(key) ||
-			!sig.Verify(key, requestDigest(fields[1], r.Method, r.URL.RequestURI(), fields[2]), s) {
+		key, ok := g.signer(r, fields)
+		if !ok {
 			http.Error(w, "the request is not signed by a key that may make it (after a recovery, an operator needs a new key, given to this node as --operator KEY@EPOCH)", http.StatusForbidden)
 			return
 		}

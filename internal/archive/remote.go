@@ -144,6 +144,9 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			return nil, err
 		}
 		challenge, asked := strings.CutPrefix(resp.Header.Get("WWW-Authenticate"), scheme)
+		if asked && resp.StatusCode != http.StatusUnauthorized && r.key != nil { // A crowded mirror serves signed calls first.
+			_ = r.TakeChallenge(challenge) // Without it, calls still get their turn.
+		}
 		if resp.StatusCode != http.StatusUnauthorized || !asked || retried || r.key == nil {
 			return resp, nil
 		}

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/gate"
 )
 
@@ -52,7 +53,7 @@ func TestStalledUploadsTakeBoundedMemory(t *testing.T) {
 func TestStalledReadersTakeBoundedMemory(t *testing.T) {
 	f := setUp(t)
 	f.save(slices.Repeat([][]byte{make([]byte, 65535)}, 256)...)
-	const readers = replyRoom/(16<<20) + 1
+	const readers = witness.ReplyRoom/(16<<20) + 1
 	dropped := make(chan int, readers)
 	for i := range readers {
 		w := &stalledReader{httptest.NewRecorder(), make(chan struct{}), t.Context().Done()}

@@ -17,7 +17,6 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -87,9 +86,8 @@ func TestIdleLogDoesNotLookStale(t *testing.T) {
 func TestMonitorsShareOneCacheOfBlocks(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
-	path := "/" + witness.OriginHash(f.chain.Current().Origin) + "/tile/entries/00"
-	_, first := f.mirror.tiled.find(path + "0")
-	if _, second := f.mirror.tiled.find(path + "1"); first == nil || first != second {
+	origin := f.chain.Current().Origin
+	if first, second := f.mirror.tiled.handler(origin), f.mirror.tiled.handler(origin); first == nil || first != second {
 		t.Errorf("two tiles of a block go to the handlers %p and %p", first, second)
 	}
 }

@@ -9,11 +9,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/certificates"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/setaside"
+	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/internal/server/logindex"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/internal/witness"
@@ -41,54 +44,88 @@ const uploadRoom = witness.UploadRoom + 32<<20
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
+	port := witness.NewPort(uploadRoom, append(m.uploadRoutes(logKey), m.readRoutes()...), append(m.sharedRoutes(), m.tiled.routes()...))
+	return leaderApart(logKey, port)
+}
+
+// crowd is more POSTs than a leader has open at a mirror.
+const crowd = 32
+
+// leaderApart makes the log key a host of its own in a crowd, since behind a proxy the leader
+// shares its address, and so its turns, with every stranger. Other callers are invited to sign.
+func leaderApart(logKey *archive.Guard, next http.Handler) http.Handler {
+	var open atomic.Int32
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			defer open.Add(-1)
+			switch {
+			case open.Add(1) <= crowd:
+			case logKey.Knows(r):
+				r = r.WithContext(r.Context())
+				r.RemoteAddr = "the log key"
+			default:
+				logKey.Challenge(w, r)
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// uploadRoutes returns the leader's calls.
+func (m *Mirror) uploadRoutes(logKey *archive.Guard) (t witness.Table) {
 	inflating := witness.NewTurns(maxInflating)
 	addEntries := func(w http.ResponseWriter, r *http.Request) { m.serveAddEntries(w, r, inflating) }
 	addDocuments, addVerdicts := m.loggingFaults(m.serveAddDocuments).ServeHTTP, m.loggingFaults(m.verdicts.serveAdd).ServeHTTP
-	shared := http.NewServeMux()
-	witness.Routes(shared, m.store)
-	held := m.archive.Handler(m.mayRead)
-
-	mux := http.NewServeMux()
-	mux.Handle("POST "+addCheckpointPath, witness.Paced(witness.Handler(m.serveAddCheckpoint)))
-	mux.Handle("POST "+addCosignedPath, witness.Paced(m.loggingFaults(m.serveAddCosigned)))
-	mux.Handle("POST "+addVotesPath, witness.Paced(m.loggingFaults(m.serveAddVotes)))
-	mux.Handle("POST "+addEntriesPath, witness.Paced(http.HandlerFunc(addEntries)))
-	mux.HandleFunc("POST "+takesUntilPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
-	mux.Handle("GET "+erasuresPath, witness.Handler(m.erasures.serveWaiting))
-	mux.Handle("POST "+erasuresPath, witness.Handler(m.erasures.serveAdd))
-	mux.Handle("GET "+statementsPath, witness.Handler(m.erasures.serveDigests))
-	mux.HandleFunc("GET "+statementsPath+"/{digest}", m.erasures.serveStatement)
-	mux.Handle("GET /healthz", witness.Handler(m.serveHealth))
-	mux.Handle("GET /metrics", m.metrics())
-	mux.HandleFunc("GET "+archive.WitnessedPath, m.archive.ServeWitnessed)
-	mux.Handle("GET "+certificates.Path, certificates.Handler(m.config.Dir, m.store.Chain))
-	mux.Handle("GET "+logindex.Path, archive.NewGuard(m.mayRead).OnlyAt(m.config.Key.Public()).Require(m.index.Handler(m.store.Chain)))
-	mux.Handle("/log/", held)
-	mux.Handle("/archive/", held)
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if prefix, log := m.tiled.find(r.URL.Path); log != nil {
-			http.StripPrefix(prefix, log).ServeHTTP(w, r)
-			return
-		}
-		before := m.store.Chain()
-		shared.ServeHTTP(w, r)
-		if m.store.Chain() != before {
-			go m.catchUpEpoch() // Not before the reply: a fence must never wait for an upload.
-		}
-	})
-
-	// The guard has its own room for bodies, which strangers cannot take.
-	signed := http.NewServeMux()
-	signed.Handle("POST "+addDocumentsPath, logKey.Require(addDocuments))
-	signed.Handle("POST "+addVerdictsPath, logKey.Require(addVerdicts))
-	signed.Handle("POST "+certificates.AddPath, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))
-	signed.Handle("POST "+rewindPath, logKey.Require(m.loggingFaults(m.serveRewind).ServeHTTP))
+	t.Add("POST "+addCheckpointPath, witness.Verifies, witness.Handler(m.serveAddCheckpoint))
+	t.Add("POST "+addCosignedPath, witness.Verifies, m.loggingFaults(m.serveAddCosigned))
+	t.Add("POST "+addVotesPath, witness.Verifies, m.loggingFaults(m.serveAddVotes))
+	t.Add("POST "+addEntriesPath, witness.Verifies, http.HandlerFunc(addEntries))
+	t.Add("POST "+takesUntilPath, witness.Slight, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) }))
+	t.Add("POST "+addDocumentsPath, witness.Signed, logKey.Require(addDocuments))
+	t.Add("POST "+addVerdictsPath, witness.Signed, logKey.Require(addVerdicts))
+	t.Add("POST "+certificates.AddPath, witness.Signed, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))
+	t.Add("POST "+rewindPath, witness.Signed, logKey.Require(m.loggingFaults(m.serveRewind).ServeHTTP))
 	parts := newAssembler()
-	signed.Handle("POST "+partsPrefix+addEntriesPath, logKey.Require(parts.before(addEntries)))
-	signed.Handle("POST "+partsPrefix+addDocumentsPath, logKey.Require(parts.before(addDocuments)))
-	signed.Handle("POST "+partsPrefix+addVerdictsPath, logKey.Require(parts.before(addVerdicts)))
-	signed.Handle("/", witness.NewUploads(uploadRoom).Charge(boundBundles(mux)))
-	return signed
+	t.Add("POST "+partsPrefix+addEntriesPath, witness.Signed, logKey.Require(parts.before(addEntries)))
+	t.Add("POST "+partsPrefix+addDocumentsPath, witness.Signed, logKey.Require(parts.before(addDocuments)))
+	t.Add("POST "+partsPrefix+addVerdictsPath, witness.Signed, logKey.Require(parts.before(addVerdicts)))
+	return t
+}
+
+// readRoutes returns the calls of readers, operators and trustees.
+func (m *Mirror) readRoutes() (t witness.Table) {
+	t.Add("GET "+erasuresPath, witness.TakesTurns, witness.Handler(m.erasures.serveWaiting))
+	t.Add("POST "+erasuresPath, witness.TakesTurns, witness.Handler(m.erasures.serveAdd))
+	t.Add("GET "+statementsPath, witness.Computes, witness.Handler(m.erasures.serveDigests))
+	t.Add("GET "+statementsPath+"/{digest}", witness.Slight, http.HandlerFunc(m.erasures.serveStatement))
+	t.Add("GET /healthz", witness.Computes, witness.Handler(m.serveHealth))
+	t.Add("GET /metrics", witness.Computes, m.metrics())
+	t.Add("GET "+archive.WitnessedPath, witness.Computes, http.HandlerFunc(m.archive.ServeWitnessed))
+	t.Add("GET "+certificates.Path, witness.Slight, certificates.Handler(m.config.Dir, m.store.Chain))
+	t.Add("GET "+logindex.Path, witness.Signed, archive.NewGuard(m.mayRead).OnlyAt(m.config.Key.Public()).Require(m.index.Handler(m.store.Chain)))
+	held := m.archive.Handler(m.mayRead)
+	t.Add("GET /log/tile/", witness.ReadsLog, held)
+	t.Add("GET /log/tile/entries/", witness.ReadsLog, held)
+	t.Add("GET "+setaside.Path+"{epoch}/entries", witness.ReadsLog, held)
+	t.Add("GET "+setaside.Path+"{epoch}/index", witness.Computes, held)
+	t.Add("GET "+recipient.Path, witness.Computes, held)
+	t.Add("/log/", witness.Slight, held)
+	t.Add("/archive/", witness.Slight, held) // files, and documents for signers
+	return t
+}
+
+// sharedRoutes returns a witness's calls, after which the mirror follows any epoch that they opened.
+func (m *Mirror) sharedRoutes() (t witness.Table) {
+	for _, route := range witness.Routes(m.store) {
+		t.Add(route.Pattern, route.Cost, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			before := m.store.Chain()
+			route.Handler.ServeHTTP(w, r)
+			if m.store.Chain() != before {
+				go m.catchUpEpoch() // Not before the reply: a fence must never wait for an upload.
+			}
+		}))
+	}
+	return t
 }
 
 // mayRead reports whether a key may read documents.

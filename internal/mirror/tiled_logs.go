@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"net/http"
-	"strings"
 	"sync"
 
 	"meridian.example/cadastre/internal/archive/logstore"
@@ -17,15 +16,24 @@ type tiledLogs struct {
 	byOrigin sync.Map // of http.Handler
 }
 
-// find returns the tiled log under /ORIGIN-HASH/, if path lies there.
-func (t *tiledLogs) find(path string) (prefix string, log http.Handler) {
+// routes returns the calls under /ORIGIN-HASH/.
+func (t *tiledLogs) routes() (table witness.Table) {
+	table.Add("GET /{origin}/checkpoint", witness.Computes, t)
+	table.Add("GET /{origin}/extent", witness.Slight, t)
+	table.Add("GET /{origin}/tile/", witness.ReadsLog, t)
+	table.Add("GET /{origin}/tile/entries/", witness.ReadsLog, t)
+	return table
+}
+
+func (t *tiledLogs) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	hash := r.PathValue("origin")
 	for _, e := range t.store.Chain().Epochs() {
-		prefix = "/" + witness.OriginHash(e.Origin)
-		if strings.HasPrefix(path, prefix+"/") {
-			return prefix, t.handler(e.Origin)
+		if witness.OriginHash(e.Origin) == hash {
+			http.StripPrefix("/"+hash, t.handler(e.Origin)).ServeHTTP(w, r)
+			return
 		}
 	}
-	return "", nil
+	http.NotFound(w, r)
 }
 
 // handler returns an origin's handler, which is kept since it remembers blocks between their tiles.

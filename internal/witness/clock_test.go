@@ -21,8 +21,7 @@ import (
 
 // serveStore serves a store's shared calls. One of release 0.7.0 has no clock.
 func serveStore(t testing.TB, store *witness.Store, hasClock bool) trust.Cosigner {
-	mux := http.NewServeMux()
-	witness.Routes(mux, store)
+	mux := witness.NewPort(witness.UploadRoom, witness.Routes(store))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !hasClock && r.URL.Path == "/clock" {
 			http.NotFound(w, r)

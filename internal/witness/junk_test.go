@@ -44,8 +44,8 @@ func TestNoSignatureIsVerifiedUnderAWitnesssLock(t *testing.T) {
 }
 
 func TestBusyWitnessIsAskedForItsClockAgain(t *testing.T) {
-	s, mux := openStore(t), http.NewServeMux()
-	witness.Routes(mux, s)
+	s := openStore(t)
+	mux := witness.NewPort(witness.UploadRoom, witness.Routes(s))
 	var calls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if calls.Add(1) < 3 {

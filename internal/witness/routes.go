@@ -23,17 +23,18 @@ const smallBundle = 128 << 10
 // UploadRoom is a witness's memory for the bodies that are arriving.
 const UploadRoom = 3 * trust.MaxFileBytes
 
-// Routes adds the calls that witnesses and mirrors share: fence, epochs, status,
-// retained, clock and healthz. Serve them through Uploads.Charge.
-func Routes(mux *http.ServeMux, s *Store) {
+// Routes returns the calls that witnesses and mirrors share.
+func Routes(s *Store) Table {
 	h := &routes{store: s, parses: NewTurns(2), scans: NewTurns(1), smallBundles: newPace()}
-	mux.Handle("POST /fence", h.withBundle(h.fence))
-	mux.Handle("POST /epochs", h.withBundle(h.openEpoch))
-	mux.Handle("GET /epochs", Handler(h.epochs))
-	mux.Handle("GET /status", Handler(h.status))
-	mux.Handle("GET /retained", Handler(h.retained))
-	mux.Handle("GET /clock", Handler(h.clock))
-	mux.Handle("GET /healthz", Handler(h.health))
+	return Table{
+		{"POST /fence", TakesTurns, h.withBundle(h.fence)},
+		{"POST /epochs", TakesTurns, h.withBundle(h.openEpoch)},
+		{"GET /epochs", Slight, Handler(h.epochs)},
+		{"GET /status", Computes, Handler(h.status)},
+		{"GET /retained", TakesTurns, Handler(h.retained)},
+		{"GET /clock", TakesTurns, Handler(h.clock)},
+		{"GET /healthz", Computes, Handler(h.health)},
+	}
 }
 
 // A Handler returns a reply's body, or an error. A gate.Refusal is sent with its

@@ -25,8 +25,10 @@ func TestIdleUploadsDoNotKeepALargeRecordOut(t *testing.T) {
 			}
 			defer store.Close()
 			mux := http.NewServeMux()
-			Routes(mux, store)
-			server := httptest.NewServer(uploads.Charge(mux))
+			for _, route := range Routes(store) {
+				mux.Handle(route.Pattern, route.bounded(uploads, NewUploads(ReplyRoom)))
+			}
+			server := httptest.NewServer(mux)
 			defer server.Close()
 			for range 2 {
 				conn, err := net.Dial("tcp", server.Listener.Addr().String())

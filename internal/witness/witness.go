@@ -146,18 +146,18 @@ func (w *Witness) Store() *Store { return w.store }
 
 // Handler returns all of the witness's calls.
 func (w *Witness) Handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("POST /add-checkpoint", Paced(Handler(w.addCheckpoint)))
-	mux.Handle("GET /{origin}/checkpoint", Handler(w.latest))
-	mux.Handle("GET /metrics", w.metrics.handler())
-	if w.store != nil {
-		mux.Handle("POST /advance", Paced(Handler(w.advance)))
-		mux.Handle("POST /holds", Paced(Handler(w.holds)))
-		Routes(mux, w.store)
-	} else {
-		mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	table := Table{
+		{"POST /add-checkpoint", Verifies, Handler(w.addCheckpoint)},
+		{"GET /{origin}/checkpoint", TakesTurns, Handler(w.latest)},
+		{"GET /metrics", Computes, w.metrics.handler()},
 	}
-	return NewUploads(UploadRoom).Charge(mux)
+	if w.store == nil {
+		table.Add("GET /healthz", Slight, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") }))
+		return NewPort(UploadRoom, table)
+	}
+	table.Add("POST /advance", Verifies, Handler(w.advance))
+	table.Add("POST /holds", Verifies, Handler(w.holds))
+	return NewPort(UploadRoom, append(table, Routes(w.store)...))
 }
 
 // Serve answers with handler, which is Handler or wraps it, until ctx ends.

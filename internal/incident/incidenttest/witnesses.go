@@ -40,8 +40,7 @@ func SlowWitnesses(t testing.TB, truth *Sketch, roundTrip time.Duration) *Witnes
 		Check(t, os.CopyFS(filepath.Join(dir, w.Name), os.DirFS(filepath.Join(dir, "first"))))
 		store, err := witness.Open(filepath.Join(dir, w.Name), trusttest.Key(w.Name), chain, slog.New(slog.DiscardHandler))
 		Check(t, err)
-		mux := http.NewServeMux()
-		witness.Routes(mux, store)
+		mux := witness.NewPort(witness.UploadRoom, witness.Routes(store))
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(roundTrip)
 			mux.ServeHTTP(w, r)

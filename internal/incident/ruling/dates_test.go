@@ -222,8 +222,7 @@ func TestADenseBranchThatWasGivenUpCrowdsOutNoCheckpoint(t *testing.T) {
 	for n := range uint64(live) {
 		grow(chain.Current(), log, 1+n*apart, 1+(n+1)*apart)
 	}
-	mux := http.NewServeMux()
-	witness.Routes(mux, store)
+	mux := witness.NewPort(witness.UploadRoom, witness.Routes(store))
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	a := incidenttest.Retainers{Client: cosign.NewClient(nil), Chain: chain.WithAddresses(trust.Addresses{Cosigners: map[string]string{"witness-0": server.URL}})}

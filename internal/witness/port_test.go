@@ -1,0 +1,55 @@
+package witness
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+)
+
+func TestARouteWithoutACostDoesNotStart(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("it started")
+		}
+	}()
+	NewPort(UploadRoom, Table{{Pattern: "/", Handler: http.NotFoundHandler()}})
+}
+
+func TestEachCostBoundsAFloodAndLetsAnotherHostIn(t *testing.T) {
+	for cost, most := range map[Cost]int32{Verifies: pacedCalls, Computes: pacedCalls, ReadsLog: logReads} {
+		synctest.Test(t, func(t *testing.T) {
+			var begun, honest atomic.Int32
+			finish := make(chan struct{})
+			port := NewPort(UploadRoom, Table{{"/", cost, Handler(func(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+				if body, _ := io.ReadAll(r.Body); string(body) == "honest" {
+					honest.Add(1)
+				}
+				begun.Add(1)
+				<-finish
+				return []byte("a reply"), nil
+			})}})
+			defer close(finish)
+			send := func(host int, body string) {
+				go port.ServeHTTP(unreadReply{httptest.NewRecorder(), t.Context().Done()}, requestFrom(t.Context(), host, strings.NewReader(body)))
+				synctest.Wait()
+			}
+			for range 100 {
+				send(1, "junk")
+			}
+			if begun.Load() != most {
+				t.Errorf("cost %d: %d calls of a flood are at work", cost, begun.Load())
+			}
+			send(2, "honest")
+			for range 2 { // Nobody reads these replies.
+				finish <- struct{}{}
+			}
+			if synctest.Wait(); honest.Load() != 1 {
+				t.Errorf("cost %d: another host waits behind the flood", cost)
+			}
+		})
+	}
+}
