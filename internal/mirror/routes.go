@@ -44,8 +44,12 @@ const uploadRoom = witness.UploadRoom + 32<<20
 // Handler returns all of the mirror's calls.
 func (m *Mirror) Handler() http.Handler {
 	logKey := archive.NewGuard(func(key sig.PublicKey) bool { return key == m.store.Chain().Current().Config.LogKey }).OnlyAt(m.config.Key.Public())
-	port := witness.NewPort(uploadRoom, append(m.uploadRoutes(logKey), m.readRoutes()...), append(m.sharedRoutes(), m.tiled.routes()...))
-	return leaderApart(logKey, port)
+	return leaderApart(logKey, witness.NewPort(uploadRoom, m.tables(logKey)...))
+}
+
+// tables returns all routes. Those under an origin's hash would conflict with the first table's.
+func (m *Mirror) tables(logKey *archive.Guard) []witness.Table {
+	return []witness.Table{append(m.uploadRoutes(logKey), m.readRoutes()...), append(m.sharedRoutes(), m.tiled.routes()...)}
 }
 
 // crowd is more POSTs than a leader has open at a mirror.

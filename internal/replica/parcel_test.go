@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/api"
@@ -40,7 +41,7 @@ func TestAParcelIsBusyWhileUndecidedOnesFillTheRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 	for taken, busy := range map[int64]bool{0: false, parcelRoom - 20_000: true} {
-		var in intake
+		in := &intake{leader: new(atomic.Pointer[leader])}
 		var got decision
 		in.undecided.Store(taken)
 		p.admitted, p.decided = func() {}, func(_ int, d []decision) { got = d[0] }
