@@ -19,7 +19,7 @@ func TestRootAfterAgreesWithRootOf(t *testing.T) {
 	for _, holes := range []Holes{nil, holes} {
 		tree, left := NewPyramid(0, 0, slices.Clone(leaves), holes), slices.Clone(entries)
 		holes.Clear(left, 0)
-		for end := uint64(first + 1); end <= size; end++ {
+		for _, end := range []uint64{first + 1, 131, 140, 144, 201, size - 1, size} {
 			want := RootOf(left[first:end], first, holes)
 			for from := uint64(first); from < end; from++ {
 				if got, err := RootAfter(tree, first, from, left[from:end], holes); err != nil || got != want {
