@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/witness"
 )
 
@@ -39,6 +40,7 @@ func (w *countedReader) SetWriteDeadline(at time.Time) error {
 }
 
 func TestNoRouteHoldsMuchOrKeepsTheLeaderOut(t *testing.T) {
+	testenv.Slow(t)
 	const flood = 30
 	f := setUp(t)
 	f.save(slices.Repeat([][]byte{make([]byte, 20<<10)}, 256)...)
