@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -37,6 +38,8 @@ const (
 	FormatRouted = formatKind + "4"
 	// FormatOverwritten is FormatRouted with Overwrites, and perhaps without Routed.
 	FormatOverwritten = formatKind + "5"
+	// FormatSets is FormatOverwritten with Sets, and perhaps without Overwrites.
+	FormatSets = formatKind + "6"
 )
 
 // A File is a notice, unchecked.
@@ -64,11 +67,12 @@ type File struct {
 	Routed []Lookup `json:"routed,omitempty"`
 	// Overwrites are the holder's changes that cost one of its AS sets an edit or a page.
 	Overwrites []Overwrite `json:"overwrites,omitempty"`
+	Sets       Sets        `json:"sets,omitzero"`
 }
 
 // isAboutRouting reports whether f has one of the formats in which Index and GivenUp are optional.
 func (f *File) isAboutRouting() bool {
-	return f.Format == FormatRouted || f.Format == FormatOverwritten
+	return f.Format == FormatRouted || f.Format == FormatOverwritten || f.Format == FormatSets
 }
 
 // Marshal returns the notice's file.
@@ -103,11 +107,18 @@ type Notice struct {
 	Routing []Routing `json:"routing,omitempty"`
 	// Overwritten are the AS sets that the holder must check and sign again.
 	Overwritten []Overwritten `json:"overwritten,omitempty"`
+	// Incomplete are those that it must replace.
+	Incomplete []Incomplete `json:"incomplete,omitempty"`
 
 	NotProven []string `json:"not_proven"`
 
 	epochs []rules.Epoch
+	pages  inforce.Pages
+	drafts []Draft
 }
+
+// ToSign returns the drafts that the notice offers, in the order in which to save them.
+func (n *Notice) ToSign() []Draft { return n.drafts }
 
 // Undone is a change that names the holder, and that was set aside.
 type Undone struct {
@@ -122,7 +133,7 @@ type Undone struct {
 func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
 	var f File
 	format := Format
-	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten}, claimed) {
+	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten, FormatSets}, claimed) {
 		format = claimed
 	}
 	if err := codec.VersionedJSON(b, format, &f); err != nil {
@@ -183,7 +194,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	if incomplete != "" {
 		n.NotProven = slices.Insert(n.NotProven, 0, incomplete)
 	}
-	if len(n.Undone)+len(n.LostKeys)+len(n.GivenUp)+len(n.Overwritten) == 0 {
+	if len(n.Undone)+len(n.LostKeys)+len(n.GivenUp)+len(n.Overwritten)+len(n.Incomplete) == 0 {
 		return nil, errors.New("it shows nothing that happened to its holder")
 	}
 	for i := range n.Undone { // links lead only backwards, so every item is there by now
@@ -199,8 +210,8 @@ func (n *Notice) addDrafts(v *certificate.Verified, drafted []uint64) error {
 		if len(drafted) == 0 || drafted[0] != u.Index {
 			continue
 		}
-		for _, draft := range Redraft(v, u.Change, u.Verdict) {
-			u.Drafts = append(u.Drafts, draft.ID())
+		for _, draft := range n.redraft(v, u) {
+			u.Drafts, n.drafts = append(u.Drafts, draft.ID()), append(n.drafts, draft)
 		}
 		// Otherwise a notice could ask a victim to sign its own robbery.
 		if len(u.Drafts) == 0 || !u.Own && n.Holder != entry.Pool {

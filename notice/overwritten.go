@@ -26,8 +26,8 @@ type Overwritten struct {
 }
 
 func (n *Notice) addOverwritten(v *certificate.Verified, f *File) error {
-	if (f.Format == FormatOverwritten) != (len(f.Overwrites) > 0) {
-		return fmt.Errorf("%q has overwrites, and no other format has", FormatOverwritten)
+	if f.Format != FormatSets && (f.Format == FormatOverwritten) != (len(f.Overwrites) > 0) {
+		return fmt.Errorf("%q has overwrites, and no other format has but a later one", FormatOverwritten)
 	}
 	for _, o := range f.Overwrites {
 		set, _, err := routes.ParseSetName(o.Set)

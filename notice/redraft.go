@@ -1,9 +1,14 @@
 package notice
 
 import (
+	"cmp"
+	"slices"
+
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -12,9 +17,10 @@ import (
 // for a change that makes no sense a second time. Whether they can stand is not judged.
 //
 // Drafts name no document, since a notice's writer may not read them, and never lapse.
-// They take effect in the order of the originals.
+// They take effect in the order of the originals. From version 7 of the rules, a change
+// to an AS set needs its pages, so only Notice.ToSign has its draft.
 func Redraft(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict) (drafts []*entry.Change) {
-	if v.Class != verdict.Dependent && v.Class != verdict.Voided {
+	if !mayRedraft(v) || isSetWrite(recovery, c) {
 		return nil
 	}
 	ranges := v.Skipped
@@ -29,6 +35,51 @@ func Redraft(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict
 		}
 	}
 	return drafts
+}
+
+func mayRedraft(v *verdict.Verdict) bool {
+	return v.Class == verdict.Dependent || v.Class == verdict.Voided
+}
+
+func isSetWrite(recovery *certificate.Verified, c *entry.Change) bool {
+	return recovery.Record.Effect().Version >= rules.SetsVersion && inforce.WritesOnlySets(c.Op)
+}
+
+// SetEditOf returns what a draft would say again of an AS set, if c is a change to one that a recovery under version 7 may draft.
+func SetEditOf(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict) (edit inforce.SetEdit, ok bool) {
+	if mayRedraft(v) && isSetWrite(recovery, c) {
+		if edits := inforce.SetEditsIn(c.Op); len(edits) == 1 {
+			return edits[0], true
+		}
+	}
+	return edit, false
+}
+
+// A Draft is an unsigned change. A large change to an AS set has Pages, which take the same signers and are saved first.
+type Draft struct {
+	*entry.Change
+	Pages []*entry.Change
+}
+
+// redraft is Redraft for any of the notice's changes.
+func (n *Notice) redraft(recovery *certificate.Verified, u *Undone) (drafts []Draft) {
+	for _, change := range Redraft(recovery, u.Change, u.Verdict) {
+		drafts = append(drafts, Draft{Change: change})
+	}
+	edit, isSet := SetEditOf(recovery, u.Change, u.Verdict)
+	if members, complete := edit.Members(n.pages); isSet && complete {
+		stamp := entry.Stamp{Seen: recovery.Opening.Tree.Size, Seq: u.Index}
+		if list, pages, err := rules.DraftSet(recovery.Record.Context(), stamp, n.Holder, edit.Action, edit.Name, members); err == nil {
+			drafts = append(drafts, Draft{list, pages})
+		}
+	}
+	return drafts
+}
+
+// CanDraft reports whether the notice has all that it takes to draft the change at an index again.
+func (n *Notice) CanDraft(recovery *certificate.Verified, index uint64) bool {
+	at, listed := slices.BinarySearchFunc(n.Undone, index, func(u Undone, index uint64) int { return cmp.Compare(u.Index, index) })
+	return listed && len(n.redraft(recovery, &n.Undone[at])) > 0
 }
 
 // again returns op for the numbers r, if it has any.

@@ -25,7 +25,7 @@ func (n *Notice) Fallen(yield func(*verdict.Verdict, entry.Op) bool) {
 }
 
 func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
-	if f.Format != FormatOverwritten && (f.Format == FormatRouted) != (len(f.Routed) > 0) {
+	if f.Format != FormatOverwritten && f.Format != FormatSets && (f.Format == FormatRouted) != (len(f.Routed) > 0) {
 		return fmt.Errorf("%q has routes, and no earlier format has", FormatRouted)
 	}
 	n.epochs = v.Chain.Effects()
@@ -37,9 +37,13 @@ func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
 		}
 		answers = append(answers, answer)
 	}
+	sets, err := n.readSets(v, f)
+	if err != nil {
+		return err
+	}
 	if len(answers) > 0 {
-		n.Routing = inforce.NewUndoing(n.Fallen).Among(slices.Values(answers))
+		n.Routing = inforce.NewUndoing(n.Fallen, n.epochs).Among(slices.Values(slices.Concat(answers, sets)))
 		n.NotProven = append(n.NotProven, "That no other routes or delegations were withdrawn or restored. Compare yours with cadastre lookup.")
 	}
-	return nil
+	return n.addPaged(v, f, sets)
 }

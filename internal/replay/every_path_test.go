@@ -24,7 +24,15 @@ var generators = map[string]func(seed uint64) *history{
 	"tangled":     func(seed uint64) *history { return adopted(seed, modeltest.Tangled(seed, false)) },
 	"sets":        func(seed uint64) *history { return adopted(seed, modeltest.TangledWithSets(seed)) },
 	"set changes": func(seed uint64) *history { return newHistoryOfSets(seed, rules.SetsVersion).ageSets() },
-	"adoption":    setsAroundAnAdoption,
+	"imported sets": func(seed uint64) *history {
+		h := newHistoryOfSets(seed, rules.SetsVersion)
+		for len(h.imports) > 0 {
+			h.runSets(10)
+			h.importMore()
+		}
+		return h
+	},
+	"adoption": setsAroundAnAdoption,
 	"market": func(seed uint64) *history {
 		m := newMarket(seed)
 		return aroundARecovery(m.history, func(*history) { m.run(1) })

@@ -14,7 +14,7 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// The AS numbers below setOwners have sets. Those from firstImportedOwner on are imported.
+// The AS numbers below setOwners have sets. Four from firstImportedOwner on are imported, so no change names the last two.
 const setOwners, firstImportedOwner = 6, 4
 
 // newHistoryOfSets is founded under a version, with an import of sets that is logged bit by bit.
@@ -22,13 +22,16 @@ func newHistoryOfSets(seed, version uint64) *history {
 	h := unfounded(seed)
 	h.sealOdds, h.orderOdds = pick(h.dice, 1, 6), pick(h.dice, 6, 20)
 	holder := entry.ImportedHolder("imported")
-	items := []entry.Imported{{What: entry.ImportHolding, Holder: holder, Name: entry.Name{Range: number.Prefix(number.ASN, number.From64(firstImportedOwner), 31)}}}
+	items := []entry.Imported{{What: entry.ImportHolding, Holder: holder, Name: entry.Name{Range: number.Prefix(number.ASN, number.From64(firstImportedOwner), 30)}}}
 	for range 40 {
 		owner, set := h.someSet()
 		items = append(items, entry.Imported{What: entry.ImportRecord, Name: owner, Fields: entry.NewFields(routes.Set{Name: set, Members: h.members()}.Fields())})
 		if version >= rules.SetsVersion {
 			items = append(items, importedList(owner, set, h.IntN(2), strings.Repeat("AS1 ", 1500)+"AS2"))
 		}
+	}
+	if quiet := routes.ASN(setOwners); version >= rules.SetsVersion {
+		items = slices.Insert(items, 1, importedList(entry.Name{Range: quiet.Range()}, quiet.String()+":AS-QUIET", 0, "AS1"))
 	}
 	h.found(version, items...)
 	return h
@@ -56,6 +59,10 @@ func (h *history) ageSets() *history {
 	if h.oneIn(2) {
 		h.recover()
 		h.runSets(60)
+	}
+	if h.oneIn(2) { // rows then expire by a change that touches no set
+		h.log.size += rules.Window - replay.ChunkSize
+		h.flawlessly(h.enrol)
 	}
 	h.log.append(filler)
 	return h

@@ -126,19 +126,30 @@ func fold(steps []Edit) (members []string) {
 
 // AllMembers returns the members of s, given a way to the fields of its pages. A part of a set is never returned.
 func (s Set) AllMembers(fieldsAt func(number.Range) map[string]string) ([]string, error) {
+	var err error
+	all := s.MembersOn(func(p Page) (members []string) {
+		if err == nil {
+			members, err = p.Members(s.Name, fieldsAt(p.At))
+		}
+		return members
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s must be signed again: %w", s.Name, err)
+	}
+	return all, nil
+}
+
+// MembersOn returns the members of s if its pages have those that a function gives.
+func (s Set) MembersOn(page func(Page) []string) []string {
 	steps := s.steps()
 	for i := range steps {
 		list := &steps[i].List
 		list.Members = slices.Clip(list.Members)
 		for _, p := range list.Pages {
-			members, err := p.Members(s.Name, fieldsAt(p.At))
-			if err != nil {
-				return nil, fmt.Errorf("%s must be signed again: %w", s.Name, err)
-			}
-			list.Members = append(list.Members, members...)
+			list.Members = append(list.Members, page(p)...)
 		}
 	}
-	return fold(steps), nil
+	return fold(steps)
 }
 
 // AllPages returns the pages of s's own list and of its edits.

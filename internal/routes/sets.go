@@ -183,6 +183,12 @@ func pageText(fields map[string]string) string {
 	return fields[pageFields[0]] + "\n" + fields[pageFields[1]] + "\n" + fields[pageFields[2]]
 }
 
+// PageText returns the text of the page in a record's fields.
+func PageText(fields map[string]string) string { return pageText(fields) }
+
+// PageHash is how a list names the page with this text.
+func PageHash(text string) string { return hashOf(text) }
+
 // Members returns the members in the fields of p's record, if they still have that page of a set.
 func (p Page) Members(set string, fields map[string]string) ([]string, error) {
 	text := pageText(fields)

@@ -130,7 +130,7 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 		LostKeys:    len(letter.LostKeys),
 		Keyless:     letter.Keyless,
 		GivenUp:     len(letter.GivenUp) > 0,
-		Overwritten: len(letter.Overwritten) > 0,
+		Overwritten: len(letter.Overwritten)+len(letter.Incomplete) > 0,
 	}
 	if letter.Part > 1 {
 		written.File = fmt.Sprintf("%s.%d.notice", base, letter.Part)
@@ -144,7 +144,7 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 		if _, err := os.Stat(path); err == nil { // it may have been signed since the last run
 			continue
 		}
-		if err := outfile.Write(path, (&client.Change{Change: draft}).Marshal(), 0o644); err != nil {
+		if err := outfile.Write(path, (&client.Change{Change: draft.Change, Pages: draft.Pages}).Marshal(), 0o644); err != nil {
 			return written, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/verdict"
 )
@@ -53,6 +54,12 @@ func printNotice(w io.Writer, n *notice.Notice) {
 	}
 	for _, o := range n.Overwritten {
 		fmt.Fprintf(w, "NOT RESTORED: part of %s, which entry %d overwrote. Find it with cadastre history %s, and sign the set again.\n", o.Set, o.By, o.Numbers)
+	}
+	for _, set := range n.Incomplete {
+		fmt.Fprintf(w, "NOT RESTORED: %s lacks a page, and is in no filter until you replace it.\n", set.Set)
+		if !set.Draft.IsZero() {
+			fmt.Fprintf(w, "  TO SIGN, with all its members: the file that ends in .%s.change, whose change is %s\n", set.Draft.Short(), set.Draft)
+		}
 	}
 	printUndone(w, n)
 	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
@@ -117,9 +124,13 @@ func whyUndone(v *verdict.Verdict) string {
 }
 
 func noDraft(u notice.Undone) string {
-	switch {
+	switch set, _, _ := inforce.PageIn(u.Change.Op); {
 	case !u.Own:
 		return "No key that is now this holder's signed it. If it was yours all the same, make it afresh."
+	case set != "":
+		return "It is a page of " + set + ", and has no draft of its own."
+	case len(inforce.SetEditsIn(u.Change.Op)) > 0:
+		return "This holder signed it, and no draft is offered. Once any other drafts are saved, check the set with cadastre route as-set show."
 	case u.Verdict.Class == verdict.Dependent:
 		return "This holder signed it, and no draft is offered: signing it again does not bring back what it relied on."
 	}

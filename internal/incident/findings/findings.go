@@ -59,6 +59,8 @@ type Findings struct {
 	MoreRouting bool             `json:"more_routing,omitempty"`
 	// Overwritten is what AS sets have lost since holders were last told. MoreRouting covers it too.
 	Overwritten []Overwritten `json:"overwritten,omitempty"`
+	// PagedSets are the AS sets that lack a page of version 6, or have one back. MoreRouting covers it too.
+	PagedSets []inforce.PagedSet `json:"paged_sets,omitempty"`
 	// Held is what each party to a transfer in Quarantine holds at the head, of the numbers that
 	// those transfers name. It is nil in the findings of releases up to 0.5.0.
 	Held map[entry.HolderID][]number.Range `json:"held,omitzero"`

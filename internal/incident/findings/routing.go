@@ -27,10 +27,40 @@ func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs
 				return
 			}
 		}
-	})
+	}, epochs)
 	f.Routing = undoing.In(r.State)
+	paged := undoing.PagedSets(r.State)
 	f.MoreRouting = undoing.Partial
 	f.addOverwritten(r, f.firstUntold(epochs))
+	f.addPagedSets(r, paged)
+}
+
+// addPagedSets leaves out a set of which Overwritten tells already, unless it knows what that lacks.
+func (f *Findings) addPagedSets(r *replay.Result, all []inforce.PagedSet) {
+	f.PagedSets = nil
+	listed, overwritten := map[entry.HolderID]int{}, map[string]bool{}
+	for _, o := range f.Overwritten {
+		overwritten[o.Set] = true
+	}
+	for _, set := range all {
+		if overwritten[set.Name] && !set.IsRestored() && len(set.Lacks) == 0 {
+			continue
+		}
+		if listed[set.Holder] == mostOverwrittenOfEach || len(f.PagedSets) == mostOverwritten {
+			f.MoreRouting = true
+			continue
+		}
+		listed[set.Holder]++
+		if f.PagedSets = append(f.PagedSets, set); set.IsRestored() {
+			holder, _ := r.State.Holder(set.Holder)
+			f.Routing = inforce.WithRestored(f.Routing, set, holder.Handle())
+		}
+	}
+}
+
+// IncompleteSets are those of PagedSets that their holders must replace.
+func (f *Findings) IncompleteSets() []inforce.PagedSet {
+	return slices.DeleteFunc(slices.Clone(f.PagedSets), inforce.PagedSet.IsRestored)
 }
 
 func (f *Findings) writeRouting(w io.Writer) {
@@ -42,6 +72,9 @@ func (f *Findings) writeRouting(w io.Writer) {
 	}
 	for _, o := range f.Overwritten {
 		lost = append(lost, o.String())
+	}
+	for _, set := range f.IncompleteSets() {
+		lost = append(lost, set.String())
 	}
 	for i, lines := range [][]string{withdrawn, restored, lost} {
 		for _, line := range lines[:min(len(lines), shown)] {

@@ -40,6 +40,7 @@ type Recovery struct {
 	forgers       map[sig.PublicKey]bool
 	provesForgery func(index uint64, fault rules.Fault) bool
 	overwritten   []findings.Overwritten
+	paged         []inforce.PagedSet
 }
 
 // A Letter is one holder's notice, with the changes that it offers for signing.
@@ -48,7 +49,7 @@ type Letter struct {
 	// Part counts a holder's letters from 1.
 	Part   int
 	File   []byte
-	Drafts []*entry.Change
+	Drafts []notice.Draft
 }
 
 // a tally is what one pass over the verdicts finds.
@@ -176,6 +177,13 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		n := t.of(o.Holder)
 		n.overwritten = append(n.overwritten, o)
 	}
+	for _, set := range r.paged {
+		// Only a holder's own notice can tell what a fallen change had done to it.
+		if !set.IsRestored() || t.holders[set.Holder] != nil {
+			n := t.of(set.Holder)
+			n.paged = append(n.paged, set)
+		}
+	}
 	t.groupByIndexKey()
 	return t, r.verdicts.Err()
 }
@@ -202,7 +210,7 @@ func (r *Recovery) isLost(index uint64) bool {
 }
 
 // letter fills f with one part of its holder's news.
-func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted map[uint64][]*entry.Change) (_ *Letter, err error) {
+func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted map[uint64]offer) (_ *Letter, err error) {
 	f.Certificate, f.Roster = r.bare, r.state.ProveRoster(f.Holder)
 	for _, numbers := range p.moved {
 		lookup := notice.Lookup{Range: numbers}
@@ -221,8 +229,11 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 	for _, index := range p.undone {
 		needed[index] = true
 		_, _ = history.FindCauses(r.verdicts.Find(index), need) // need never fails
-		if drafts := drafted[index]; drafts != nil {
-			f.Drafted, letter.Drafts = append(f.Drafted, index), append(letter.Drafts, drafts...)
+		f.Sets.Pages = append(f.Sets.Pages, drafted[index].standingPages...)
+	}
+	for _, set := range p.paged {
+		if !set.IsRestored() { // which may be all that the notice has to show
+			f.Sets.Paged = append(f.Sets.Paged, inforce.PagedSet{Holder: set.Holder, Name: set.Name})
 		}
 	}
 	for _, index := range p.lookalikes {
@@ -235,25 +246,42 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 	if err := r.proveOverwrites(ctx, f, p.overwritten); err != nil {
 		return nil, err
 	}
-	if letter.Notice, err = f.Check(r.Verified); err != nil {
+	bare, err := r.check(f)
+	if err != nil {
 		return nil, err
 	}
-	if r.proveRouting(f, letter.Notice) {
-		if letter.Notice, err = f.Check(r.Verified); err != nil {
+	for _, index := range p.undone {
+		// After a flood, a list's pages may be in another part.
+		if _, offered := drafted[index]; offered && bare.CanDraft(r.Verified, index) {
+			f.Drafted = append(f.Drafted, index)
+		}
+	}
+	r.proveRouting(f, bare, p.paged)
+	if letter.Notice = bare; len(f.Drafted)+len(f.Routed)+len(p.paged) > 0 {
+		if letter.Notice, err = r.check(f); err != nil {
 			return nil, err
 		}
 	}
+	letter.Drafts = letter.ToSign()
 	letter.File, err = f.Marshal()
 	return letter, err
+}
+
+// check reads f as its holder will.
+func (r *Recovery) check(f *notice.File) (*notice.Notice, error) {
+	if !f.Sets.IsZero() {
+		raiseFormat(f, notice.FormatSets)
+	}
+	return f.Check(r.Verified)
 }
 
 // mostRoutedBytes of proofs is room for a few thousand routes.
 const mostRoutedBytes = 8 << 20
 
-// proveRouting adds to f a proof for the numbers whose routing n's changes had altered, and reports whether there are any.
-func (r *Recovery) proveRouting(f *notice.File, n *notice.Notice) bool {
-	size := 0
-	for _, undone := range inforce.NewUndoing(n.Fallen).In(r.state) {
+// proveRouting adds to f a proof for the numbers and the sets whose routing n's changes had altered.
+func (r *Recovery) proveRouting(f *notice.File, n *notice.Notice, paged []inforce.PagedSet) {
+	size, undoing := 0, inforce.NewUndoing(n.Fallen, r.Chain.Effects())
+	for _, undone := range undoing.In(r.state) {
 		lookup := notice.Lookup{Range: undone.Numbers}
 		lookup.Proof = r.state.AppendProof(nil, lookup.Query())
 		if size += len(lookup.Proof); size > mostRoutedBytes {
@@ -262,7 +290,8 @@ func (r *Recovery) proveRouting(f *notice.File, n *notice.Notice) bool {
 		f.Routed = append(f.Routed, lookup)
 		raiseFormat(f, notice.FormatRouted)
 	}
-	return len(f.Routed) > 0
+	f.Sets.Paged = nil
+	r.proveSets(f, n, undoing.Sets, paged, mostRoutedBytes)
 }
 
 // proveOverwrites adds to f the changes that cost its holder's sets an edit or a page.

@@ -38,7 +38,7 @@ func Open(ctx context.Context, dir string, c *certificate.Certificate, sources [
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", seed, err)
 	}
-	r := &Recovery{bare: c.WithoutVerdicts(), forgers: Forgers(findings), provesForgery: proofOfForgery(findings), overwritten: findings.Overwritten}
+	r := &Recovery{bare: c.WithoutVerdicts(), forgers: Forgers(findings), provesForgery: proofOfForgery(findings), overwritten: findings.Overwritten, paged: findings.PagedSets}
 	if r.Verified, err = r.bare.VerifyRecord(founding); err != nil {
 		return nil, err
 	}

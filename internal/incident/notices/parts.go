@@ -6,6 +6,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
@@ -35,8 +36,9 @@ type news struct {
 	moved []number.Range
 	// givenUp says that it is to be told of entries that were given up.
 	givenUp bool
-	// overwritten all goes in the first part.
+	// overwritten and paged all go in the first part.
 	overwritten []findings.Overwritten
+	paged       []inforce.PagedSet
 	// enrolled says that its enrolment is among the undone changes, so its id is a hash and nobody's choice.
 	enrolled bool
 	// sameKey are the ids that have its key in the index of verdicts, its own among them.
@@ -60,6 +62,7 @@ type part struct {
 	lookalikes  []uint64
 	moved       []number.Range
 	overwritten []findings.Overwritten
+	paged       []inforce.PagedSet
 }
 
 // parts returns at least one. The kinds take turns, so that a flood does not push a theft out of the first.
@@ -77,7 +80,7 @@ func (n *news) parts() []part {
 		parts[i] = part{undone: page(undone, i), moved: page(n.moved, i)}
 		slices.Sort(parts[i].undone)
 	}
-	parts[0].overwritten = n.overwritten
+	parts[0].overwritten, parts[0].paged = n.overwritten, n.paged
 	return parts
 }
 

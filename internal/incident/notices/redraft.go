@@ -1,6 +1,7 @@
 package notices
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,9 +12,15 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// redraft returns, by index, the drafts of the innocent changes that can stand. Each
+// An offer is a change that is drafted again.
+type offer struct {
+	// standingPages has the texts of those of its pages that did not fall.
+	standingPages []string
+}
+
+// redraft returns, by index, the innocent changes whose drafts can stand. Each
 // is tried on the recovered state with the drafts before it, since one may need another.
-func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64][]*entry.Change, error) {
+func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, error) {
 	var indexes []uint64
 	for _, n := range t.holders {
 		for _, list := range n.byKind {
@@ -25,18 +32,30 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64][]*entry.C
 	for _, record := range r.Chain.Records(1) {
 		innocence.Rulings = append(innocence.Rulings, record.Ruling)
 	}
-	drafted := map[uint64][]*entry.Change{}
+	drafted := map[uint64]offer{}
+	sets := &setOffers{Recovery: r, fallenPages: map[pageOf]bool{}, offered: map[string][]uint64{}, replaced: map[string]bool{}, broken: map[string]bool{}}
 	at := r.state
 	err := r.eachChange(ctx, slices.Compact(indexes), func(index uint64, change *entry.Change) {
 		v := r.verdicts.Find(index)
 		drafts := notice.Redraft(r.Verified, change, v)
-		if len(drafts) == 0 || !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) {
+		sets.notePage(change)
+		edit, isSet := notice.SetEditOf(r.Verified, change, v)
+		if len(drafts) == 0 && !isSet || !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) {
 			return
 		}
-		if next := try(at, change, index, drafts); next != nil {
-			drafted[index], at = drafts, next
+		if isSet {
+			at = cmp.Or(sets.add(ctx, drafted, at, index, change, edit), at)
+		} else if next := try(at, change, index, drafts); next != nil {
+			drafted[index], at = offer{}, next
 		}
 	})
+	for _, n := range t.holders {
+		for i, set := range n.paged {
+			if sets.replaced[set.Name] { // that draft completes it
+				n.paged[i].Lacks = nil
+			}
+		}
+	}
 	return drafted, err
 }
 

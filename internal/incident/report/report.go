@@ -70,6 +70,12 @@ type view struct {
 // RoutingRows are as many as the page shows.
 func (v view) RoutingRows() []inforce.Undone { return v.Routing[:min(len(v.Routing), maxRows)] }
 
+// IncompleteRows are the first few of IncompleteSets.
+func (v view) IncompleteRows() []inforce.PagedSet {
+	all := v.IncompleteSets()
+	return all[:min(len(all), maxRows)]
+}
+
 // OverwrittenRows are as many as the page shows.
 func (v view) OverwrittenRows() []findings.Overwritten {
 	return v.Overwritten[:min(len(v.Overwritten), maxRows)]

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
@@ -37,7 +38,7 @@ func (u Undone) NotRestored() []string {
 	return []string{fmt.Sprintf("the fields that the record of %s had before entry %d deleted it, since its holder then created it anew: sign those again", u.Numbers, u.ReplacedAfter)}
 }
 
-// Fallen yields the changes that a recovery sets aside, in order. It is run twice.
+// Fallen yields the changes that a recovery sets aside, in order. It is run several times.
 type Fallen = iter.Seq2[*verdict.Verdict, entry.Op]
 
 // An intruder can log any number of changes, so an undoing passes over those beyond these.
@@ -51,7 +52,16 @@ type Undoing struct {
 	// Partial says that there were too many changes to follow them all.
 	Partial bool
 
+	// Sets names the sets of version 7 that In or Among has listed.
+	Sets []string
+
 	fallen Fallen
+	// adoption is the index from which sets have a layer of their own.
+	adoption   uint64
+	editedSets map[string]bool
+	pages      Pages
+	// membersKept and membersRead count towards mostMembers.
+	membersKept, membersRead int
 	// moved has the index of the last fallen transfer of each number.
 	moved   spans.Map[uint64]
 	sellers map[entry.HolderID]bool
@@ -59,12 +69,14 @@ type Undoing struct {
 }
 
 // NewUndoing reads the changes for the first time.
-func NewUndoing(fallen Fallen) *Undoing {
+func NewUndoing(fallen Fallen, epochs []rules.Epoch) *Undoing {
 	u := &Undoing{fallen: fallen, sellers: map[entry.HolderID]bool{}, written: map[number.Range]bool{}}
+	u.adoption, u.editedSets, u.pages = adoptionIn(epochs), map[string]bool{}, Pages{}
 	moves := 0
 	for v, op := range fallen {
 		if record := routingChange(v, op); record != nil {
 			u.note(u.written, record.Name.Range)
+			u.noteSets(record)
 		}
 		transfer, isTransfer := op.(*entry.Transfer)
 		if !isTransfer || v.Class == verdict.Superseded {
@@ -123,10 +135,18 @@ func (u *Undoing) In(s *state.State) []Undone {
 				u.note(touched, name.Range)
 			}
 		}
+		for id := range s.SetHeads(part) {
+			u.note(touched, id.Numbers())
+		}
 	}
 	return u.Among(func(yield func(*state.Answer) bool) {
 		for numbers := range touched {
 			if a, err := s.Lookup(state.Query{Kind: state.QueryNumbers, Range: numbers}); err == nil && !yield(a) {
+				return
+			}
+		}
+		for _, name := range u.touchedSets(s, touched) {
+			if a, err := s.Lookup(state.Query{Kind: state.QuerySet, Set: name}); err == nil && !yield(a) {
 				return
 			}
 		}
@@ -143,26 +163,47 @@ type comparison struct {
 	dropped uint64
 	// ended is that of the last fallen deletion before written, the oldest write that the recovered record shows.
 	ended, written uint64
+	// isMembers says that a holder other than the pool has the numbers afterwards. Otherwise no set counts then.
+	isMembers bool
+	// sets are those of version 7. setsCleared is the last fallen change that ended them all with the record.
+	sets        map[string]*setComparison
+	setsCleared uint64
 }
 
 // Among returns what is undone for the numbers that some answers of the recovered state are about.
+// One about a set must follow that about its AS number.
 func (u *Undoing) Among(answers iter.Seq[*state.Answer]) (all []Undone) {
 	records := map[number.Range]*comparison{}
 	for a := range answers {
-		records[a.Query.Range] = u.compare(a)
+		if a.Query.Kind != state.QuerySet {
+			records[a.Query.Range] = u.compare(a)
+		} else if id, _ := rules.SetIDOf(a.Query.Set); a.Next != nil {
+			u.Partial = true
+		} else if c := records[id.Numbers()]; c != nil && c.isMembers {
+			c.sets[a.Query.Set] = u.compareSet(a.Set)
+		} else if c != nil {
+			c.sets[a.Query.Set] = u.compareSet(nil)
+		}
 	}
 	if len(u.written) > 0 {
 		for v, op := range u.fallen {
 			if record := routingChange(v, op); record != nil {
 				if c := records[record.Name.Range]; c != nil && v.Index > c.dropped {
 					c.apply(v.Index, record)
+					u.applyToSets(c, v.Index, record)
 				}
 			}
 		}
 	}
 	for _, numbers := range slices.SortedFunc(maps.Keys(records), number.Range.Compare) {
 		c := records[numbers]
+		c.served.Sets = slices.DeleteFunc(c.served.Sets, func(old routes.Set) bool { return c.sets[old.Name] != nil })
 		undone := Undone{numbers, c.holder, without(c.served, c.recovered), without(c.recovered, c.served), c.ended}
+		for _, name := range slices.Sorted(maps.Keys(c.sets)) {
+			if withdrawn, restored := c.sets[name].lines(name, max(c.dropped, c.setsCleared)); len(withdrawn)+len(restored) > 0 {
+				undone.Withdrawn, undone.Restored, u.Sets = append(undone.Withdrawn, withdrawn...), append(undone.Restored, restored...), append(u.Sets, name)
+			}
+		}
 		if len(undone.Withdrawn)+len(undone.Restored) > 0 || c.ended > 0 {
 			all = append(all, undone)
 		}
@@ -184,13 +225,14 @@ func (c *comparison) apply(index uint64, op *entry.RecordOp) {
 
 func (u *Undoing) compare(a *state.Answer) *comparison {
 	numbers := a.Query.Range
-	c := &comparison{recovered: routes.Data{Numbers: numbers}, served: routes.Data{Numbers: numbers}}
+	c := &comparison{recovered: routes.Data{Numbers: numbers}, served: routes.Data{Numbers: numbers}, sets: map[string]*setComparison{}}
 	for span := range u.moved.Overlapping(numbers) {
 		c.dropped = max(c.dropped, span.Value)
 	}
 	if a.Holder == nil {
 		return c
 	}
+	c.isMembers = a.Holder.ID != entry.Pool
 	written := uint64(math.MaxUint64)
 	for _, piece := range a.Records {
 		if piece.Name == Name(numbers) && piece.Index < written {

@@ -1,0 +1,140 @@
+package notices
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+// setOffers decides which fallen changes to AS sets are drafted again, under version 7 of the rules.
+type setOffers struct {
+	*Recovery
+	// fallenPages has each holder's so far.
+	fallenPages map[pageOf]bool
+	// offered has the indexes of each set's changes that are drafted.
+	offered map[string][]uint64
+	// replaced has the sets of which one of those is a replacement or an end.
+	replaced map[string]bool
+	// broken has those of which a list is not drafted for want of its pages. Later edits alone would make a part of the set.
+	broken map[string]bool
+	// searches counts those of the log.
+	searches int
+}
+
+type pageOf struct {
+	holder entry.HolderID
+	hash   string
+}
+
+// notePage is given each fallen change in turn.
+func (o *setOffers) notePage(c *entry.Change) {
+	if set, hash, _ := inforce.PageIn(c.Op); set != "" {
+		o.fallenPages[pageOf{c.Parties()[0], hash}] = true
+	}
+}
+
+// add offers a change again if it can stand on s, and returns the state after its draft, or nil.
+func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.State, index uint64, c *entry.Change, edit inforce.SetEdit) *state.State {
+	isWhole := edit.Action == rules.SetReplace || edit.Action == rules.SetEnd
+	if s = o.try(s, index, c, edit); s == nil || o.broken[edit.Name] && !isWhole {
+		return nil
+	}
+	// A leader refuses a replacement that has not seen the draft before it, which it would end anyway.
+	if isWhole {
+		for _, earlier := range o.offered[edit.Name] {
+			delete(offers, earlier)
+		}
+		o.offered[edit.Name], o.replaced[edit.Name] = nil, true
+	}
+	texts, found := o.standingPages(ctx, index, c, edit)
+	if o.broken[edit.Name] = !found; !found {
+		return nil
+	}
+	offers[index], o.offered[edit.Name] = offer{texts}, append(o.offered[edit.Name], index)
+	return s
+}
+
+// standingPages returns the texts of those of a list's pages that did not fall, and reports whether it found them all.
+func (o *setOffers) standingPages(ctx context.Context, index uint64, list *entry.Change, edit inforce.SetEdit) (texts []string, found bool) {
+	lacking := slices.DeleteFunc(slices.Clone(edit.Pages), func(hash string) bool { return o.fallenPages[pageOf{list.Parties()[0], hash}] })
+	take := func(hash, text string) {
+		if slices.Contains(lacking, hash) {
+			texts, lacking = append(texts, text), slices.DeleteFunc(lacking, func(other string) bool { return other == hash })
+		}
+	}
+	id, _ := rules.SetIDOf(edit.Name)
+	change, _ := rules.SetChangeOf(rules.SetsVersion, list.Op)
+	for _, hash := range change.Pages {
+		if page, waits := o.state.WaitingPage(rules.PageKey{Set: id, Stamp: list.Stamp, Link: rules.PageLink(list.ID(), hash)}); waits {
+			take(hash.String(), string(page.Text))
+		}
+	}
+	// The state has no page that has expired, and none of version 6. A command logs them just before their list.
+	const near, mostSearches = 1 << 14, 1 << 10
+	if len(lacking) == 0 || o.searches == mostSearches {
+		return texts, len(lacking) == 0
+	}
+	o.searches++
+	var before []uint64
+	for at := index - min(index, near); at < index; at++ {
+		before = append(before, at)
+	}
+	err := o.eachChange(ctx, before, func(_ uint64, c *entry.Change) {
+		_, hash, text := inforce.PageIn(c.Op)
+		take(hash, text)
+	})
+	return texts, err == nil && len(lacking) == 0
+}
+
+// try is the function of that name for a set. Validity reads no member, so one stands in for all.
+func (o *setOffers) try(s *state.State, index uint64, c *entry.Change, edit inforce.SetEdit) *state.State {
+	standIn := rules.SetChange{Action: edit.Action, Name: edit.Name}
+	if edit.Action != rules.SetEnd {
+		standIn.Text = edit.Name
+	}
+	op, err := standIn.Op(c.Parties()[0])
+	if err != nil {
+		return nil
+	}
+	if adoption := s.Ordered(rules.SetsAdoption).Seen; c.Stamp.Seen < adoption {
+		// The conversion kept no stamp by which to tell that a later change stands, so any later write counts as one.
+		id, _ := rules.SetIDOf(edit.Name)
+		if o.state.SetHead(id).Last.Index > index {
+			return nil
+		}
+		c, index = &entry.Change{Stamp: entry.Stamp{Seen: adoption, Seq: index}, Op: op}, max(index, adoption)
+	}
+	return try(s, c, index, []*entry.Change{{Context: o.Record.Context(), Op: op}})
+}
+
+// proveSets adds to f those of its holder's paged sets that n bears out, and proofs of the sets that it speaks of, within so many bytes.
+func (r *Recovery) proveSets(f *notice.File, n *notice.Notice, listed []string, paged []inforce.PagedSet, room int) {
+	prove := func(name string) bool {
+		if slices.ContainsFunc(f.Sets.Proven, func(l notice.SetLookup) bool { return l.Name == name }) {
+			return true
+		}
+		lookup := notice.SetLookup{Name: name}
+		if answer, err := r.state.Lookup(lookup.Query()); room < 0 || err != nil || !r.state.Meta().HasSets() || answer.Next != nil {
+			return false
+		}
+		lookup.Proof = r.state.AppendProof(nil, lookup.Query())
+		f.Sets.Proven, room = append(f.Sets.Proven, lookup), room-len(lookup.Proof)
+		return true
+	}
+	for _, set := range paged {
+		if len(set.Lacks) > 0 && (!n.BearsOut(set) || !prove(set.Name)) {
+			set.Lacks = nil
+		}
+		if n.BearsOut(set) {
+			f.Sets.Paged = append(f.Sets.Paged, set)
+		}
+	}
+	for _, name := range listed {
+		prove(name)
+	}
+}
