@@ -10,6 +10,7 @@
 | The tables stop at the adoption, whether or not there are sets | A page can lie in any shard. An allowance must run out at the same place on every machine, so the stop may not depend on what one has saved. |
 
 **Costs.** A log with an adoption has its state built and loaded once more. If a draft ruling begins before the adoption, the replay without it no longer shares the scan.
+The conversion skims the records on all cores. For 4 million that are stored on disk that takes 0.4 s, where reading them one by one took 20 s (22 cores of a busy machine).
 The rows of sets are in memory while a state is built, as holders are.
 
 **Tests.** `TestEveryPathAgreesOnEveryHistoryUnderEveryVersion` and `TestSealsOverSetsAreJudgedAsByThePlainRules` have histories of set changes, imports, overlooked writes, markers and an adoption.

@@ -40,15 +40,30 @@ func holdingCell(r Reader, at number.Range) Content {
 }
 
 // recordsToConvert lists, in order, the records that lose a row.
+// A Reader with a RecordsWhere method is asked that, and not for all its records.
 func recordsToConvert(r Reader) (names []entry.Name) {
-	for _, family := range [...]number.Family{number.ASN, number.IPv4, number.IPv6} {
+	losesARow := func(name entry.Name, rec Record) bool {
+		return name.Kind == entry.KindHolding && rec.hasRetiredRow(name)
+	}
+	if finder, ok := r.(interface {
+		RecordsWhere(func(entry.Name, Record) bool) []entry.Name
+	}); ok {
+		names = finder.RecordsWhere(losesARow)
+	} else {
+		names = recordsWhere(r, losesARow)
+	}
+	slices.SortFunc(names, entry.Name.Compare)
+	return names
+}
+
+func recordsWhere(r Reader, wanted func(entry.Name, Record) bool) (names []entry.Name) {
+	for _, family := range number.Families {
 		for name, rec := range r.Records(family.All()) {
-			if name.Kind == entry.KindHolding && rec.hasRetiredRow(name) {
+			if wanted(name, rec) {
 				names = append(names, name)
 			}
 		}
 	}
-	slices.SortFunc(names, entry.Name.Compare)
 	return names
 }
 

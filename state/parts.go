@@ -97,6 +97,26 @@ func (s *State) CutEvery(bytes int) Cuts {
 	return Cuts{trie.CutEvery(1, slices.DeleteFunc(s.tree.Sample(bytes), func(k trie.Key) bool { return k.Compare(otherKeys) >= 0 }))}
 }
 
+// RecordsWhere lists the records that are wanted, which it asks on all cores. Unlike Records, it builds no stored node.
+func (x *Txn) RecordsWhere(wanted func(entry.Name, rules.Record) bool) []entry.Name {
+	s := x.Commit()
+	cuts := s.CutEvery(4 << 20)
+	parts := make([][]entry.Name, cuts.Intervals())
+	var skimming errgroup.Group
+	skimming.SetLimit(runtime.GOMAXPROCS(0))
+	for n := range parts {
+		skimming.Go(func() error {
+			return s.Skimmer().Interval(cuts, n, func(name entry.Name, rec rules.Record) {
+				if wanted(name, rec) {
+					parts[n] = append(parts[n], name)
+				}
+			})
+		})
+	}
+	trie.MustHaveRead(skimming.Wait())
+	return slices.Concat(parts...)
+}
+
 // skimHoldings returns their items, in parts.
 func (s *State) skimHoldings() []bucket {
 	cuts := s.CutEvery(4 << 20)

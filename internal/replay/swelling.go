@@ -127,7 +127,9 @@ func livePieces(name entry.Name, rec rules.Record) (live []number.Range) {
 
 func (f *focus) Record(name entry.Name) rules.Record { return f.records.one(name) }
 func (f *focus) Expired(period uint64) []entry.Name  { return f.records.expired(period) }
-func (f *focus) OpenEpoch(e rules.Epoch)             { rules.OpenEpoch(f, e) }
+
+// OpenEpoch hides the Txn's own way to search records.
+func (f *focus) OpenEpoch(e rules.Epoch) { rules.OpenEpoch(struct{ rules.Store }{f}, e) }
 
 func (f *focus) Records(r number.Range) iter.Seq2[entry.Name, rules.Record] {
 	return f.records.overlapping(r)
