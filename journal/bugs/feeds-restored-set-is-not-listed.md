@@ -12,6 +12,7 @@ If the missing pages fell, the notice drafts the whole replacement. Its reader c
 A fallen set change of either version is drafted again in the form of version 7, with its pages.
 
 **Test.** `TestARecoveryListsASetWhosePageAThiefHadEnded`, `TestARecoveryListsTheMembersThatItWithdrawsAndRestores`, `TestANoticeCompletesASetWhosePageFell` and `TestANoticeDraftsAFallenSetChangeWithItsPages`.
+The first keeps the scene of the find's script under version 6. Under version 7 the script cannot be set up, since the theft no longer ends the set. These tests were not run on the old code.
 
 **Cost.** A notice with such evidence has the new format 6, which `verify` of 0.11.0 refuses. An audit reads the record or the heads of every AS number.
 

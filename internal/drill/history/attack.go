@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"meridian.example/cadastre/rules"
 )
 
 // An attack is a plot, a shape of everyday traffic, and what is done to the copies.
@@ -18,6 +20,8 @@ type attack struct {
 	needsEscrow bool
 	// needsWholeLog is set if tamper or ending cannot work on one part.
 	needsWholeLog bool
+	// leastRules is the first version of the rules that has the script's changes.
+	leastRules uint32
 }
 
 // A shape bends the everyday traffic to defeat batching, caching or sharding.
@@ -82,6 +86,7 @@ func attacks() []attack {
 		{name: "checkpoint-flood", about: "each witness is left at another of many checkpoints that nobody holds", ending: checkpointFlood},
 		{name: "lying-mirror", about: "one of the two mirrors that saved the last round answers with a rival", ending: lyingMirror},
 		{name: "stolen-custodian", about: "the custodian's key edits, sells and claims custodial holders, and a ruling undoes that", script: stolenCustodian},
+		{name: "as-sets", about: "the forged contact replaces AS sets, and sells their AS numbers", script: forgedSets, leastRules: rules.SetsVersion},
 	}
 }
 

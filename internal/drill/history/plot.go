@@ -107,7 +107,11 @@ func (p *plot) place() *step {
 func (p *plot) do(op entry.Op, keys ...*fastsign.Key) *step { return p.sign(p.place(), op, keys) }
 
 func (p *plot) sign(s *step, op entry.Op, keys []*fastsign.Key) *step {
-	c := entry.Change{Context: p.context, Stamp: p.stamp(s.at), Op: op}
+	return p.signWith(s, p.stamp(s.at), op, keys)
+}
+
+func (p *plot) signWith(s *step, stamp entry.Stamp, op entry.Op, keys []*fastsign.Key) *step {
+	c := entry.Change{Context: p.context, Stamp: stamp, Op: op}
 	body := c.AppendBody(nil)
 	s.act = &rules.Act{Index: s.at.index(), ID: entry.BodyID(body), Context: c.Context, Stamp: c.Stamp, Op: op}
 	var distinct []*fastsign.Key

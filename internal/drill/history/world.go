@@ -127,6 +127,9 @@ func newWorld(o Options) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Rules != 0 && o.Rules < attack.leastRules {
+		return nil, fmt.Errorf("the attack %s needs version %d of the rules: leave out --rules", attack.name, attack.leastRules)
+	}
 	o.OldKind = o.OldKind || o.Rules != 0 && o.Rules < rules.MergeVersion
 	if o.OldKind && attack.needsEscrow {
 		return nil, fmt.Errorf("the %s attack stops at a step that the old kind of epoch lacks: leave out --old-kind and --rules", o.Attack)

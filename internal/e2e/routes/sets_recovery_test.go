@@ -1,0 +1,128 @@
+package routes
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+const customers = "AS64496:AS-CUSTOMERS"
+
+func setChange(action rules.SetAction, set, members string) entry.Op {
+	return site.Must(rules.SetChange{Action: action, Name: set, Text: members}.Op(victim))
+}
+
+func (s *scene) noticeOf(holder string) string {
+	s.run("notices --out notices --dir", s.AuditDir)
+	return site.Must(filepath.Glob(s.path("notices/" + holder + "-*.notice")))[0]
+}
+
+// signDrafts signs and saves each draft that a notice names, in its order.
+func (s *scene) signDrafts(told string, keys ...string) {
+	for _, name := range regexp.MustCompile(`\.[0-9a-f]+\.change`).FindAllString(told, -1) {
+		draft := site.Must(filepath.Glob(s.path("notices/*" + name)))[0]
+		args := []string{draft}
+		for _, key := range keys {
+			args = append(args, "--key", key)
+		}
+		s.run("change submit", args...)
+	}
+}
+
+func (s *scene) expectMembers(set string, want ...string) {
+	s.Helper()
+	got := strings.Fields(s.run("route as-set show " + set))
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		s.Errorf("%s has %d members, and not the %d expected: %.200s", set, len(got), len(want), strings.Join(got, " "))
+	}
+}
+
+func TestARecoveryListsTheMembersThatItWithdrawsAndRestores(t *testing.T) {
+	s := newScene(t)
+	s.run("route as-set replace --key victim.key "+customers, "AS1", "AS2")
+	s.run("key new third.key")
+	s.run("holder bind NO-ADDRESSES=third.key", "--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2])
+	s.forge(setChange(rules.SetReplace, customers, "AS2 AS666"), sale(entry.ImportedHolder("NO-ADDRESSES"), other, "AS64511"))
+	s.run("route as-set add --key victim.key "+customers, "AS3")
+	out, _ := s.try("audit --dir audit")
+	s.Expect(out, "WITHDRAWS as-set "+customers+", AS666\n", "RESTORES as-set "+customers+", AS1\n", "RESTORES as-set AS64511:AS-LARGE, AS60000 ")
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	s.Expect(s.victimsNotice(), "WITHDRAWN: as-set "+customers+", AS666\n", `RESTORED to "VICTIM": as-set `+customers+", AS1\n")
+	s.Expect(s.run("verify", s.noticeOf("NO-ADDRESSES")), "RESTORED .* AS64511:AS-LARGE, AS60000 .* and 9000 more")
+	s.expectMembers(customers, "AS1", "AS2", "AS3")
+}
+
+func TestARecoveryListsASetWhosePageAThiefHadEnded(t *testing.T) {
+	for name, theft := range map[string]func(page string) entry.Op{
+		"sold":    func(string) entry.Op { return sale(victim, other, "2001:db8::/32") },
+		"emptied": func(page string) entry.Op { return hiding(entry.KindHolding, page, "as-set-page-1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSceneUnder(t, rules.SetsVersion-1)
+			s.run("route as-set replace --key victim.key "+customers, manyMembers(100_000)...)
+			s.forge(theft(s.firstPage(customers)))
+			s.refused("audit --dir audit", "RESTORES as-set "+customers+", which had lacked its page")
+			s.Recover(0, "--source", s.Disk)
+			s.Serve()
+			s.Expect(s.victimsNotice(), `RESTORED to "VICTIM": as-set `+customers)
+		})
+	}
+}
+
+func TestANoticeCompletesASetWhosePageFell(t *testing.T) {
+	const set = "AS64496:AS-BOUGHT"
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	s.run("transfer 2001:db8::/32 --from VICTIM --to OTHER --key victim.key --key other.key --key", s.Keys.Registrars[0])
+	s.run("route as-set replace --key victim.key "+set, "AS1", "AS2")
+	s.forge(sale(other, victim, "2001:db8::/32"))
+	added := manyMembers(100_000)
+	s.run("route as-set add --key victim.key "+set, added...)
+	s.run("route as-set remove --key victim.key "+set, "AS2", added[0])
+	s.refused("audit --dir audit", "DOES NOT RESTORE as-set "+set+", which lacks a page")
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	s.signDrafts(s.victimsNotice(), "victim.key")
+	s.expectMembers(set, append(added[1:], "AS1")...)
+
+	var f notice.File
+	s.Check(json.Unmarshal(site.Must(os.ReadFile(s.noticeOf("VICTIM"))), &f))
+	f.Sets.Paged[0].Lacks[0] = "AS666"
+	s.refused("verify "+filepath.Base(s.write("altered.notice", string(site.Must(f.Marshal())))), "bears out")
+}
+
+func TestANoticeDraftsAFallenSetChangeWithItsPages(t *testing.T) {
+	const set = "AS64500:AS-ALLOCATED"
+	var members []string
+	for n := range 8000 {
+		members = append(members, routes.ASN(1_000_000+n).String())
+	}
+	for _, version := range []uint32{rules.SetsVersion - 1, rules.SetsVersion} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			s := newSceneUnder(t, version)
+			s.run("pool add AS64500 --key", s.Keys.Registrars[0])
+			allocation := s.Allocate(s.Client(), victim, site.Must(sig.ReadKeyFile(s.path("victim.key"))), "AS64500")
+			s.run("route as-set add --key victim.key "+set, "AS1")
+			s.run("route as-set replace --key victim.key "+set, members...)
+			s.run("route as-set remove --key victim.key "+set, members[0])
+			s.Recover(0, "--source", s.Disk, "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": %q, "from": %d}]}`, s.Registrar().Public(), allocation.Index)))
+			s.Serve()
+			told := s.victimsNotice()
+			s.Expect(told, "WITHDRAWN: as-set "+set+", ")
+			s.signDrafts(told, "victim.key", s.NewPoolKey)
+			s.expectMembers(set, members[1:]...)
+		})
+	}
+}
