@@ -2,13 +2,6 @@ package known
 
 import "testing"
 
-func TestKnownIssueASetsPagesLieInOtherRecords(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"feeds-restored-set-is-not-listed",
-	)
-}
-
 func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
