@@ -17,6 +17,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Merges, in version 5 of the rules](merges.md)
 - [Moving a displaced edit or page aside, in version 6 of the rules](moving-aside.md)
 - [Version 7 of the rules: the design](rules-7.md)
+- [Version 7 of the rules against the reference model](rules-7-model.md)
 - [AS sets in the fast replay](replay-of-sets.md)
 - [What the fixes of 0.12.0 cost](cost-of-0.12.md)
 - [Irregular changes](irregular.md)
