@@ -32,7 +32,8 @@ var generators = map[string]func(seed uint64) *history{
 		}
 		return h
 	},
-	"adoption": setsAroundAnAdoption,
+	"tangled set changes": func(seed uint64) *history { return adopted(seed, modeltest.TangledWithSetChanges(seed, false)) },
+	"adoption":            setsAroundAnAdoption,
 	"market": func(seed uint64) *history {
 		m := newMarket(seed)
 		return aroundARecovery(m.history, func(*history) { m.run(1) })
@@ -56,7 +57,8 @@ func adopted(seed uint64, theirs *modeltest.History) *history {
 		if c, err := entry.ParseChange(b); err == nil {
 			for i := range c.Signatures {
 				if s := &c.Signatures[i]; !sig.Verify(s.Key, c.ID(), s.Value) {
-					s.Value[0]++ // the same bytes may hold elsewhere, under another key or change
+					// The same bytes may hold elsewhere, under another key or change. To alter one byte could undo the spoiling.
+					s.Value[0], s.Value[1] = s.Value[0]+1, s.Value[1]+1
 					h.log.spoiled[s.Value], b = true, c.Bytes()
 				}
 			}

@@ -202,11 +202,13 @@ func TestProgressWithoutRemarksOpensAndHidesNoIrregularChange(t *testing.T) {
 }
 
 func TestEveryReplayNotesADisplacedPage(t *testing.T) {
-	parseScript(t, swellingHolders+`
+	s := parseScript(t, swellingHolders+`
 		registrar+a transfer pool alpha 10.1/16
 		a create alpha own:10.1.0.1/32 as-set-page=AS1:AS-OLD
 		over: a edit alpha own:10.1.0.1/32 as-set-page=AS1:AS-NEW
-		a edit alpha own:10.1.0.1/32 descr=x`).checkEveryWay(rules.Ruling{}, map[string]string{"over": "regular"})
+		a edit alpha own:10.1.0.1/32 descr=x`)
+	s.epochs[0].Version = rules.MoveAsideVersion
+	s.checkEveryWay(rules.Ruling{}, map[string]string{"over": "regular"})
 }
 
 func TestEveryReplayMovesAnEditAside(t *testing.T) {
@@ -215,6 +217,7 @@ func TestEveryReplayMovesAnEditAside(t *testing.T) {
 		a create alpha own:10.1.0.1/32 as-set-edit-00=first
 		a edit alpha own:10.1.0.1/32 as-set-edit-00=second
 		a edit alpha own:10.1.0.1/32 as-set-edit-00=third`)
+	s.epochs[0].Version = rules.MoveAsideVersion
 	s.checkEveryWay(rules.Ruling{}, map[string]string{})
 	record := s.run(s.job(s.size())).State.Record(entry.Name{Kind: entry.KindHolding, Range: must(number.Parse("10.1.0.1"))})
 	for _, value := range []string{"first", "second", "third"} {
