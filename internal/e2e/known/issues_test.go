@@ -26,20 +26,6 @@ func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 	)
 }
 
-func TestKnownIssueWorkTakesNoTurn(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"stress-cold-hashes-exhaust-memory",
-		"stress-junk-upload-exhausts-a-mirror",
-		"stress-resent-changes-exhaust-memory",
-		"stress-whois-queue-exhausts-memory",
-		"stress-filter-queries-have-no-turns",
-		"stress-q49-parcels-exhaust-memory",
-		"stress-q50-private-port-waits-for-ever",
-		"cluster-flood-behind-a-proxy",
-	)
-}
-
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
