@@ -20,6 +20,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Version 7 of the rules against the reference model](rules-7-model.md)
 - [AS sets in the fast replay](replay-of-sets.md)
 - [What the fixes of 0.12.0 cost](cost-of-0.12.md)
+- [The checks of the promises for 0.12.0](promise-checks-0.12.md)
 - [Irregular changes](irregular.md)
 - [Which irregular changes are in doubt](doubt.md)
 - [The state is its own Merkle trie](state-trie.md)

@@ -293,3 +293,46 @@ From c-record, at 1950bdac (read, not run, unless said):
 14. `seekTrueSeal` is not retried if the follower has any sealed state, so one that went back while the witnesses were down stays there when they return.
 15. Run once: with two of three mirrors hung, a new leader of a fenced epoch fails a pause by blaming an earlier change that does not exist.
 16. The earlier WHOIS fuzz, run once, found no disagreement. In it `verify` exited 3 for answers of 0.11.0: 11 of 12 with `-M`, and 2 of 12 with `-L` (lead 9 had none for `-L`). Not looked into.
+
+## Leads from testing transfers and disputes
+
+### Seen once, with no script
+
+- `change withdraw` of a saved sale exits 0, and not "too late", once the seller has bought the numbers back (`precheck.NotSaved`).
+- `rule --stolen KEY@LATER` beside an accepted dispute leaves its earlier `--not-mine` entry standing, with no void and no lead.
+- `verify` with an older certificate says "Kept", and exits 0, for a sale that a later recovery voided. The trust file lacked that recovery.
+
+### Only read
+
+- `sharesKey` (2836eb3c) reads the state before the step. If the seller's key is absent there because its add-contact has fallen, a buyer that names it as a contact can except it.
+- A buyer's file that also calls the seller's key stolen still excepts its purchase (documented). A seller's dispute with only `--stolen` then adds no void.
+- `sharesKey` counts tombstones, so a former contact of the other party blocks a true exception.
+- A refused bundle's file keeps the signatures of `submit --key` (`noteDoubts`). A single change's does not.
+
+## Leads from testing the operator's tools again
+
+| Lead | State |
+|---|---|
+| A restore from a backup and a trust file of before an upkeep, whose old witnesses are gone, takes 22 to 30 s to serve and up to 40 s to write. With the newest trust file it takes 6 s. Several such upkeeps may pass C16's minute. | Seen 5 times, on busy cores |
+| While an epoch is fenced, restarting five replicas in turn took about 55 s. | Seen twice; cause not found |
+| A replica without the log key that catches up fetches no documents, even from its peers, so its backup exits 4. It logs that. | Seen once |
+| `key protect` leaves a hard link to the key in the clear, and says nothing. | Seen once |
+| New witnesses whose trust file has the upkeep's record count as having stored the holds (holds/handon.go, `offerToNext`). Losing the replicas just as the epoch opens may lose a pause. | Read only |
+| f0cb9252: `othersGoOn` goes by `vouches`, which is false in any stall of 2.5 s. A supervisor that keeps restarting a refused replica gets it in at the first stall. | Read only |
+| An upkeep's trust file drops a dropped mirror's unsigned address, so nodes that start with it may not reach that mirror for documents. | Read only |
+| `backup` ignores an unread source if only excused documents are missing (backup/make.go, `fill`). | Read only |
+
+## Leads from the second check of the promises
+
+1. A recovery voided entry 79262 (personal data) and, it seems, its erasure. From then on audits list that document as missing, and exit 4 with "1 not readable" whenever
+   a source's documents cannot be read, even a follower's URL, which has none. Nodes excuse a quarantined entry's document; the audit does not seem to.
+2. `record sync` guards only against earlier syncs' notes (`readUnsettled`). A held-up `record delete` of the same memory could undo a sync that found "already matched". From reading.
+3. The find's other form: X and Y are both held up, X is run again and saved with its old stamp, and Y then undoes it. From reading.
+
+## Leads from the models that fixed bugs
+
+- A plain audit passes a head with no seal. Mirrors that hang, and do not refuse, still give the monitor `withheld`.
+- After a recovery, a replaced replica's key counts again if `--peer` still names it.
+- A trustee's check does not refuse a ruling that voids only a stripped copy. Past entry 262,144, unchecked seals make a proven forgery doubtful under `keep`.
+- A registry that was founded from a delegated file alone plans edits when it is given its own RPSL export. Opaque ids of which only some change count as sales.
+- If version 7 is adopted between a theft and its recovery, a set whose page comes back is not listed. Nor are the sets that come back when an order to delete an AS number's record falls.

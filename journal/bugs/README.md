@@ -92,6 +92,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [cluster-far-mirrors-fail-a-pause](cluster-far-mirrors-fail-a-pause.md) | With mirrors that took 0.7 s, a new leader of a fenced epoch confirmed no pause |
+| [cluster-flood-behind-a-proxy](cluster-flood-behind-a-proxy.md) | Behind a proxy, a flood at the mirrors had writes refused |
 | [cluster-flood-of-bundles-stops-writes](cluster-flood-of-bundles-stops-writes.md) | One address that posted the trust file to two mirrors stopped writes |
 | [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
 | [cluster-slow-mirrors-hide-an-upkeep](cluster-slow-mirrors-hide-an-upkeep.md) | Slow mirrors never told restored replicas of an upkeep |
@@ -209,6 +210,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [disputes-forged-gift-takes-an-allocation](disputes-forged-gift-takes-an-allocation.md) | A thief's dispute undid an honest member's allocation |
 | [disputes-late-tidying-ends-a-set](disputes-late-tidying-ends-a-set.md) | An order's late removal of a page ended a saved AS set |
 | [disputes-locked-out-owner-is-overruled](disputes-locked-out-owner-is-overruled.md) | A thief won a conflict of disputes by removing the owner's key |
+| [disputes-orders-pages-fill-a-small-holder](disputes-orders-pages-fill-a-small-holder.md) | Orders on a large AS set used up a small holder's addresses |
 | [disputes-registrars-exception-clears-a-theft](disputes-registrars-exception-clears-a-theft.md) | An exception for the registrar's approval let a thief confirm the sale |
 | [disputes-rehearsal-leaves-a-command-uncounted](disputes-rehearsal-leaves-a-command-uncounted.md) | The rehearsal of a ruling left a needed command uncounted |
 | [disputes-true-confirmation-closes-no-lead](disputes-true-confirmation-closes-no-lead.md) | `explain leads: --disputes` closed no lead |
@@ -299,10 +301,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [feeds-drafts-of-routes-refuse-each-other](feeds-drafts-of-routes-refuse-each-other.md) | A notice's drafts for one prefix refused each other |
 | [feeds-export-names-a-set-that-it-lacks](feeds-export-names-a-set-that-it-lacks.md) | An RPSL export renamed an imported set, and not the members that name it |
 | [feeds-failed-replace-blocks-the-next](feeds-failed-replace-blocks-the-next.md) | After one unfinished `as-set replace`, a large set could no longer be signed |
+| [feeds-order-on-a-set-is-outrun](feeds-order-on-a-set-is-outrun.md) | A holder's key could make the trustees' order on an AS set do nothing |
+| [feeds-recovery-ends-an-innocent-set](feeds-recovery-ends-an-innocent-set.md) | A recovery ended the whole AS set of an innocent buyer |
 | [feeds-refused-replace-breaks-a-saved-set](feeds-refused-replace-breaks-a-saved-set.md) | A refused `as-set replace` destroyed the set that a colleague had just saved |
 | [feeds-replace-signs-its-own-undoing](feeds-replace-signs-its-own-undoing.md) | An intruder had `as-set replace` sign a second change that erased the list just saved |
 | [feeds-restart-brings-an-ended-route-back](feeds-restart-brings-an-ended-route-back.md) | A follower that crashed in an outage rewrote its feeds at an older checkpoint |
 | [feeds-restored-routes-are-called-lost](feeds-restored-routes-are-called-lost.md) | A notice called routes lost that the recovery had restored |
+| [feeds-restored-set-is-not-listed](feeds-restored-set-is-not-listed.md) | A recovery brought an AS set back, or left one incomplete, and told nobody |
 | [feeds-stuck-file-freezes-filters](feeds-stuck-file-freezes-filters.md) | One feed file that hung froze a follower's filters and other files |
 | [feeds-whole-prefix-cannot-be-routed-again](feeds-whole-prefix-cannot-be-routed-again.md) | A holder that had bought part of a block back could not route the block |
 | [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
@@ -315,6 +320,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
+| [forgotten-omit-passes-in-new-objects](forgotten-omit-passes-in-new-objects.md) | Without the founding's `--omit`, `reconcile` published a field of new objects |
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
@@ -332,6 +338,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [history-late-release-undoes-a-hold](history-late-release-undoes-a-hold.md) | A release that had failed arrived late, and undid a confirmed hold |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
+| [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
 | [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
@@ -390,10 +397,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [known-upkeep-takes-a-made-up-head](known-upkeep-takes-a-made-up-head.md) | Trustees signed an upkeep whose head did not exist |
 | [known-void-flag-overrides-except](known-void-flag-overrides-except.md) | `--irregular void` voided a change that the ruling excepted |
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
+| [large-set-needs-addresses-and-no-draft](large-set-needs-addresses-and-no-draft.md) | A holder with two keys, or no addresses, could sign only a small AS set |
 | [large-tile-blocks-the-log-scan](large-tile-blocks-the-log-scan.md) | One tile over 8 MiB stopped every client's reading of the log |
+| [last-late-hold-loses-a-rows-route](last-late-hold-loses-a-rows-route.md) | A hold that began during a run left a neighbouring row with no route |
 | [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
 | [last-resort-fails-every-check](last-resort-fails-every-check.md) | The last resort that a refusal names is WRONG at every check |
+| [last-sale-cuts-a-route-whose-successor-is-held](last-sale-cuts-a-route-whose-successor-is-held.md) | A sale ended a route whose successor was held |
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
+| [last-waiting-route-keeps-a-withdrawn-origin](last-waiting-route-keeps-a-withdrawn-origin.md) | A withdrawn origin stayed authorised behind another origin's successor |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
 | [late-signature-says-nothing-was-fenced](late-signature-says-nothing-was-fenced.md) | After one more signature on a sent order, `upkeep` could say that nothing was fenced |
 | [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
@@ -575,7 +586,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-forgotten-omit-publishes-a-field](pilot-forgotten-omit-publishes-a-field.md) | A forgotten `--omit` published what the founding had withheld |
 | [pilot-new-custodian-falls-with-one-holder](pilot-new-custodian-falls-with-one-holder.md) | Voiding one enrolment undid a custodian's appointment for up to 900 other holders |
 | [pilot-older-dump-undoes-an-allocation](pilot-older-dump-undoes-an-allocation.md) | An older delegated file undid today's allocation |
+| [pilot-reconcile-alarms-on-a-true-dump](pilot-reconcile-alarms-on-a-true-dump.md) | After a claimed holder's transfer, every run raised an alarm |
+| [pilot-reconcile-misses-a-false-other-registry](pilot-reconcile-misses-a-false-other-registry.md) | `reconcile` missed a custodial holder that a thief had made another registry |
 | [pilot-reconcile-refuses-nested-assignments](pilot-reconcile-refuses-nested-assignments.md) | `reconcile` refused its own changes where a transfer cut nested assignments |
+| [pilot-reconcile-splits-an-organisation](pilot-reconcile-splits-an-organisation.md) | An organisation that got its first numbers became two holders |
+| [pilot-reconciled-organisation-proven-absent](pilot-reconciled-organisation-proven-absent.md) | An organisation that `reconcile` brought in was proven not to exist |
 | [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
 | [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
@@ -842,6 +857,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-reconcile-empties-large-set-meanwhile](spec-reconcile-empties-large-set-meanwhile.md) | During a clean `reconcile`, a large AS set did not exist for seconds |
 | [spec-reconcile-ends-unchanged-set](spec-reconcile-ends-unchanged-set.md) | `reconcile` deleted an AS set that the dump still had |
 | [spec-reconcile-gives-old-name-to-new-set](spec-reconcile-gives-old-name-to-new-set.md) | After `reconcile`, an imported set's name led to another set |
+| [spec-reconcile-takes-new-ids-for-sales](spec-reconcile-takes-new-ids-for-sales.md) | `reconcile` took fresh opaque ids for a sale of every block |
 | [spec-several-keys-mean-the-first](spec-several-keys-mean-the-first.md) | A `.pub` file with several keys meant its first |
 | [spec-whois-proves-routes-absent](spec-whois-proves-routes-absent.md) | WHOIS "proved" that a block had no more specific routes when it had some |
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
@@ -853,12 +869,19 @@ An entry is named after the script that first showed its bug. The README lists t
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
 | [stranded-witnesses-give-a-dead-floor](stranded-witnesses-give-a-dead-floor.md) | Stranded witnesses gave a restarting cosigner a floor that nothing would extend |
 | [stress-bundle-gets-others-refused](stress-bundle-gets-others-refused.md) | One member's large bundle got other members' small changes refused |
+| [stress-cold-hashes-exhaust-memory](stress-cold-hashes-exhaust-memory.md) | Each request for an old tile's hashes decoded that tile by itself |
+| [stress-filter-queries-have-no-turns](stress-filter-queries-have-no-turns.md) | One address queued minutes of filter queries at a follower |
+| [stress-junk-upload-exhausts-a-mirror](stress-junk-upload-exhausts-a-mirror.md) | A junk upload of 105 bytes had a mirror read most of a tile |
 | [stress-one-address-stops-a-recovery](stress-one-address-stops-a-recovery.md) | One address took each witness's only turn at its history, and a recovery was refused after its fence |
 | [stress-q104-broken-push-never-resumes](stress-q104-broken-push-never-resumes.md) | A mirror that refused `/log/` was never fed again after one failed upload |
+| [stress-q49-parcels-exhaust-memory](stress-q49-parcels-exhaust-memory.md) | A parcel of empty documents took 24 times its size once parsed |
+| [stress-q50-private-port-waits-for-ever](stress-q50-private-port-waits-for-ever.md) | A private port waited for a trickling body without limit |
 | [stress-q88-lost-round-stops-writes](stress-q88-lost-round-stops-writes.md) | A lost round that reached the witnesses and no mirror stopped all writes |
 | [stress-q95-slow-rounds-end-unknown](stress-q95-slow-rounds-end-unknown.md) | With slow witnesses, a third of all changes ended as unknown |
 | [stress-q98-proxy-refusal-stops-writes-for-good](stress-q98-proxy-refusal-stops-writes-for-good.md) | A proxy that refused a large body with anything but 413 stopped all writes |
 | [stress-redated-note-stops-writes](stress-redated-note-stops-writes.md) | A stranger who posted a mirror's checkpoint back with later times stopped all writes |
+| [stress-resent-changes-exhaust-memory](stress-resent-changes-exhaust-memory.md) | Saved changes that were sent again were read from the log with no turn |
+| [stress-whois-queue-exhausts-memory](stress-whois-queue-exhausts-memory.md) | WHOIS queries that waited for a turn each held a full-size buffer |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [suspect-bind-restores-an-enrolment-key](suspect-bind-restores-an-enrolment-key.md) | `holder bind` restored an enrolment's key that `contact replace` had removed |
 | [suspect-new-trustee-signs-a-post-dated-order](suspect-new-trustee-signs-a-post-dated-order.md) | A trustee with a trust file from before its appointment signed a post-dated order |
@@ -868,6 +891,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q07-sale-drops-an-uncounted-assignment](suspect-q07-sale-drops-an-uncounted-assignment.md) | A sale deleted an assignment that was saved while it was on its way |
 | [suspect-q10-honest-change-is-unauthorized](suspect-q10-honest-change-is-unauthorized.md) | A member who relied on a false seal was told only "unauthorized" |
 | [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |
+| [suspect-q17-sale-ends-an-unrelated-set](suspect-q17-sale-ends-an-unrelated-set.md) | A sale of addresses ended the seller's AS set |
 | [suspect-q18-cut-dump-deletes-records](suspect-q18-cut-dump-deletes-records.md) | `reconcile` deleted the routes that a cut dump lacked |
 | [suspect-q23-broken-set-shortens-a-filter](suspect-q23-broken-set-shortens-a-filter.md) | A set that had lost a page silently shortened the filters that included it |
 | [suspect-q24-watch-judges-by-todays-demand](suspect-q24-watch-judges-by-todays-demand.md) | A watch from an index judged by today's demand |
@@ -880,6 +904,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q44-pools-id-reads-as-as0](suspect-q44-pools-id-reads-as-as0.md) | A lookup read the pool's id as AS0 |
 | [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |
 | [suspect-q51-old-operator-outlives-recovery](suspect-q51-old-operator-outlives-recovery.md) | The old operator's key outlived a recovery that named no operator |
+| [suspect-q53-import-publishes-an-address](suspect-q53-import-publishes-an-address.md) | A large import published stray e-mail addresses with only a note |
 | [suspect-q54-new-keys-are-plain](suspect-q54-new-keys-are-plain.md) | `recover --new-keys` wrote people's keys in the clear |
 | [suspect-q57-bind-restores-a-removed-key](suspect-q57-bind-restores-a-removed-key.md) | One hostile replica could have `holder bind` restore a removed key |
 | [suspect-q58-post-dated-order-undoes-a-later-one](suspect-q58-post-dated-order-undoes-a-later-one.md) | Trustees with no trust file signed a post-dated order, which undid a later one |
@@ -889,6 +914,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q66-past-alarms-miss-a-second-false-state](suspect-q66-past-alarms-miss-a-second-false-state.md) | `--past-alarms` missed a second false state (partly open) |
 | [suspect-q67-mistyped-key-locks-out](suspect-q67-mistyped-key-locks-out.md) | One mistyped digit in a key's rotation locked a holder out for good |
 | [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
+| [suspect-q99-ended-sets-fill-an-as-number](suspect-q99-ended-sets-fill-an-as-number.md) | Ended AS sets filled their AS number for good |
 | [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
 | [swelling-pass-stalls-recovery](swelling-pass-stalls-recovery.md) | The second pass for swollen answers held a recovery for hours |
 | [swollen-decoy-hides-a-path-from-resumed-audit](swollen-decoy-hides-a-path-from-resumed-audit.md) | A deleted decoy hid a swollen path from every resumed audit |

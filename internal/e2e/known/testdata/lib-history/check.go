@@ -79,6 +79,7 @@ func check(r *record) *checker {
 	c.checkSets()
 	c.checkWatch()
 	c.checkStaff()
+	c.checkErrands()
 	each(c.Windows, c.checkWindow)
 	return c
 }
@@ -144,7 +145,7 @@ func (c *checker) checkLog() {
 		if entry.TypeOf(e) == entry.TypeSeal || entry.TypeOf(e) == entry.TypeEpochPart {
 			continue
 		}
-		if slices.Contains(c.Padding, index) || c.Padder != entry.Pool && bytes.Contains(e, c.Padder[:]) || c.Setter != entry.Pool && bytes.Contains(e, c.Setter[:]) {
+		if slices.Contains(c.Padding, index) || c.isOutsiders(e) || c.Padder != entry.Pool && bytes.Contains(e, c.Padder[:]) || c.Setter != entry.Pool && bytes.Contains(e, c.Setter[:]) {
 			continue
 		}
 		change, err := entry.ParseChange(e)
@@ -361,6 +362,9 @@ func (c *checker) checkRefusal(w *submit) {
 }
 
 func (c *checker) checkRead(r *read) {
+	if len(c.Outsiders) > 0 {
+		r.Saw.Routes = slices.DeleteFunc(r.Saw.Routes, clerksRoute.MatchString)
+	}
 	if r.Kind == "document" {
 		c.checkDocument(r)
 		return
@@ -716,6 +720,8 @@ func (c *checker) checkWindow(f window) {
 		}
 	}
 }
+
+var clerksRoute = regexp.MustCompile(`^100\.(68|69|70|71)\.`)
 
 var particulars = regexp.MustCompile(`"http[^"]*"|[0-9a-f]{16,}|[0-9][0-9.:/]*|\n`)
 

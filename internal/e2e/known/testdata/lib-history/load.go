@@ -85,6 +85,9 @@ func newLoad(c *cluster, o options) *load {
 	}
 	l.setUp()
 	l.setUpSets()
+	if o.clerks {
+		l.setUpClerks()
+	}
 	return l
 }
 
@@ -238,6 +241,9 @@ func (l *load) run(ctx context.Context) {
 	for _, follower := range l.c.followers {
 		all.Go(func() { l.watch(ctx, follower) })
 		all.Go(func() { l.watchFollower(ctx, follower) })
+	}
+	if l.clerks {
+		l.runClerks(ctx, &all)
 	}
 	if l.staff {
 		l.runStaff(ctx, &all)

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -18,16 +19,18 @@ import (
 )
 
 type options struct {
-	updates, lookups, large                                 float64
-	most                                                    uint64
-	erasure, control, stuck, wild, nginx, power, staff, tls bool
-	erasures, resent                                        int
-	slow                                                    string
-	roundTrip, far, farMirrors, apart                       time.Duration
-	followers, setters, port                                int
-	from, members, how, whose                               string
-	histories                                               float64
+	updates, lookups, large                                         float64
+	most                                                            uint64
+	erasure, control, stuck, wild, nginx, power, staff, tls, clerks bool
+	erasures, resent                                                int
+	slow                                                            string
+	roundTrip, far, farMirrors, apart                               time.Duration
+	followers, setters, port                                        int
+	from, members, how, whose                                       string
+	histories                                                       float64
 }
+
+var dealer *rand.Rand
 
 func main() {
 	var o options
@@ -49,6 +52,7 @@ func main() {
 	flag.DurationVar(&o.apart, "apart", 0, "the usual round trip between replicas")
 	flag.BoolVar(&o.power, "power", false, "give nodes file systems of their own, for the episodes power and crowd; needs root, and unshare -m")
 	flag.BoolVar(&o.staff, "staff", false, "run backups, the monitor, audits, exports, erasures and notices throughout")
+	flag.BoolVar(&o.clerks, "clerks", false, "members also use the commands: record sync, edits, orders, evidence and sales")
 	flag.BoolVar(&o.tls, "tls", false, "serve replicas and mirrors with TLS; needs openssl")
 	flag.IntVar(&o.port, "port", 21000, "the ports follow this one: about 180, or 330 with 40 witnesses")
 	flag.IntVar(&o.followers, "followers", 3, "how many followers")
@@ -64,7 +68,9 @@ func main() {
 	only := flag.String("only", "", "only violations of these kinds, with commas, decide the exit status")
 	doctored := flag.Bool("doctor", false, "also show that doctored copies of the record fail")
 	again := flag.String("check", "", "only check the record in this file")
+	seed := flag.Uint64("seed", 1, "fixes the episodes that -duration deals, not their details or timing")
 	flag.Parse()
+	dealer = rand.New(rand.NewPCG(*seed, 0))
 	for _, path := range []*string{dir, &o.from, &o.members} {
 		if *path != "" {
 			*path, _ = filepath.Abs(*path)
@@ -81,7 +87,8 @@ func main() {
 		must(err)
 		must(gob.NewDecoder(file).Decode(r))
 	} else {
-		plan := shuffled(slices.Collect(maps.Keys(episodes)))
+		plan := slices.Sorted(maps.Keys(episodes))
+		dealer.Shuffle(len(plan), func(i, j int) { plan[i], plan[j] = plan[j], plan[i] })
 		if *list != "" {
 			plan = strings.Split(*list, ",")
 		} else if o.from != "" {
@@ -136,7 +143,7 @@ func run(o options, dir string, witnesses int, fill uint64, plan []string, durat
 	for i, start := 0, time.Now(); healthy && len(enough) == 0 && c.logKey < spareKeys-2 && (duration == 0 && i < len(plan) || time.Since(start) < duration); i++ {
 		name := plan[i%len(plan)]
 		if duration > 0 && i >= len(plan) {
-			name = pick(plan)
+			name = plan[dealer.IntN(len(plan))]
 		}
 		episode := episodes[name]
 		if episode == nil {

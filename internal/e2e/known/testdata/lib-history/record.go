@@ -163,6 +163,8 @@ type record struct {
 	Jobs              []*job // see staff.go
 	PassedOn, Exports []string
 	Told              map[uint64][]string
+	Outsiders         []entry.HolderID // see clerks.go
+	Errands           []*errand
 	Thefts            []*theft
 
 	// How things stood at the end.
