@@ -34,7 +34,7 @@ type Past struct {
 // A Line is one line of the differences. It says what is so now, whatever was
 // so before, and can therefore be applied twice.
 type Line struct {
-	// Type is begin, holder, holdings, record or end.
+	// Type is begin, holder, holdings, sets, record or end.
 	Type string `json:"type"`
 
 	// For begin and end.
@@ -49,6 +49,8 @@ type Line struct {
 	// The holdings within Range are now Holdings.
 	Range    number.Range    `json:"range,omitzero"`
 	Holdings []state.Holding `json:"holdings,omitempty"`
+	// The AS sets of the one AS number in Range are now Sets.
+	Sets []Set `json:"sets,omitempty"`
 	// The record with this Name is now Pieces, or gone if there are none.
 	Name   *entry.Name    `json:"name,omitempty"`
 	Pieces []state.Record `json:"pieces,omitempty"`
@@ -151,6 +153,7 @@ func writeDifferences(w io.Writer, past Past, v View) (int, error) {
 	for _, f := range number.Families {
 		d.diffHoldings(f)
 	}
+	d.diffSets()
 	for _, f := range number.Families {
 		lines, err := writeAll(buffered, d.pairs(f), writeRecords)
 		d.lines += lines

@@ -118,8 +118,12 @@ func (r *registry) open() *Log {
 }
 
 func (r *registry) recover(ruling rules.Ruling) {
+	r.recoverUnder(r.chain.Current().Config.Rules, ruling)
+}
+
+func (r *registry) recoverUnder(version uint32, ruling rules.Ruling) {
 	record := trusttest.Recovery(r.chain.Current(), r.tree)
-	record.Ruling = ruling
+	record.Ruling, record.Config.Rules = ruling, version
 	job := replay.Job{Size: r.tree.Size, Epochs: append(r.chain.Effects(), record.Effect()), NewReader: r.open().proven.NewWholeReader}
 	result := must(replay.Run(r.t.Context(), job))
 	record.StateRoot, record.QuarantineRoot = result.State.Root(), result.Quarantine.Root()
@@ -148,13 +152,14 @@ type downstream struct {
 	holders  map[entry.HolderID]*state.Holder
 	holdings []state.Holding
 	records  map[entry.Name][]state.Record
+	sets     map[number.Range][]Set
 }
 
 // copyOf is a downstream system that copied what the replicas serve.
 func (r *registry) copyOf() *downstream {
 	var out bytes.Buffer
 	must(writeDifferences(&out, Past{}, View{State: r.txn.Commit()}))
-	d := &downstream{holders: map[entry.HolderID]*state.Holder{}, records: map[entry.Name][]state.Record{}}
+	d := &downstream{holders: map[entry.HolderID]*state.Holder{}, records: map[entry.Name][]state.Record{}, sets: map[number.Range][]Set{}}
 	d.apply(out.String())
 	return d
 }
@@ -171,6 +176,10 @@ func (d *downstream) apply(text string) (lines []Line) {
 		case "holdings":
 			d.holdings = slices.DeleteFunc(d.holdings, func(h state.Holding) bool { return h.Range.Overlaps(l.Range) })
 			d.holdings = append(d.holdings, l.Holdings...)
+		case "sets":
+			if d.sets[l.Range] = l.Sets; l.Sets == nil {
+				delete(d.sets, l.Range)
+			}
 		case "record":
 			if d.records[*l.Name] = l.Pieces; l.Pieces == nil {
 				delete(d.records, *l.Name)
