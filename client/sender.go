@@ -194,6 +194,9 @@ func (s *sender) outlived(ctx context.Context, change *Change) bool {
 				return e.Context == change.Context
 			})
 		}
+		if rules.CheckRetired(uint64(head.chain.Epoch(head.Number.Epoch).Config.Rules), change.Op) != nil {
+			return true
+		}
 		_, lapses := change.Op.(*entry.RecordOp)
 		return lapses && head.Tree.Size > change.Stamp.Seen && head.Tree.Size-change.Stamp.Seen > rules.Window
 	}

@@ -11,14 +11,16 @@ import (
 
 // checkSetForm refuses a change to a set in the form of another version of the rules.
 func checkSetForm(meta *Meta, op entry.Op) error {
-	record, ok := op.(*entry.RecordOp)
-	if !ok {
-		return nil
-	}
-	switch _, isNew := SetChangeOf(SetsVersion, op); {
-	case isNew && !meta.HasSets():
+	if _, isNew := SetChangeOf(SetsVersion, op); isNew && !meta.HasSets() {
 		return refuse(RefusedVersion, "this change to an AS set needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre operator upkeep --newest-rules`", SetsVersion, meta.Version)
-	case !isNew && meta.bars(record.Name.Kind, record.Fields):
+	}
+	return CheckRetired(meta.Version, op)
+}
+
+// CheckRetired refuses a change whose form is valid neither under this version of the rules, nor under any later one.
+func CheckRetired(version uint64, op entry.Op) error {
+	meta := Meta{Version: version}
+	if record, ok := op.(*entry.RecordOp); ok && meta.bars(record.Name.Kind, record.Fields) && !IsSetChange(&meta, op) {
 		return refuse(RefusedVersion, "from version %d of the rules, an AS set does not lie in the fields of %s: upgrade to release 0.12.0 or later, and draft the change again with `cadastre route as-set`", SetsVersion, record.Name)
 	}
 	return nil

@@ -33,3 +33,34 @@ func TestRefusalIsFinalOnlyOnceSavedHistoryHasPassedTheStampsLastIndex(t *testin
 		}
 	}
 }
+
+func TestTheAdoptionMakesTheRefusalOfAnOldSetChangeFinal(t *testing.T) {
+	const adoption = 100
+	founding := trusttest.Founding(4, 3, 1)
+	founding.Config.Rules = rules.SetsVersion - 1
+	before := trusttest.Found(t, founding)
+	upkeep := trusttest.Recovery(before.Current(), trusttest.NewLog(adoption, 0).Tree(adoption))
+	trusttest.AdoptSets(upkeep)
+	old := &sealedState{chain: before, tree: checkpoint.Tree{Size: adoption}}
+	adopted := &sealedState{chain: trusttest.Extend(t, before, upkeep), tree: checkpoint.Tree{Size: adoption + 2}}
+	for name, c := range map[string]struct {
+		line  line
+		field string
+		final bool
+	}{
+		"the adoption is in an open round": {line{old, adopted}, "as-set-edit-00", false},
+		"the adoption is saved":            {line{adopted}, "as-set-edit-00", true},
+		"it is about no set":               {line{adopted}, "descr", false},
+	} {
+		r := &changeFinder{progress: new(progress)}
+		r.line.Store(&c.line)
+		op := &entry.RecordOp{Name: entry.Name{Kind: entry.KindHolding}, Fields: entry.Fields{}.With(c.field, "text")}
+		change := &entry.Change{Context: before.Current().Context, Stamp: entry.Stamp{Seen: 9}, Op: op}
+		if d, _ := r.tooLate(change); d.Final != c.final {
+			t.Errorf("%s: %+v", name, d)
+		}
+		if first, end := span(adopted.chain, change); first != 9 || end < adoption {
+			t.Errorf("%s: a saved copy is sought only from %d to %d", name, first, end)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func (f *changeFinder) findAside(ctx context.Context, aside *verdict.Store, c lo
 func span(chain *trust.Chain, c *entry.Change) (first, end uint64) {
 	first = ^uint64(0)
 	for _, e := range chain.Epochs() {
-		if e.Context == c.Context {
+		if e.Context == c.Context && rules.CheckRetired(uint64(e.Config.Rules), c.Op) == nil {
 			first = min(first, e.Record.Head.Size)
 			end = ^uint64(0)
 		} else if end != 0 {
@@ -188,7 +189,7 @@ func (f *changeFinder) tooLate(c *entry.Change) (refusal decision, late bool) {
 		why = rules.WrongContext
 	}
 	outcome := rules.Outcome{Fault: why}
-	refusal = undone(outcome.Err())
+	refusal = undone(cmp.Or(rules.CheckRetired(uint64(saved.epoch().Config.Rules), c.Op), outcome.Err()))
 	refusal.Final = true
 	return refusal, true
 }
