@@ -58,31 +58,38 @@ func (in *intake) refusalOfAll() *decision {
 
 // decideParcel returns when every batch is decided. It admits none unless this replica leads in the attempt's term.
 func (in *intake) decideParcel(ctx context.Context, p parcel) {
-	if l := in.leader.Load(); l != nil && l.raft.Term() == p.term && l.senders.note(p.attempt) {
-		// The sender should hear the reason before its own time runs out.
-		ctx, cancel := context.WithTimeoutCause(ctx, l.submitLimit()-time.Second/4, errTooSlow)
-		defer cancel()
-		l.decideParcel(ctx, p)
+	l := in.leader.Load()
+	if l == nil || l.raft.Term() != p.term || !l.senders.note(p.attempt) {
+		p.admitted()
+		for i, batch := range p.batches {
+			p.decided(i, slices.Repeat([]decision{undone(errNotLeading)}, len(batch)))
+		}
 		return
 	}
-	p.refuse(errNotLeading)
+	// The sender should hear the reason before its own time runs out.
+	ctx, cancel := context.WithTimeoutCause(ctx, l.submitLimit()-time.Second/4, errTooSlow)
+	defer cancel()
+	defer in.undecided.Add(-p.memory)
+	if in.undecided.Add(p.memory) > parcelRoom && p.memory > 0 {
+		in.turnAway(ctx, p)
+		return
+	}
+	l.decideParcel(ctx, p)
 }
 
-func (p parcel) refuse(why error) {
+// turnAway refuses those of p's changes that are not in the log. It waits for no search, since p has no room to wait in.
+func (in *intake) turnAway(ctx context.Context, p parcel) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	cancel(errOverloaded)
 	p.admitted()
 	for i, batch := range p.batches {
-		p.decided(i, slices.Repeat([]decision{undone(why)}, len(batch)))
+		p.decided(i, in.finder.refuseAll(ctx, batch, undone(errOverloaded)))
 	}
 }
 
 // decideForwarded is decideParcel for another replica. That one looks for an order's
 // own copy too, but may have yet to learn of the trustees who signed the order.
 func (in *intake) decideForwarded(ctx context.Context, p parcel) {
-	defer in.undecided.Add(-p.memory)
-	if in.undecided.Add(p.memory) > parcelRoom {
-		p.refuse(errOverloaded)
-		return
-	}
 	catchUp, reply := sync.OnceValue(func() error { return in.finder.reachWitnessed(ctx) }), p.decided
 	p.decided = func(batch int, decisions []decision) {
 		for i, d := range decisions {

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"meridian.example/cadastre/api"
@@ -36,17 +35,27 @@ func TestAParcelHoldsNoMoreThanTheAPILetsThrough(t *testing.T) {
 }
 
 func TestAParcelIsBusyWhileUndecidedOnesFillTheRoom(t *testing.T) {
-	p, err := readParcel(bytes.NewReader(parcelOf(t, 1, 1000)), 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	g := newRegistry(t, 1)
+	saved := g.save(0, g.fresh())
+	g.hold(saved)
+	r, padded := g.at(0), g.fresh()
+	padded.Documents = make([][]byte, 1000)
 	for taken, busy := range map[int64]bool{0: false, parcelRoom - 20_000: true} {
-		in := &intake{leader: new(atomic.Pointer[leader])}
-		var got decision
-		in.undecided.Store(taken)
-		p.admitted, p.decided = func() {}, func(_ int, d []decision) { got = d[0] }
-		if in.decideForwarded(t.Context(), p); got.Busy != busy || !got.Retry || in.undecided.Load() != taken {
-			t.Errorf("with %d bytes taken: got %+v, and %d stay taken", taken, got, in.undecided.Load())
+		r.intake.undecided.Store(taken)
+		var got []decision
+		g.eventually("the parcel meets a leader", func() bool {
+			wire := appendBatch(appendRequests(attempt{term: r.raftStatus().Term}), []server.Submission{padded, saved.Submission})
+			p, err := readParcel(bytes.NewReader(wire), 1)
+			check(t, err)
+			p.admitted, p.decided = func() {}, func(_ int, d []decision) { got = d }
+			r.intake.decideForwarded(t.Context(), p)
+			return !got[0].Again && !got[1].Again
+		})
+		if got[0].Outcome != api.Refused || got[0].Busy != busy || busy && !got[0].Retry || r.intake.undecided.Load() != taken {
+			t.Errorf("with %d bytes taken: got %+v, and %d stay taken", taken, got[0], r.intake.undecided.Load())
+		}
+		if busy && (got[1].Outcome != api.Saved || int64(got[1].Index) != saved.index) {
+			t.Errorf("the change that was saved at %d: got %+v", saved.index, got[1])
 		}
 	}
 }
