@@ -8,6 +8,6 @@
 
 **Fix.** A query takes its address's turn first. Every wait for a turn at a replica or follower ends after 10 s, or when the server closes the connection.
 
-**Tests.** `TestAQueryWaitsForItsAddressButNotForEver` in `internal/feeds/irr`.
+**Tests.** `TestAQueryWaitsForItsAddressWhileBothEndsStay` in `internal/feeds/irr`.
 
-**Cost.** A query that gets no turn loses its connection. That is the only refusal after which `bgpq4` prints no empty filter.
+**Cost.** A query that gets no turn loses its connection. That is the only refusal after which `bgpq4` prints no empty filter. It [refused honest scripts](ports-parallel-filters-are-dropped.md), so now only a query whose client has gone is dropped.

@@ -2,7 +2,9 @@ package irr
 
 import (
 	"bufio"
+	"errors"
 	"net"
+	"os"
 	"runtime"
 	"strings"
 	"time"
@@ -22,16 +24,26 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 	// One filter can take a query for each AS number, so a rate would cut it short. Half the cores are left for the rest.
 	cores := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	// The address's own turn comes first, so that its flood waits for itself and not ahead of others.
-	inTurn := func(c net.Conn, feed *feeds.Feed, query string) (reply string, err error) {
-		err = server.OnCore(c, func() error {
-			return server.InTurn(c, cores, func() (err error) {
-				if reply, err = answer(feed.Index, source, query); err != nil {
-					withheld(err)
-				}
-				return err
-			})
-		})
-		return reply, err
+	// A query waits for as long as its client does, since bgpq4 never asks again.
+	inTurn := func(c net.Conn, in *bufio.Reader, query string) (reply string, answered bool) {
+		hadTurn := false
+		work := func() (err error) {
+			hadTurn = true
+			if feed := current(); feed != nil {
+				reply, err = answer(feed.Index, source, query)
+				answered = err == nil
+			}
+			return err
+		}
+		for {
+			err := server.OnCore(c, func() error { return server.InTurn(c, cores, work) })
+			if hadTurn && err != nil {
+				withheld(err)
+			}
+			if hadTurn || hasEnded(c, in) {
+				return reply, answered
+			}
+		}
 	}
 	return func(c net.Conn, in *bufio.Reader, limits server.Limits) {
 		for stays := false; ; {
@@ -47,13 +59,22 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 				stays = true
 			case query == "":
 			default:
-				reply, err := inTurn(c, feed, query)
-				if err != nil || !send(c, reply, limits) || !stays {
+				reply, answered := inTurn(c, in, query)
+				if !answered || !send(c, reply, limits) || !stays {
 					return
 				}
 			}
 		}
 	}
+}
+
+// hasEnded reports whether either side has closed c, as far as in can read ahead.
+func hasEnded(c net.Conn, in *bufio.Reader) bool {
+	if c.SetReadDeadline(time.Now().Add(100*time.Millisecond)) != nil {
+		return true
+	}
+	_, err := in.Peek(in.Size())
+	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func send(c net.Conn, text string, limits server.Limits) (sent bool) {

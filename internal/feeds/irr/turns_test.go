@@ -21,8 +21,8 @@ type readyListener struct {
 
 func (l readyListener) Accept() (net.Conn, error) { return l.conn, nil }
 
-func TestAQueryWaitsForItsAddressButNotForEver(t *testing.T) {
-	for _, stopping := range []bool{false, true} {
+func TestAQueryWaitsForItsAddressWhileBothEndsStay(t *testing.T) {
+	for leaver, longest := range map[string]time.Duration{"the server": time.Second, "the client": time.Minute, "nobody": time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			s := server.New(nil, server.Config{Limits: server.Limits{CoresPerAddress: 1}})
 			near, far := net.Pipe()
@@ -30,19 +30,19 @@ func TestAQueryWaitsForItsAddressButNotForEver(t *testing.T) {
 			go fmt.Fprintln(near, "!v")
 			replied := make(chan []byte)
 			go func() { reply, _ := io.ReadAll(near); replied <- reply }()
-			longest := time.Minute
-			if stopping {
-				longest = time.Second
-				time.AfterFunc(longest, func() { _ = c.Close() })
+			if end := map[string]net.Conn{"the server": c, "the client": near}[leaver]; end != nil {
+				time.AfterFunc(time.Second, func() { _ = end.Close() })
 			}
+			go func() { _ = server.OnCore(c, func() error { time.Sleep(time.Hour); return nil }) }() // the address's one turn
+			synctest.Wait()
 			began := time.Now()
-			_ = server.OnCore(c, func() error { // The address's one turn is in use throughout.
-				Dialect("T", func() *feeds.Feed { return new(feeds.Feed) }, func(err error) { t.Error(err) })(c, bufio.NewReader(c), s.Limits())
-				return c.Close()
-			})
-			if reply := <-replied; len(reply) > 0 || time.Since(began) > longest {
-				t.Errorf("stopping %t: got %q after %v", stopping, reply, time.Since(began))
+			Dialect("T", func() *feeds.Feed { return new(feeds.Feed) }, func(err error) { t.Error(err) })(c, bufio.NewReader(c), s.Limits())
+			_ = c.Close()
+			reply, took, stays := <-replied, time.Since(began), leaver == "nobody"
+			if (len(reply) > 0) != stays || took > longest || stays && took < longest {
+				t.Errorf("%s leaves: got %q after %v", leaver, reply, took)
 			}
+			time.Sleep(2 * time.Hour)
 		})
 	}
 }
