@@ -55,7 +55,9 @@ func TestAFileThatHangsHoldsUpNothingElse(t *testing.T) {
 			return strings.Contains(string(file), origin)
 		})
 	}
-	if ended := live.Current().AppendPrefixes(nil, 64666); len(ended) > 0 {
+	var feed *Feed
+	await("it answers, as it does not just after a stall", func() bool { feed = live.Current(); return feed != nil })
+	if ended := feed.AppendPrefixes(nil, 64666); len(ended) > 0 {
 		t.Error("queries still give", ended)
 	}
 	await("it reports the file", func() bool { return strings.HasSuffix(live.Problem(time.Now().Add(lateAfter)), ": slurm.json") })
