@@ -151,7 +151,7 @@ func admitValid(d Directory, trial *trial, out Outcome, now time.Time) error {
 		return m.staffed(op.Holder, op.Role, int(op.Need), nil)
 	case *entry.BindKeys:
 		if !d.Meta().ranked() && slices.ContainsFunc(op.Bindings, entry.Binding.Replaces) {
-			return refuse(RefusedVersion, "replacing all of a holder's contacts needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre upkeep`", rankedVersion, d.Meta().Version)
+			return refuse(RefusedVersion, "replacing all of a holder's contacts needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre operator upkeep --newest-rules`", rankedVersion, d.Meta().Version)
 		}
 	case *entry.SetDetails:
 		if IsOrder(d, a) && !out.Order { // Apply ranks it as an order, and does not mark it as one
