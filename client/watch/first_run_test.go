@@ -1,13 +1,25 @@
 package watch
 
 import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"reflect"
 	"testing"
+	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/state"
 )
 
 // withAndWithoutHistory runs a test with a replica that serves histories, and with one that does not.
@@ -104,4 +116,58 @@ func TestACountryIsToConfirmOnlyWhereAStoredStatusMakesItAFact(t *testing.T) {
 func TestAPurchaseThatNoRegistrarApprovedIsToConfirm(t *testing.T) {
 	s := newScene(t)
 	s.want("flagged", Event.Flagged, []entry.ID{s.save(s.Change(s.purchase("10.2.5.0/24"), "ALICE", "THIEF"))})
+}
+
+func TestASetsShortNameIsToConfirm(t *testing.T) {
+	s := newScene(t)
+	op := s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With(routes.FieldAliases, "AS64500:AS-BIG"))
+	s.want("flagged", Event.Flagged, []entry.ID{s.log(s.Change(op, "ALICE"))})
+}
+
+func TestAPositionKeepsItsKeysWhateverTheAssignments(t *testing.T) {
+	contacts, records := filter.Listed(9, 2, 2, true), new(filter.Records)
+	contacts.Believe(key("ALICE"), entry.AllRoles, 2)
+	for i := range maxListBytes {
+		records.Given = append(records.Given, block(fmt.Sprintf("10.%d.%d.0/24", i/256, i%256)))
+	}
+	home, abroad := overflow{t.TempDir()}, overflow{t.TempDir()}
+	p, err := Position{Epoch: 1, Next: 9, Holder: entry.ID{1}.String(), Keys: formatKeys(&contacts) + formatRecords(records)}.shortened(home)
+	logtest.Must(t, err)
+	p, err = ParsePosition(p.String())
+	logtest.Must(t, err)
+	for o, wantRecords := range map[overflow]*filter.Records{home: records, abroad: nil} {
+		if got, err := p.contacts(o); err != nil || !reflect.DeepEqual(got, &contacts) {
+			t.Errorf("with the file: %v, the contacts are %v, %v", o == home, got, err)
+		}
+		if got, err := p.records(o); err != nil || !reflect.DeepEqual(got, wantRecords) {
+			t.Errorf("with the file: %v, the records are wrong: %v", o == home, err)
+		}
+	}
+}
+
+func TestAHistoryThatNeverEndsLeavesTheWatchToTheLog(t *testing.T) {
+	s := newScene(t)
+	honest, err := url.Parse(servertest.Serve(t, s.Registry, server.Config{Index: s.Index()}))
+	logtest.Must(t, err)
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(honest))
+	mux.HandleFunc(api.PathHistory, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	liar := httptest.NewServer(mux)
+	defer liar.Close()
+	defer liar.CloseClientConnections()
+	// No request times out, as none does among endless empty pages.
+	c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{liar.URL}, Timeout: time.Hour})
+	logtest.Must(t, err)
+	defer c.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	s.options.Trouble, s.options.Believes = func(error) {}, func(*state.Holder) {}
+	start := starter{client: c, options: &s.options, historyPatience: time.Millisecond}
+	m, err := start.start(ctx, Target{Holder: "ALICE"})
+	logtest.Must(t, err)
+	logtest.Must(t, start.settle(ctx))
+	if !m.filter.Contacts.Keys[key("ALICE")].Counts {
+		t.Error("the holder's key does not count")
+	}
 }

@@ -56,18 +56,27 @@ func appendThreshold(b []byte, t filter.Threshold) []byte {
 	return t.Floor.Append(binary.AppendUvarint(append(b, byte(t.Need)), t.Lowered))
 }
 
+// shortKeys leaves out the records, and the contacts only if they are too long by themselves. A watch without those needs a replica.
+func shortKeys(whole string) string {
+	contacts, _, _ := strings.Cut(strings.TrimPrefix(whole, keysForm), ".")
+	if short := keysForm + contacts; len(short) <= maxListBytes {
+		return short
+	}
+	return keysForm
+}
+
 // hasContacts reports whether p's Keys are of release 0.8.0 or later.
 func (p Position) hasContacts() bool {
 	return strings.HasPrefix(p.Keys, keysForm) || strings.HasPrefix(p.Keys, undemandingForm)
 }
 
-// contacts returns the list that p has, or nil if it has only fingerprints, or its file is gone.
+// contacts returns the list that p has, or nil if it has only fingerprints, or the list was in a file that is gone.
 func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 	if !p.hasContacts() {
 		return p.roster(o), nil
 	}
 	whole, missing := o.restore(p.Keys)
-	if missing != "" {
+	if missing != "" && (whole == keysForm || whole == undemandingForm) {
 		return nil, nil
 	}
 	encoded, hasDemand := strings.CutPrefix(whole, keysForm)

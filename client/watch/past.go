@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
@@ -16,6 +17,9 @@ import (
 
 // longestHistory is the most pages of a holder's history that are read. Each entry comes with a proof, so the log itself is cheaper beyond.
 const longestHistory = 200
+
+// historyPatience bounds each of those pages, which a hostile replica can spread over a request for every entry of the log.
+const historyPatience = time.Minute
 
 // A past is the logged changes to one holder's contacts and thresholds, in order. An intruder
 // writes the registry's list as it likes, but cannot make these lead to a key of its own.
@@ -64,7 +68,9 @@ func (s *starter) readHistory(ctx context.Context, id entry.HolderID) (*past, er
 		if page == longestHistory {
 			return nil, fmt.Errorf("it has over %d entries", longestHistory*history.MaxLimit)
 		}
-		h, err := s.client.History(ctx, history.Subject{Holder: id}, before, history.MaxLimit)
+		asking, cancel := context.WithTimeout(ctx, s.historyPatience)
+		h, err := s.client.History(asking, history.Subject{Holder: id}, before, history.MaxLimit)
+		cancel()
 		if err != nil {
 			return nil, err
 		}

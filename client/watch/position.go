@@ -104,7 +104,7 @@ func (p Position) shortened(o overflow) (Position, error) {
 	shown := strings.SplitN(p.Held, ",", maxShown+1)
 	p.Held, heldErr = o.keep(strings.Join(shown[:min(len(shown), maxShown)], ","), p.Held)
 	if len(p.Keys) > maxListBytes {
-		p.Keys, keysErr = o.keep(keysForm, p.Keys)
+		p.Keys, keysErr = o.keep(shortKeys(p.Keys), p.Keys)
 	}
 	if len(p.Sold) > maxListBytes {
 		p.Sold, soldErr = o.keep(soldForm, p.Sold)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
@@ -23,6 +24,8 @@ type starter struct {
 	unanswered bool
 	// listings await settle.
 	listings []listing
+	// historyPatience is how long the replicas get for one page of a history.
+	historyPatience time.Duration
 }
 
 func (s *starter) newFeed() *feed.Feed {

@@ -108,7 +108,7 @@ func FollowAll(ctx context.Context, c *client.Client, targets []Target, options 
 	for _, target := range targets {
 		positions = append(positions, target.From)
 	}
-	w, start := &watcher{options: &options, report: report}, starter{client: c, options: &options}
+	w, start := &watcher{options: &options, report: report}, starter{client: c, options: &options, historyPatience: historyPatience}
 	for _, target := range targets {
 		m, err := start.start(ctx, target)
 		if err != nil {

@@ -3,6 +3,7 @@ package filter
 import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/rules"
 )
 
 // isEveryday lists what a holder's own keys may do without the holder being asked to confirm it. Any
@@ -28,6 +29,6 @@ func (r *Records) isEverydayRecord(op *entry.RecordOp) bool {
 		// Nearly every assignment has a country, which is a claim only beside certain statuses.
 		return !fields.MayClaim(op.Addresses.Family, op.Fields, func() []byte { return r.storedStatus(op.Name) })
 	}
-	// A replacement or deletion wipes whatever facts and routes the record has.
-	return op.Name.Kind == entry.KindHolding && !op.Replaces() && !fields.NamesAFact(op.Fields)
+	// Approval may be needed for any replacement or deletion, which wipes whatever facts and routes the record has.
+	return op.Name.Kind == entry.KindHolding && !rules.MayNeedApproval(op)
 }
