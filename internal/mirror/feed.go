@@ -27,7 +27,8 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
 		if round.Escrows() {
-			r.Votes, r.Earlier, r.Uploaded = round.Votes, round.EarlierNote, round.Copied
+			r.Votes, r.Earlier = round.Votes, round.EarlierNote
+			r.Uploaded, r.AwaitsCopy = round.Copied, round.AwaitsCopy
 		}
 		lines, err := p.Push(ctx, r)
 		if !errors.Is(err, ErrNeedsPrevious) || r.Votes != nil { // Witnesses that vote cosign only after the mirrors.

@@ -65,6 +65,8 @@ type Round struct {
 	Votes func(context.Context) ([]byte, error)
 	// Uploaded, if set, is called once the mirror has all that it will take without the votes.
 	Uploaded func()
+	// AwaitsCopy, if set, reports whether the votes wait for a call of Uploaded.
+	AwaitsCopy func() bool
 	// Earlier, if set, returns a newer note than Previous that may have come with the votes, or nil.
 	Earlier func() []byte
 	// Verdicts is the path of the epoch's quarantine, for a recovery's first checkpoint.
@@ -216,6 +218,7 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 	for resent := false; ; {
 		u := upload{s.Origin, min(p.next, s.Size), s.Size}
 		body, end, keys, err := p.pack(r.Log, u)
+		early := p.sendEarly(ctx, r, body, err == nil && end == u.end)
 		var unsent []document.Key
 		if err == nil {
 			unsent, err = p.addSomeDocuments(ctx, r, keys)
@@ -235,6 +238,9 @@ func (p *Pusher) upload(ctx context.Context, r Round, s *checkpoint.Signed) ([]b
 		}
 		if cosigned != nil {
 			return cosigned, nil
+		}
+		if early.wait() {
+			return early.lines, refusal(early.err)
 		}
 		lines, err := p.send(ctx, path, body)
 		if reply, ok := errors.AsType[*fetch.StatusError](err); ok && reply.Code == http.StatusAccepted {
