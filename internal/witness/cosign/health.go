@@ -66,6 +66,8 @@ const hangingAfter = 2 * time.Second
 
 // Signers reports on each witness, then each mirror.
 func (c *Collector) Signers() []Signer {
+	r := c.current()
+	unasked := r.Signed != nil && r.AwaitsCopy()
 	c.health.mu.Lock()
 	defer c.health.mu.Unlock()
 	report := slices.Clone(c.health.signers)
@@ -73,6 +75,8 @@ func (c *Collector) Signers() []Signer {
 	for i, s := range report {
 		if s.Error == "" && slices.ContainsFunc(s.tries[:], hangs) {
 			report[i].Signing, report[i].Error = false, "it is not answering"
+		} else if s.Error == "" && unasked && !s.Signing && !s.Mirror {
+			report[i].Error = "it has not been asked, since no mirror has the open round: start a mirror or another replica"
 		}
 	}
 	return report
