@@ -336,3 +336,18 @@ From c-record, at 1950bdac (read, not run, unless said):
 - A trustee's check does not refuse a ruling that voids only a stripped copy. Past entry 262,144, unchecked seals make a proven forgery doubtful under `keep`.
 - A registry that was founded from a delegated file alone plans edits when it is given its own RPSL export. Opaque ids of which only some change count as sales.
 - If version 7 is adopted between a theft and its recovery, a set whose page comes back is not listed. Nor are the sets that come back when an order to delete an AS number's record falls.
+
+## Leads from testing version 7
+
+- Nothing in package trust seems to forbid an epoch that LOWERS the version (by grep). No program that I ran drafts one. A second conversion would then overwrite heads.
+- A short name that 0.11.0's reconcile refused keeps raising an alarm once its holder has claimed, also under 7.
+- A 0.12.0 command that races the adoption is told to "upgrade to release 0.12.0", or once that its set "must be signed again".
+- Not tried: markers, the 64 MiB limits, disk faults or partitions during the conversion.
+
+## Leads from testing the changes to rounds
+
+- In a witness outage, the first `operator replace` through a follower ends after 20 s with "no leader finished this in time", and not with the message about witnesses (2 of 2).
+- By reading: checkProven's refusal does not turn away the rest of its batch, as errOverloaded does (decide.go), so later changes can overtake it.
+- By reading: a replacement is not recalled if --peer no longer names the leader that signed it.
+- The drill's `lost-round` fault now almost never shows its round to a witness, by reading.
+- `TestOneUpkeepUnderLoadTakesTheNewKind` failed once in 17 runs, at a load of 500 on 32 cores: the upkeep's epoch was not cosigned in time. Another drill stood still in the same 28 s. The cause is not proven.

@@ -594,6 +594,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
 | [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
+| [ports-full-intake-refuses-saved-changes](ports-full-intake-refuses-saved-changes.md) | A leader whose room for parcels was full called saved changes refused |
+| [ports-parallel-filters-are-dropped](ports-parallel-filters-are-dropped.md) | A script that built many filters at once had a third of them fail |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
@@ -757,6 +759,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [round-redraft-forgets-escrow](round-redraft-forgets-escrow.md) | After one restart of a waiting recovery, a new draft was refused, and the only cut lost a saved change |
 | [round-rotation-needs-retired-key](round-rotation-needs-retired-key.md) | A rotation could not be finished once the replicas had restarted without the old log key |
 | [round-second-upkeep-bricks-replicas](round-second-upkeep-bricks-replicas.md) | After an upkeep replaced one that never opened, a restarted replica exited at every start |
+| [rounds-status-blames-unasked-witnesses](rounds-status-blames-unasked-witnesses.md) | Status listed every witness as not signing, with no reason, while all were well |
+| [rounds-two-down-and-far-mirrors-pass-two-seconds](rounds-two-down-and-far-mirrors-pass-two-seconds.md) | With two replicas down and far mirrors, a third of all updates took over 2 s |
 | [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
@@ -800,11 +804,16 @@ An entry is named after the script that first showed its bug. The README lists t
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
+| [sentry-assignments-push-the-keys-out-of-a-position](sentry-assignments-push-the-keys-out-of-a-position.md) | A few hundred assignments took the keys out of a watch's printed position |
+| [sentry-one-replica-silences-a-new-watch](sentry-one-replica-silences-a-new-watch.md) | A hostile replica could keep a new watch from starting |
+| [sentry-short-name-has-no-mark](sentry-short-name-has-no-mark.md) | A watch left unmarked the giving of a set's short name |
 | [set-edit-is-overwritten-in-silence](set-edit-is-overwritten-in-silence.md) | A recovered AS set lacked an edit or a page, and nobody was told |
 | [set-edit-takes-a-hidden-slot](set-edit-takes-a-hidden-slot.md) | An AS set's new edit or page overwrote, by chance, one that a forgery had hidden |
 | [sets-advice-deletes-a-hidden-sets-pages](sets-advice-deletes-a-hidden-sets-pages.md) | A refusal told the holder to delete the pages of a list that a thief had hidden |
 | [sets-refused-appointment-takes-a-claimed-holder](sets-refused-appointment-takes-a-claimed-holder.md) | A refused appointment took a member's holder back into custody, and no audit listed it |
 | [sets-rerun-saves-a-list-without-its-pages](sets-rerun-saves-a-list-without-its-pages.md) | A rerun saved a list whose pages were gone, and so ended the whole set |
+| [seven-jsonl-export-drops-every-set](seven-jsonl-export-drops-every-set.md) | Under version 7 the JSON export had no AS sets |
+| [seven-set-change-in-doubt-at-the-adoption-never-settles](seven-set-change-in-doubt-at-the-adoption-never-settles.md) | A set change that was in doubt at the adoption of version 7 was never settled |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [sign-forgets-a-failed-check](sign-forgets-a-failed-check.md) | `trustee sign` signed a record that the check had called wrong |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
