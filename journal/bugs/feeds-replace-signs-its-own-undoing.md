@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAReplacementSignsNothingThatErasesItsOwnList`, seen failing.
+
+The find's script cannot be set up under version 7, which refuses the forged fields and has no pages to remove. A second model checked that the test, under version 6, is as strict. It plants the same page and runs no recovery, but fails as soon as the erasing change is sent, without which an intruder has nothing to log.

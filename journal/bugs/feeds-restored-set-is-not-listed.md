@@ -13,6 +13,7 @@ A fallen set change of either version is drafted again in the form of version 7,
 
 **Test.** `TestARecoveryListsASetWhosePageAThiefHadEnded`, `TestARecoveryListsTheMembersThatItWithdrawsAndRestores`, `TestANoticeCompletesASetWhosePageFell` and `TestANoticeDraftsAFallenSetChangeWithItsPages`.
 The first keeps the scene of the find's script under version 6. Under version 7 the script cannot be set up, since the theft no longer ends the set. These tests were not run on the old code.
+A second model found the first less strict than the script: it had no ruling, and read neither the findings nor the restored members. `TestARulingListsASetWhosePageAStolenKeyHadSold` now has all of those, and is as strict.
 
 **Cost.** A notice with such evidence has the new format 6, which `verify` of 0.11.0 refuses. An audit reads the record or the heads of every AS number.
 

@@ -11,3 +11,5 @@
 **Cost.** None. A run that settles does not delete the pages of the list that was replaced. They mean nothing, and a later replacement removes them, unless they lie in a /64.
 
 **Test.** `TestARerunOfAFoldSettlesTheFirstChange`, seen failing. Its first forms, one of which was committed, failed with the fix too: they submitted the note itself, and had the colleague share the memory. Either ends the note.
+
+The find's script cannot run under version 7, since its relay waits for the bytes of a version 6 list. A second model checked the test against it: it has the same fold, colleague and rerun, and compares all members. It had been pinned to version 6, and now runs under 7 too.

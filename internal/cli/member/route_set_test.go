@@ -108,7 +108,12 @@ func (d *desk) abandon(line string) (noted string) {
 }
 
 func TestARerunOfAFoldSettlesTheFirstChange(t *testing.T) {
-	d := newDeskWithASNumber(t)
+	for name, version := range map[string]uint32{"version 6": rules.MoveAsideVersion, "newest": rules.Version} {
+		t.Run(name, func(t *testing.T) { rerunFold(t, newDeskForSets(t, version)) })
+	}
+}
+
+func rerunFold(t *testing.T, d *desk) {
 	members := d.list("list", 200)
 	for range 3 { // past the room in which a list needs no page
 		d.must("route as-set add " + customers + " @list --key ALICE.key")

@@ -78,8 +78,27 @@ func TestARecoveryListsASetWhosePageAThiefHadEnded(t *testing.T) {
 			s.Recover(0, "--source", s.Disk)
 			s.Serve()
 			s.Expect(s.victimsNotice(), `RESTORED to "VICTIM": as-set `+customers)
+			s.expectMembers(customers, manyMembers(100_000)...)
 		})
 	}
+}
+
+func TestARulingListsASetWhosePageAStolenKeyHadSold(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	s.run("route as-set replace --key victim.key "+customers, manyMembers(100_000)...)
+	s.run("key new spare.key")
+	s.run("contact add VICTIM spare.key --roles transfer --key victim.key")
+	theft := site.Must(s.Client().Refresh(t.Context())).Tree.Size
+	s.run("transfer 2001:db8::/32 --from VICTIM --to OTHER --key spare.key --key other.key --key", s.Keys.Registrars[0])
+	if shown, _ := s.try("route as-set show " + customers); strings.Contains(shown, "AS100000") {
+		t.Fatal("the theft has not ended the set")
+	}
+	ruling := s.Ruling(fmt.Sprintf(`{"stolen": [{"key": %q, "from": %d}]}`, site.Must(sig.ReadKeyFile(s.path("spare.key"))).Public(), theft))
+	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
+	s.Serve()
+	s.Expect(string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, "findings.json")))), `(?s)"paged_sets".*`+customers)
+	s.Expect(s.victimsNotice(), `RESTORED to "VICTIM": as-set `+customers)
+	s.expectMembers(customers, manyMembers(100_000)...)
 }
 
 func TestANoticeCompletesASetWhosePageFell(t *testing.T) {
