@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"strings"
@@ -76,6 +77,30 @@ func TestFreshIDsAreNoSales(t *testing.T) {
 	r.take(r.plan(strings.ReplaceAll(soldRows, "|B\n", "|C\n")).Steps)
 	if r.holderOf("AS2") == entry.ImportedHolder("B") {
 		t.Error("a sale is taken for a fresh id")
+	}
+}
+
+func TestFreshIDsHideNoSaleToAnotherOrganisation(t *testing.T) {
+	// owners has a letter for the organisation of each row.
+	dump := func(owners string) (rows, objects string) {
+		var lines []string
+		for i, owner := range owners {
+			lines = append(lines, fmt.Sprintf("asn|%d|1|20200101|allocated|%c", 2*i+1, owner))
+			objects += fmt.Sprintf("aut-num: AS%d\norg: ORG-%c\n\norganisation: ORG-%[2]c\norg-name: %[2]c\n\n", 2*i+1, owner)
+		}
+		return delegatedFile(lines...), objects
+	}
+	for _, owners := range []string{"NNNBC", "ANNBC"} {
+		rows, objects := dump("AAABC")
+		r := newCustodial(t, rows, objects)
+		seller := r.holderOf("AS3")
+		rows, objects = dump(owners)
+		r.take(r.plan(withFreshIDs(rows), objects).Steps)
+		if r.holderOf("AS3") == seller {
+			t.Errorf("%s: the seller still holds AS3", owners)
+		}
+		r.wantRows(strings.ReplaceAll(rows, "|N\n", "|freshN\n"))
+		r.wantNoDifference(withFreshIDs(rows), objects)
 	}
 }
 

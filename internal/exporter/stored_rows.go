@@ -28,10 +28,15 @@ func (v View) StoredRows() (stored []importer.StoredRow) {
 		if r.holder == entry.Pool {
 			continue
 		}
+		holder, _ := v.State.Holder(r.holder)
+		org := holder.Fields.Get(rpsl.FieldOrganisation)
+		if strings.EqualFold(org, t.ids[r.holder]) {
+			org = ""
+		}
 		for _, line := range t.lines(r) {
 			stored = append(stored, importer.StoredRow{
 				Range: line, Holder: r.holder, Registry: cmp.Or(r.registry, t.registry), ID: t.ids[r.holder], Date: t.date(r),
-				Since: since[r.holder], Fields: func() map[string]string { return t.exportedFields(rows[i]) },
+				Org: org, Since: since[r.holder], Fields: func() map[string]string { return t.exportedFields(rows[i]) },
 			})
 		}
 	}

@@ -17,6 +17,8 @@ type StoredRow struct {
 	number.Range
 	Holder             entry.HolderID
 	Registry, ID, Date string
+	// Org is the key of the holder's organisation, if it has one besides its id.
+	Org string
 	// Since is the log entry that gave the holder the oldest of its holdings, or 0 for the import.
 	Since uint64
 	// Fields returns what the two exports say of the row, as the fields of a record.
@@ -26,14 +28,18 @@ type StoredRow struct {
 // restoreIDs gives the holders of a later dump the ids that the registry has for them, if their producer
 // has drawn all of its ids afresh. The format promises that an id stays the same only within one file.
 // Otherwise a new id is a new holder, even with all the rows of an old one.
-func (l *loader) restoreIDs(stored []StoredRow) {
+func (l *loader) restoreIDs(stored []StoredRow, paired map[string]*holder) {
+	orgs := map[*holder]string{}
+	for org, h := range paired {
+		orgs[h] = org
+	}
 	byRegistry, oldIDs := map[string][]StoredRow{}, map[*holder]string{}
 	for _, row := range stored {
 		name := strings.ToLower(row.Registry)
 		byRegistry[name] = append(byRegistry[name], row)
 	}
 	for registry, rows := range byRegistry {
-		maps.Copy(oldIDs, l.oldIDsIn(registry, rows))
+		maps.Copy(oldIDs, l.oldIDsIn(registry, rows, orgs))
 	}
 	for i, row := range l.rows {
 		if id := oldIDs[row.holder]; id != "" && get(row.row, rpsl.FieldTail) != "" {
@@ -49,7 +55,7 @@ func (l *loader) restoreIDs(stored []StoredRow) {
 
 // oldIDsIn returns nil unless one registry's ids are fresh. Even then some may stay: those of the
 // holders that an earlier run on these very files brought in. But none of the oldest holders is among those.
-func (l *loader) oldIDsIn(registry string, stored []StoredRow) map[*holder]string {
+func (l *loader) oldIDsIn(registry string, stored []StoredRow, orgs map[*holder]string) map[*holder]string {
 	oldest := slices.MinFunc(stored, func(a, b StoredRow) int { return cmp.Compare(a.Since, b.Since) }).Since
 	var departed []StoredRow
 	staying := map[*holder]bool{}
@@ -67,14 +73,15 @@ func (l *loader) oldIDsIn(registry string, stored []StoredRow) map[*holder]strin
 		return row.holder == nil || row.holder.registry != registry || staying[row.holder]
 	})
 	// One holder alone may well have sold everything.
-	if oldIDs := matchByRows(unknown, departed); len(oldIDs) >= max(2, len(staying)) {
+	if oldIDs := matchByRows(unknown, departed, orgs); len(oldIDs) >= max(2, len(staying)) {
 		return oldIDs
 	}
 	return nil
 }
 
 // matchByRows pairs holders with stored ids, one to one. The pairs that share the most rows of an unchanged date go first.
-func matchByRows(rows []holding, stored []StoredRow) map[*holder]string {
+// A sale may keep its date, so another organisation is another holder.
+func matchByRows(rows []holding, stored []StoredRow, orgs map[*holder]string) map[*holder]string {
 	type pair struct {
 		holder *holder
 		id     string
@@ -83,6 +90,9 @@ func matchByRows(rows []holding, stored []StoredRow) map[*holder]string {
 	shared := map[pair]int{}
 	for _, row := range rows {
 		for _, old := range spans.Overlapping(stored, row.Range) {
+			if org := orgs[row.holder]; org != "" && old.Org != "" && !strings.EqualFold(org, old.Org) {
+				continue
+			}
 			if p := (pair{row.holder, old.ID}); old.Date == get(row.row, rpsl.FieldDate) {
 				if shared[p]++; shared[p] == 1 {
 					pairs = append(pairs, p)

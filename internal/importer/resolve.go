@@ -24,9 +24,8 @@ func (l *loader) finish() (*Result, error) {
 	if l.report.Count(Conflict) == 0 {
 		if l.options.Rows != nil {
 			stored = l.options.Rows()
-			l.restoreIDs(stored)
 		}
-		l.resolve(chunks)
+		l.resolve(chunks, stored)
 	}
 	if err := cmp.Or(l.store.err, chunks.list.Err()); err != nil {
 		return nil, inTemporaryFile(err)
@@ -42,12 +41,13 @@ func (l *loader) finish() (*Result, error) {
 	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut, StoredRows: stored}, nil
 }
 
-func (l *loader) resolve(chunks *chunkList) {
+func (l *loader) resolve(chunks *chunkList, stored []StoredRow) {
 	l.resolveAbuseContacts()
 	l.sortObjects()
 	slices.SortStableFunc(l.orgs, func(a, b organisation) int { return strings.Compare(a.id, b.id) })
 	paired := l.pairOrganisations()
 	l.checkFreeRows(paired)
+	l.restoreIDs(stored, paired)
 	holderOf := func(org string, at Place) *holder {
 		if h := paired[strings.ToUpper(org)]; h != nil {
 			return h
