@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/feeds"
 	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/rules"
 )
 
 func transitSet(members int) string {
@@ -58,4 +60,39 @@ func TestAnExportCallsASetByOneName(t *testing.T) {
 	if text := r.export("rpsl", everything); strings.Contains(text, "AS1:AS-TRANSIT") || strings.Count(text, "AS-TRANSIT") != 2 {
 		t.Errorf("a member names a set that the export lacks:\n%s", text)
 	}
+}
+
+func TestAMembersSetRaisesAnAlarmOnlyIfTheDumpContradictsIt(t *testing.T) {
+	t.Parallel()
+	dump := func(members string) string { return transitSet(1) + "\nas-set: AS1:AS-UP\nmembers: " + members + "\n" }
+	const imported = "AS5, AS1:AS-TRANSIT"
+	r, member := newCustodial(t, transitRows, dump(imported)), entry.ImportedHolder("A")
+	wantAlarms := func(when, members string, want int) {
+		if alarms := r.plan(transitRows, dump(members)).Alarms; len(alarms) != want {
+			t.Errorf("%s, a dump with %s raises %q", when, members, alarms)
+		}
+	}
+	r.claim(member)
+	wantAlarms("as exported", "AS5, AS-TRANSIT", 0)
+	wantAlarms("as imported", "AS5", 1)
+	r.do(must(rules.SetChange{Action: rules.SetAdd, Name: "AS1:AS-UP", Text: "AS6"}.Op(member)), "alice")
+	wantAlarms("after an addition", imported, 0)
+	wantAlarms("after an addition", imported+", AS6", 0)
+	wantAlarms("after an addition", imported+", AS7", 1)
+	r.do(must(rules.SetChange{Action: rules.SetRemove, Name: "AS1:AS-UP", Text: "AS5"}.Op(member)), "alice")
+	wantAlarms("after a removal", imported, 1)
+}
+
+func TestASaleWaitsWhileItsSetsSuccessorIsHeld(t *testing.T) {
+	t.Parallel()
+	rows := delegatedFile("asn|1|1|20200101|allocated|A", "asn|3|1|20200101|allocated|B", "asn|5|1|20200101|allocated|A")
+	sold, set := strings.Replace(rows, "|A\n", "|B\n", 1), "as-set: AS-TRANSIT\norg: A\nmembers: AS9\n"
+	r := newCustodial(t, rows, set)
+	for _, held := range []string{"AS5", "AS9"} {
+		r.reconcileUnder(holdOn(held), false, sold, set)
+		if members, err := feeds.NewIndex(r.txn.Commit()).Members("AS-TRANSIT"); len(members) != 1 {
+			t.Errorf("under a hold on %s, AS-TRANSIT has %v: %v", held, members, err)
+		}
+	}
+	r.wantNoDifference(sold, set)
 }

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes"
@@ -12,18 +13,32 @@ import (
 // A transfer, an edit and a deletion can each end several routes. Whichever it is, each
 // route has a lostLayer tie of its own, and stays for just as long as that tie is stuck.
 
-// routesEndedBy returns the ties of the routes and domains that a transfer ends, which it does in the whole
+// routesEndedBy returns the ties of the routes, domains and short names that a transfer ends, which it does in the whole
 // of their prefixes. They are read from before the plan, since an earlier transfer that cuts one too may have to wait.
 func (t *trial) routesEndedBy(op *entry.Transfer) (ties []tie) {
 	for name, rec := range t.before.Records(op.Range) {
-		if name.Kind != entry.KindHolding || name.Range.Family == number.ASN {
+		if name.Kind != entry.KindHolding {
 			continue
 		}
 		cell, _ := wholeOf(name, rec)
+		if name.Range.Family == number.ASN {
+			ties = append(ties, shortNameTies(lostLayer, cell.Fields.Get(routes.FieldAliases), "")...)
+			continue
+		}
 		for f := range cell.Fields.Rows() {
 			if field := string(f.Name); len(f.Value) > 0 && routes.IsField(field) && !routes.IsPageField(field) {
 				ties = append(ties, tie{lostLayer, name.Range, field})
 			}
+		}
+	}
+	return ties
+}
+
+// shortNameTies has a tie for each set in one list of aliases that another lacks. A short name's successor may lie at any AS number.
+func shortNameTies(l layer, aliases, except string) (ties []tie) {
+	for full := range strings.FieldsSeq(aliases) {
+		if !slices.Contains(strings.Fields(except), full) {
+			ties = append(ties, tie{l, number.ASN.All(), routes.ShortName(full)})
 		}
 	}
 	return ties

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,12 +17,15 @@ import (
 // writeSets makes the AS sets those of the dump. Each changes in one step, and those that go, go last, since another may still include them.
 func (w *recordWriter) writeSets(before *state.State, wanted map[string][]string) {
 	moved := w.Commit()
+	short := inforce.ShortNames(moved)
 	for _, name := range slices.Sorted(maps.Keys(wanted)) {
 		id, _ := rules.SetIDOf(name)
 		switch members, err := inforce.Members(moved, name); {
 		case err == nil && slices.Equal(members, wanted[name]):
 		case w.isDisputed(id.Numbers()):
-			w.alarmAbout(inforce.Name(id.Numbers()), "the dump differs in its set "+name)
+			if err != nil || contradicts(wanted[name], members, short, w.holders.byMember(moved.SetHead(id).Last)) {
+				w.alarmAbout(inforce.Name(id.Numbers()), "the dump differs in its set "+name)
+			}
 		default:
 			w.writeSet(rules.SetReplace, name, wanted[name])
 		}
@@ -40,6 +44,23 @@ func (w *recordWriter) writeSets(before *state.State, wanted map[string][]string
 			w.writeSet(rules.SetEnd, head.Name, nil)
 		}
 	}
+}
+
+// contradicts compares a dump's members with a set's, by the names that an export gives them.
+// Once a member has written the set, the dump may lack some.
+func contradicts(wanted, stored []string, short map[string]string, byMember bool) bool {
+	exported := func(members []string) map[string]bool {
+		names := map[string]bool{}
+		for _, member := range members {
+			names[cmp.Or(short[member], member)] = true
+		}
+		return names
+	}
+	inDump, inSet := exported(wanted), exported(stored)
+	if byMember {
+		maps.DeleteFunc(inSet, func(name string, _ bool) bool { return !inDump[name] })
+	}
+	return !maps.Equal(inDump, inSet)
 }
 
 func (t *trial) writeSet(action rules.SetAction, name string, members []string) {

@@ -90,6 +90,8 @@ func (t *trial) tiesOfOwnRecord(op *entry.RecordOp) (ties []tie) {
 	}
 	for field, value := range difference(before, after) {
 		switch {
+		case field == routes.FieldAliases:
+			ties = append(ties, shortNameTies(gainedLayer, value, before[field])...)
 		case !routes.IsField(field):
 		case routes.IsPageField(field):
 			ties = append(ties, tie{layer: pageLayer, Range: numbers})
