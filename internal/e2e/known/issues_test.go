@@ -10,6 +10,13 @@ func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
 	)
 }
 
+func TestKnownIssueAnExceptedSetChangeFallsWithItsPages(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"seven-excepted-large-set-falls-with-its-pages",
+	)
+}
+
 func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,

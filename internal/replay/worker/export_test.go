@@ -52,3 +52,12 @@ func (w *pausingWriter) Write(b []byte) (n int, err error) {
 	n, err = w.ResponseWriter.Write(b[half:])
 	return half + n, err
 }
+
+// Orphan ends every session, as orphanTime without a heartbeat does.
+func (s *Server) Orphan() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, open := range s.sessions {
+		open.end()
+	}
+}

@@ -85,6 +85,7 @@ type machine struct {
 	sources []string
 	memory  int64
 	stop    func()
+	orphan  func()
 }
 
 // stages bounds how many scenes run at once. Dozens starve each other for longer than a worker is waited for.
@@ -136,6 +137,7 @@ func (s *scene) start(m *machine) {
 		Key: key, Auditors: []sig.PublicKey{trusttest.Key("auditor").Public()}, Sources: m.sources,
 		Cores: 3, Memory: m.memory, Log: slog.New(slog.DiscardHandler),
 	}
+	m.orphan = server.Orphan
 	stopped := make(chan struct{})
 	m.stop = func() {
 		cancel()
