@@ -22,6 +22,8 @@ type Buffer struct {
 	// Limit, unless 0, is about how many bytes of entries one read may take.
 	// The entries past it are left nil.
 	Limit int
+	// Strict ends a read before a block that is larger than Limit, and not after it.
+	Strict bool
 
 	used    int
 	entries [][]byte
@@ -46,6 +48,15 @@ var ErrLimit = errors.New("the entries take more memory than this read may")
 
 // Full reports whether the read in progress has passed the Limit.
 func (b *Buffer) Full() bool { return b.Limit > 0 && b.used > b.Limit }
+
+// declines reports whether b is too strict for a block of that size, and then makes it Full.
+func (b *Buffer) declines(size uint64) bool {
+	if !b.Strict || size <= uint64(b.Limit) {
+		return false
+	}
+	b.used = b.Limit + 1
+	return true
+}
 
 // Entries returns the room that Reset last returned.
 func (b *Buffer) Entries() [][]byte { return b.entries }
@@ -245,11 +256,19 @@ const largeBlock, largeAtOnce = 4 << 20, 2
 // readPart fills out with a block's entries after the first skip. Of a large block, buf keeps no others.
 func (d *Dir) readPart(f *file, s slot, table, words []byte, skip int, out [][]byte, buf *Buffer) error {
 	whole := len(out) == BlockSize
-	if stored := binary.BigEndian.Uint64(table[8:]) - binary.BigEndian.Uint64(table); whole || stored <= largeBlock {
+	stored := binary.BigEndian.Uint64(table[8:]) - binary.BigEndian.Uint64(table)
+	if buf.declines(stored) {
+		return ErrLimit
+	}
+	if whole || stored <= largeBlock {
 		if err := f.readBlock(s, table, buf); err != nil {
 			return err
 		}
-		if decoded, _ := binary.Uvarint(buf.stored); whole || decoded <= largeBlock {
+		decoded, _ := binary.Uvarint(buf.stored)
+		if buf.declines(decoded) {
+			return ErrLimit
+		}
+		if whole || decoded <= largeBlock {
 			return decodeStrictly(buf, words, skip, out)
 		}
 	}

@@ -34,7 +34,7 @@ func (x *Index) searchSetAside(chain *trust.Chain, page *history.Page, q Request
 		var entries [][]byte
 		candidates := x.mayGiveHandles(verdicts, first, page.Next)
 		if len(candidates) > 0 {
-			if entries, err = x.log.Read(first, int(page.Next-first), &s.buf); err != nil {
+			if entries, err = x.readBlock(s, first, page.Next); err != nil {
 				return nil, read, err
 			}
 			read += len(entries)

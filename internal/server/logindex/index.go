@@ -44,6 +44,7 @@ type Index struct {
 	idLists      sync.Map                // by idsKey
 	mirrors      atomic.Pointer[mirrors] // nil if there are too few
 	questions    *semaphore.Weighted     // that are open at the mirrors
+	large        chan struct{}           // turns at searching large blocks
 
 	mu         sync.Mutex
 	quarantine *history.Quarantine
@@ -55,7 +56,7 @@ type Index struct {
 func New(dir string, log Log) *Index {
 	return &Index{
 		archive: dir, dir: archive.IndexDir(dir), log: log, segments: segment.NewDir(archive.LogDir(dir)),
-		questions: semaphore.NewWeighted(MostQuestions), free: durable.Free,
+		questions: semaphore.NewWeighted(MostQuestions), large: make(chan struct{}, largeAtOnce), free: durable.Free,
 	}
 }
 

@@ -1,6 +1,7 @@
 package logindex
 
 import (
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -36,9 +37,36 @@ type scratch struct {
 	filter  [2 * segment.ChunkSize]byte
 	fine    [2 * segment.ChunkSize]byte
 	scanner history.Scanner
+	hasTurn bool // at large blocks
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// A block can take 128 MiB, and anyone can ask for a search. So only
+// largeAtOnce searches at a time may read blocks of over largeBlock bytes.
+const largeBlock, largeAtOnce = 8 << 20, 2
+
+// readBlock returns the entries [first, end) of one block. For a large one s waits for a turn, which it keeps until its release.
+func (x *Index) readBlock(s *scratch, first, end uint64) ([][]byte, error) {
+	s.buf.Limit, s.buf.Strict = largeBlock, true
+	entries, err := x.log.Read(first, int(end-first), &s.buf)
+	if !errors.Is(err, segment.ErrLimit) {
+		return entries, err
+	}
+	if !s.hasTurn {
+		x.large <- struct{}{}
+		s.hasTurn = true
+	}
+	return x.log.Read(first, int(end-first), new(segment.Buffer)) // which the pool must not keep
+}
+
+func (x *Index) release(s *scratch) {
+	if s.hasTurn {
+		<-x.large
+		s.hasTurn = false
+	}
+	scratches.Put(s)
+}
 
 // Search returns a page of history at a checkpoint, and how many entries it read.
 func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (page *history.Page, read int, err error) {
@@ -51,7 +79,7 @@ func (x *Index) Search(chain *trust.Chain, at checkpoint.Number, q Request) (pag
 // find is Search without the proofs.
 func (x *Index) find(chain *trust.Chain, at checkpoint.Number, q Request) (page *history.Page, read int, err error) {
 	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
+	defer x.release(s)
 	page = &history.Page{Checkpoint: at, Entries: []history.Logged{}, Next: min(q.Before, at.Size)}
 	if q.Subject.Handle != "" {
 		return x.searchSetAside(chain, page, q, s)
@@ -79,7 +107,7 @@ func (x *Index) find(chain *trust.Chain, at checkpoint.Number, q Request) (page 
 			page.Next = first
 			continue
 		}
-		entries, err := x.log.Read(first, int(page.Next-first), &s.buf)
+		entries, err := x.readBlock(s, first, page.Next)
 		read += len(entries)
 		if err != nil {
 			return nil, read, err // never skipped in silence
