@@ -50,10 +50,12 @@ func (p Pending) Find(request entry.Hash) (*Change, error) {
 	return durable.Load(p.Path(request), ParseChange)
 }
 
-// MayBeOvertaken reports whether a later change about the same thing as a kept one was sent, and may be saved.
+// MayBeOvertaken reports whether a later change was sent, and may be saved, that would write over a kept one.
 func (p Pending) MayBeOvertaken(kept *Change) (bool, error) {
 	notes, err := p.notes()
-	return slices.ContainsFunc(notes, func(later note) bool { return note{Change: kept, id: kept.ID()}.overtakenBy(later.Change, 0) }), err
+	return slices.ContainsFunc(notes, func(later note) bool {
+		return note{Change: kept, id: kept.ID()}.overtakenBy(later.Change, 0) && mayUndo(later.Op, kept.Op)
+	}), err
 }
 
 // Has reports whether a change is kept, for any request. It was then sent before.

@@ -38,6 +38,8 @@ type drafting struct {
 	earlier *client.Change
 	// differs is set once a file or a key is found not to be that of earlier.
 	differs bool
+	// overtaken is set if a later change of unknown outcome may have written over earlier.
+	overtaken bool
 	// matched is how far into the body of earlier the values given so far reach.
 	matched int
 	// drafted is set by a command whose change is more than an operation.
@@ -85,16 +87,15 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 	}
 	// After a later change, the same command may be a new request. If there is nothing to draft, the earlier run still holds.
-	var overtaken bool
 	if d.earlier != nil {
-		if overtaken, err = d.client.Pending().MayBeOvertaken(d.earlier); err != nil {
+		if d.overtaken, err = d.client.Pending().MayBeOvertaken(d.earlier); err != nil {
 			return err
 		}
 	}
 	op := build(d)
 	// Only the command's files tell a new request. The operation also differs
 	// once the registry has moved on, as when the numbers have a new holder.
-	if d.earlier == nil || d.differs || overtaken {
+	if !d.isSettling() {
 		s.change, d.err = d.sign(op)
 	}
 	if d.earlier != nil && s.change == nil {
@@ -117,6 +118,9 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 	}
 	return nil
 }
+
+// isSettling reports whether the command only asks what became of its earlier run.
+func (d *drafting) isSettling() bool { return d.earlier != nil && !d.differs && !d.overtaken }
 
 func (f *draftFlags) begin(cmd *cobra.Command, args []string) (*drafting, error) {
 	if len(f.KeyFiles) == 0 && f.out == "" {

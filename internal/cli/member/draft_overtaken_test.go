@@ -4,21 +4,59 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"meridian.example/cadastre/rules"
 )
+
+// savesUnheard has a command's change saved, and the desk's memory does not learn it.
+func (d *desk) savesUnheard(line string) {
+	d.t.Helper()
+	d.t.Chdir(d.t.TempDir()) // where a change in doubt is written
+	d.loses(line)
+	files, _ := filepath.Glob("*.change")
+	content, _ := os.ReadFile(files[0])
+	d.write("lost.change", content)
+	d.must("change submit lost.change --memory " + d.t.TempDir())
+}
 
 func TestACommandIsNotAnsweredByItsRunBeforeAnotherOfUnknownOutcome(t *testing.T) {
 	d := newDesk(t)
 	const add, remove = "contact add ALICE x.key --key ALICE.key", "contact remove ALICE x.key --key ALICE.key"
 	d.must(add)
-	for _, line := range []string{remove, add} { // each is saved, and the desk's memory does not learn it
-		t.Chdir(t.TempDir()) // where a change in doubt is written
-		d.loses(line)
-		files, _ := filepath.Glob("*.change")
-		content, _ := os.ReadFile(files[0])
-		d.write("lost.change", content)
-		d.must("change submit lost.change --memory " + t.TempDir())
-	}
+	d.savesUnheard(remove)
+	d.savesUnheard(add)
 	if d.must(remove); d.View().State.Contact(d.alice, keyOf("x")).Live {
 		t.Error("the command reports the earlier removal, and the key stays")
+	}
+}
+
+func TestASetChangeIsNotAnsweredByItsRunBeforeAnotherOfUnknownOutcome(t *testing.T) {
+	for _, version := range []uint32{rules.SetsVersion - 1, rules.SetsVersion} {
+		d := newDeskForSets(t, version)
+		const add = "route as-set add " + customers + " AS2 --key ALICE.key"
+		d.must("route as-set add " + customers + " AS1 --key ALICE.key")
+		d.savesUnheard(add)
+		d.savesUnheard("route as-set remove " + customers + " AS2 --key ALICE.key")
+		d.must(add)
+		d.expectMembers([]string{"AS1", "AS2"})
+	}
+}
+
+func TestAnUnrelatedChangeOfUnknownOutcomeLeavesACommandToBeSettled(t *testing.T) {
+	for first, unrelated := range map[string]string{
+		"contact add ALICE x.key":               "contact add ALICE y.key",
+		"holder set ALICE remarks=one":          "contact add ALICE y.key",
+		"record edit 10.1.2.0/24 netname=OLDER": "route add 10.1.0.0/16 AS64500",
+		"record edit 10.1.2.0/24 descr=one":     "record edit 10.1.2.0/24 netname=OTHER",
+		"route add 10.1.0.0/16 AS64501":         "route add 10.1.0.0/16 AS64500",
+	} {
+		d := newDesk(t)
+		d.must("record create 10.1.2.0/24 netname=FIRST --key ALICE.key")
+		d.savesUnheard(first + " --key ALICE.key")
+		d.loses(unrelated + " --key ALICE.key")
+		size := d.View().Tree.N
+		if d.must(first + " --key ALICE.key"); d.View().Tree.N != size {
+			t.Errorf("after %q, %q made a second change", unrelated, first)
+		}
 	}
 }

@@ -60,8 +60,7 @@ func (d *routeDrafting) changeSetInRecord(verb rules.SetAction, owner routes.ASN
 	}
 	given.Seen = d.head.Tree.Size
 	change, err := d.record.ChangeSet(d.ctx, d.client, verb, given, d.travels)
-	isSettling := d.earlier != nil && !d.differs
-	if d.fail(err); err != nil || isSettling {
+	if d.fail(err); err != nil || d.isSettling() {
 		return nil
 	}
 	d.fail(d.submitPages(change.NewPages))

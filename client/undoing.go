@@ -1,0 +1,76 @@
+package client
+
+import (
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+)
+
+// mayUndo reports whether the later of two operations on the same numbers or holder may write over what the earlier wrote.
+func mayUndo(later, earlier entry.Op) bool {
+	switch later := later.(type) {
+	case *entry.Transfer:
+		return earlier.Code() != entry.CodeAddNumbers
+	case *entry.RecordOp:
+		earlier, ok := earlier.(*entry.RecordOp)
+		return ok && earlier.Name == later.Name && mayUndoInRecord(later, earlier)
+	case *entry.SetFields:
+		earlier, ok := earlier.(*entry.SetFields)
+		return ok && writeAFieldDifferently(later.Fields, earlier.Fields)
+	case *entry.SetThreshold:
+		earlier, ok := earlier.(*entry.SetThreshold)
+		return ok && earlier.Role == later.Role
+	case *entry.Erase:
+		return len((&entry.Change{Op: earlier}).Documents()) > 0
+	}
+	laterKey, laterWrites := contactWritten(later)
+	earlierKey, earlierWrites := contactWritten(earlier)
+	return laterWrites && earlierWrites && (laterKey == nil || earlierKey == nil || *laterKey == *earlierKey)
+}
+
+func mayUndoInRecord(later, earlier *entry.RecordOp) bool {
+	laterSet, laterIsSet := rules.SetChangeOf(rules.SetsVersion, later)
+	earlierSet, earlierIsSet := rules.SetChangeOf(rules.SetsVersion, earlier)
+	if laterIsSet && earlierIsSet {
+		return laterSet.Name == earlierSet.Name && (laterSet.Action != earlierSet.Action || laterSet.Action == rules.SetReplace)
+	}
+	// Before version 7, the changes of one set lie in several fields.
+	bothOfSets := (laterIsSet || hasSetField(later.Fields)) && hasSetField(earlier.Fields)
+	return bothOfSets || later.Replaces() || earlier.Replaces() || writeAFieldDifferently(later.Fields, earlier.Fields)
+}
+
+func hasSetField(fields entry.Fields) bool {
+	for name := range fields.All() {
+		if strings.HasPrefix(name, "as-set-") {
+			return true
+		}
+	}
+	return false
+}
+
+func writeAFieldDifferently(a, b entry.Fields) bool {
+	inA := a.Map()
+	for name, value := range b.All() {
+		if other, named := inA[name]; named && other != value {
+			return true
+		}
+	}
+	return false
+}
+
+// contactWritten returns the key of the contact that op writes, or nil if it may write any.
+func contactWritten(op entry.Op) (key *sig.PublicKey, writes bool) {
+	switch op := op.(type) {
+	case *entry.AddContact:
+		return &op.Contact.Key, true
+	case *entry.RemoveContact:
+		return &op.Key, true
+	case *entry.SetRole:
+		return &op.Key, true
+	case *entry.SetDetails:
+		return &op.Key, true
+	}
+	return nil, op.Code() == entry.CodeBindKeys
+}
