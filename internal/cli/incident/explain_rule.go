@@ -40,6 +40,10 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err != nil {
 		return err
 	}
+	var before rules.Ruling // the last audit may have tried another ruling
+	for _, theft := range ruling.Stolen {
+		before.Stolen = append(before.Stolen, rules.Theft{Key: theft.Key})
+	}
 	drafter := c.NewDrafter(explain.Rule(f.rule), ruling)
 	acts, err := search(drafter.Add)
 	if err != nil {
@@ -53,6 +57,7 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	if err != nil {
 		return err
 	}
+	ruling.KeepCertified(c.Chain().Effects(), before)
 	tried, err := f.tryRuling(cmd, c, ruling, drafter.Voids())
 	if err != nil {
 		return err

@@ -103,6 +103,10 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 // settle amends the draft and tries it, until the files add nothing under it, and returns the last case. One pass is not
 // enough: an exception can bring back a key that a file calls stolen, and a disowned change can outlast its key's theft.
 func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, draft *ruling.Draft, files []disputes.File) (inquiry, error) {
+	given, err := f.readItems(cmd, in)
+	if err != nil {
+		return in, err
+	}
 	for tried := map[string]bool{}; ; {
 		weighed, err := disputes.Weigh(cmd.Context(), in.Case, in.state, in.log, draft, files)
 		if err != nil {
@@ -116,7 +120,7 @@ func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, dra
 				step.Disputes[i] = st
 			}
 		}
-		voids, err := f.amend(cmd, in, draft, weighed.With(disputes.Taken))
+		voids, err := given.amend(in, draft, weighed.With(disputes.Taken))
 		if err != nil {
 			return in, err
 		}
@@ -161,29 +165,38 @@ func (f *ruleFlags) open(cmd *cobra.Command) (in inquiry, draft *ruling.Draft, e
 	return in, draft, err
 }
 
-// amend adds the statements and then the flags, so that the trustees have the last word. It returns the voids of both.
-func (f *ruleFlags) amend(cmd *cobra.Command, in inquiry, draft *ruling.Draft, taken disputes.Statements) (voids []rules.Void, err error) {
+// givenItems are what the flags add to a ruling.
+type givenItems struct {
+	stolen, excepted []input.KeyAt
+	voids            []rules.Void
+}
+
+// readItems is called once, before the step. Under the amended ruling a handle may name another key, and a pipe is empty.
+func (f *ruleFlags) readItems(cmd *cobra.Command, in inquiry) (givenItems, error) {
 	findKey := in.KeyFinder(in.state)
 	named := func(name string) (sig.PublicKey, error) { return findKey(strings.TrimPrefix(name, explain.KeyPrefix)) }
 	stolen, badStolen := input.ReadKeysAt("stolen", f.stolen, named)
 	excepted, badExcept := input.ReadKeysAt("except", f.except, named)
 	voids, badVoid := f.voids(cmd, in)
-	if err := errors.Join(badStolen, badExcept, badVoid); err != nil {
-		return nil, err
-	}
+	return givenItems{stolen, excepted, voids}, errors.Join(badStolen, badExcept, badVoid)
+}
+
+// amend adds the statements and then the flags, so that the trustees have the last word. It returns the voids of both.
+func (given givenItems) amend(in inquiry, draft *ruling.Draft, taken disputes.Statements) ([]rules.Void, error) {
+	voids := slices.Clone(given.voids)
 	for _, st := range taken {
-		for _, exception := range excepted {
+		for _, exception := range given.excepted {
 			st.Ruling.Void = slices.DeleteFunc(st.Ruling.Void, func(v rules.Void) bool { return v.Index == exception.Index && st.CallsStolen(exception.Key) })
 		}
 		draft.Merge(st.Ruling, in.Ruling)
 		voids = append(voids, st.Ruling.Void...)
 	}
-	for _, theft := range stolen {
+	for _, theft := range given.stolen {
 		draft.SetStolen(theft.Key, theft.Index)
 	}
 	draft.KeepCertified(in.Chain().Effects(), in.Ruling)
 	taken.ExceptAccepted(draft)
-	for _, exception := range excepted {
+	for _, exception := range given.excepted {
 		theft := draft.TheftOf(exception.Key)
 		if theft == nil {
 			return nil, fmt.Errorf("--except: the ruling does not have %s as stolen", exception.Key)

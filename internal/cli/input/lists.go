@@ -51,17 +51,17 @@ func parseIndex(word string) (uint64, error) {
 	return index, nil
 }
 
-// A keyAt is a key and an entry.
-type keyAt struct {
+// A KeyAt is a key and an entry.
+type KeyAt struct {
 	Key   sig.PublicKey
 	Index uint64
 }
 
 // ReadKeysAt reads a flag's list of KEY@INDEX.
-func ReadKeysAt(flag string, values []string, findKey func(string) (sig.PublicKey, error)) (list []keyAt, err error) {
+func ReadKeysAt(flag string, values []string, findKey func(string) (sig.PublicKey, error)) (list []KeyAt, err error) {
 	words, err := ReadList(values)
 	if err == nil {
-		list, err = Each(words, func(word string) (item keyAt, err error) {
+		list, err = Each(words, func(word string) (item KeyAt, err error) {
 			at := strings.LastIndexByte(word, '@')
 			if at < 0 {
 				return item, fmt.Errorf("%.80q lacks its entry: write KEY@INDEX", word)

@@ -130,7 +130,21 @@ func TestAnEarlierDateForATheftKeepsItsCertifiedExceptions(t *testing.T) {
 	s.Serve()
 	s.NewAttempt("second")
 	s.Check(os.Remove(s.ruling))
+	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	s.must("explain", "--dir", s.AuditDir, fmt.Sprint("key:", s.sellersKey.Public()), "--from", missed, "--ruling", s.ruling, "--rule", "stolen")
+	s.wantStanding(missed, false)
+	s.wantStanding(genuine, true)
+	s.Check(os.Remove(s.ruling))
 	s.rule("--stolen", at(s.sellersKey, missed))
 	s.wantStanding(missed, false)
+	s.wantStanding(genuine, true)
+}
+
+func TestAHandleNamesTheKeyThatItsHolderHadBeforeTheStep(t *testing.T) {
+	s, planted := newInquest(t), sig.GenerateKey()
+	added := s.do(&entry.AddContact{Holder: s.seller, Contact: entry.Contact{Key: planted.Public(), Roles: entry.AllRoles}}, s.sellersKey)
+	genuine := s.sell(s.sellersKey)
+	s.do(&entry.RemoveContact{Holder: s.seller, Key: s.sellersKey.Public()}, planted)
+	s.rule("--stolen", "key:SELLER@"+added, "--void", added)
 	s.wantStanding(genuine, true)
 }
