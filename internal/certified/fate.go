@@ -65,8 +65,13 @@ func (h History) FateOf(p *receipt.Proven) (f Fate) {
 		return h.FateOfAnswers(p.Checkpoint.Epoch, true, p.Answer)
 	}
 	f.Standing, f.Verdict = h.Standing(p.Checkpoint.Epoch, p.Index, p.ID)
-	f.Outdated = h.Recovery != nil && history.RecoveredBetween(h.Chain, max(p.Checkpoint.Epoch, h.Recovery.Epoch), h.Chain.Current().Number)
+	f.Outdated = h.IsOutdatedFor(p.Checkpoint.Epoch)
 	return f
+}
+
+// IsOutdatedFor reports whether a recovery came after both the certificate and a proof of an epoch.
+func (h History) IsOutdatedFor(epoch uint64) bool {
+	return h.Recovery != nil && history.RecoveredBetween(h.Chain, max(epoch, h.Recovery.Epoch), h.Chain.Current().Number)
 }
 
 // FateOfAnswers judges the changes that answers of an epoch name as their origins. An answer names
@@ -75,7 +80,7 @@ func (h History) FateOf(p *receipt.Proven) (f Fate) {
 // Their documents count only if showsDocuments is set, since a WHOIS or RDAP text shows none.
 func (h History) FateOfAnswers(epoch uint64, showsDocuments bool, answers ...*state.Answer) (f Fate) {
 	if h.Recovery == nil || epoch >= h.Recovery.Epoch {
-		return f
+		return Fate{Outdated: h.IsOutdatedFor(epoch)}
 	}
 	for _, answer := range answers {
 		for _, part := range partsOf(answer) {

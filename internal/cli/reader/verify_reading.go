@@ -100,8 +100,9 @@ func verifyHistory(cmd *cobra.Command, known certified.History, file []byte) err
 	if err != nil {
 		return err
 	}
+	// Only what the certificate judges counts. What the history itself shows as set aside is no surprise.
+	judged := []certified.Fate{{Outdated: known.IsOutdatedFor(h.Checkpoint.Epoch)}}
 	known.Chain = h.Chain()
-	var judged []certified.Fate // by the certificate. What the history itself shows as set aside is no surprise.
 	for i := range h.Items {
 		item := &h.Items[i]
 		if known.HasLaterWord(h.Checkpoint.Epoch, item) {

@@ -54,3 +54,31 @@ func TestAHistoryWithoutAVerdictIsUndecided(t *testing.T) {
 		t.Errorf("it ends with: %v", err)
 	}
 }
+
+func TestAnOutdatedCertificateDecidesNoAnswerOrHistory(t *testing.T) {
+	r := servertest.New(t)
+	r.Recover(func(*trust.Record) {})
+	known := certified.History{Chain: r.View().Chain, Recovery: r.View().Chain.Current().Record, Verdicts: verdict.List{}.Store()}
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{servertest.Serve(t, r, server.Config{Index: r.Index()})}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	h, err := c.History(t.Context(), history.Subject{Holder: alice}, 1<<40, 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, _ := h.Marshal()
+	cmd := new(cobra.Command)
+	cmd.SetOut(io.Discard)
+	for _, wantUndecided := range []bool{false, true} {
+		for kind, err := range map[string]error{"history": verifyHistory(cmd, known, file), "answer": errorOfFates(known, known.FateOfAnswers(2, true))} {
+			if errors.As(err, new(undecidedError)) != wantUndecided {
+				t.Errorf("the %s, with %d epochs known: %v", kind, known.Chain.Current().Number, err)
+			}
+		}
+		r.Recover(func(*trust.Record) {})
+		known.Chain = r.View().Chain
+	}
+}
