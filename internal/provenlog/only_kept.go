@@ -1,8 +1,12 @@
 package provenlog
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,62 +17,121 @@ import (
 
 // OnlyKept lists, in order, the whole chunks that the own copy claims, and that no one source holds whole. Each source
 // that has lost part of one is noted as Failed. Nodes are probed, and read only if none passes. Call it once the readers are done.
-func (l *Log) OnlyKept(ctx context.Context) (chunks []uint64, _ error) {
-	sources := l.Tree.Sources()
-	own := keeperAmong(sources)
+func (l *Log) OnlyKept(ctx context.Context) ([]uint64, error) {
+	return (&keptSearch{log: l, atOnce: provingCores()}).run(ctx)
+}
+
+// SomeOnlyKept is OnlyKept for those whom a fence waits for. It begins at a random chunk, and leaves
+// out those that it has not reached in hurriedSearch, or for which the nodes are too slow.
+func (l *Log) SomeOnlyKept(ctx context.Context) ([]uint64, error) {
+	return (&keptSearch{log: l, atOnce: provingCores(), isHurried: true}).run(ctx)
+}
+
+// hurriedSearch is needed because a chunk takes 16 round trips, which come to hours for a long log on a distant node.
+const hurriedSearch = 20 * time.Second
+
+// A keptSearch looks in the sources for the chunks of the own copy.
+type keptSearch struct {
+	log       *Log
+	atOnce    int
+	isHurried bool
+
+	mu sync.Mutex
+	// spent is the time that each source's probes have taken. The least goes first, so nodes share the work by their speed.
+	spent []time.Duration
+	alone []uint64
+	// left counts the chunks that a hurried search leaves out.
+	left int
+}
+
+func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
+	l := k.log
+	sources, count := l.Tree.Sources(), l.Tree.Chunks()
+	own, first, began := keeperAmong(sources), rand.Uint64N(count+1), time.Now()
+	k.spent = make([]time.Duration, len(sources))
 	var group errgroup.Group
-	group.SetLimit(provingCores())
-	for n := uint64(0); own != nil && n < l.Tree.Chunks() && ctx.Err() == nil; n++ {
+	group.SetLimit(k.atOnce)
+	for i := uint64(0); own != nil && i < count && ctx.Err() == nil; i++ {
+		n := (first + i) % count
 		from, wasRead := l.used[n]
 		if root, whole := l.ChunkHash(n); !whole || !own.Claims(n, root) || wasRead && sources[from] != stitch.Source(own) {
 			continue
 		}
 		group.Go(func() error {
-			failed, isHeld := l.seekElsewhere(n)
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			for _, source := range failed {
-				l.damaged[source] = append(l.damaged[source], l.Tree.ChunkSpan(n))
+			var isHeld, isKnown bool
+			if !k.isHurried || time.Since(began) < hurriedSearch {
+				isHeld, isKnown = k.seek(n)
 			}
-			if !isHeld {
-				chunks = append(chunks, n)
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			if !isKnown {
+				k.left++
+			} else if !isHeld {
+				k.alone = append(k.alone, n)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // a source that fails only holds nothing
-	slices.Sort(chunks)
-	return chunks, ctx.Err()
+	if k.left > 0 {
+		l.Progress.Printf("there was no time to ask whether the sources still hold %d entries of this directory's copy: audit --scan does that, and so does recover at its end", k.left*stitch.ChunkSize)
+	}
+	slices.Sort(k.alone)
+	return k.alone, ctx.Err()
 }
 
-// seekElsewhere reports whether an open source holds the nth chunk. It also returns those that were read, and were different.
-func (l *Log) seekElsewhere(n uint64) (failed []int, isHeld bool) {
-	var claiming []int
-	for i, src := range l.Tree.Sources() {
-		if src, isOpen := src.(*Source); isOpen && l.Tree.Claims(i, n) {
-			if src.passesProbe(l.Tree.ChunkSpan(n)) {
-				return nil, true
-			}
-			claiming = append(claiming, i)
-		}
+// seek reports whether an open source holds the nth chunk, and notes those that were read, and were different.
+func (k *keptSearch) seek(n uint64) (isHeld, isKnown bool) {
+	l, claiming := k.log, k.claiming(n)
+	isSlow := func(i int) bool { return k.source(i).slow.Load() }
+	passes := func(i int) bool { return k.probe(i, k.source(i).sourceView, n) }
+	passesSlowly := func(i int) bool { return isSlow(i) && k.probe(i, k.source(i).view(false, tiles.RequestTimeout), n) }
+	if slices.ContainsFunc(claiming, passes) || !k.isHurried && slices.ContainsFunc(claiming, passesSlowly) {
+		return true, true
 	}
 	reader := l.Tree.NewReader()
+	read := reader.Scan
+	if k.isHurried {
+		read = reader.Check
+	}
 	for _, i := range claiming {
-		outcome := reader.Scan(i, n)
+		outcome := read(i, n)
 		if outcome == stitch.True {
-			return failed, true
+			return true, true
 		}
 		if outcome == stitch.Different {
-			failed = append(failed, i)
+			l.mu.Lock()
+			l.damaged[i], isKnown = append(l.damaged[i], l.Tree.ChunkSpan(n)), true
+			l.mu.Unlock()
 		}
 	}
-	return failed, false
+	return false, isKnown || !k.isHurried || !slices.ContainsFunc(claiming, isSlow)
 }
 
-// passesProbe is false for a directory.
-func (s *Source) passesProbe(chunk stitch.Span) bool {
-	_, isNode := s.Log.(*tiles.Client)
-	return isNode && !s.IsAttached() && s.attempt(request{"probe", chunk}, func(log logstore.Source) error {
-		return log.(*tiles.Client).Probe(chunk.First / stitch.ChunkSize)
-	}) == nil
+// claiming returns the open sources that claim the nth chunk, in the order in which to ask them.
+func (k *keptSearch) claiming(n uint64) (sources []int) {
+	for i, src := range k.log.Tree.Sources() {
+		if _, isOpen := src.(*Source); isOpen && k.log.Tree.Claims(i, n) {
+			sources = append(sources, i)
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	slices.SortStableFunc(sources, func(a, b int) int { return cmp.Compare(k.spent[a], k.spent[b]) })
+	return sources
+}
+
+func (k *keptSearch) source(i int) *Source { return k.log.Tree.Sources()[i].(*Source) }
+
+// probe reports whether source i, read through a view, serves a sample of the nth chunk. It is false for a directory.
+func (k *keptSearch) probe(i int, view sourceView, n uint64) bool {
+	if _, isNode := view.of.Log.(*tiles.Client); !isNode || view.of.IsAttached() {
+		return false
+	}
+	began := time.Now()
+	err := view.attempt(request{"probe", k.log.Tree.ChunkSpan(n)}, func(log logstore.Source) error { return log.(*tiles.Client).Probe(n) })
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.spent[i] += time.Since(began)
+	return err == nil
 }

@@ -14,4 +14,4 @@
 
 **Test.** `TestWhatOnlyTheOwnCopyHoldsIsReportedAndIsInTheSeedFromTheStart` and `TestWhatTheSourcesLoseAtTheFenceIsAddedToTheSeed`, both seen failing.
 
-**Cost.** One small request for each 256 kept entries, in each plain audit and twice in a recovery, and the mirror hashes them. That is 2.3 million requests at full size, which was not measured. Writes are not stopped meanwhile.
+**Cost.** One small request for each 256 kept entries, in each plain audit and twice in a recovery, and the mirror hashes them. That is 2.3 million requests at full size, which was not measured. It [held up the fence](intent-one-slow-mirror-holds-up-the-fence.md), so only the last pass now asks about all.

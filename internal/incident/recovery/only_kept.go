@@ -8,13 +8,14 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
 // The own copy may have entries that every source has since lost, and a replica on another machine cannot read it.
-// So the seed carries those. The sources are asked before the fence, and again once writes have resumed.
+// So the seed carries those. The sources are asked briefly before the fence, and about every chunk once writes have resumed.
 
 // onlyKeptFile lists the chunks that only the own copy had before the fence.
 const onlyKeptFile = "copy.alone"
@@ -22,8 +23,23 @@ const onlyKeptFile = "copy.alone"
 // mostCarried bounds the time for which writing such chunks keeps writes stopped.
 const mostCarried = 256
 
+// A keptSearch is Log.OnlyKept or Log.SomeOnlyKept.
+type keptSearch func(*provenlog.Log, context.Context) ([]uint64, error)
+
+// inAllSources searches again, if that finds anything, with the sources that were too slow to be among the log's.
+func (find keptSearch) inAllSources(ctx context.Context, search *settle.Search, s settle.Standing, log *provenlog.Log) ([]uint64, error) {
+	chunks, err := find(log, ctx)
+	s.Head = new(*s.Head) // the caller's stays as it is
+	if len(chunks) == 0 || err != nil || !search.AwaitSlowSources(ctx, &s) {
+		return chunks, err
+	}
+	wider := log.Again()
+	wider.Tree = s.Head.Tree
+	return find(wider, ctx)
+}
+
 func (r *recovery) noteOnlyKept(ctx context.Context, log *provenlog.Log) error {
-	chunks, err := log.OnlyKept(ctx)
+	chunks, err := keptSearch((*provenlog.Log).SomeOnlyKept).inAllSources(ctx, r.liveAuditor().Search(), *r.live.Standing, log)
 	if len(chunks) == 0 || err != nil {
 		return err
 	}
@@ -41,8 +57,8 @@ func (d directory) onlyKept(result *audit.Result) []uint64 {
 }
 
 // handOnKept adds to the finished seed what neither it nor any source holds. A seed that was delivered cannot be amended.
-func (r *recovery) handOnKept(ctx context.Context, log *provenlog.Log) error {
-	chunks, err := log.OnlyKept(ctx)
+func (r *recovery) handOnKept(ctx context.Context, search *settle.Search, s *settle.Standing, log *provenlog.Log) error {
+	chunks, err := keptSearch((*provenlog.Log).OnlyKept).inAllSources(ctx, search, *s, log)
 	if len(chunks) == 0 || err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -64,10 +65,12 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 	if len(skipped.Chunks) > lightRehash {
 		yieldToReplicas(ctx, r.Record.Config.Replicas)
 	}
-	log, err := r.openHead(ctx)
+	search := r.searchAfterOpening()
+	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: r.Record.Head})
 	if err != nil {
 		return err
 	}
+	log := provenlog.NewLog(s.Head.Tree, provenlog.Lost(search.Chain.Records(0)...))
 	lost, err := log.RehashKept(ctx, skipped.Chunks...)
 	if err != nil {
 		return fmt.Errorf("the seed is ready, but %s is not checked, so run the same command again: %w", own, err)
@@ -76,14 +79,14 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 		return fmt.Errorf("epoch %d is open and its state is right, but %s are damaged in %s and are in no source, so no replica can complete its archive. "+
 			"Run the same command with a --source that has them. If there is none, recover again with new keys, and give them up", r.Record.Epoch, findings.FirstFewSpans(lost), own)
 	}
-	if err := r.handOnKept(ctx, log); err != nil {
+	if err := r.handOnKept(ctx, search, s, log); err != nil {
 		return err
 	}
 	return durable.Remove(r.dir.path(copyOwed))
 }
 
-// openHead returns the log up to the head of a complete recovery.
-func (r *recovery) openHead(ctx context.Context) (*provenlog.Log, error) {
+// searchAfterOpening has the sources of a complete recovery.
+func (r *recovery) searchAfterOpening() *settle.Search {
 	search := r.Search()
 	search.Sources.CopyLocal = provenlog.CopyAll // a source that is given only now is none of the seed's
 	search.Chain = r.atNewAddresses(r.Verified.Chain)
@@ -96,9 +99,5 @@ func (r *recovery) openHead(ctx context.Context) (*provenlog.Log, error) {
 			search.Sources.Locations = append(search.Sources.Locations, m.URL)
 		}
 	}
-	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: r.Record.Head})
-	if err != nil {
-		return nil, err
-	}
-	return provenlog.NewLog(s.Head.Tree, provenlog.Lost(search.Chain.Records(0)...)), nil
+	return search
 }

@@ -1,0 +1,68 @@
+package provenlog
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/provenlog/stitch"
+)
+
+func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
+	t.Parallel()
+	const chunks, perChunk = 4, segment.ChunkSize / segment.TileSize
+	m, own := newMirrors(t, chunks*stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
+	m.pass(t, m.open(t, own))
+	root := merkle.RootOf(m.entries, 0, nil)
+	// On the bubble's clock, a chunk takes a far node 8 s. A farther one overruns the cap.
+	const near, far, farther = time.Millisecond, time.Second / 2, time.Second
+	for name, c := range map[string]struct {
+		delays    []time.Duration
+		isHurried bool
+		// The first node is asked about at least and at most so many chunks.
+		least, most int64
+	}{
+		"one is far":              {[]time.Duration{far, near}, false, 0, 1},
+		"all are far":             {[]time.Duration{far}, false, chunks, chunks},
+		"far, before a fence":     {[]time.Duration{far}, true, 1, chunks - 1},
+		"past the cap":            {[]time.Duration{farther}, false, chunks, chunks + 1},
+		"past it, before a fence": {[]time.Duration{farther}, true, 0, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var downloads atomic.Int64
+			probes := make([]atomic.Int64, len(c.delays))
+			var sources []stitch.Source
+			for i, delay := range c.delays {
+				handler := m.archive.Handler(nil)
+				counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					switch {
+					case !strings.Contains(r.URL.Path, "/entries/"):
+						handler.ServeHTTP(w, r)
+					case strings.HasSuffix(r.URL.Path, ".p/1"): // only its status counts
+						probes[i].Add(1)
+					default:
+						downloads.Add(1)
+					}
+				})
+				log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{counted, delay}})
+				must(t, err)
+				sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+			}
+			pool := stitch.NewPool(t.Context(), append(sources, newKeeper(own, nil))...)
+			search := keptSearch{log: NewLog(pool.Prove(chunks*stitch.ChunkSize, root, stitch.Exhaustive), nil), atOnce: 1, isHurried: c.isHurried}
+			downloads.Store(0)
+			alone, err := search.run(t.Context())
+			if asked := probes[0].Load(); err != nil || len(alone) > 0 || downloads.Load() > 0 || asked < c.least*perChunk || asked > c.most*perChunk {
+				t.Errorf("%s: %d probes of the first node, %d downloads, and chunks %v are called only kept: %v", name, asked, downloads.Load(), alone, err)
+			}
+		})
+	}
+}
