@@ -33,3 +33,14 @@ Added to lib-history: `-seed`, `-clerks`, workers-recovery, disputed-recovery, o
 The logs were so short that a worker's fault may never have hit a replay.
 
 Not judged: scale and speed, overloads, stock witnesses, wrong clocks, irregular changes, cuts and holes, custody, and a log with segments.
+
+## cebf6e5c
+
+Each was run once, both at the same time, on a shared machine of 32 cores with a load average of 200 to 500.
+
+| Scenario | Operations | Violations |
+|---|---|---|
+| `-duration 6m -witnesses 40`: random episodes, 19,275 entries, 10 epochs | 121,603 | 0 |
+| From 0.11.0, with 16 witnesses: upgrade-storm, upkeep, recovery | 38,055 | 0 |
+
+Of the submissions, 544 and 83 ended as unknown. After the first run's last episode, a hold, writes took 6.1 s to resume. Neither run had `-power`, `-tls`, `-staff` or `-clerks`.
