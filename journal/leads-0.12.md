@@ -351,3 +351,46 @@ From c-record, at 1950bdac (read, not run, unless said):
 - By reading: a replacement is not recalled if --peer no longer names the leader that signed it.
 - The drill's `lost-round` fault now almost never shows its round to a witness, by reading.
 - `TestOneUpkeepUnderLoadTakesTheNewKind` failed once in 17 runs, at a load of 500 on 32 cores: the upkeep's epoch was not cosigned in time. Another drill stood still in the same 28 s. The cause is not proven.
+
+## Leads from testing the changes to the watch and followers
+
+- One more fault run saved NO write in 190 s. Probably my load read a bad log size from a killed replica, but that is not shown: its logs were not kept, and 7 reruns with that race removed were fine.
+- Client.History still takes endless empty pages for its other callers.
+- A first watch takes 5 s for 20,000 entries of history. Past 200,000 (POOL at full size) it reads the whole log, and by reading, the other holders of that process wait.
+- A follower that thaws while all mirrors hang answers nothing for 22 s.
+- By reading: each `watch --once` after a route change leaves one more overflow file for a holder with many PI assignments; and a follower upgraded from 0.11.0 after an irregular change never alarms at it.
+
+## Leads from testing the changes to disputes, reruns and backups
+
+- sender.recoveredSinceReceipt dates a receipt by the call's start, so a write that took over 2 s also waits for a survey (0.75 s or more with a frozen node). Not run.
+- A SAVED unrelated change still ends an earlier note (documented), so settling two commands in reverse order makes the first again. Not run.
+- A rerun after a later transfer of unknown outcome drafts afresh, and may exit 2 though its first run was saved. Not run.
+- rule drops cautions that only a later pass has, such as for a certified exception that a dispute does not confirm. Not run.
+- verify gives 4 for a history with a later certificate, even if the history showed those entries as set aside already (seen).
+- Drafts `route remove` (the last route) and then `route add`: the second is refused, as in 0.11.0 (seen).
+
+## Leads from testing a recovery's kept intent
+
+- No full-size or bench run, no load with faults, no mixed cluster. 69138e4f was only read in part.
+- recover's last pass is still 2.3 million requests at full size, with no progress line, and the final guide waits for it.
+- If every mirror is down after the opening, handOnKept writes the whole log into the seed, with no look at free space.
+- copy.alone is not removed when a later run finds that the sources have those chunks.
+- A static tile server has no .p/1 tiles, so the last pass downloads its whole log.
+- A ledger remark in Latin-1 now counts as damage.
+- Under irregular void, trustee check replays a second time after the fence if the head moved (seen; cost at size unknown).
+- `--irregular keep` in a new directory is refused only after the trustees have signed the fence (seen; nothing is fenced).
+
+## Leads from testing the ports' turns
+
+- Unread partial tiles of large entries take a mirror to 1.25 GiB in 8 s (0.11.0: 1.8). Under such floods others' reads of large blocks take 2 to 5 s: segment's and logstore's turns are FIFO across addresses.
+- A mirror's set-aside index has four turns a host, each held 10 s while it is built: behind a proxy, members may time out instead of getting 503.
+- Remote keeps one challenge, and now takes the log key guard's from any crowded reply: a concurrent signed read may end in 401.
+- Document reads hold disk turns, which resent changes now need too.
+- Seed documents share a link to all replicas, and each stream must keep 16 KiB/s.
+
+## Leads from testing the later changes to `reconcile`
+
+- With fresh ids and no organisations, a sale that keeps its dates can pass for a fresh id. On AFRINIC's two files with ids hashed: 231 enrolments and 902 transfers, against 236 and 935.
+- By reading: a hold that begins mid-run still ends such a set.
+- A hold on the SOLD AS number leaves the set at both AS numbers meanwhile (seen once).
+- reconcile deletes a withheld e-mail line (LACNIC's city) without printing the import's "Left out" sentence.

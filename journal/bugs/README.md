@@ -27,6 +27,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [changed-reason-is-ignored](changed-reason-is-ignored.md) | A changed `--reason` was silently ignored once the fence was drafted |
 | [check-refuses-the-ruling-that-keeps-all](check-refuses-the-ruling-that-keeps-all.md) | One lying mirror made `trustee check` call every possible record wrong |
 | [chosen-size-adopts-another-round](chosen-size-adopts-another-round.md) | A ruling that chose one round in doubt applied any other of its size |
+| [clerk-explain-drops-a-certified-exception](clerk-explain-drops-a-certified-exception.md) | `explain --rule stolen` undid a sale that an earlier recovery had ruled genuine |
+| [clerk-old-certificate-passes-an-undone-answer](clerk-old-certificate-passes-an-undone-answer.md) | `verify` passed a saved answer or history with an outdated certificate |
+| [clerk-rerun-repeats-a-saved-change](clerk-rerun-repeats-a-saved-change.md) | A command that was run again to settle it undid a colleague's change |
+| [clerk-rule-reads-its-flags-twice](clerk-rule-reads-its-flags-twice.md) | `rule` called a key stolen that nobody had named |
 | [client-clock-step-stops-following](client-clock-step-stops-following.md) | After its clock was put back, a running client could not follow a recovery |
 | [client-concurrent-calls-take-stale-answer](client-concurrent-calls-take-stale-answer.md) | While one call looked for a newer checkpoint, the others returned the old one |
 | [client-create-wipes-after-restamp](client-create-wipes-after-restamp.md) | `record create` and `contact add` wiped a colleague's change |
@@ -364,6 +368,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [incident-stripped-copy-voids-a-saved-sale](incident-stripped-copy-voids-a-saved-sale.md) | A stripped copy in the same round marked a saved sale for loss |
 | [incident-two-weak-keys-pass-a-dispute](incident-two-weak-keys-pass-a-dispute.md) | A stolen key lent its manage role to an edit key, and the thief's dispute was taken |
 | [incident-void-takes-an-honest-claim](incident-void-takes-an-honest-claim.md) | Every claim that a clerk approved fell with the clerk's appointment |
+| [intent-distant-mirrors-put-the-log-in-the-seed](intent-distant-mirrors-put-the-log-in-the-seed.md) | Mirrors that answered late were taken to hold nothing |
+| [intent-one-slow-mirror-holds-up-the-fence](intent-one-slow-mirror-holds-up-the-fence.md) | One slow mirror held up a prepared audit, and the fence |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
@@ -595,6 +601,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [ports-full-intake-refuses-saved-changes](ports-full-intake-refuses-saved-changes.md) | A leader whose room for parcels was full called saved changes refused |
+| [ports-histories-exhaust-memory](ports-histories-exhaust-memory.md) | Searches of history over large changes took gigabytes |
 | [ports-parallel-filters-are-dropped](ports-parallel-filters-are-dropped.md) | A script that built many filters at once had a third of them fail |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
@@ -930,9 +937,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sync-address-and-mask-columns](sync-address-and-mask-columns.md) | A table with `range` and `mask` columns made assignments of one address |
 | [sync-cannot-restore-a-lost-part](sync-cannot-restore-a-lost-part.md) | A sync could never make a record whole that had lost a part |
 | [sync-dry-run-hides-a-refusal](sync-dry-run-hides-a-refusal.md) | A dry run listed a restoration that the real sync refused |
+| [sync-fresh-ids-give-the-seller-to-the-buyer](sync-fresh-ids-give-the-seller-to-the-buyer.md) | With fresh opaque ids, `reconcile` took a buyer for the seller |
 | [sync-marker-conflicts-under-a-second-key](sync-marker-conflicts-under-a-second-key.md) | A sync with a second key failed if a late edit landed first |
+| [sync-members-addition-to-a-set-is-an-alarm](sync-members-addition-to-a-set-is-an-alarm.md) | `reconcile` raised an alarm at every run once a member had added to its AS set |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
+| [sync-own-export-of-a-set-is-an-alarm](sync-own-export-of-a-set-is-an-alarm.md) | `reconcile` raised an alarm at an AS set as the registry exports it |
 | [sync-piece-hides-a-lost-part](sync-piece-hides-a-lost-part.md) | Another record's piece hid a lost part from a sync |
+| [sync-sale-ends-a-set-whose-successor-is-held](sync-sale-ends-a-set-whose-successor-is-held.md) | `reconcile` lost an AS set that both dumps had |
 | [sync-stops-in-an-overload](sync-stops-in-an-overload.md) | A large sync ended with status 2 in an overload |
 | [sync-stuck-on-a-full-record](sync-stuck-on-a-full-record.md) | A full record has no room for a sync's marker (open) |
 | [sync-succeeds-without-a-listed-record](sync-succeeds-without-a-listed-record.md) | A sync exited 0 although a late deletion had taken a listed record |

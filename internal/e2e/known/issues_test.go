@@ -61,3 +61,17 @@ func TestKnownIssueAnOlderProgramsLateRequestUndoesAPause(t *testing.T) {
 		"cluster-late-resume-of-an-old-program",
 	)
 }
+
+func TestKnownIssueHonestRoutesOutOfOrderAreMarked(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"sentry-honest-drafts-page-the-member",
+	)
+}
+
+func TestKnownIssueARestoreJustAfterNewWitnessesStaysFenced(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"rounds-restore-just-after-new-witnesses-stays-fenced",
+	)
+}
