@@ -49,7 +49,7 @@ func (s *servable) read(first, end uint64) error {
 	a := s.archive
 	read, erases := a.Log.Local().Read, func(document.Key, []byte) bool { return false }
 	if a.hasState() {
-		read, erases = a.Log.Read, a.opts.Saved().Erases
+		read, erases = a.Log.Read, a.erasures.Withholds
 	}
 	entries, err := read(first, int(end-first), &s.buf)
 	if err != nil {

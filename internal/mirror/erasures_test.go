@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // member saves an enrolment.
@@ -200,4 +201,26 @@ func TestMirrorThatIsBehindDoesNotSayThatNoErasureWaits(t *testing.T) {
 	if must(t, f.passOn(ahead)); f.copiesOnDisk(data) > 0 {
 		t.Error("it has caught up, and does not erase")
 	}
+}
+
+// Its party may not exist, so nobody else could.
+func TestOrderForThePoolErasesOnlyWhatARecoverySetAside(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	_, voided, data := f.person("ann")
+	_, standing, _ := f.person("bob")
+	list := verdict.List{{Index: voided.Index, Class: verdict.Unauthorized, Fault: rules.NoAuthority}}
+	record := trusttest.Recovery(f.chain.Current(), f.signed().Tree)
+	record.QuarantineRoot = list.Root()
+	f.chain = trusttest.Extend(t, f.chain, record)
+	f.pusher, f.previous = NewPusher(f.url, trusttest.Key("log-2"), nil), nil
+	f.save([]byte("the record"))
+	f.save(f.byTrustees(entry.Pool, standing).Bytes(), f.byTrustees(entry.Pool, voided).Bytes())
+	f.save()
+	f.eventually("the data is withheld", func() bool { return !f.keeps(voided) })
+	if f.copiesOnDisk(data) == 0 {
+		t.Fatal("it deleted without the recovery's verdicts")
+	}
+	must(t, archive.PutQuarantine(f.config.Dir, list))
+	f.eventually("only the voided enrolment's data is erased", func() bool { return f.copiesOnDisk(data) == 0 && f.holds(standing) })
 }

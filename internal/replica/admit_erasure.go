@@ -43,10 +43,17 @@ func (m *admitter) readTarget(c logged, op *entry.Erase) erasureTarget {
 	if err != nil && !errors.Is(err, merkle.ErrHole) {
 		return erasureTarget{unread: fmt.Errorf("entry %d cannot be read just now; send the erasure again later: %w", op.Index, err)}
 	}
-	return erasureTarget{
-		marks:   erasure.Marks(tip.chain, erasure.Named(op), document.ParseUnlessRecord(source)),
-		givenUp: erasure.GivenUp(tip.chain, op.Index),
+	k := erasure.Named(op)
+	marks := erasure.Marks(tip.chain, k, document.ParseUnlessRecord(source))
+	if op.Holder == entry.Pool && len(marks) > 0 && !slices.Contains(marks, erasure.PoolsOrder(k)) {
+		switch skipped, certain := m.erasures.SetAside(op.Index); {
+		case !certain:
+			return erasureTarget{unread: errors.New("the leader lacks the last recovery's verdicts: send the erasure again later")}
+		case skipped:
+			marks = append(marks, erasure.PoolsOrder(k))
+		}
 	}
+	return erasureTarget{marks: marks, givenUp: erasure.GivenUp(tip.chain, op.Index)}
 }
 
 // checkErasure refuses an erasure, which the rules admit, unless it erases its document. The caller holds m.mu.
@@ -70,7 +77,7 @@ func (m *admitter) checkErasure(act *rules.Act, target erasureTarget) error {
 	case !slices.Contains(target.marks, rules.Erasure(op, true)):
 		why = documentFault("holder %s is not a party to entry %d: erase the document in the name of one that is", op.Holder.Short(), op.Index)
 	default:
-		why = documentFault("that document is evidence, which only an order erases: a quorum of the trustees must sign, for a party that has them as its last resort")
+		why = documentFault("that document is evidence, or a recovery set its entry aside, so only an order erases it: a quorum of the trustees must sign, for a party that has them as its last resort")
 	}
 	return &fault{why, m.run, act.Index}
 }

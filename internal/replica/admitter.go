@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/holds"
@@ -25,6 +26,7 @@ type admitter struct {
 	outlook   lead.Outlook
 	roundTrip func() time.Duration
 	entries   *logstore.Log
+	erasures  *erasure.Reconciler
 	finder    *changeFinder
 	copies    *copyList
 	holdsCopy *atomic.Pointer[holds.Copy]
@@ -54,7 +56,7 @@ func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, se
 	tip := r.line.Load().tip()
 	m := &admitter{
 		progress: &r.progress, ctx: ctx, raft: raft, outlook: lead.NewOutlook(tip.size(), *r.savedIn.Load(), r.momentOf(raft.Term())),
-		entries: r.archive.Log, finder: r.finder, copies: r.copies, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
+		entries: r.archive.Log, erasures: r.archive.Erasures(), finder: r.finder, copies: r.copies, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
 		roundTrip: r.group.RoundTrip, senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(),
 	}
 	m.restart(tip, nil)

@@ -84,7 +84,7 @@ func (r *Replica) Document(index int64, hash [32]byte) ([]byte, error) {
 	if err != nil {
 		return nil, server.NotHeld(err)
 	}
-	if r.lag.lags.Load() || r.savedLog().Erases(key, logged) {
+	if r.lag.lags.Load() || r.archive.Erasures().Withholds(key, logged) {
 		return nil, server.ErrNotHeld
 	}
 	data, err := r.archive.Document(key)

@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // Saved is what a node knows to be saved at one moment.
@@ -25,9 +26,10 @@ type Saved struct {
 	Marked func(rules.Mark) bool
 }
 
-// Erases reports whether the state erases document k, given the entry at k's index. It needs Marked.
-func (s Saved) Erases(k document.Key, logged []byte) bool {
-	return k.Index < s.Size && slices.ContainsFunc(Marks(s.Chain, k, document.ParseUnlessRecord(logged)), s.Marked)
+// PoolsOrder is the mark of an order to erase document k in the pool's name. Beside the Marks, it erases a document
+// that an entry names if a recovery set all of that entry aside, since its parties may then not exist.
+func PoolsOrder(k document.Key) rules.Mark {
+	return rules.Erasure(&entry.Erase{Holder: entry.Pool, Index: k.Index, Document: k.Hash}, true)
 }
 
 // Marks returns the marks of which any one erases document k, given the change at
@@ -36,9 +38,16 @@ func (s Saved) Erases(k document.Key, logged []byte) bool {
 func Marks(chain *trust.Chain, k document.Key, source *entry.Change) []rules.Mark {
 	marks := partiesMarks(k, source)
 	if GivenUp(chain, k.Index) {
-		marks = append(marks, rules.Erasure(&entry.Erase{Holder: entry.Pool, Index: k.Index, Document: k.Hash}, true))
+		marks = append(marks, PoolsOrder(k))
 	}
 	return marks
+}
+
+// Erases reports whether m erases a document of source, which is the change at its index or nil, in a log with these verdicts.
+func Erases(m rules.Mark, source *entry.Change, verdicts *verdict.Store) bool {
+	k := document.Key{Index: m.Index, Hash: m.Hash}
+	marks := partiesMarks(k, source)
+	return slices.Contains(marks, m) || len(marks) > 0 && m == PoolsOrder(k) && skipsAll(verdicts, m.Index)
 }
 
 // GivenUp reports whether a recovery went on without the entry at index.

@@ -101,9 +101,40 @@ const (
 	stands
 )
 
-// standingOf says whether r leaves one of the marks. The caller holds l.mu.
+// reach says whether m erases the document that has these Marks. The caller holds l.mu.
+func (l *Ledger) reach(m rules.Mark, marks []rules.Mark) standing {
+	if slices.Contains(marks, m) {
+		return stands
+	}
+	if len(marks) == 0 || m != PoolsOrder(document.Key{Index: m.Index, Hash: m.Hash}) {
+		return falls
+	}
+	switch skipped, certain := l.quarantine.has(m.Index); {
+	case !certain:
+		return mayStand
+	case skipped:
+		return stands
+	}
+	return falls
+}
+
+// marked says whether a state erases document k, which has these Marks.
+func (l *Ledger) marked(inState func(rules.Mark) bool, k document.Key, marks []rules.Mark) standing {
+	if slices.ContainsFunc(marks, inState) {
+		return stands
+	}
+	if !inState(PoolsOrder(k)) {
+		return falls
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reach(PoolsOrder(k), marks)
+}
+
+// standingOf says whether r erases the document that has these Marks. The caller holds l.mu.
 func (l *Ledger) standingOf(r request, marks []rules.Mark) standing {
-	if !slices.Contains(marks, r.mark) || r.mark.Kind == rules.MarkErasedByOrder && l.refusers[r.mark.Holder] {
+	reach := l.reach(r.mark, marks)
+	if reach == falls || r.mark.Kind == rules.MarkErasedByOrder && l.refusers[r.mark.Holder] {
 		return falls
 	}
 	switch skipped, certain := l.quarantine.has(r.index); {
@@ -112,7 +143,7 @@ func (l *Ledger) standingOf(r request, marks []rules.Mark) standing {
 	case !certain:
 		return mayStand
 	}
-	return stands
+	return reach
 }
 
 // ordered says whether an order among the first size entries, or an erasure there that the trustees passed on,

@@ -1,7 +1,6 @@
 package erasure
 
 import (
-	"slices"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -177,13 +176,10 @@ func (g *reading) ask(k document.Key) {
 
 // standingOf says whether the state, or else an order among the first size entries, has one of the Marks of k.
 func (g *reading) standingOf(saved Saved, k document.Key, marks []rules.Mark, size uint64) standing {
-	switch {
-	case saved.Marked == nil:
+	if saved.Marked == nil {
 		return g.ledger.ordered(k, marks, size)
-	case slices.ContainsFunc(marks, saved.Marked):
-		return stands
 	}
-	return falls
+	return g.ledger.marked(saved.Marked, k, marks)
 }
 
 // askAboutCopies opens a question on each frame of pack n that has a listed document's hash.
@@ -237,6 +233,20 @@ func (p *Pass) Finish() error {
 func (r *Reconciler) Excuses(k document.Key) bool {
 	g, saved := r.begin()
 	return k.Index < saved.Size && g.ledger.Excuses(k, r.config.Log)
+}
+
+// Withholds reports whether the saved log may erase document k, given the entry at k's index. It does not wait for Settle.
+func (r *Reconciler) Withholds(k document.Key, logged []byte) bool {
+	g, saved := r.begin()
+	return k.Index < saved.Size && g.standingOf(saved, k, Marks(saved.Chain, k, document.ParseUnlessRecord(logged)), saved.Size) != falls
+}
+
+// SetAside reports whether a recovery set aside all of the entry at index, and whether the node has the verdicts that decide.
+func (r *Reconciler) SetAside(index uint64) (skipped, certain bool) {
+	g, _ := r.begin()
+	g.ledger.mu.Lock()
+	defer g.ledger.mu.Unlock()
+	return g.ledger.quarantine.has(index)
 }
 
 // InDoubt reports whether a document is withheld that is not known to be erased.

@@ -33,11 +33,15 @@ func (q *quarantine) has(index uint64) (skipped, certain bool) {
 		return false, true
 	}
 	q.seek()
-	if q.verdicts != nil {
-		v := q.verdicts.Find(index)
-		skipped = v != nil && !v.Partly()
+	return skipsAll(q.verdicts, index), len(q.awaited) == 0
+}
+
+func skipsAll(verdicts *verdict.Store, index uint64) bool {
+	if verdicts == nil {
+		return false
 	}
-	return skipped, len(q.awaited) == 0
+	v := verdicts.Find(index)
+	return v != nil && !v.Partly()
 }
 
 func (q *quarantine) seek() {

@@ -41,7 +41,8 @@ func documentEraseCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use:   "erase HOLDER ENTRY [HASH]",
 		Short: "Erase a document that a log entry brought",
-		Long:  "Erase a document. A holder erases its own personal data. Evidence takes the trustees' signatures, and so do the mirrors' copies: see cadastre erasures.",
+		Long:  "Erase a document. A holder erases its own personal data. Evidence takes the trustees' signatures, and so do the mirrors' copies: see cadastre erasures.\n" +
+			"If a recovery set the entry aside, the trustees can name the pool as the holder.",
 		Args:  cobra.RangeArgs(2, 3),
 	}, func(d *drafting) entry.Op {
 		holder := d.holder(d.args[0])
@@ -57,8 +58,9 @@ func documentEraseCommand() *cobra.Command {
 		if d.err != nil {
 			return nil
 		}
-		// The log would accept either of these, and erase nothing.
-		if !slices.Contains(found.change.Parties(), holder) {
+		// The log would accept either of these, and erase nothing. The leader knows which entries a recovery set aside.
+		mayBeSetAside := found.change.Context != d.client.Chain().Current().Context
+		if poolStandsIn := holder == entry.Pool && mayBeSetAside; !poolStandsIn && !slices.Contains(found.change.Parties(), holder) {
 			d.fail(fmt.Errorf("%s is not a party to entry %d", d.args[0], found.index))
 		}
 		if !found.Personal && len(d.keys) > 0 && !slices.ContainsFunc(d.keys, d.isTrustee) {

@@ -29,7 +29,6 @@ func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
 	expectToFail(t,
 		"ops-full-disk-serves-erased-document",
 		"documents-retired-trustee-revives-erased-data",
-		"member-voided-holders-data-cannot-be-erased",
 	)
 }
 

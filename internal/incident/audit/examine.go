@@ -161,7 +161,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	}
 	r.Replay = hearing.Replay
 	docs.Flush()
-	erased := documents.ErasedBy(tree, r.Replay.Erasures)
+	erased := documents.ErasedBy(tree, r.Replay.Erasures, r.Replay.Ledger.Store)
 	beside.Wait()
 	a.Search().HearRest(s, f)
 	// The own copy must not hide that every source has lost some entries.

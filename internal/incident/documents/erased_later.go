@@ -54,7 +54,7 @@ func (d *Check) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain, f *
 	marks := slices.DeleteFunc(slices.Clone(later.Erasures), func(m rules.Mark) bool {
 		return !absent[document.Key{Index: m.Index, Hash: m.Hash}]
 	})
-	d.erasedLater = ErasedBy(tree, marks)
+	d.erasedLater = ErasedBy(tree, marks, later.Ledger.Store)
 	d.Report(f, f.Documents.Erased)
 }
 

@@ -6,11 +6,12 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
 )
 
 // Progress returns what to save, so that the next run does what this one has not.
@@ -113,7 +114,7 @@ func byKey(a, b findings.Document) int { return document.Compare(a.Key(), b.Key(
 
 // ErasedBy returns the documents that valid erasures remove. Whether one may
 // depends on the change that brought the document, so that is read again.
-func ErasedBy(tree *stitch.Tree, marks []rules.Mark) []findings.Document {
+func ErasedBy(tree *stitch.Tree, marks []rules.Mark, verdicts *verdict.Store) []findings.Document {
 	marks = slices.SortedFunc(slices.Values(marks), func(a, b rules.Mark) int { return cmp.Compare(a.Index, b.Index) })
 	var mu sync.Mutex
 	var erased []findings.Document
@@ -123,8 +124,7 @@ func ErasedBy(tree *stitch.Tree, marks []rules.Mark) []findings.Document {
 		wg.Go(func() {
 			reader := tree.NewReader()
 			for _, m := range part {
-				change := document.ParseUnlessRecord(reader.Entry(m.Index))
-				if change != nil && slices.ContainsFunc(change.Documents(), func(a entry.Attachment) bool { return m.Erases(m.Index, change, a) }) {
+				if erasure.Erases(m, document.ParseUnlessRecord(reader.Entry(m.Index)), verdicts) {
 					mu.Lock()
 					erased = append(erased, findings.Document{Index: m.Index, Hash: m.Hash})
 					mu.Unlock()
