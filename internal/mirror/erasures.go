@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"sync"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/erasure"
@@ -37,6 +38,7 @@ type erasureKeeper struct {
 	chain   func() *trust.Chain
 	saved   func() uint64 // the size of the saved log
 	log     *slog.Logger
+	inForce sync.Map // the digests of the statements that the archive was told of
 	// Anyone may ask for the list, which takes a read for each erasure, or send a statement, whose short lines take many times their size.
 	listing, parsing *witness.Turns
 }
@@ -53,7 +55,7 @@ func (k *erasureKeeper) load() {
 			k.log.Warn("cannot use erasures that the trustees passed on", "file", path, "error", err)
 			continue
 		}
-		k.archive.Erasures().PassOn(s)
+		k.enforce(s)
 	}
 }
 
@@ -131,6 +133,11 @@ func (k *erasureKeeper) take(s *trust.Erasures) error {
 	if err := durable.WriteFile(k.path(s.Digest()), s.Marshal(), 0o644); err != nil {
 		return err
 	}
-	k.archive.Erasures().PassOn(s)
+	k.enforce(s)
 	return nil
+}
+
+func (k *erasureKeeper) enforce(s *trust.Erasures) {
+	k.archive.Erasures().PassOn(s)
+	k.inForce.Store(s.Digest(), true)
 }

@@ -2,11 +2,11 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -52,26 +52,48 @@ func (k *erasureKeeper) serveStatement(w http.ResponseWriter, r *http.Request) {
 }
 
 // learn asks the other mirrors for their statements, soon after the start and then once a minute, until ctx ends.
-func (k *erasureKeeper) learn(ctx context.Context, mirrors func() []string) {
+func (k *erasureKeeper) learn(ctx context.Context, mirrors func() (present, dropped []string)) {
 	for pauses := retry.Doubling(time.Second, time.Minute); ctx.Err() == nil; pauses.Wait(ctx) {
 		round, cancel := context.WithTimeout(ctx, time.Minute)
+		present, dropped := mirrors()
+		shown := &showings{by: map[trust.Hash][]string{}, enough: max(2, min(k.chain().Current().Config.Mirrors.Quorum, len(present)))}
 		var wg sync.WaitGroup
-		for _, url := range mirrors() {
-			wg.Go(func() { _ = k.learnFrom(round, archive.NewRemote(url, nil, nil)) }) // What is still held is listed for the trustees.
+		for _, url := range slices.Concat(present, dropped) {
+			vouched := func(digest trust.Hash) bool { return slices.Contains(present, url) && shown.add(digest, url) }
+			wg.Go(func() { _ = k.learnFrom(round, archive.NewRemote(url, nil, nil), vouched) }) // What is still held is listed for the trustees.
 		}
 		wg.Wait()
 		cancel()
 	}
 }
 
-func (k *erasureKeeper) learnFrom(ctx context.Context, peer *archive.Remote) error {
+// showings counts the present mirrors that keep each statement of retired trustees. Their keys may be loose, and could sign
+// for their own epoch today. But an honest mirror takes no statement on their word alone, and a quorum has an honest mirror.
+type showings struct {
+	enough int
+	mu     sync.Mutex
+	by     map[trust.Hash][]string
+}
+
+// add notes that the mirror at url keeps a statement, and reports whether enough do.
+func (s *showings) add(digest trust.Hash, url string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Contains(s.by[digest], url) {
+		s.by[digest] = append(s.by[digest], url)
+	}
+	return len(s.by[digest]) >= s.enough
+}
+
+// learnFrom takes the statements of a peer that this mirror lacks. It asks vouched about those of retired trustees.
+func (k *erasureKeeper) learnFrom(ctx context.Context, peer *archive.Remote, vouched func(trust.Hash) bool) error {
 	list, err := peer.Get(ctx, statementsPath, maxStatementList)
 	if err != nil {
 		return err
 	}
 	for text := range strings.FieldsSeq(string(list)) {
 		digest, err := entry.ParseHash(text)
-		if _, absent := os.Stat(k.path(digest)); err != nil || absent == nil {
+		if _, known := k.inForce.Load(digest); err != nil || known {
 			continue
 		}
 		body, err := peer.Get(ctx, statementsPath+"/"+digest.String(), maxErasuresBytes)
@@ -79,16 +101,14 @@ func (k *erasureKeeper) learnFrom(ctx context.Context, peer *archive.Remote) err
 			return err
 		}
 		s, err := trust.ParseErasures(body)
-		chain := k.chain()
-		if err != nil || s.Digest() != digest || checkErasures(chain, s) != nil {
-			return errors.New("it shows a statement that no known epoch's trustees signed")
-		}
-		// Retired trustees' keys may be loose, and could sign for their own epoch today.
-		if chain.Current().Config.Approved(s) != nil {
-			continue
-		}
-		if err := k.take(s); err != nil && gate.StatusOf(err) == 0 { // One that is refused is ahead of the log, and comes again.
-			return err
+		switch chain := k.chain(); {
+		case err != nil || s.Digest() != digest || checkErasures(chain, s) != nil: // Its file is damaged, or of an epoch still to come.
+		case chain.Current().Config.Approved(s) != nil && !vouched(digest):
+			k.archive.Erasures().Allege(s)
+		default:
+			if err := k.take(s); err != nil && gate.StatusOf(err) == 0 { // One that is refused is ahead of the log, and comes again.
+				return err
+			}
 		}
 	}
 	return nil

@@ -22,7 +22,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -185,16 +184,18 @@ func (m *Mirror) currentPeers() []string {
 }
 
 // otherMirrors returns the URLs of the other mirrors, and of those that the newest record dropped, which may have been all.
-func (m *Mirror) otherMirrors() (urls []string) {
+func (m *Mirror) otherMirrors() (present, dropped []string) {
 	epochs, seen := m.store.Chain().Epochs(), map[sig.PublicKey]bool{m.config.Key.Public(): true}
-	for _, e := range slices.Backward(epochs[max(0, len(epochs)-2):]) {
+	unseenIn := func(e *trust.Epoch) (urls []string) {
 		for _, other := range e.Config.Mirrors.Members {
 			if !seen[other.Key] {
 				urls, seen[other.Key] = append(urls, cmp.Or(m.config.Dial[other.URL], other.URL)), true
 			}
 		}
+		return urls
 	}
-	return urls
+	present = unseenIn(epochs[len(epochs)-1])
+	return present, unseenIn(epochs[max(0, len(epochs)-2)])
 }
 
 // peers returns the URLs of the other mirrors and the replicas. It needs m.mu.

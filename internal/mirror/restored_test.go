@@ -1,12 +1,18 @@
 package mirror
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )
@@ -53,7 +59,55 @@ func TestMirrorAsksThoseThatItReplacedForStatements(t *testing.T) {
 	m, err := Open(Config{Dir: t.TempDir(), Key: key, Chain: trusttest.Extend(t, chain, record)})
 	must(t, err)
 	defer m.Close()
-	if asked := m.otherMirrors(); !slices.Equal(asked, []string{dropped}) {
+	if present, asked := m.otherMirrors(); len(present) > 0 || !slices.Equal(asked, []string{dropped}) {
 		t.Errorf("it asks %q", asked)
 	}
+}
+
+// Retired keys may be loose, so one peer that shows their statement could have made it today.
+func TestRetiredTrusteesStatementWithholdsOnOnePeersWordAndErasesOnAQuorums(t *testing.T) {
+	t.Parallel()
+	f := setUpFrom(t, trusttest.Founding(1, 1, 3))
+	ann, key, data := f.person("ann")
+	statement := trusttest.Approve(f.chain.Current().Erasures([]trust.Erasure{f.erase(ann, key)}))
+	f.save()
+	record := trusttest.Recovery(f.chain.Current(), f.signed().Tree)
+	record.Kind, record.Pool, record.StateRoot = trust.Upkeep, entry.Setup{}, trust.Hash{}
+	record.Config.Trustees[0].Key = trusttest.Key("successor").Public()
+	f.open(record)
+	var showing, refused atomic.Int64
+	addresses := f.chain.Addresses()
+	for i, name := range []string{"mirror-1", "mirror-2"} {
+		peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !strings.HasPrefix(r.URL.Path, statementsPath):
+				http.NotFound(w, r)
+			case int64(i) >= showing.Load():
+				refused.Add(1)
+			case r.URL.Path == statementsPath:
+				fmt.Fprintln(w, statement.Digest(), statement.Digest())
+			default:
+				_, _ = w.Write(statement.Marshal())
+			}
+		}))
+		defer peer.Close()
+		addresses.Cosigners[name] = peer.URL
+	}
+	showing.Store(1)
+	f.restart(func() { f.config.Chain = f.chain.WithAddresses(addresses) })
+	f.eventually("it withholds the data", func() bool { return refused.Load() > 1 && !f.keeps(key) })
+	f.eventually("it lists the erasure for the present trustees", func() bool {
+		waiting, err := AskErasures(t.Context(), f.url, nil)
+		return err == nil && slices.Equal(waiting.List, statement.List) && f.copiesOnDisk(data) > 0 && f.mirror.archive.Complete()
+	})
+	showing.Store(2)
+	f.restart(func() {})
+	f.eventually("it erases the data", func() bool { return f.copiesOnDisk(data) == 0 })
+
+	path := f.mirror.erasures.path(statement.Digest())
+	f.restart(func() { must(t, os.WriteFile(path, []byte("damaged"), 0o644)) })
+	f.eventually("it mends a damaged statement", func() bool {
+		file, _ := os.ReadFile(path)
+		return bytes.Equal(file, statement.Marshal())
+	})
 }

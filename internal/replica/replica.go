@@ -319,6 +319,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { r.verdicts.run(working); return nil })
 	tasks.Go(func() error { r.snapshots.run(working); return nil })
 	tasks.Go(func() error { r.lag.run(working); return nil })
+	tasks.Go(func() error { r.newAheadEraser().run(working, node); return nil })
 	tasks.Go(func() error { r.archive.Maintain(working); return nil })
 	if err := tasks.Wait(); err != nil {
 		r.log.Error("stopping", "cause", err)

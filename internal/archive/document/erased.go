@@ -65,6 +65,12 @@ func (s *Store) Erased(k Key) bool {
 	return s.erased[k]
 }
 
+// OnDisk reports whether a pack may hold a document, withheld or not.
+func (s *Store) OnDisk(k Key) bool {
+	_, err := s.dir.Get(k)
+	return !errors.Is(err, ErrNotHeld)
+}
+
 // Listed returns the list of erasures.
 func (s *Store) Listed() []Key {
 	s.mu.RLock()

@@ -18,7 +18,8 @@ import (
 type Ledger struct {
 	chain   *trust.Chain
 	rulings *rules.Rulings
-	passed  *passed // or nil
+	// Each of these may be nil.
+	passed, alleged *passed
 
 	mu       sync.Mutex
 	requests map[document.Key][]request
@@ -98,6 +99,8 @@ const (
 	falls standing = iota
 	// mayStand lacks only the verdicts of the latest recovery. It is reason to withhold a document, and none to delete it.
 	mayStand
+	// alleged lacks only proof that the trustees passed it on while in office. It too only withholds.
+	alleged
 	stands
 )
 
@@ -152,8 +155,12 @@ func (l *Ledger) ordered(k document.Key, marks []rules.Mark, size uint64) (best 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range l.requests[k] {
-		if r.index < size && (r.mark.Kind == rules.MarkErasedByOrder || l.passed.has(l.chain, k, r)) {
+		switch {
+		case r.index >= size:
+		case r.mark.Kind == rules.MarkErasedByOrder || l.passed.has(l.chain, k, r):
 			best = max(best, l.standingOf(r, marks))
+		case l.alleged.has(l.chain, k, r):
+			best = max(best, min(alleged, l.standingOf(r, marks)))
 		}
 	}
 	return best

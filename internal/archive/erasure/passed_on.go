@@ -49,8 +49,25 @@ func (p *passed) has(chain *trust.Chain, k document.Key, r request) bool {
 // The caller has checked the trustees' signatures, and tells it again after each start.
 func (r *Reconciler) PassOn(s *trust.Erasures) {
 	r.passed.add(s)
+	r.askAbout(s.List)
+}
+
+// Allege is PassOn for a statement whose signers may have been retired when they signed. Its documents are withheld and kept,
+// and still count as Waiting. Such keys can sign any number, so only erasures that were read are remembered: call it again and again.
+func (r *Reconciler) Allege(s *trust.Erasures) {
+	g, _ := r.begin()
+	g.ledger.mu.Lock()
+	read := slices.DeleteFunc(slices.Clone(s.List), func(e trust.Erasure) bool {
+		return !slices.ContainsFunc(g.ledger.requests[document.Key{Index: e.Index, Hash: e.Document}], func(r request) bool { return r.index == e.By })
+	})
+	g.ledger.mu.Unlock()
+	r.alleged.add(&trust.Erasures{Epoch: s.Epoch, List: read})
+	r.askAbout(read)
+}
+
+func (r *Reconciler) askAbout(list []trust.Erasure) {
 	g, saved := r.begin()
-	for _, e := range s.List {
+	for _, e := range list {
 		if e.Index < saved.Size { // Otherwise the erasure opens the question, once it is read.
 			g.ask(document.Key{Index: e.Index, Hash: e.Document})
 		}
@@ -75,7 +92,7 @@ func (r *Reconciler) Waiting() ([]trust.Erasure, error) {
 	var waiting []trust.Erasure
 	var buf segment.Buffer
 	for k, asked := range requests {
-		if _, err := r.config.Documents.Get(k); errors.Is(err, document.ErrNotHeld) || k.Index >= saved.Size {
+		if !r.config.Documents.OnDisk(k) || k.Index >= saved.Size {
 			continue
 		}
 		entries, err := r.config.Log.Read(k.Index, 1, &buf)

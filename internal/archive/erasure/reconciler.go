@@ -28,6 +28,7 @@ type Reconciler struct {
 	config   Config
 	hasState func() bool
 	passed   passed
+	alleged  passed
 	settling sync.Mutex // taken before mu
 	mu       sync.Mutex
 	current  *reading
@@ -85,7 +86,7 @@ func (r *Reconciler) begin() (*reading, Saved) {
 		context: context, ledger: NewLedger(saved.Chain, r.config.Verdicts), listed: r.config.Documents.Erased, horizon: r.config.Log.Size(),
 		unread: map[uint64]uint64{}, open: map[document.Key]question{}, erased: map[document.Key]bool{}, hashes: map[entry.Hash]bool{},
 	}
-	g.ledger.passed = &r.passed
+	g.ledger.passed, g.ledger.alleged = &r.passed, &r.alleged
 	for _, k := range r.config.Documents.Listed() {
 		g.open[k] = question{}
 		g.hashes[k.Hash] = false
@@ -241,6 +242,12 @@ func (r *Reconciler) Withholds(k document.Key, logged []byte) bool {
 	return k.Index < saved.Size && g.standingOf(saved, k, Marks(saved.Chain, k, document.ParseUnlessRecord(logged)), saved.Size) != falls
 }
 
+// StandsIn reports whether a saved state that is later than the node's own erases document k, which has these Marks.
+func (r *Reconciler) StandsIn(marked func(rules.Mark) bool, k document.Key, marks []rules.Mark) bool {
+	g, _ := r.begin()
+	return g.ledger.marked(marked, k, marks) == stands
+}
+
 // SetAside reports whether a recovery set aside all of the entry at index, and whether the node has the verdicts that decide.
 func (r *Reconciler) SetAside(index uint64) (skipped, certain bool) {
 	g, _ := r.begin()
@@ -249,13 +256,13 @@ func (r *Reconciler) SetAside(index uint64) (skipped, certain bool) {
 	return g.ledger.quarantine.has(index)
 }
 
-// InDoubt reports whether a document is withheld that is not known to be erased.
+// InDoubt reports whether a document is withheld that is neither known nor alleged to be erased.
 func (r *Reconciler) InDoubt() bool {
-	g, _ := r.begin()
+	g, saved := r.begin()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for k := range g.open {
-		if r.config.Documents.Erased(k) {
+	for k, q := range g.open {
+		if r.config.Documents.Erased(k) && g.ledger.ordered(k, q.marks, saved.Size) != alleged {
 			return true
 		}
 	}

@@ -24,14 +24,6 @@ func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
 	)
 }
 
-func TestKnownIssuePersonalDataOrKeysAreExposed(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"ops-full-disk-serves-erased-document",
-		"documents-retired-trustee-revives-erased-data",
-	)
-}
-
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
