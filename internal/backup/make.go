@@ -39,6 +39,8 @@ type Summary struct {
 	MissingVerdicts bool `json:"missing_verdicts"`
 	// BeforeRecovery is set if a recovery is known to have closed its epoch, so that it starts no replica.
 	BeforeRecovery bool `json:"before_recovery"`
+	// SignerUnconfirmed is set if a check could not ask the registry whether the signer is a registrar still.
+	SignerUnconfirmed bool `json:"signer_unconfirmed,omitempty"`
 }
 
 // Make copies the archive at from, a directory or a node's URL, into the new

@@ -38,8 +38,12 @@ func (r *registrars) read(first uint64, entries [][]byte) {
 	}
 }
 
-// has reports whether key is a contact with the transfer role, as a registrar's is, after all that was read.
+// has reports whether key is a registrar's after all that was read.
 func (r *registrars) has(key sig.PublicKey) bool {
-	pool := keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), r.steps).Holder()
-	return slices.ContainsFunc(pool.Contacts, func(c state.Contact) bool { return c.Key == key && c.Roles&entry.RoleTransfer != 0 })
+	return IsRegistrar(keyring.Before(math.MaxUint64, entry.Pool, r.chain.Effects(), r.steps).Holder().Contacts, key)
+}
+
+// IsRegistrar reports whether key has the transfer role among the pool's contacts.
+func IsRegistrar(contacts []state.Contact, key sig.PublicKey) bool {
+	return slices.ContainsFunc(contacts, func(c state.Contact) bool { return c.Key == key && c.Roles&entry.RoleTransfer != 0 })
 }

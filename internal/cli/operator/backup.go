@@ -6,12 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/backup"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/state"
 )
 
 func backupCommand() *cobra.Command {
@@ -53,14 +56,14 @@ func backupCommand() *cobra.Command {
 }
 
 func backupCheckCommand() *cobra.Command {
-	var trustFile string
+	var registry flagset.Client
 	var signers []string
 	cmd := &cobra.Command{
 		Use:   "check DIRECTORY",
 		Short: "Check a backup's signature, and every entry against its cosigned checkpoint",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			chain, err := input.ReadTrust(trustFile)
+			chain, err := input.ReadTrust(registry.Trust)
 			if err != nil {
 				return err
 			}
@@ -69,15 +72,47 @@ func backupCheckCommand() *cobra.Command {
 				return err
 			}
 			summary, err := backup.Check(cmd.Context(), args[0], chain, keys)
+			if err == nil && len(keys) == 0 {
+				err = confirmSigner(cmd, &registry, summary)
+			}
 			if err != nil {
 				return err
 			}
 			return printBackup(cmd, "Checked", args[0], summary)
 		},
 	}
-	flagset.AddTrust(cmd, &trustFile)
-	cmd.Flags().StringArrayVar(&signers, "signer", nil, "a public `key` that may have signed it (default: the registrar's keys in its records)")
+	registry.Add(cmd)
+	cmd.Flags().StringArrayVar(&signers, "signer", nil, "a public `key` that may have signed it (default: the registrar's present keys)")
 	return cmd
+}
+
+// confirmSigner refuses a signer that is a registrar no longer. It chose where the backup ends, so only the registry can tell.
+// A backup is needed most when the registry is down, so then it only warns.
+func confirmSigner(cmd *cobra.Command, registry *flagset.Client, s *backup.Summary) error {
+	pool, err := poolSince(cmd, registry, s.Checkpoint)
+	switch {
+	case err != nil:
+		s.SignerUnconfirmed = true
+		fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the registry did not say whether the signer was removed after checkpoint %v: %v\n", s.Checkpoint, err)
+	case !backup.IsRegistrar(pool.Contacts, s.Signer):
+		return fmt.Errorf("the backup is signed by %s, which has since been removed as a registrar key; "+
+			"if you know that the backup is from before that, name the key with --signer", s.Signer)
+	}
+	return cmd.Context().Err()
+}
+
+// poolSince returns the pool as it is now, which must be no earlier than a checkpoint.
+func poolSince(cmd *cobra.Command, registry *flagset.Client, since checkpoint.Number) (*state.Holder, error) {
+	c, err := registry.Open(cmd)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	pool, err := c.Holder(cmd.Context(), entry.Pool.String())
+	if err == nil && c.Head().Number.Less(since) {
+		return nil, fmt.Errorf("its answer is of checkpoint %v", c.Head().Number)
+	}
+	return pool, err
 }
 
 func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 )
@@ -107,4 +109,28 @@ func TestABackupThatLacksADocumentIsKeptAndDoesNotExitWithZero(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "backup")
 	s.JSON(4, "backup", "--trust", s.Trust, "--key", s.Keys.Registrars[0], "--from", whole, "--to", dir)
 	s.JSON(4, "backup", "check", dir, "--trust", s.Trust)
+}
+
+// The signer chooses where a backup ends, so the backup cannot show the removal.
+func TestCheckRefusesARemovedRegistrarsBackupOfAnEarlierCopy(t *testing.T) {
+	t.Parallel()
+	s := site.FoundSmall(t)
+	c, successor := s.Client(), trusttest.Key("successor")
+	_, _, doc := s.Person(c)
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.JSON(0, "backup", "--trust", s.Trust, "--key", s.Keys.Registrars[0], "--from", backUp(s, s.Disk, doc.Index), "--to", dir)
+	check := []string{"backup", "check", dir, "--trust", s.Trust}
+	s.JSON(0, check...)
+	site.Must(c.Submit(t.Context(), s.Draft(c, &entry.AddContact{Contact: entry.Contact{Key: successor.Public(), Roles: entry.AllRoles}, Holder: entry.Pool}, s.Registrar())))
+	site.Must(c.Submit(t.Context(), s.Draft(c, &entry.RemoveContact{Holder: entry.Pool, Key: s.Registrar().Public()}, successor)))
+	if text, status := s.Text(check...); status != 1 || !strings.Contains(text, "removed") {
+		t.Errorf("status %d: %s", status, text)
+	}
+	s.JSON(0, append(check, "--signer", s.Registrar().Public().String())...)
+
+	s.StopReplicas() // as before a restore
+	var checked backup.Summary
+	if s.Check(json.Unmarshal(s.JSON(0, append(check, "--timeout", "1s")...).All, &checked)); !checked.SignerUnconfirmed {
+		t.Error("the check does not say that it could not ask the registry")
+	}
 }
