@@ -59,14 +59,18 @@ type Check struct {
 	namedKeys int
 	found     findings.Documents
 	tally     Tally
-	// overflow counts what was found in the spans of tally.Again, and is never saved.
-	overflow Tally
-	// overflowChecked is how many documents those spans name.
-	overflowChecked uint64
-	// erased is set once the replay has ended, since overflow cannot be corrected later.
+	// overflows has the spans of tally.Again, and is never saved.
+	overflows map[stitch.Span]*overflow
+	// erased is filled once the replay has ended, since only another check corrects an overflow.
 	erased map[document.Key]bool
 	// erasedLater is what ExcuseLaterErasures found. It is never saved.
 	erasedLater []findings.Document
+}
+
+// An overflow counts what was found in a span whose missing documents there was no room to remember.
+type overflow struct {
+	Tally
+	checked uint64
 }
 
 // wanted is the documents of some entries of one segment. It has the span, its keys or
@@ -101,7 +105,7 @@ func NewCheck(c *provenlog.Copies, agreed func() []uint64, size uint64) *Check {
 	d := &Check{
 		copies: c, agreed: agreed, search: c.Documents(), fresh: stitch.Span{End: size}, pending: map[uint64]*wanted{},
 		found: findings.Documents{Unread: map[string]string{}},
-		tally: Tally{Bad: map[string]uint64{}}, overflow: Tally{Bad: map[string]uint64{}},
+		tally: Tally{Bad: map[string]uint64{}}, overflows: map[stitch.Span]*overflow{}, erased: map[document.Key]bool{},
 	}
 	for _, src := range c.Opened {
 		d.names = append(d.names, src.Name())
@@ -303,7 +307,8 @@ func (d *Check) note(w *wanted, found []bool, answers []document.Answer, lightOn
 	if overflows {
 		maps.DeleteFunc(docs, func(i int, _ *findings.Document) bool { return d.erased[w.keys[i]] })
 		d.tally.Again = append(d.tally.Again, w.span)
-		tally, checked = &d.overflow, &d.overflowChecked
+		o := &overflow{Tally: Tally{Bad: map[string]uint64{}}}
+		d.overflows[w.span], tally, checked = o, &o.Tally, &o.checked
 	}
 	*checked += uint64(len(w.keys))
 	for _, i := range slices.Sorted(maps.Keys(docs)) {

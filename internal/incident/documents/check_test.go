@@ -80,3 +80,24 @@ func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
 		t.Errorf("%d are missing, want %d: %v", f.DocumentsMissing, count-2, err)
 	}
 }
+
+func TestALaterErasureIsNotMissingPastWhatACheckRemembers(t *testing.T) {
+	const count = maxMissing + 2
+	keys := make([]document.Key, count)
+	for i := range keys {
+		keys[i].Index = uint64(i)
+	}
+	d, f := NewCheck(new(provenlog.Copies), nil, count), new(findings.Findings)
+	for _, span := range segmentsOf(count) {
+		w := &wanted{span: span, keys: keys[span.First:span.End]}
+		d.remember(w)
+		d.check(t.Context(), w, false)
+	}
+	if mayBeAbsent := d.mayBeAbsent(f); !mayBeAbsent(keys[count-1]) {
+		t.Fatal("no erasure of the last document is looked for")
+	}
+	d.excuse(t.Context(), f, nil, []findings.Document{{Index: 3}, {Index: count - 1}})
+	if _, tally := d.Progress(); f.DocumentsMissing != count-2 || f.Documents.Checked != count || f.DocumentsPending || len(tally.Again) != 1 {
+		t.Errorf("%d of %d are missing, want %d, and the next run checks %v", f.DocumentsMissing, f.Documents.Checked, count-2, tally.Again)
+	}
+}

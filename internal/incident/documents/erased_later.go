@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -24,14 +25,8 @@ import (
 // chain must end with the epoch that now takes writes. Call it after Finish.
 // job has only what a replay of the later entries may go on from, and its scratch and workers.
 func (d *Check) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain, f *findings.Findings, job replay.Job) {
-	absent := map[document.Key]bool{}
-	for _, doc := range slices.Concat(d.found.Missing, d.found.Restored) {
-		absent[doc.Key()] = true
-	}
-	for _, doc := range f.Documents.Erased {
-		delete(absent, doc.Key())
-	}
-	if len(absent) == 0 {
+	absent := d.mayBeAbsent(f)
+	if absent == nil {
 		return
 	}
 	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
@@ -47,26 +42,67 @@ func (d *Check) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain, f *
 	if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
 		job.Pending = f.Ruling
 	}
-	later, err := copies.Replay(ctx, provenlog.NewLog(tree, provenlog.Lost(chain.Records(0)...)), chain, job)
+	log := provenlog.NewLog(tree, provenlog.Lost(chain.Records(0)...))
+	later, err := copies.Replay(ctx, log, chain, job)
 	if err != nil {
 		return // nothing is shown to excuse them
 	}
 	marks := slices.DeleteFunc(slices.Clone(later.Erasures), func(m rules.Mark) bool {
-		return !absent[document.Key{Index: m.Index, Hash: m.Hash}]
+		return !absent(document.Key{Index: m.Index, Hash: m.Hash})
 	})
-	d.erasedLater = ErasedBy(tree, marks, later.Ledger.Store)
+	d.excuse(ctx, f, log.Again(), ErasedBy(tree, marks, later.Ledger.Store))
+}
+
+// mayBeAbsent returns a test for the documents that some source may lack with no excuse, or nil if there are none.
+func (d *Check) mayBeAbsent(f *findings.Findings) func(document.Key) bool {
+	absent := map[document.Key]bool{}
+	for _, doc := range slices.Concat(d.found.Missing, d.found.Restored) {
+		absent[doc.Key()] = true
+	}
+	for _, doc := range f.Documents.Erased {
+		delete(absent, doc.Key())
+	}
+	onlyCounted := map[uint64]bool{} // by segment
+	for span := range d.overflows {
+		onlyCounted[span.First/segment.Size] = true
+	}
+	if len(absent)+len(onlyCounted) == 0 {
+		return nil
+	}
+	return func(k document.Key) bool {
+		return absent[k] || k.Index < d.fresh.End && onlyCounted[k.Index/segment.Size]
+	}
+}
+
+// excuse takes documents that were erased after the head out of the findings. It checks again any overflow that has one.
+func (d *Check) excuse(ctx context.Context, f *findings.Findings, log *provenlog.Log, erased []findings.Document) {
+	d.erasedLater = erased
+	for _, doc := range erased {
+		d.erased[doc.Key()] = true
+	}
+	d.tally.Again = slices.DeleteFunc(slices.Clone(d.tally.Again), func(span stitch.Span) bool {
+		hasOne := slices.ContainsFunc(erased, func(doc findings.Document) bool { return span.First <= doc.Index && doc.Index < span.End })
+		if hasOne {
+			delete(d.overflows, span)
+			d.putOff = append(d.putOff, &wanted{span: span})
+		}
+		return hasOne
+	})
+	if len(d.putOff) > 0 {
+		_ = d.finish(ctx, log) // What it leaves is reported as pending.
+	}
 	d.Report(f, f.Documents.Erased)
 }
 
-// asksToErase reports whether any entry from index first on, valid or not, asks to erase one of these documents.
-func asksToErase(ctx context.Context, tree *stitch.Tree, first uint64, documents map[document.Key]bool) bool {
+// asksToErase reports whether any entry from index first on, valid or not, asks to erase a wanted document.
+func asksToErase(ctx context.Context, tree *stitch.Tree, first uint64, wanted func(document.Key) bool) bool {
 	reader := tree.NewReader()
 	for index := first; index < tree.Size() && ctx.Err() == nil; index++ {
 		change := document.ParseUnlessRecord(reader.Entry(index))
 		if change == nil {
 			continue
 		}
-		if op, ok := change.Op.(*entry.Erase); ok && documents[erasure.Named(op)] {
+		if op, ok := change.Op.(*entry.Erase); ok && wanted(erasure.Named(op)) {
 			return true
 		}
 	}

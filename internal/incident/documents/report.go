@@ -42,13 +42,15 @@ func (d *Check) Progress() (findings.Documents, Tally) {
 // hold. The check's own lists keep those, since a later ruling may void an erasure.
 func (d *Check) settle(erased []findings.Document) (findings.Documents, Tally) {
 	docs, tally := d.found, d.tally
-	docs.Checked += d.overflowChecked
-	tally.Restored += d.overflow.Restored
 	tally.Bad = maps.Clone(tally.Bad)
-	tally.MoreMissing = d.overflow.MoreMissing
-	tally.MoreUnread = d.overflow.MoreUnread
-	for name, count := range d.overflow.Bad {
-		tally.Bad[name] += count
+	for _, o := range d.overflows {
+		docs.Checked += o.checked
+		tally.Restored += o.Restored
+		tally.MoreMissing += o.MoreMissing
+		tally.MoreUnread += o.MoreUnread
+		for name, count := range o.Bad {
+			tally.Bad[name] += count
+		}
 	}
 	gone := map[document.Key]bool{}
 	for _, doc := range slices.Concat(erased, d.erasedLater) {
