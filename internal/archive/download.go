@@ -6,13 +6,19 @@ import (
 	"io"
 	"net/http"
 
+	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/fetch"
+	"meridian.example/cadastre/internal/keyfile"
 )
 
 // download gives read a body of at most limit bytes, for as long as it comes at a fair rate.
 // It returns how many bytes were read.
 func (r *Remote) download(ctx context.Context, path string, limit int64, read func(io.Reader) error) (int64, error) {
-	ctx, arrived, cancel := fetch.AtFairRate(getTimeout)(ctx)
+	slack := getTimeout
+	if r.challenge.Load() != nil || direct.CarriesDocuments(path) {
+		slack += keyfile.TimeToSign(r.key)
+	}
+	ctx, arrived, cancel := fetch.AtFairRate(slack)(ctx)
 	defer cancel()
 	resp, err := r.Do(ctx, http.MethodGet, path, nil)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/direct"
 	"meridian.example/cadastre/internal/fetch"
+	"meridian.example/cadastre/internal/keyfile"
 	"meridian.example/cadastre/internal/recipient"
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/sig"
@@ -135,7 +136,7 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			authorize := func(key *sig.PrivateKey) {
 				req.Header.Set("Authorization", authorization(key, *held, method, path, body))
 			}
-			if err := r.key.Use(authorize); err != nil {
+			if err := r.sign(ctx, authorize); err != nil {
 				return nil, err
 			}
 		}
@@ -155,6 +156,13 @@ func (r *Remote) Do(ctx context.Context, method, path string, body []byte) (*htt
 			return nil, err
 		}
 	}
+}
+
+func (r *Remote) sign(ctx context.Context, authorize func(*sig.PrivateKey)) error {
+	if r.key.IsExternal() { // It may wait for a person.
+		return document.Meanwhile(ctx, func() error { return r.key.Use(authorize) })
+	}
+	return r.key.Use(authorize)
 }
 
 // TakeChallenge has r sign its next requests for a challenge that its node gave.
@@ -248,7 +256,7 @@ func (r *Remote) documentSource() document.Source {
 }
 
 func (r *Remote) sumDocuments(ctx context.Context, first, end uint64, nonce entry.Hash) (sum entry.Hash, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, getTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getTimeout+keyfile.TimeToSign(r.key))
 	defer cancel()
 	resp, err := r.getOnceFree(ctx, fmt.Sprintf("%s?first=%d&end=%d&nonce=%s", digestPath, first, end, nonce))
 	if err != nil {

@@ -19,10 +19,18 @@ import (
 )
 
 const (
-	// An agent lists its keys at once. A signature may wait for a person to confirm it, or to touch a token.
 	listPatience = 10 * time.Second
-	signPatience = 2 * time.Minute
+	// SignPatience lets a signature wait for a person to confirm it, or to touch a token.
+	SignPatience = 2 * time.Minute
 )
+
+// TimeToSign returns what to add to a time limit for each signature that key makes within it. The key may be nil.
+func TimeToSign(key *sig.PrivateKey) time.Duration {
+	if key != nil && key.IsExternal() {
+		return SignPatience
+	}
+	return 0
+}
 
 // An agentKey is a crypto.Signer whose secret is in ssh-agent.
 type agentKey struct {
@@ -70,7 +78,7 @@ func (k *agentKey) Public() crypto.PublicKey { return k.public }
 
 // Sign relies on RFC 8709: an agent signs with Ed25519 over the bare message.
 func (k *agentKey) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
-	signature, err := askAgent(k.socket, signPatience, func(a agent.Agent) (*ssh.Signature, error) { return a.Sign(k.wire, message) })
+	signature, err := askAgent(k.socket, SignPatience, func(a agent.Agent) (*ssh.Signature, error) { return a.Sign(k.wire, message) })
 	if err != nil {
 		return nil, err
 	}

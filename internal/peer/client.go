@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -55,6 +56,9 @@ func NewClient(key *sig.PrivateKey, to Member) (*Client, error) {
 
 func newClient(cert tls.Certificate, to Member) *Client {
 	c := &Client{Member: to, tls: pinned(cert, func(state *tls.ConnectionState) bool { return remoteKey(state) == to.Key })}
+	if _, isAtHand := cert.PrivateKey.(ed25519.PrivateKey); !isAtHand {
+		c.tls.ServerName = slowSignerName
+	}
 	// Calls share one HTTP/2 connection, since thousands can wait for one round.
 	shared := c.tls.Clone()
 	shared.NextProtos = []string{"h2"}
@@ -98,7 +102,11 @@ func (c *Client) dial(ctx context.Context, config *tls.Config, patience time.Dur
 		const inFlight = 256 << 10
 		_ = limit(tcp, inFlight) // it only saves time
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	timeout := handshakeTimeout
+	if config.ServerName == slowSignerName {
+		timeout = slowHandshake
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn := tls.Client(coalesce.Conn(plain), config)
 	if err := conn.HandshakeContext(ctx); err != nil {

@@ -79,7 +79,7 @@ func CallerKey(r *http.Request) sig.PublicKey { return remoteKey(r.TLS) }
 func serve(ctx context.Context, l net.Listener, cert tls.Certificate, known func(*tls.ConnectionState) bool, h http.Handler, log *slog.Logger) error {
 	server := &http.Server{
 		Handler:           h,
-		TLSConfig:         pinned(cert, known),
+		TLSConfig:         allowSlowSigners(pinned(cert, known)),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxOpen, SendPingTimeout: 15 * time.Second},
 		ReadHeaderTimeout: 10 * time.Second,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),

@@ -10,4 +10,4 @@
 
 **Test.** `TestOrderForThePoolErasesOnlyWhatARecoverySetAside`, seen failing.
 
-**Cost.** One more lookup in the state for each document. A node of 0.12.0 keeps the document until it is upgraded. If a later recovery lets the entry stand after all, its document is missing.
+**Cost.** One more lookup in the state for each document. A node of 0.12.0 keeps the document until it is upgraded.

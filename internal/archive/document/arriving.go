@@ -27,3 +27,12 @@ func (r countingReader) Read(b []byte) (int, error) {
 	r.turn.link.Add(int64(n))
 	return n, err
 }
+
+// Meanwhile calls wait, and does not let the Finder that gave a Source this ctx count that time against the source.
+func Meanwhile(ctx context.Context, wait func() error) error {
+	if t, ok := ctx.Value(arrivedKey{}).(*turn); ok {
+		t.waits.Add(1)
+		defer t.waits.Add(1)
+	}
+	return wait()
+}

@@ -253,6 +253,8 @@ type turn struct {
 	link    *atomic.Int64 // the same, for all of the Finder's turns
 	// visiting is set while the time goes to the caller, which is not the source's fault.
 	visiting atomic.Bool
+	// waits counts the starts and the ends of Meanwhile.
+	waits atomic.Int64
 }
 
 func (t *turn) run(ctx context.Context, source Source, visit func(Key, []byte)) error {
@@ -297,13 +299,14 @@ func (t *turn) watch(ctx context.Context, cancel context.CancelCauseFunc) {
 	defer tick.Stop()
 	for {
 		count, bytes, arrived, link := t.count.Load(), t.bytes.Load(), t.arrived.Load(), t.link.Load()
+		waits := t.waits.Load()
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
 		}
 		switch {
-		case t.visiting.Load():
+		case t.visiting.Load() || waits%2 == 1 || t.waits.Load() != waits:
 		case window == stallTime && t.bytes.Load()-bytes < stallBytes:
 			// One large document can outlast a window. More bytes than that, and none true, are a flood.
 			arriving := t.arrived.Load()-arrived >= stallBytes && t.link.Load()-link >= partBytes

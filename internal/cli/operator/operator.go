@@ -44,7 +44,7 @@ func withOperator(cmd *cobra.Command, run func(ctx context.Context, c *operator.
 			return err
 		}
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), operatorTimeout)
+		ctx, cancel := context.WithTimeout(cmd.Context(), operatorTimeout+keyfile.TimeToSign(key))
 		defer cancel()
 		return run(ctx, c, args)
 	}

@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/incident/upkeep"
+	"meridian.example/cadastre/internal/keyfile"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/witness/cosign"
@@ -57,7 +58,7 @@ signatures are awaited.`,
 	command.Require(cmd, "dir")
 	cmd.MarkFlagsOneRequired("log-key", "roster", "newest-rules")
 	cmd.MarkFlagsMutuallyExclusive("log-key", "roster")
-	return withOperator(cmd, func(ctx context.Context, c *operator.Client, _ []string) (err error) {
+	return withOperator(cmd, func(_ context.Context, c *operator.Client, _ []string) (err error) {
 		job.Replica, c.WithoutOldWitnesses = c, *withoutOld
 		job.Log = progress.New(cmd.ErrOrStderr())
 		if job.Chain, err = input.ReadTrust(trustFile); err != nil {
@@ -69,6 +70,8 @@ signatures are awaited.`,
 		if job.Trustees, err = trustees.Read(); err != nil {
 			return err
 		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), upkeepTimeout(&job))
+		defer cancel()
 		record, err := upkeep.Run(ctx, job)
 		if err != nil {
 			return err
@@ -98,6 +101,16 @@ signatures are awaited.`,
 			}
 		})
 	})
+}
+
+// upkeepTimeout allows for keys in agents. Each trustee signs twice. The operator signs for
+// each connection, which does not outlast a trustee's pause, and for any documents that it moves.
+func upkeepTimeout(job *upkeep.Job) time.Duration {
+	limit := operatorTimeout + 5*keyfile.TimeToSign(job.Replica.OperatorKey)
+	for _, trustee := range job.Trustees.AtHand {
+		limit += 2 * keyfile.TimeToSign(trustee.Key)
+	}
+	return limit
 }
 
 // sinceOpening says what has ended the epoch of an upkeep that is being run again, or returns "". A replica may not know yet.
