@@ -17,13 +17,6 @@ func TestKnownIssueAnExceptedSetChangeFallsWithItsPages(t *testing.T) {
 	)
 }
 
-func TestKnownIssueAnOldKeyStillCounts(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"suspect-q60-removed-registrar-signs-a-backup",
-	)
-}
-
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -36,13 +29,6 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 	expectToFail(t,
 		"suspect-q72-audit-passes-its-memory-limit",
 		"suspect-q102-sparse-allocations-are-refused",
-	)
-}
-
-func TestKnownIssueASoundRequestIsRefused(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"ops-slow-agent-fails-pause-and-backup",
 	)
 }
 
