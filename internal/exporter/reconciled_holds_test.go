@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
@@ -106,9 +108,72 @@ func TestNoHoldMakesReconcilingLoseARoute(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASaleUnderALateHoldEndsARoute(t *testing.T) {
-	r := newCustodial(t, transitRows, routeObjects("10.0.0.0/23 AS1"))
-	if r.reconcileUnder(holdOn("10.0.1.0/25"), true, soldRows, routeObjects("10.0.1.0/24 AS1")); len(r.routing()) == 0 {
-		t.Skip("known issue: the sale is saved, and the route's successor is held")
+// A lateLeader begins its holds once it has judged some changes.
+type lateLeader struct {
+	heldLeader
+	unheld int
+}
+
+func (l *lateLeader) SubmitPatiently(ctx context.Context, changes []*client.Change) []client.Result {
+	early := min(l.unheld, len(changes))
+	l.unheld -= early
+	return append(heldLeader{registry: l.registry}.SubmitPatiently(ctx, changes[:early]), l.heldLeader.SubmitPatiently(ctx, changes[early:])...)
+}
+
+func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
+	t.Parallel()
+	wide := delegatedFile("ipv4|10.0.0.0|65536|20200101|allocated|A")
+	wideSold := delegatedFile("ipv4|10.0.0.0|256|20210101|allocated|B", "ipv4|10.0.1.0|65280|20200101|allocated|A")
+	autNums := delegatedFile("asn|1|1|20200101|allocated|A", "asn|3|1|20200101|allocated|B", "asn|5|1|20200101|allocated|A")
+	sellFirst := func(rows string) string { return strings.Replace(rows, "|A\n", "|B\n", 1) }
+	const zone, set = "0.10.in-addr.arpa\nnserver: ns.example.net\n", "as-set: AS-TRANSIT\norg: A\nmembers: AS9\n"
+	whole, half := routeObjects("10.0.0.0/23 AS9"), routeObjects("10.0.1.0/24 AS9")
+	for name, c := range map[string]struct {
+		first, later []string
+		held, stays  string
+	}{
+		"a route that a sale cuts": {[]string{transitRows, whole}, []string{soldRows, half}, "10.0.1.0/25", "AS9"},
+		"the route of a row":       {[]string{twoAlike, whole}, []string{sellFirst(twoAlike), half}, "10.0.1.0/25", "AS9"},
+		"the route of a new row":   {[]string{alikeRows("", []int{512}), whole}, []string{sellFirst(twoAlike), half}, "10.0.1.0/25", "AS9"},
+		"a route with no sale":     {[]string{transitRows, whole}, []string{transitRows, half}, "10.0.1.0/25", "AS9"},
+		"a reverse domain":         {[]string{wide, "domain: " + zone}, []string{wideSold, "domain: 1." + zone}, "10.0.1.0/25", "ns.example.net"},
+		"a domain with no sale":    {[]string{wide, "domain: " + zone}, []string{wide, "domain: 1." + zone}, "10.0.1.0/25", "ns.example.net"},
+		"a set":                    {[]string{autNums, set}, []string{sellFirst(autNums), set}, "AS5", " AS-TRANSIT"},
+		"an assignment": {
+			[]string{transitRows, "inetnum: 10.0.1.0/25\nnetname: CAFE\n"}, []string{transitRows, "inetnum: 10.0.1.0/24\nnetname: CAFE\n"}, "10.0.1.0/25", "CAFE",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			want := newCustodial(t, c.later...).objects()
+			for unheld, steps := 0, 1; unheld < steps; unheld++ {
+				r := newCustodial(t, c.first...)
+				plan := r.plan(c.later...)
+				steps = len(plan.Steps)
+				must(plan.Send(t.Context(), &lateLeader{heldLeader{r, holdOn(c.held)}, unheld}, reconcilers))
+				if !strings.Contains(r.objects(), c.stays) {
+					t.Errorf("it is lost if the hold begins after %d of %d changes", unheld, steps)
+				}
+				r.reconcileUnder(holds.List{}, false, c.later...)
+				r.wantNoDifference(c.later...)
+				if got := r.objects(); got != want {
+					t.Errorf("after the hold, got objects\n%s\nwant\n%s", got, want)
+				}
+			}
+		})
+	}
+}
+
+// See journal/bugs/late-hold-ends-a-route.md.
+func TestKnownIssueAHoldJustAfterASaleKeepsTheBuyersRouteOut(t *testing.T) {
+	route := routeObjects("10.0.0.0/24 AS1")
+	r := newCustodial(t, transitRows, route)
+	plan := r.plan(soldRows, route)
+	must(plan.Send(t.Context(), &lateLeader{heldLeader{r, holdOn("10.0.0.0/25")}, plan.Moves}, reconcilers))
+	underTheHold := r.routing()
+	if r.reconcileUnder(holds.List{}, false, soldRows, route); len(r.routing()) != 1 {
+		t.Fatal("a run after the hold does not write the route")
+	}
+	if len(underTheHold) == 0 {
+		t.Skip("known issue: the sale has ended the seller's route, and the buyer's is held")
 	}
 }

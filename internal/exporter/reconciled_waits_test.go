@@ -86,15 +86,19 @@ func TestAMembersOwnRoutingIsNotKeptForAClassThatIsLeftOut(t *testing.T) {
 func TestARouteStaysUntilItsSuccessorIsMade(t *testing.T) {
 	const parts = "route: 10.0.2.0/24\norigin: AS1\n\nroute: 10.0.3.0/24\norigin: AS1\n\n"
 	halfSold := strings.NewReplacer("|256|", "|512|", "10.0.1.0|768", "10.0.2.0|512").Replace(soldRows)
-	for name, list := range map[string]holds.List{
-		"pause": {Pause: &api.Pause{}},
-		"hold":  {Holds: []api.Hold{{Range: new(parse("10.0.3.0/24")), Until: time.Unix(1, 0)}}},
+	const joined = "route: 10.0.2.0/23\norigin: AS1\n"
+	for name, c := range map[string]struct {
+		list holds.List
+		want string
+	}{
+		"pause": {holds.List{Pause: &api.Pause{}}, joined},
+		"hold":  {holdOn("10.0.3.0/24"), parts},
 	} {
 		r := newCustodial(t, transitRows, parts+"route: 10.0.2.0/25\norigin: AS666\n")
-		plan := r.plan(halfSold, "route: 10.0.2.0/23\norigin: AS1\n")
-		plan.Heed(list, reconcilers, time.Time{})
+		plan := r.plan(halfSold, joined)
+		plan.Heed(c.list, reconcilers, time.Time{})
 		r.take(plan.Steps)
-		if got, want := r.routing(), newCustodial(t, transitRows, parts).routing(); !slices.Equal(got, want) {
+		if got, want := r.routing(), newCustodial(t, transitRows, c.want).routing(); !slices.Equal(got, want) {
 			t.Errorf("%s: the routes are %q, want %q", name, got, want)
 		}
 	}

@@ -54,6 +54,13 @@ func (t *trial) recordBefore(op entry.Op) entry.Fields {
 	return nil
 }
 
+// creates reports whether a step makes a new object. A row is made by an edit if its routes were written first.
+func (s Step) creates() bool {
+	has := func(l layer) bool { return slices.ContainsFunc(s.ties, func(t tie) bool { return t.layer == l }) }
+	return s.Op.Code() == entry.CodeCreateRecord ||
+		s.Op.Code() == entry.CodeEditRecord && has(rowLayer) && !has(lostLayer) && routes.IsRoutingRecord(entry.KindHolding, maps.Keys(s.was.Map()))
+}
+
 // endedRoutes divides the routes that a step takes from its record into those whose successors are stuck, and the rest.
 func (s Step) endedRoutes(isStuck func(tie) bool) (staying, withdrawn map[string]string) {
 	was := s.was.Map()

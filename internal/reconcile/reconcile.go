@@ -27,7 +27,7 @@ import (
 type Plan struct {
 	// Steps are to be submitted in order.
 	Steps []Step
-	// Moves is how many of the first steps enrol holders and move numbers.
+	// Moves is how many of the first steps move numbers, or prepare for that.
 	Moves int
 	// Alarms are the differences that concern a holder which signs for itself. No step touches those.
 	Alarms []string
@@ -37,6 +37,8 @@ type Plan struct {
 	Waiting int
 	Losses  Losses
 
+	// preparations is how many of the first steps must be judged before any transfer is sent.
+	preparations         int
 	drafter              *custody.Drafter
 	ofRecords, ofHolders disclosure
 }
@@ -96,6 +98,8 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 		t.keys = append(t.keys, key.Public())
 	}
 	holders := matchHolders(t, d)
+	writeBeforeMoves(t, holders, d, past)
+	t.plan.preparations = len(t.plan.Steps)
 	disputed, moved := moveNumbers(t, holders, d.holdings, past)
 	t.plan.Moves, t.hasMoved = len(t.plan.Steps), true
 	refusedMoves := len(t.refused)

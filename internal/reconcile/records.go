@@ -26,7 +26,7 @@ type recordWriter struct {
 	rows []holding
 }
 
-// run deletes before it writes, since a new record may not overlap an old one.
+// run writes routes and assignments before it deletes those that they replace. Rows come after, since a new one may not overlap an old one.
 func (w *recordWriter) run(before *state.State, d *dump) {
 	leftOut := w.keepLeftOut(d)
 	if w.Meta().HasSets() {
@@ -39,6 +39,7 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 	for _, item := range d.records {
 		wanted[item.Name] = item.Fields
 	}
+	var unwanted []entry.Name
 	for _, family := range number.Families {
 		for name, rec := range before.Records(family.All()) {
 			if leftOut[name] {
@@ -46,23 +47,31 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 			}
 			w.countLoss(name, rec, wanted, d.holdings)
 			if _, stays := wanted[name]; !stays {
-				w.remove(name)
+				unwanted = append(unwanted, name)
 			}
 		}
 	}
-	var blocked []entry.Op
+	w.writeSuccessors(d, nil)
+	wasPlanned := func(op entry.Op) bool {
+		_, err := w.try(op)
+		return err == nil
+	}
+	var pending []entry.Op
 	for _, item := range d.records {
 		if op := w.change(item); op != nil {
 			if !describesAnObject(item.Name, before.Record(item.Name)) {
 				w.plan.ofRecords.noteNew(item.Fields)
 			}
-			// It may overlap a record that a later change leaves with only routes.
-			if _, err := w.try(op); err != nil {
-				blocked = append(blocked, op)
+			if item.Name.Kind != entry.KindAssignment || !wasPlanned(op) {
+				pending = append(pending, op)
 			}
 		}
 	}
-	for _, op := range blocked {
+	for _, name := range unwanted {
+		w.remove(name)
+	}
+	// One may overlap a record that a later change leaves with only routes.
+	for _, op := range slices.DeleteFunc(pending, wasPlanned) {
 		w.do(op)
 	}
 }

@@ -31,7 +31,10 @@ type Sent struct {
 // Send goes on past a refusal that the plan did not foresee, as under a hold that has just begun, so that one holder does not stop all others.
 func (p *Plan) Send(ctx context.Context, c Submitter, keys []*sig.PrivateKey) (Sent, error) {
 	s := &sender{to: c, keys: keys, plan: p, steps: p.Steps, saved: make([]bool, len(p.Steps))}
-	err := s.send(ctx, 0, p.Moves)
+	err := s.send(ctx, 0, p.preparations)
+	if err == nil {
+		err = s.send(ctx, p.preparations, p.Moves)
+	}
 	if err == nil {
 		err = s.send(ctx, p.Moves, len(p.Steps))
 	}
@@ -60,7 +63,7 @@ func (s *sender) send(ctx context.Context, first, end int) error {
 		var batch []Step
 		var indexes []int
 		for i := first; i < min(end, first+batchSteps); i++ {
-			if !tied[i] || s.steps[i].Op.Code() == entry.CodeCreateRecord {
+			if !tied[i] || s.steps[i].creates() {
 				batch, indexes = append(batch, s.steps[i]), append(indexes, i)
 			}
 		}

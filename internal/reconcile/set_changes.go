@@ -64,6 +64,12 @@ func contradicts(wanted, stored []string, short map[string]string, byMember bool
 }
 
 func (t *trial) writeSet(action rules.SetAction, name string, members []string) {
+	if err := t.trySet(action, name, members); err != nil {
+		t.refuse("the members of %s: %v", name, err)
+	}
+}
+
+func (t *trial) trySet(action rules.SetAction, name string, members []string) error {
 	id, _ := rules.SetIDOf(name)
 	for _, held := range t.heldIn(id.Numbers()) {
 		change, err := t.draftSet(held.holder, action, name, members)
@@ -71,9 +77,10 @@ func (t *trial) writeSet(action rules.SetAction, name string, members []string) 
 			_, err = t.tryChange(change)
 		}
 		if err != nil {
-			t.refuse("the members of %s: %v", name, err)
+			return err
 		}
 	}
+	return nil
 }
 
 // draftSet leaves a set that is replaced with no members in being, as the dump has it.

@@ -197,7 +197,7 @@ func stuckWith(refused []tie, steps []Step, waits []bool) func(tie) bool {
 func (p *Plan) withhold(refused []tie, waits []bool, isRefused map[int]bool) {
 	isStuck := stuckWith(refused, p.Steps, waits)
 	var steps []Step
-	moves := 0
+	preparations, moves := 0, 0
 	for i, tied := range waits {
 		switch {
 		case isRefused[i]:
@@ -207,12 +207,16 @@ func (p *Plan) withhold(refused []tie, waits []bool, isRefused map[int]bool) {
 				steps = append(steps, part)
 			}
 		default:
-			if steps = append(steps, p.Steps[i]); i < p.Moves {
-				moves++
-			}
+			steps = append(steps, p.Steps[i])
+		}
+		if i < p.preparations {
+			preparations = len(steps)
+		}
+		if i < p.Moves {
+			moves = len(steps)
 		}
 	}
-	p.Steps, p.Moves = steps, moves
+	p.Steps, p.preparations, p.Moves = steps, preparations, moves
 }
 
 // Holds are the operators' pause and holds, of which the state knows nothing.
