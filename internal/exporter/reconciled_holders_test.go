@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/custody"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/importer"
 )
 
 func (r *registry) holderOf(numbers string) entry.HolderID {
@@ -193,7 +195,10 @@ func TestAForgottenOmitStopsAFieldThatOnlyNewObjectsHave(t *testing.T) {
 		"a row's first object":        {customers(""), customers("") + "inetnum: 10.0.0.0/22\n" + street + "\n", true},
 		"an organisation":             {org, org + "organisation: NEW\norg-name: New\n" + street + "\n", true},
 		"a field of the founding":     {customers(street), customers(street, street, street), false},
-		"the first objects of a kind": {org, org + customers(street), false},
+		"the first objects of a kind": {org, org + customers(street), true},
+		"the first organisations":     {customers(""), customers("") + org, true},
+		"a registry of rows":          {routeObjects("10.0.0.0/24 AS1"), customers(street), false},
+		"a duplicate":                 {customers(""), "inetnum: 10.0.3.0/24\n" + street + "\n\ninetnum: 10.0.3.0/24\n\n" + customers(""), true},
 	} {
 		if err := newCustodial(t, transitRows, c.first).plan(transitRows, c.later).CheckPublished(nil); (err != nil) != c.stops {
 			t.Errorf("%s: %v", name, err)
@@ -206,5 +211,54 @@ func TestKnownIssueAHoldersLaterOrganisationIsProvenAbsent(t *testing.T) {
 	r.take(r.plan(transitRows, "organisation: ORG-B\norg-name: Beta\n\naut-num: AS2\norg: ORG-B\n\naut-num: AS1\n").Steps)
 	if len(r.txn.HoldersByHandle("ORG-B")) == 0 {
 		t.Skip("known issue: the key does not lead to a holder that the registry had before it")
+	}
+}
+
+func TestAForgottenOmitStopsAFieldThatNoStoredObjectShows(t *testing.T) {
+	const org = "organisation: A\norg-name: Alpha\n"
+	for _, field := range []string{"descr", "country"} {
+		r := foundRegistry(t, importer.Options{Custodian: key("custodian"), Omit: []string{field}}, saved(t, transitRows, org+field+": KE\n")...)
+		for _, order := range must(custody.Appoint(r.txn, key("custodian"))) {
+			r.do(order, "trustee-0", "trustee-1", "trustee-2")
+		}
+		plan := r.plan(transitRows, org+"\ninetnum: 10.0.0.0/25\n"+field+": UG\n")
+		if plan.CheckPublished(nil) == nil || plan.CheckPublished([]string{field}) != nil {
+			t.Errorf("%s: %v", field, plan.CheckPublished(nil))
+		}
+	}
+}
+
+func TestManyFreshIDsAreNoSalesThoughOthersStay(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		holders, fresh int
+		areSales       bool
+	}{{10, 9, false}, {10, 2, true}, {100, 11, false}, {100, 10, true}} {
+		first := delegatedFile(strings.Fields(numbered("asn|%d|1|20200101|allocated|H%[1]d ", c.holders))...)
+		r, later := newCustodial(t, first), strings.Replace(first, "|allocated|", "|allocated|fresh", c.fresh)
+		was := r.holderOf("AS2")
+		r.take(r.plan(later).Steps)
+		if sold := r.holderOf("AS2") != was; sold != c.areSales {
+			t.Errorf("%d new ids of %d are taken for sales: %t", c.fresh, c.holders, sold)
+		}
+		r.wantNoDifference(later)
+	}
+}
+
+func TestARegistryOfRowsAgreesWithItsOwnRPSL(t *testing.T) {
+	r := newCustodial(t, transitRows)
+	rows, objects := r.export("delegated", everything), r.export("rpsl", everything)
+	r.wantNoDifference(rows, objects)
+	r.take(r.plan(rows, strings.ReplaceAll(objects, "EXAMPLE", "OTHER")).Steps)
+	if got := r.export("rpsl", everything); strings.Contains(got, "EXAMPLE") {
+		t.Errorf("another source is not followed:\n%s", got)
+	}
+}
+
+// See journal/bugs/some-fresh-ids-count-as-sales.md.
+func TestKnownIssueOneFreshIDCountsAsASale(t *testing.T) {
+	r := newCustodial(t, transitRows)
+	if len(r.plan(strings.ReplaceAll(transitRows, "|B\n", "|freshB\n")).Steps) > 0 {
+		t.Skip("known issue: the file is also that of a sale which keeps its date")
 	}
 }

@@ -242,6 +242,9 @@ func TestNeitherSpoiltObjectsNorItsOwnExportChangeARegistry(t *testing.T) {
 			r.t.Errorf("spoilt objects call for: %s", steps[0].Op)
 		}
 		own := r.plan(r.export("delegated", everything), r.export("rpsl", everything))
+		for _, step := range own.Steps {
+			r.t.Errorf("its own export calls for: %s", step.Op)
+		}
 		r.take(own.Steps)
 		if after := r.objects(); after != before || len(own.Alarms)+len(own.Refused) > 0 {
 			r.t.Errorf("%q; %q; the registry had\n%s\nand has\n%s", own.Alarms, own.Refused, before, after)

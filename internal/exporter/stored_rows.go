@@ -23,7 +23,7 @@ func (v View) StoredRows() (stored []importer.StoredRow) {
 			}
 		}
 	}
-	rows := t.joinParts(t.datedRows())
+	rows, source := t.joinParts(t.datedRows()), strings.ToUpper(t.registry)
 	for i, r := range rows {
 		if r.holder == entry.Pool {
 			continue
@@ -36,7 +36,7 @@ func (v View) StoredRows() (stored []importer.StoredRow) {
 		for _, line := range t.lines(r) {
 			stored = append(stored, importer.StoredRow{
 				Range: line, Holder: r.holder, Registry: cmp.Or(r.registry, t.registry), ID: t.ids[r.holder], Date: t.date(r),
-				Org: org, Since: since[r.holder], Fields: func() map[string]string { return t.exportedFields(rows[i]) },
+				Org: org, Source: source, Since: since[r.holder], Fields: func() map[string]string { return t.exportedFields(rows[i]) },
 			})
 		}
 	}

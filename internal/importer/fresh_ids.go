@@ -19,6 +19,8 @@ type StoredRow struct {
 	Registry, ID, Date string
 	// Org is the key of the holder's organisation, if it has one besides its id.
 	Org string
+	// Source is what the RPSL export gives every object that has none.
+	Source string
 	// Since is the log entry that gave the holder the oldest of its holdings, or 0 for the import.
 	Since uint64
 	// Fields returns what the two exports say of the row, as the fields of a record.
@@ -26,7 +28,7 @@ type StoredRow struct {
 }
 
 // restoreIDs gives the holders of a later dump the ids that the registry has for them, if their producer
-// has drawn all of its ids afresh. The format promises that an id stays the same only within one file.
+// has drawn all or many of its ids afresh. The format promises that an id stays the same only within one file.
 // Otherwise a new id is a new holder, even with all the rows of an old one.
 func (l *loader) restoreIDs(stored []StoredRow, paired map[string]*holder) {
 	orgs := map[*holder]string{}
@@ -53,27 +55,37 @@ func (l *loader) restoreIDs(stored []StoredRow, paired map[string]*holder) {
 	}
 }
 
-// oldIDsIn returns nil unless one registry's ids are fresh. Even then some may stay: those of the
-// holders that an earlier run on these very files brought in. But none of the oldest holders is among those.
+// IsUnusual reports whether more of some things are gone than ordinary business takes. It allows one in twenty, about five times what
+// AFRINIC's holders lost in 566 days. In a small registry a few changes are more than that, so it also allows ten, but not most.
+func IsUnusual(gone, of int) bool { return gone > max(of/20, min(10, of/2), 1) }
+
+// oldIDsIn returns nil unless one registry's ids are fresh. It judges by the oldest holders,
+// since an earlier run on these very files may have brought in the others.
 func (l *loader) oldIDsIn(registry string, stored []StoredRow, orgs map[*holder]string) map[*holder]string {
-	oldest := slices.MinFunc(stored, func(a, b StoredRow) int { return cmp.Compare(a.Since, b.Since) }).Since
+	since := slices.MinFunc(stored, func(a, b StoredRow) int { return cmp.Compare(a.Since, b.Since) }).Since
 	var departed []StoredRow
-	staying := map[*holder]bool{}
+	staying, oldest, anOldestStays := map[*holder]bool{}, map[string]bool{}, false
 	for _, row := range stored {
-		switch h := l.holders[strings.ToUpper(row.ID)]; {
-		case h == nil:
+		if h := l.holders[strings.ToUpper(row.ID)]; h == nil {
 			departed = append(departed, row)
-		case row.Since == oldest:
-			return nil
-		default:
-			staying[h] = true
+		} else {
+			staying[h], anOldestStays = true, anOldestStays || row.Since == since
+		}
+		if row.Since == since {
+			oldest[row.ID] = true
 		}
 	}
 	unknown := slices.DeleteFunc(slices.Clone(l.rows), func(row holding) bool {
 		return row.holder == nil || row.holder.registry != registry || staying[row.holder]
 	})
-	// One holder alone may well have sold everything.
-	if oldIDs := matchByRows(unknown, departed, orgs); len(oldIDs) >= max(2, len(staying)) {
+	oldIDs, renamed := matchByRows(unknown, departed, orgs), 0
+	for _, id := range oldIDs {
+		if oldest[id] {
+			renamed++
+		}
+	}
+	// A few holders may well have sold everything.
+	if IsUnusual(renamed, len(oldest)) || !anOldestStays && len(oldIDs) >= max(2, len(staying)) {
 		return oldIDs
 	}
 	return nil

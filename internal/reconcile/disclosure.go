@@ -9,7 +9,9 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // A disclosure finds the fields that the founding may have left out with --omit, which the registry does not
@@ -39,29 +41,53 @@ func (d disclosure) note(stored rules.Table, last rules.Write, edits map[string]
 		}
 	}
 	for field, value := range edits {
-		if value != "" && isFromAnObject(field) && stored.Get(field) == "" {
+		if value != "" && (isFromAnObject(field) || canBeOmitted(field)) && stored.Get(field) == "" {
 			d.added[field]++
+		}
+	}
+	d.noteDuplicates(edits[rpsl.FieldDuplicates])
+}
+
+func (d disclosure) noteNew(object entry.Fields) {
+	for field, value := range object.All() {
+		if canBeOmitted(field) {
+			d.brought[field] = true
+		} else if field == rpsl.FieldDuplicates {
+			d.noteDuplicates(value)
 		}
 	}
 }
 
-func (d disclosure) noteNew(object entry.Fields) {
-	for field := range object.All() {
-		if canBeOmitted(field) {
+// noteDuplicates takes the objects that are folded into one field for new.
+func (d disclosure) noteDuplicates(objects string) {
+	for line := range strings.Lines(objects) {
+		if field, _, ok := strings.Cut(line, ": "); ok && canBeOmitted(field) {
 			d.brought[field] = true
 		}
 	}
 }
 
 func canBeOmitted(field string) bool {
-	return isFromAnObject(field) && field != entry.FieldHandle && field != rpsl.FieldOrganisation && field != rpsl.FieldDuplicates && !slices.Contains(fields.Standing, field)
+	return (isFromAnObject(field) || field == "country") && field != entry.FieldHandle && field != rpsl.FieldOrganisation && field != rpsl.FieldDuplicates && !slices.Contains(fields.Standing, field)
 }
 
 func (d disclosure) has(field string) bool { return d.imported[field] || d.stored[field] > 0 }
 
-// hasObjects is false if the registry follows no RPSL objects of this kind yet, and so has omitted nothing from them.
-func (d disclosure) hasObjects() bool {
-	return slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Keys(d.imported)), maps.Keys(d.stored)), canBeOmitted)
+// followsObjects is false if a registry has nothing but rows. An import refuses to omit a field that no file has, so it can then have omitted only their country.
+func followsObjects(s *state.State) bool {
+	for _, holder := range s.Holders() {
+		if holder.Fields.Get(rpsl.FieldOrganisation) != "" {
+			return true
+		}
+	}
+	for _, family := range number.Families {
+		for name, rec := range s.Records(family.All()) {
+			if name.Kind == entry.KindAssignment || describesAnObject(name, rec) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // CheckPublished refuses to publish such a field unless it is named, since the log is permanent.
@@ -69,7 +95,7 @@ func (p *Plan) CheckPublished(named []string) error {
 	unnamed := map[string]bool{}
 	for _, d := range []disclosure{p.ofRecords, p.ofHolders} {
 		for field := range d.brought {
-			if d.hasObjects() && !p.ofRecords.has(field) && !p.ofHolders.has(field) && !slices.Contains(named, field) {
+			if (p.followsObjects || field == "country") && !p.ofRecords.has(field) && !p.ofHolders.has(field) && !slices.Contains(named, field) {
 				unnamed[field] = true
 			}
 		}

@@ -76,3 +76,15 @@ func (w *recordWriter) remnantExportedAs(name entry.Name) (rules.Content, bool) 
 	}
 	return rules.Content{}, false
 }
+
+// withoutMadeUp returns the edits but for those that only add what an export makes up: a source for
+// every object, and for a holder with no organisation one that is named for its id.
+func (t *trial) withoutMadeUp(edits map[string]string, stored rules.Table, id string) map[string]string {
+	madeUp := map[string]string{rpsl.FieldOrganisation: id}
+	if len(t.exported) > 0 {
+		madeUp["source"] = t.exported[0].Source
+	}
+	edits = maps.Clone(edits)
+	maps.DeleteFunc(edits, func(field, value string) bool { return stored.Get(field) == "" && value == madeUp[field] })
+	return edits
+}

@@ -11,7 +11,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/rules"
@@ -231,9 +230,12 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			h.compare(id, holder, wanted, edits)
 			continue
 		}
+		if len(h.t.withoutMadeUp(edits, holder.Fields, wanted[entry.FieldHandle])) == 0 {
+			clear(edits)
+		}
 		if _, isOld := before.Holder(id); isOld && stored[rpsl.FieldOrganisation]+stored["org-name"] != "" {
 			h.t.plan.ofHolders.note(holder.Fields, last, edits)
-		} else {
+		} else if !isOld || len(edits) > 0 {
 			h.t.plan.ofHolders.noteNew(item.Fields)
 		}
 		h.t.plan.Losses.Holders.count(removesAField(edits))
@@ -260,11 +262,7 @@ func (h *holders) compare(id entry.HolderID, holder rules.Holder, wanted, edits 
 	if h.abroad[id] {
 		h.t.alarm("%s signs for itself and stands for another registry, and the dump has it as the holder %q", h.name(id), wanted[entry.FieldHandle])
 	}
-	// An export gives a holder that has no organisation one, named for its id, and gives every object a source.
-	maps.DeleteFunc(edits, func(name, value string) bool {
-		isSource := name == "source" && slices.ContainsFunc(h.t.exported, func(row importer.StoredRow) bool { return strings.EqualFold(row.Registry, value) })
-		return holder.Fields.Get(name) == "" && (isSource || name == rpsl.FieldOrganisation && value == wanted[entry.FieldHandle])
-	})
+	edits = h.t.withoutMadeUp(edits, holder.Fields, wanted[entry.FieldHandle])
 	if names := h.contradicted(edits, lastWrite(holder)); len(names) > 0 {
 		h.t.alarm("%s signs for itself, and the dump differs in its fields %v", h.name(id), names)
 	}

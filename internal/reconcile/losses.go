@@ -102,15 +102,11 @@ func (s *Share) count(lost bool) {
 	}
 }
 
-// isLarge allows one in twenty, about five times what AFRINIC's holders lost in 566 days.
-// In a small registry a few changes are more than that, so it also allows ten, but not most.
-func (s Share) isLarge() bool { return s.Lost > max(s.Of/20, min(10, s.Of/2), 1) }
-
 // Check refuses an unusually large loss.
 func (l Losses) Check() error {
 	var large []string
 	note := func(s Share, what string) {
-		if s.isLarge() {
+		if importer.IsUnusual(s.Lost, s.Of) {
 			large = append(large, fmt.Sprintf("%d of %d %s", s.Lost, s.Of, what))
 		}
 	}

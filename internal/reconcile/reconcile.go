@@ -41,6 +41,7 @@ type Plan struct {
 	preparations         int
 	drafter              *custody.Drafter
 	ofRecords, ofHolders disclosure
+	followsObjects       bool
 }
 
 // A Step is a change, and how many of the keys it needs, from the first on.
@@ -93,7 +94,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	}
 	t := &trial{Txn: s.Begin(), before: s, exported: files.StoredRows, index: size, now: now}
 	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: newLosses(files)}
-	t.plan.ofRecords, t.plan.ofHolders = newDisclosure(), newDisclosure()
+	t.plan.ofRecords, t.plan.ofHolders, t.plan.followsObjects = newDisclosure(), newDisclosure(), followsObjects(s)
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
 	}

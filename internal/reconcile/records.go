@@ -90,7 +90,7 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[e
 		if !sameFields(stored, want) {
 			edits = difference(stored.Map(), want.Map())
 		}
-		if len(edits) > 0 && hasObject(stored.Map()) {
+		if len(edits) > 0 && hasObject(stored.Map()) && len(w.withoutMadeUp(edits, stored, "")) > 0 {
 			w.plan.ofRecords.note(stored, cell.Last, edits)
 		} else {
 			w.plan.ofRecords.note(stored, cell.Last, nil)
@@ -243,13 +243,13 @@ func (w *recordWriter) change(item entry.Imported) entry.Op {
 		w.dropExported(item, edits)
 		if !whole && (len(edits) > 0 || len(item.Fields) == 0) {
 			w.alarmAbout(name, "only the dump has it whole")
-		} else if names := w.holders.contradicted(edits, cell.Last); len(names) > 0 {
+		} else if names := w.holders.contradicted(w.withoutMadeUp(edits, cell.Fields, ""), cell.Last); len(names) > 0 {
 			w.alarmAbout(name, "the dump differs in its "+strings.Join(names, ", "))
 		}
 		return nil
 	}
 	parts := w.heldIn(name.Range)
-	if whole && len(edits) == 0 || len(parts) == 0 {
+	if whole && len(w.withoutMadeUp(edits, cell.Fields, "")) == 0 || len(parts) == 0 {
 		return nil
 	}
 	op := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: parts[0].holder, Name: name, Addresses: name.Range, Fields: entry.NewFields(edits)}

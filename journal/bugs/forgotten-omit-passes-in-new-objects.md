@@ -12,4 +12,4 @@
 
 **Cost.** An honest new field stops one run.
 
-**Left.** The registry still does not record the founding's `--omit`. The first organisations of a registry that has none, or its first objects for numbers, are not checked.
+**Left.** The registry still does not record the founding's `--omit`. See [the first objects of a kind](forgotten-omit-passes-in-the-first-objects.md).
