@@ -65,6 +65,8 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 	stays := func(name string) bool { value, named := given[name]; return value != "" || !named && !whole }
 	var pieces []state.Record
 	switch {
+	case op.IsMerge() && op.Name.Kind == entry.KindAssignment && o.bundle[i].MayReplace(): // it is meant for a record that exists
+		return loss, nil
 	case op.Action == entry.CodeCreateRecord && (whole || removesFields(op)) || inforce.Delegates(op): // a delegation can hide those of its parts
 		pieces, err = o.client.Records(ctx, op.Name.Range)
 	case op.Name.Kind == entry.KindHolding:

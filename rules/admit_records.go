@@ -30,6 +30,15 @@ func checkEffort(d Directory, a *Act) error {
 	return nil
 }
 
+// FieldNotAnOrder is emptied by a draft that stands for wiping a record, and only removes by name the fields that its
+// drafter saw. As an order it would leave whatever the holder had written since, so admission refuses that.
+const FieldNotAnOrder = "not-an-order"
+
+func isBarredAsOrder(op *entry.RecordOp) bool {
+	value, named := op.Fields.Map()[FieldNotAnOrder]
+	return named && value == ""
+}
+
 // record checks a change that would leave the record as is.
 func (m admission) record(op *entry.RecordOp, is Record) error {
 	was := m.d.Record(op.Name)
@@ -51,6 +60,8 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		return refuse(NoRecord.String(), "there is no %s to delete at %s", op.Name, op.Addresses)
 	case !exists && op.Addresses != op.Name.Range:
 		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
+	case m.order && isBarredAsOrder(op):
+		return refuse(RefusedHalfOrder, "it would leave the fields that were written after its drafting, so it is unfit for an order: have it drafted again with --whole")
 	case m.order:
 		return m.lateOrder(op, was)
 	case m.d.Meta().isMarker(op, was):

@@ -15,9 +15,9 @@ import (
 )
 
 // FitsAnOrder refuses the deletion or replacement of a holding's record that only removes
-// fields by name, since the holder could outrun it. One that was sent before must be settled, and passes.
+// fields by name, since the holder could outrun it.
 func FitsAnOrder(change *client.Change) error {
-	if change.Replaces && change.WritesHoldingByName() && !change.InDoubt {
+	if change.Replaces && change.WritesHoldingByName() {
 		return fmt.Errorf("change %s would leave the fields that are written after its drafting, so it is unfit for an order: have it drafted again with --whole", change.ID().Short())
 	}
 	return nil

@@ -12,6 +12,8 @@ import (
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 func recordGroup() *cobra.Command {
@@ -60,8 +62,10 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		case !d.ready():
 		case d.keeps:
 			op.Fields = d.client.Head().Keeping(op.Fields.Map())
+		case action == entry.CodeEditRecord:
+			d.fail(d.outlastDeletion(op))
 		case whole || slices.ContainsFunc(d.keys, d.isTrustee):
-		case d.client.Head().Merges() && holding && action != entry.CodeEditRecord:
+		case d.client.Head().Merges() && holding:
 			d.replaces = true
 			d.fail(d.wipeOnlySeen(op))
 		}
@@ -69,20 +73,47 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 	})
 }
 
+// outlastDeletion turns the edit of an assignment into a merge if it may become an order. An edit
+// needs its record, so the holder's keys could stop the order by deleting that.
+func (d *drafting) outlastDeletion(op *entry.RecordOp) error {
+	forTrustees := len(d.keys) == 0 || slices.ContainsFunc(d.keys, d.isTrustee)
+	if op.Name.Kind != entry.KindAssignment || !forTrustees || !d.client.Head().Merges() {
+		return nil
+	}
+	holder, err := d.client.Holder(d.ctx, op.Holder.String())
+	if err != nil || !holder.LastResort {
+		return err
+	}
+	_, live, err := d.piecesOf(op)
+	if err == nil && slices.Contains(live, op.Addresses) { // a mistyped range must create nothing
+		op.Action, op.Fields, d.replaces = entry.CodeCreateRecord, op.Fields.WithMergeFlag(), true
+	}
+	return err
+}
+
+// piecesOf returns the pieces of op's record among op's numbers, and the fewest ranges that they cover.
+func (d *drafting) piecesOf(op *entry.RecordOp) (pieces []state.Record, live []number.Range, err error) {
+	pieces, err = d.client.Records(d.ctx, op.Addresses)
+	pieces = slices.DeleteFunc(pieces, func(piece state.Record) bool { return piece.Name != op.Name })
+	for _, piece := range pieces {
+		live = append(live, piece.Range)
+	}
+	return pieces, number.Union(live...), err
+}
+
 // wipeOnlySeen turns the replacement or deletion of a holding's record into a write that removes by name each field which it has.
 // That does the same today. But if a recovery brings back fields that a forgery had hidden from the signer, they stay.
 func (d *drafting) wipeOnlySeen(op *entry.RecordOp) error {
-	pieces, err := d.client.Records(d.ctx, op.Addresses)
+	pieces, live, err := d.piecesOf(op)
 	if err != nil {
 		return err
 	}
 	values := map[string]string{}
-	var live []number.Range
 	for _, piece := range pieces {
-		if piece.Name == op.Name {
-			live = append(live, piece.Range)
-			maps.Copy(values, routes.Emptying(piece.Fields))
-		}
+		maps.Copy(values, routes.Emptying(piece.Fields))
+	}
+	if d.travels {
+		values[rules.FieldNotAnOrder] = ""
 	}
 	if op.Action == entry.CodeCreateRecord {
 		maps.Insert(values, op.Fields.All())
@@ -90,7 +121,7 @@ func (d *drafting) wipeOnlySeen(op *entry.RecordOp) error {
 		return nil
 	}
 	// The leader takes an edit only where the record is live, and only of at least one field.
-	if live = number.Union(live...); len(live) > 1 {
+	if len(live) > 1 {
 		return fmt.Errorf("%s is in %d separate parts: delete each with --at, such as --at %s", op.Name, len(live), live[0])
 	} else if len(live) == 1 {
 		op.Addresses = live[0]
