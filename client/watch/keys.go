@@ -107,11 +107,9 @@ func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 	return c, nil
 }
 
+// formatRecords writes a zero stamp and an empty list where release 0.12.0 kept the stamps of recent writes.
 func formatRecords(r *filter.Records) string {
-	b := binary.AppendUvarint(r.Floor.Append(codec.AppendBool(nil, r.Unlisted)), uint64(len(r.Writes)))
-	for _, w := range r.Writes {
-		b = w.Stamp.Append(binary.AppendUvarint(b, w.Object))
-	}
+	b := append(codec.AppendBool(nil, r.Unlisted), 0, 0, 0)
 	for _, list := range [][]number.Range{r.Given, r.Bought} {
 		b = binary.AppendUvarint(b, uint64(len(list)))
 		for _, numbers := range list {
@@ -130,9 +128,10 @@ func (p Position) records(o overflow) (*filter.Records, error) {
 	}
 	b, err := base64.RawURLEncoding.DecodeString(parts[2])
 	r := codec.NewReader(b)
-	records := &filter.Records{Unlisted: r.Bool(), Floor: entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}}
-	for range r.Count(3) {
-		records.Writes = append(records.Writes, filter.Write{Object: r.Uint(), Stamp: entry.Stamp{Seen: r.Uint(), Seq: r.Uint()}})
+	records := &filter.Records{Unlisted: r.Bool()}
+	_, _ = r.Uint(), r.Uint() // see formatRecords
+	for range 3 * r.Count(3) {
+		r.Uint()
 	}
 	for range r.Count(1) {
 		records.Given = append(records.Given, r.Range())

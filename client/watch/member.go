@@ -66,18 +66,22 @@ func (m *member) adopt(chain *trust.Chain) {
 		if overshot {
 			m.next = record.Head.Size
 		}
-		m.epoch = record.Epoch
+		m.epoch, m.filter.Writes = record.Epoch, filter.Writes{From: m.next}
 	}
 }
 
-// take reports an entry if it concerns the member.
-func (m *member) take(epochs []rules.Epoch, e *filter.Entry, report func(Event) error) error {
+// take reports an entry if it concerns the member. recall tries to make its Writes reach back to an entry.
+func (m *member) take(epochs []rules.Epoch, e *filter.Entry, recall func(*member, uint64), report func(Event) error) error {
 	if e.Index < m.next {
 		return nil
 	}
 	mark := m.filter.Look(epochs, e)
 	if mark == nil {
 		return nil
+	}
+	if mark.Unsure {
+		recall(m, mark.Change.Stamp.Seen)
+		mark = m.filter.Look(epochs, e)
 	}
 	if mark.Shown() {
 		event := changeEvent(m.filter.Holder, e.Index, mark.Change, mark.Signers)

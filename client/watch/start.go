@@ -69,7 +69,8 @@ func (s *starter) start(ctx context.Context, target Target) (*member, error) {
 			return nil, err
 		}
 	}
-	if m.filter.Records = *cmp.Or(records, new(filter.UnlistedRecords(m.next))); m.filter.Records.Unlisted || s.options.Relist {
+	m.filter.Writes.From = m.next
+	if m.filter.Records = *cmp.Or(records, &filter.Records{Unlisted: true}); m.filter.Records.Unlisted || s.options.Relist {
 		s.listAssignments(ctx, m.filter)
 	}
 	if contacts != nil && !s.options.Relist {

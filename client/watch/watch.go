@@ -6,7 +6,7 @@
 // it. Watching judges nothing: it shows who signed, and the member knows whether
 // that was them.
 //
-// A watch only reads forward, and what it reports is a function of the log and of its
+// What a watch reports is a function of the log and of its
 // Position. The feed supplies proven entries and verdicts, and a filter marks them.
 package watch
 
@@ -236,6 +236,15 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 		w.ended, w.saved = w.report(e), time.Time{}
 		return w.ended
 	}
+	var forgotten error // which leaves older drafts marked, since nothing may keep the watch from new entries
+	recall := func(m *member, from uint64) {
+		if forgotten != nil {
+			return
+		}
+		if forgotten = w.recall(ctx, line, head, from, m.filter.Writes.From); forgotten != nil && ctx.Err() == nil {
+			w.options.Trouble(fmt.Errorf("a change that was drafted at entry %d is marked, since the log was not read to see whether it is there twice: %w", from, forgotten))
+		}
+	}
 	for first := min(w.first(), size); ; {
 		var filters []*filter.Filter
 		for _, m := range w.members {
@@ -254,7 +263,7 @@ func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
 		for _, e := range entries {
 			epochs, read := line.epochsAt(e.Index), filter.Read(e.Index, e.Bytes)
 			for _, m := range w.members {
-				if err := m.take(epochs, read, tell); err != nil {
+				if err := m.take(epochs, read, recall, tell); err != nil {
 					return err
 				}
 			}

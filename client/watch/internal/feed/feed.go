@@ -193,6 +193,13 @@ func (f *Feed) Read(ctx context.Context, sieve filter.Sieve, first, end uint64, 
 	return kept, f.reader.next, nil
 }
 
+// Reread is Read for entries that the feed has passed. It keeps its place.
+func (f *Feed) Reread(ctx context.Context, sieve filter.Sieve, first, end uint64, head *trust.Verified) (kept []Entry, next uint64, err error) {
+	place := f.reader
+	defer func() { f.reader = place }()
+	return f.Read(ctx, sieve, first, end, head)
+}
+
 // Reached notes that every entry of a checkpoint has been dealt with.
 func (f *Feed) Reached(head *trust.Verified) {
 	if head == f.required {

@@ -4,7 +4,7 @@
 // case, so only the member can tell that a sale is not its own, and every sale is put to it.
 //
 // This package does no I/O and reads no clock. A Filter is a plain value that only moves
-// forward, so one that is written down and read back goes on exactly as the first would have.
+// forward, so one that is written down and read back goes on exactly as the first would have, once it has recalled its Writes.
 package filter
 
 import (
@@ -28,11 +28,12 @@ type Filter struct {
 	Sold     Sales
 	Contacts Contacts
 	Records  Records
+	Writes   Writes
 }
 
 // Clone returns a filter with a future of its own.
 func (f *Filter) Clone() *Filter {
-	return &Filter{f.Holder, slices.Clone(f.Numbers), slices.Clone(f.Sold), f.Contacts.clone(), f.Records.clone()}
+	return &Filter{f.Holder, slices.Clone(f.Numbers), slices.Clone(f.Sold), f.Contacts.clone(), f.Records.clone(), f.Writes.clone()}
 }
 
 // Doubt is why a change is not shown to be the holder's own.
@@ -57,6 +58,8 @@ type Mark struct {
 	Order bool
 	// Confirm is set on every order, and on any change that is not everyday work or may be an old one, whoever signed it.
 	Confirm bool
+	// Unsure says that Confirm is set only because Writes do not reach back to the change's stamp.
+	Unsure bool
 	// Uncounted says that it may have added a key or a power that the filter does not count.
 	Uncounted bool
 
@@ -136,7 +139,8 @@ func (f *Filter) Pass(m *Mark) {
 		}
 	}
 	if m.leaves != (entry.Stamp{}) {
-		f.Records.take(f.Holder, m.Change.Op, m.leaves)
+		f.Records.take(f.Holder, m.Change.Op)
+		f.Writes.take(m.Change.Op, m.leaves)
 	}
 }
 
@@ -192,7 +196,10 @@ func (f *Filter) markNamed(epochs []rules.Epoch, e *Entry) *Mark {
 	m.Order = s.current && s.trustees && c.LastResort && !isEnrolment
 	s.authorized = m.Order || m.Doubt == ""
 	m.Uncounted = !c.take(f.Holder, change.Op, s) && s.authorized
-	m.Confirm = m.Order || f.Records.mayBeOld(change) || !f.Records.isEveryday(rules.AsApplied(change.Op, e.Index, epochs))
+	m.Confirm = m.Order || !f.Records.isEveryday(rules.AsApplied(change.Op, e.Index, epochs))
+	if !m.Confirm && m.Doubt == "" {
+		m.Confirm, m.Unsure = f.Writes.mayBeOld(change, e.Index)
+	}
 	m.leaves = s.leaves
 	m.move(f.Holder, s)
 	return m
@@ -259,12 +266,11 @@ func (f *Filter) Undo(change *entry.Change, v *verdict.Verdict) {
 	}
 }
 
-// Lose takes back entries that the filter may have followed, and that a recovery with this head gave up.
+// Lose takes back entries that the filter may have followed, and that a recovery with this head gave up. Begin its Writes afresh too.
 func (f *Filter) Lose(head uint64, lost func(index uint64) bool) {
 	gone := func(index uint64) bool { return index >= head || lost(index) }
 	f.Contacts.forget(gone)
 	f.Contacts.rewind(head)
-	f.Records.rewind(head)
 	f.Sold = slices.DeleteFunc(f.Sold, func(sale Sale) bool { return gone(sale.Index) })
 }
 

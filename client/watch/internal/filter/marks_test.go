@@ -239,7 +239,7 @@ func TestWhateverIsLoggedAgainAndBearsOnWhatIsGuardedIsMarked(t *testing.T) {
 		for range 30 {
 			w.log(pick(w, w.rareWork, w.dailyWork)(), "one", "two", "three", "registrar")
 			old := pick(w, w.logged...)
-			if record, ok := old.Op.(*entry.RecordOp); ok && record.Name.Kind == entry.KindAssignment || !slices.Contains(old.Parties(), w.Holder) {
+			if !slices.Contains(old.Parties(), w.Holder) {
 				continue
 			}
 			if m, _, _ := w.apply(old); m.Doubt == "" && !m.Confirm {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestASetsPagesDoNotMakeItsListLookReplayed(t *testing.T) {
-	var records Records
+	var writes Writes
 	var members []string
 	for i := range 20_000 {
 		members = append(members, fmt.Sprint("AS", i))
@@ -22,12 +22,12 @@ func TestASetsPagesDoNotMakeItsListLookReplayed(t *testing.T) {
 			t.Fatal(err)
 		}
 		for part, change := range append(pages, list) {
-			if records.mayBeOld(change) {
+			if old, _ := writes.mayBeOld(change, 10); old {
 				t.Errorf("part %d of %s is marked", part, name)
 			}
-			records.take(holder, change.Op, change.Stamp)
+			writes.take(change.Op, change.Stamp)
 		}
-		if !records.mayBeOld(list) {
+		if old, _ := writes.mayBeOld(list, 10); !old {
 			t.Errorf("a copy of the list of %s is not marked", name)
 		}
 	}

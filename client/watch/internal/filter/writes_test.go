@@ -7,12 +7,12 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-func TestKnownIssueAReplayedAssignmentHasNoMark(t *testing.T) {
+func TestAnAssignmentThatIsLoggedAgainIsMarked(t *testing.T) {
 	w := newWatched(t, rules.Version, 0)
 	if m, out, _ := w.log(w.record(entry.KindAssignment, entry.CodeCreateRecord, field("netname", "SHOP")), "one"); out.Fault != 0 || m.Doubt != "" || m.Confirm {
 		t.Fatalf("the honest change is judged %v, and has the mark %q, %v", out.Fault, m.Doubt, m.Confirm)
 	}
 	if m, _, _ := w.apply(w.logged[len(w.logged)-1]); m.Doubt == "" && !m.Confirm {
-		t.Skip("known issue: the filter keeps no stamps of assignments")
+		t.Error("the copy has no mark")
 	}
 }
