@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -123,15 +124,34 @@ func (n note) overtakenBy(saved *Change, size uint64) bool {
 	return later && sameObject(n.Change, saved) && saved.ID() != n.id && filepath.Base(n.path) != n.id.Short()+changeExt
 }
 
+// notes passes over a file that is damaged, which Find and Changes report.
 func (p Pending) notes() (notes []note, err error) {
 	paths, err := p.list(changeExt)
 	for _, path := range paths {
-		// A file that is damaged is reported when it is asked for.
 		if kept, _ := durable.Load(path, ParseChange); kept != nil {
 			notes = append(notes, note{kept, kept.ID(), path})
 		}
 	}
 	return notes, err
+}
+
+// Changes returns all that Keep has noted. It fails if a note cannot be read, since that may be of any change.
+func (p Pending) Changes() (changes []*Change, err error) {
+	paths, err := p.list(changeExt)
+	for _, path := range paths {
+		kept, err := durable.Load(path, ParseChange)
+		if err != nil {
+			return nil, unreadNote(err)
+		}
+		if kept != nil {
+			changes = append(changes, kept)
+		}
+	}
+	return changes, err
+}
+
+func unreadNote(err error) error {
+	return fmt.Errorf("reading a note of changes whose outcome is unknown: %w; if it is damaged, remove it", err)
 }
 
 func (p Pending) list(ext string) (paths []string, err error) {

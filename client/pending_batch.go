@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,7 +76,7 @@ func (p Pending) Batches() (batches []*Batch, err error) {
 	for _, path := range paths {
 		changes, err := durable.Load(path, parseBatch)
 		if err != nil {
-			return nil, fmt.Errorf("reading a note of changes whose outcome is unknown: %w; if it is damaged, remove it", err)
+			return nil, unreadNote(err)
 		}
 		if len(changes) > 0 {
 			batches = append(batches, &Batch{Changes: changes, Awaited: durable.IsLocked(path + awaitedExt), path: path})

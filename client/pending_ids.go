@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/json"
-	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -45,13 +44,13 @@ func (p Pending) ForgetIDs(settled map[entry.ID]bool) error {
 
 // Sent returns the IDs that Keep and KeepIDs have noted.
 func (p Pending) Sent() (map[entry.ID]bool, error) {
-	notes, err := p.notes()
+	changes, err := p.Changes()
 	if err != nil {
 		return nil, err
 	}
 	sent := map[entry.ID]bool{}
-	for _, n := range notes {
-		sent[n.id] = true
+	for _, change := range changes {
+		sent[change.ID()] = true
 	}
 	return sent, p.eachList(func(_ string, ids []entry.ID) error {
 		for _, id := range ids {
@@ -72,7 +71,7 @@ func (p Pending) eachList(do func(path string, ids []entry.ID) error) error {
 			return ids, err
 		})
 		if err != nil {
-			return fmt.Errorf("reading a note of changes whose outcome is unknown: %w; if it is damaged, remove it", err)
+			return unreadNote(err)
 		}
 		if err := do(path, ids); err != nil {
 			return err

@@ -40,14 +40,18 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 	if err != nil {
 		return slices.Repeat([]client.Result{{Err: err}}, len(p.Steps)), nil
 	}
-	results := make([]client.Result, len(p.Steps))
+	results, tried := make([]client.Result, len(p.Steps)), p.tryReplacements(ctx, c, changes)
 	outcomes := map[*entry.RecordOp]error{} // of the special steps
 	var parts errgroup.Group                // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
 	send := func(steps []int, noted note) (err error) {
 		var part []*client.Change
+		known := map[*client.Change]client.Result{}
 		for _, i := range steps {
 			part = append(part, changes[i])
+			if result, ok := tried[i]; ok {
+				known[changes[i]] = result
+			}
 		}
 		if noted.batch == nil {
 			noted, err = prepareMarkers(c, part, keys)
@@ -58,7 +62,7 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 			}
 			return nil
 		}
-		settled, err := noted.submit(ctx, c, part, keep)
+		settled, err := noted.submit(ctx, c, part, known, keep)
 		for n, i := range steps {
 			results[i] = settled[n]
 		}
@@ -71,7 +75,9 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 		}
 		var sending []int
 		for i := first; i < end; i++ {
-			changes[i], results[i].Err = p.due(ctx, c, p.Steps[i], changes[i], outcomes)
+			if _, ok := tried[i]; !ok || p.Steps[i].Refusal != nil {
+				changes[i], results[i].Err = p.due(ctx, c, p.Steps[i], changes[i], outcomes)
+			}
 			if results[i].Err == nil {
 				sending = append(sending, i)
 			}

@@ -17,7 +17,7 @@ import (
 
 // A Plan is the changes that make the registry match a file.
 type Plan struct {
-	// Steps has the deletions first, since they may make room for the rest.
+	// Steps has the deletions first, since they may make room for the rest. But a row that replaces one is tried before it.
 	Steps []Step
 	// Unchanged counts the rows that already match.
 	Unchanged int
@@ -118,7 +118,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		return nil, err
 	}
 	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}, restored: map[entry.Name]bool{}, special: map[*entry.RecordOp]special{}}
-	sent, err := plan.readUnsettled(c, holder.ID)
+	sent, err := plan.readUnsettled(c)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +132,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	existing := slices.DeleteFunc(slices.Clone(records), func(r state.Record) bool { return r.Name.Kind != entry.KindAssignment })
 	found := match(existing, rows, options.Prune)
+	sent.leaveUnlisted(found)
 	if err := cmp.Or(checkPruned(found, rows), checkRows(held, found.after(rows))); err != nil {
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		options.EmptyCells = KeepFields // not even to overtake a step may an empty cell remove a value
 	}
 
-	plan.prune(found)
+	plan.prune(found, rows)
 	plan.pruning = len(plan.Steps)
 	plan.restoreAll(found, rows, options)
 	edits := plan.edits(found, rows, sent, options)
@@ -208,7 +209,7 @@ func (p *Plan) addSpecial(line int, action entry.Code, name entry.Name, at numbe
 
 // prune deletes each run in one step where it can, since what is left of one might not nest. For the
 // same reason, the records that keep a piece come last, and the inner of two comes first.
-func (p *Plan) prune(found matching) {
+func (p *Plan) prune(found matching, rows []Row) {
 	var parts []state.Record
 	for _, run := range runsOf(found.pruned) {
 		if _, listed := found.lines[run.Name]; listed {
@@ -222,6 +223,11 @@ func (p *Plan) prune(found matching) {
 		return
 	}
 	staying := found.stayingRuns()
+	for _, row := range rows {
+		if len(found.pieces[row.Range]) == 0 || found.hasLostAPart(row) { // it may be saved before the cuts
+			staying = append(staying, state.Record{Name: row.name(), Range: row.Range})
+		}
+	}
 	for len(parts) > 0 {
 		name := parts[0].Name
 		var runs []number.Range

@@ -1,10 +1,13 @@
 package assign
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,16 +144,114 @@ func TestPruningHeedsAHoldThatOnlyAFollowerShows(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePruningForARowThatIsTooCrowded(t *testing.T) {
+func TestPruningSparesWhatACrowdedRowWasToReplace(t *testing.T) {
 	t.Parallel()
-	s := newSyncer(t)
 	var around []string
 	for i := range 32 {
 		around = append(around, fmt.Sprintf("10.1.0.%d-10.1.0.255", i))
 	}
-	s.apply(s.plan(rowsOf(append(around, "10.1.0.128/30")...), Options{}))
-	s.plan(rowsOf(append(around, "10.1.0.124-10.1.0.131")...), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE"))
-	if len(s.records()) == len(around) {
-		t.Skip("known issue: the assignment is deleted, and its replacement is refused")
+	for _, replaced := range []string{"10.1.0.128/30", "10.1.0.128/29"} { // within the new row, and across its edge
+		s := newSyncer(t)
+		s.apply(s.plan(rowsOf(append(around, replaced)...), Options{}))
+		before := s.records()
+		s.plan(rowsOf(append(around, "10.1.0.124-10.1.0.131")...), Options{Prune: true}).Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+		if !maps.Equal(s.records(), before) {
+			t.Errorf("%s is deleted, and its replacement is refused", replaced)
+		}
 	}
+}
+
+// A tiringLeader takes only so many changes, as if a hold then began.
+type tiringLeader struct {
+	*servertest.Registry
+	left atomic.Int32
+}
+
+func (l *tiringLeader) Submit(ctx context.Context, batch []server.Submission) []server.Result {
+	taken := len(batch) + max(min(int(l.left.Add(-int32(len(batch)))), 0), -len(batch))
+	held := slices.Repeat([]server.Result{{Outcome: api.Refused, Reason: "the operators hold these numbers"}}, len(batch)-taken)
+	if taken == 0 {
+		return held
+	}
+	return append(l.Registry.Submit(ctx, batch[:taken]), held...)
+}
+
+// keepsARecord prunes for one row while a hold begins after some changes, and reports whether 10.1.0.128 then has a record.
+func (s *syncer) keepsARecord(row string, changes int32) bool {
+	leader := &tiringLeader{Registry: s.r}
+	leader.left.Store(changes)
+	s.plan(rowsOf(row), Options{Prune: true}).Apply(s.t.Context(), s.via(leader), trusttest.Key("ALICE"))
+	return len(must(s.c.Assignments(s.t.Context(), servertest.Range("10.1.0.128/32")))) > 0
+}
+
+func TestPruningLeavesARecordWheneverAHoldBegins(t *testing.T) {
+	t.Parallel()
+	for _, restores := range []bool{false, true} {
+		for changes := range int32(4) {
+			s := newSyncer(t)
+			if restores {
+				s.create(whole)
+				s.lose(whole, upper)
+			}
+			if s.create(upper); !s.keepsARecord(whole, changes) {
+				t.Errorf("a hold after %d changes leaves no record (restoring: %t)", changes, restores)
+			}
+		}
+	}
+}
+
+func TestANewRowDoesNotKeepARecordFromBeingCutDown(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.split(whole, "10.1.0.80/28")
+	s.match(Options{Prune: true}, "10.1.0.80/28", "10.1.0.64/26")
+}
+
+func TestKnownIssueAHoldPartsADeletionFromTheRowThatCrossesIt(t *testing.T) {
+	t.Parallel()
+	for changes := range int32(4) {
+		s := newSyncer(t)
+		if s.create(upper); !s.keepsARecord("10.1.0.64-10.1.0.191", changes) {
+			t.Skip("known issue: the assignment is deleted, and its replacement is refused")
+		}
+	}
+}
+
+// lateDeletion returns the deletion of whole, which is drafted now and has yet to arrive.
+func (s *syncer) lateDeletion(clockAhead time.Duration) *client.Change {
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range(whole)}
+	late := must(s.c.Draft(s.t.Context(), &entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: s.holder, Name: name, Addresses: name.Range}))
+	late.Stamp.Seq += uint64(clockAhead.Microseconds())
+	late.Sign(trusttest.Key("ALICE"))
+	return late
+}
+
+func (s *syncer) outlasts(late *client.Change) {
+	s.t.Helper()
+	s.apply(s.plan(rowsOf(whole), Options{}))
+	if s.r.Submit(s.t.Context(), []server.Submission{{Change: late.Change}}); len(s.records()) == 0 {
+		s.t.Error("the late deletion undid the sync")
+	}
+}
+
+func TestALateCommandDoesNotUndoASync(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.match(Options{}, whole)
+	late := s.lateDeletion(0)
+	must(0, s.c.Pending().Keep(entry.Hash{1}, late))
+	if steps := s.plan(rowsOf("10.1.9.0/24"), Options{}).Steps; len(steps) != 1 {
+		t.Errorf("a file of one other row takes %d steps", len(steps))
+	}
+	s.outlasts(late)
+}
+
+func TestALateStepDoesNotUndoASyncWhoseClockWasSetBack(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.match(Options{}, whole)
+	late := s.lateDeletion(time.Hour)
+	must(s.c.Pending().KeepBatch([]*entry.Change{late.Change}))
+	s.outlasts(late)
 }

@@ -3,6 +3,7 @@ package assign
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
@@ -89,10 +90,17 @@ func (n note) close(left []*entry.Change) {
 	}
 }
 
-// submit sends changes of the note, and leaves in it only those whose outcome is unknown, or whose receipts keep fails to take.
-func (n note) submit(ctx context.Context, c *client.Client, changes []*client.Change, keep func([]*receipt.Receipt) error) (results []client.Result, err error) {
-	if len(changes) > 0 {
-		results = c.SubmitPatiently(ctx, changes)
+// submit sends changes of the note, but for those whose results are known. It leaves in
+// the note only those whose outcome is unknown, or whose receipts keep fails to take.
+func (n note) submit(ctx context.Context, c *client.Client, changes []*client.Change, known map[*client.Change]client.Result, keep func([]*receipt.Receipt) error) (results []client.Result, err error) {
+	unsent := slices.DeleteFunc(slices.Clone(changes), func(change *client.Change) bool { _, ok := known[change]; return ok })
+	if len(unsent) > 0 {
+		for i, result := range c.SubmitPatiently(ctx, unsent) {
+			known[unsent[i]] = result
+		}
+	}
+	for _, change := range changes {
+		results = append(results, known[change])
 	}
 	if len(changes) > 0 && keep != nil {
 		var receipts []*receipt.Receipt

@@ -22,31 +22,57 @@ type noted struct {
 	op *entry.RecordOp
 	// awaited means that the run which sent it is still going.
 	awaited bool
+	// single means that a command sent it by itself.
+	single bool
 }
 
 // unsettled holds the noted steps by their record, in the order of their stamps.
 type unsettled map[entry.Name][]noted
 
 // readUnsettled returns the holder's noted steps, and keeps their notes for Apply to remove.
-func (p *Plan) readUnsettled(c *client.Client, holder entry.HolderID) (unsettled, error) {
-	batches, err := c.Pending().Batches()
+// The change of a single command counts as a step too.
+func (p *Plan) readUnsettled(c *client.Client) (unsettled, error) {
+	batches, batchErr := c.Pending().Batches()
+	singles, singleErr := c.Pending().Changes()
 	context := c.DraftAt(p.head, nil).Context
 	steps := unsettled{}
+	add := func(change *entry.Change, awaited, single bool) {
+		op, ok := change.Op.(*entry.RecordOp)
+		if !ok || change.Context != context || p.hasExpired(change) {
+			return
+		}
+		steps[op.Name] = append(steps[op.Name], noted{change, op, awaited, single})
+		if change.Stamp.Seen == p.head.Tree.Size {
+			c.DraftAfter(change.Stamp)
+		}
+	}
 	for _, batch := range batches {
-		if !slices.Contains(batch.Changes[0].Parties(), holder) {
+		if !slices.Contains(batch.Changes[0].Parties(), p.holder) {
 			continue
 		}
 		p.earlier = append(p.earlier, batch)
 		for _, change := range batch.Changes {
-			if op, ok := change.Op.(*entry.RecordOp); ok && change.Context == context && !p.hasExpired(change) {
-				steps[op.Name] = append(steps[op.Name], noted{change, op, batch.Awaited})
-			}
+			add(change, batch.Awaited, false)
+		}
+	}
+	for _, change := range singles {
+		if op, ok := change.Op.(*entry.RecordOp); ok && op.Holder == p.holder && op.Name.Kind == entry.KindAssignment {
+			add(change.Change, true, true) // its command may be running, or be run again
 		}
 	}
 	for _, list := range steps {
 		slices.SortFunc(list, func(a, b noted) int { return a.Stamp.Compare(b.Stamp) })
 	}
-	return steps, err
+	return steps, errors.Join(batchErr, singleErr)
+}
+
+// leaveUnlisted lets the changes of single commands land on the records of which the file says nothing.
+func (u unsettled) leaveUnlisted(found matching) {
+	for _, piece := range found.unlisted {
+		if _, listed := found.lines[piece.Name]; !listed && len(u[piece.Name]) > 0 {
+			u[piece.Name] = slices.DeleteFunc(u[piece.Name], func(n noted) bool { return n.single })
+		}
+	}
 }
 
 func (p *Plan) hasExpired(change *entry.Change) bool {
