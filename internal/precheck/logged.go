@@ -79,19 +79,18 @@ func findLogged(ctx context.Context, c *client.Client, change *client.Change) (*
 	return &items[0], nil
 }
 
+// ErrTooLate means that a transfer cannot be withdrawn, since it is saved.
+var ErrTooLate = errors.New("it is too late")
+
 // NotSaved refuses to withdraw a transfer that is in the log. That the buyer holds the
 // numbers does not tell, since a return can be signed before the sale that it undoes.
 func NotSaved(ctx context.Context, c *client.Client, change *client.Change, op *entry.Transfer) error {
-	id, err := c.HolderOf(ctx, op.Range)
-	if err == nil && id == op.From {
-		return nil
-	}
 	index, saved, err := savedAs(ctx, c, change, op)
 	if err != nil {
 		return fmt.Errorf("learning whether the transfer is already saved: %w", err)
 	}
 	if saved {
-		return fmt.Errorf("it is too late: the transfer is entry %d, and only a new transfer can bring %s back", index, op.Range)
+		return fmt.Errorf("%w: the transfer is entry %d, and only a new transfer can move %s", ErrTooLate, index, op.Range)
 	}
 	return nil
 }
@@ -106,6 +105,11 @@ func savedAs(ctx context.Context, c *client.Client, change *client.Change, op *e
 	holdings := answer.Holdings
 	if answer.Holding != nil {
 		holdings = []state.Holding{*answer.Holding}
+	}
+	// Numbers that were sold and bought back have a higher stamp than the sale.
+	hasMoved := func(h state.Holding) bool { return h.Holder != op.From || !h.Stamp.Less(change.Stamp) }
+	if !slices.ContainsFunc(holdings, hasMoved) {
+		return 0, false, nil
 	}
 	read := map[uint64]bool{}
 	for _, h := range holdings {

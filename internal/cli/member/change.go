@@ -157,6 +157,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 			if err := checkToSubmit(cmd, &flags.Signer, c, d.Bundle); err != nil {
 				return err
 			}
+			given := signedSoFar(d.Bundle)
 			if err := d.signWith(&flags.Signer); err != nil {
 				return err
 			}
@@ -168,7 +169,7 @@ The exit status is 0 if it is saved, 2 if it is refused, and 3 if its outcome is
 				}
 			}
 			if d.isBundle {
-				return submitBundle(cmd, c, d.Bundle, args[0], flags.receipt, drop)
+				return submitBundle(cmd, c, d.Bundle, given, args[0], flags.receipt, drop)
 			}
 			change := d.Bundle[0]
 			s := sending{cmd: cmd, client: c, change: change, request: change.ID(), file: args[0], receipt: flags.receipt}

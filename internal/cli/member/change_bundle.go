@@ -117,7 +117,8 @@ func eachAtOnce(cmd *cobra.Command, b client.Bundle, do func(int, *client.Change
 
 // submitBundle begins only if every change is still wanted. Once the bundle may have been sent, it holds back just those that are not,
 // so that the rest are settled. The file and the memory both note what may have been saved, so that no later run reports that as refused.
-func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, receipts string, drop bool) error {
+// Given is b before the submitter's keys signed it.
+func submitBundle(cmd *cobra.Command, c *client.Client, b, given client.Bundle, file, receipts string, drop bool) error {
 	sentBefore := slices.ContainsFunc(b, func(change *client.Change) bool { return change.InDoubt })
 	results := make([]client.Result, len(b))
 	objections := precheck.StillWanted(cmd.Context(), cmd.ErrOrStderr(), c, b, drop)
@@ -141,7 +142,7 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, r
 		err = os.MkdirAll(receipts, 0o755)
 	}
 	if err == nil {
-		err = noteDoubts(b, file, results)
+		err = noteDoubts(b, given, file, results)
 	}
 	if err != nil {
 		return err
@@ -163,7 +164,7 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, r
 		outcome := client.OutcomeOf(result.Err)
 		results[places[n]], byOutcome[outcome] = result, append(byOutcome[outcome], sent[n])
 	}
-	unkept := errors.Join(noteDoubts(b, file, results), saveBundleReceipts(receipts, results))
+	unkept := errors.Join(noteDoubts(b, given, file, results), saveBundleReceipts(receipts, results))
 	err = reportBundle(cmd, b, results, unkept)
 	// As for one change, a saved one stays noted until its receipt and the output are written.
 	if unkept != nil {
@@ -173,8 +174,26 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b client.Bundle, file, r
 	return err
 }
 
-// noteDoubts marks each change that has not been refused.
-func noteDoubts(b client.Bundle, file string, results []client.Result) error {
+// signedSoFar returns a copy of b that later signatures leave alone.
+func signedSoFar(b client.Bundle) client.Bundle {
+	clone := func(part *entry.Change) *entry.Change {
+		part = new(*part)
+		part.Signatures = slices.Clone(part.Signatures)
+		return part
+	}
+	copies := make(client.Bundle, len(b))
+	for i, change := range b {
+		copies[i] = &client.Change{Change: clone(change.Change)}
+		for _, page := range change.Pages {
+			copies[i].Pages = append(copies[i].Pages, clone(page))
+		}
+	}
+	return copies
+}
+
+// noteDoubts marks each change that has not been refused. One that has keeps only
+// the signatures that it was given with, or whoever got the file back could use the submitter's approval later.
+func noteDoubts(b, given client.Bundle, file string, results []client.Result) error {
 	if isStream(file) {
 		return nil
 	}
@@ -182,6 +201,9 @@ func noteDoubts(b client.Bundle, file string, results []client.Result) error {
 	for i, change := range b {
 		noted[i] = new(*change)
 		noted[i].InDoubt = client.OutcomeOf(results[i].Err) != api.Refused
+		if !noted[i].InDoubt {
+			noted[i].Change, noted[i].Pages = given[i].Change, given[i].Pages
+		}
 	}
 	return outfile.Rewrite(file, noted.Marshal(), 0o600)
 }
@@ -220,9 +242,7 @@ func reportBundle(cmd *cobra.Command, b client.Bundle, results []client.Result, 
 			continue
 		}
 		outcomes[i].Error = r.Err.Error()
-		if client.OutcomeOf(worst) != api.Unknown {
-			worst = r.Err
-		}
+		worst = worse(worst, r.Err)
 	}
 	unkept = errors.Join(unkept, output.Print(cmd, map[string]any{"saved": saved, "changes": outcomes}, func(w io.Writer) {
 		for i, o := range outcomes {

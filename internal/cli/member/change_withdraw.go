@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/precheck"
 	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/sig"
 )
@@ -52,15 +53,32 @@ func (f *draftFlags) withdrawMany(cmd *cobra.Command, b client.Bundle, holder st
 	if d.err != nil {
 		return d.err
 	}
+	transfers := slices.DeleteFunc(slices.Clone(b), func(change *client.Change) bool {
+		return change.Op.Code() != entry.CodeTransfer || !slices.Contains(change.Parties(), party)
+	})
+	if len(transfers) == 0 {
+		return fmt.Errorf("%s is party to no transfer in the bundle", holder)
+	}
+	objections := make([]error, len(transfers))
+	err = eachAtOnce(cmd, transfers, func(i int, change *client.Change) error {
+		objections[i] = precheck.NotSaved(d.ctx, d.client, change, change.Op.(*entry.Transfer))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	withdrawals, warned := draftFile{isBundle: true}, false
-	for _, change := range b {
-		if change.Op.Code() == entry.CodeTransfer && slices.Contains(change.Parties(), party) {
+	for i, change := range transfers {
+		if objections[i] != nil {
+			fmt.Fprintf(d.stderr, "Warning: %s: %v\n", change.Op, objections[i])
+		}
+		if !errors.Is(objections[i], precheck.ErrTooLate) { // a doubt about one must not leave the others standing
 			withdrawals.Bundle = append(withdrawals.Bundle, d.client.DraftAt(d.head, &entry.Withdraw{Holder: party, Transfer: change.ID()}))
 			warned = warned || d.warnOfOrder(change, party)
 		}
 	}
 	if len(withdrawals.Bundle) == 0 {
-		return fmt.Errorf("%s is party to no transfer in the bundle", holder)
+		return fmt.Errorf("%w: every transfer in the bundle to which %s is party is saved", precheck.ErrTooLate, holder)
 	}
 	if err := sig.UseEach(d.keys, withdrawals.Sign); err != nil {
 		return err

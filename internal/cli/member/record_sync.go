@@ -1,7 +1,9 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
@@ -163,8 +166,8 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 			continue
 		}
 		step.Error = r.Err.Error()
-		if plan.Steps[i].Failed(r) && client.OutcomeOf(worst) != api.Unknown {
-			worst = r.Err
+		if plan.Steps[i].Failed(r) {
+			worst = worse(worst, r.Err)
 		}
 	}
 	if worst != nil {
@@ -176,9 +179,24 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 func saveReceipts(dir string, receipts []*receipt.Receipt) error {
 	files := map[string]func() []byte{}
 	for _, r := range receipts {
-		files[fmt.Sprintf("%d.tlog-proof", r.Index)] = r.Marshal
+		files[receiptName(dir, r)] = r.Marshal
 	}
 	return outfile.WriteFiles(dir, files, 0o644)
+}
+
+// receiptName goes by the index. After a cut of the log another entry can have that,
+// and the receipt that is there may be the only proof of a change that was given up.
+func receiptName(dir string, r *receipt.Receipt) string {
+	name := fmt.Sprintf("%d.tlog-proof", r.Index)
+	path := filepath.Join(dir, name)
+	if isStream(path) {
+		return name
+	}
+	if kept, err := input.ReadText(path, input.MaxEvidence, receipt.Parse); err != nil || bytes.Equal(kept.Entry, r.Entry) {
+		return name
+	}
+	digest := sha256.Sum256(r.Entry)
+	return fmt.Sprintf("%d-%x.tlog-proof", r.Index, digest[:8])
 }
 
 func (s *recordSync) print(w io.Writer, result syncResult) {
