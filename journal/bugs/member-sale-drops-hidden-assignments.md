@@ -13,3 +13,10 @@
 **Cost.** Such a draft can no longer be made to drop at submission. An assignment that is saved while it is on its way [stops it](signing-sale-takes-a-late-assignment-along.md).
 
 **Not fixed: the contact** (`TestKnownIssueAddingAContactWipesRolesThatAForgeryHid`). No operation adds a contact and keeps what it has, so that needs new rules. Demanding `--replace` for every key that was ever removed would only move the loss behind a flag.
+
+## Why no fix exists
+
+This is of the contact, under rules 1 to 7. Take two logs with the same bytes. In one the holder signed the removal, and in the other a thief with its key. The command cannot tell them apart, and in the first it must leave the key only the roles that were asked for.
+
+So it signs an add-contact, since nothing else of a holder's revives a tombstone, and perhaps some set-roles after it. Their stamps exceed the tombstone's floor, which exceeds the floor and the roles' stamps of the contact that was removed.
+Without the removal they are therefore all still fresh, and an add-contact replaces the contact whole. The recovered contact is the same as in the first log. An add-contact that merges would need [new rules](../rules-8.md).

@@ -60,3 +60,15 @@ func TestAnUnrelatedChangeOfUnknownOutcomeLeavesACommandToBeSettled(t *testing.T
 		}
 	}
 }
+
+func TestALateCommandDoesNotUndoTheRerunOfAnEarlierOne(t *testing.T) {
+	d := newDesk(t)
+	t.Chdir(d.dir) // where a change in doubt is written
+	const first = "record edit 10.1.2.0/24 netname=WANTED --key ALICE.key"
+	d.must("record create 10.1.2.0/24 netname=OLD --key ALICE.key")
+	d.loses(first)
+	d.must("record edit 10.1.2.0/24 netname=LATE --key ALICE.key --out late.change")
+	d.loses("change submit late.change")
+	d.must(first)
+	d.refuses("change submit late.change")
+}

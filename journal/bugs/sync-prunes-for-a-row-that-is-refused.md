@@ -1,0 +1,15 @@
+# `record sync --prune` deleted a record, and its replacement was then refused
+
+**Found by** a model that fixed an earlier form of it, and left a failing test.
+
+**How it showed.** At the limit of records around one number, or under a new hold, the customer was left with no record.
+
+**Cause.** Deletions went first, and the plan tried to foresee each of the leader's grounds.
+
+**Fix.** A row that overlaps a deletion is sent before it. The deletion follows if the row is saved, or if the leader says only that it does not nest yet, which it checks after holds and limits. That row is then sent again. A record that is cut down takes the new rows into account.
+
+**Test.** `TestPruningSparesWhatACrowdedRowWasToReplace`, `TestPruningLeavesARecordWheneverAHoldBegins` and `TestANewRowDoesNotKeepARecordFromBeingCutDown`.
+
+**Cost.** Those rows take a round for each thousand. Old and new records are both there for a moment. A row that needs the bytes of the record which it replaces, at the limit on a proof, is refused until that is deleted. A refusal has no code on the wire, so `rules.SaysOverlaps` reads its words; other words spare the record.
+
+**Left** (`TestKnownIssueAHoldPartsADeletionFromTheRowThatCrossesIt`). A row and a record that partly overlap cannot both be live, and a change writes one record. So every order of changes passes a state that has neither whole, and a hold or an outage can begin there. Creating the old record again would be held too, and would sign values that were only read. A temporary record over the common numbers would soften that, and was not tried: it may itself cross other records.
