@@ -110,7 +110,7 @@ A mirror replaced at the same URL. A recovery with no mirrors, `--deliver` and 1
 
 1. `sender.send` recomputes ties only between batches of 1,000, and `restore` undoes only deletions. So the edits that remove a row's reverse domain should be lost under a late hold, as its route is.
 2. A dump that joins routes *and* changes their origin, beside a hold, leaves the unheld part with no route. 3a398ded chose that, and the manual does not say so.
-3. `FitsAnOrder` needs the unsigned note `replaces`, which "a program that signs a file may drop". Without it, a deletion by name passes as an order.
+3. (Fixed: last-doubt-lets-trustees-sign-a-deletion-by-name.) `FitsAnOrder` needs the unsigned note `replaces`, which "a program that signs a file may drop". Without it, a deletion by name passes as an order.
 4. `change submit --replace` of 0.11.0 may still write `replaces` on a bundle's routes, which the new program then refuses as an order.
 5. 92750119: if `pending.turn` cannot be made or touched (a full disk, or root's file after `sudo`), a waiting sync calls a live one stopped. That is only a refusal.
 
@@ -121,18 +121,18 @@ Not done: any run against 92750119, and load under faults.
 
 Seen on the programs, with no script:
 
-1. `change submit BUNDLE --key registrar.key` writes the registrar's signature into the file, even if every change is refused. Whoever gets the file back can use that approval later. By reading, a single refused change's file is left alone.
+1. (Fixed: leads-on-members-clients.) `change submit BUNDLE --key registrar.key` writes the registrar's signature into the file, even if every change is refused. Whoever gets the file back can use that approval later. By reading, a single refused change's file is left alone.
 2. `transfer --all` joins adjacent allocations: two /24 holdings become one /23 (`Client.Held` gives their union).
-3. `change withdraw BUNDLE` of transfers that are saved already ends "Saved 2 of 2", status 0, with only a general caution. It never calls `precheck.NotSaved`, as the single form does.
+3. (Fixed: leads-on-members-clients.) `change withdraw BUNDLE` of transfers that are saved already ends "Saved 2 of 2", status 0, with only a general caution. It never calls `precheck.NotSaved`, as the single form does.
 4. Two syncs that restore one record at one head make the same marker, and the later waited for the earlier's slow request (10 s). By reading they share one `.batch` and its lock, so a stopped run would block the next for good.
 
 From reading:
 
-5. `--receipts DIR` names files by index. After a cut the indexes are used again, so a new receipt replaces the only proof of a change that was given up.
-6. A sync's guard rests on `seq`, which is the clock. If that is set back between two runs at one head, the late step outranks the later run.
-7. A sync does not read `.change` notes, so a late `record edit` from the same memory can undo one that found the cell right.
-8. `pending/` has no checksums. `Pending.Has` skips a damaged note, so `change submit` would call a change in doubt refused.
-9. A bundle's status is that of its last failure, unless one is unknown. So a refusal hides status 4, and the reverse.
+5. (Fixed: leads-on-members-clients.) `--receipts DIR` names files by index. After a cut the indexes are used again, so a new receipt replaces the only proof of a change that was given up.
+6. (Fixed: leads-on-members-clients.) A sync's guard rests on `seq`, which is the clock. If that is set back between two runs at one head, the late step outranks the later run.
+7. (Fixed: leads-on-members-clients.) A sync does not read `.change` notes, so a late `record edit` from the same memory can undo one that found the cell right.
+8. (Fixed for a note that does not parse.) `pending/` has no checksums. `Pending.Has` skips a damaged note, so `change submit` would call a change in doubt refused.
+9. (Fixed: leads-on-members-clients.) A bundle's status is that of its last failure, unless one is unknown. So a refusal hides status 4, and the reverse.
 10. `formerHolders` reads 20 entries, so 20 set-aside changes can choose whose history a lost handle shows.
 
 Tried, and nothing new found:
@@ -298,16 +298,16 @@ From c-record, at 1950bdac (read, not run, unless said):
 
 ### Seen once, with no script
 
-- `change withdraw` of a saved sale exits 0, and not "too late", once the seller has bought the numbers back (`precheck.NotSaved`).
+- (Fixed: leads-on-members-clients.) `change withdraw` of a saved sale exits 0, and not "too late", once the seller has bought the numbers back (`precheck.NotSaved`).
 - `rule --stolen KEY@LATER` beside an accepted dispute leaves its earlier `--not-mine` entry standing, with no void and no lead.
-- `verify` with an older certificate says "Kept", and exits 0, for a sale that a later recovery voided. The trust file lacked that recovery.
+- (No bug: it names the certificate's epoch, and offline nothing shows a later one.) `verify` with an older certificate says "Kept", and exits 0, for a sale that a later recovery voided. The trust file lacked that recovery.
 
 ### Only read
 
 - `sharesKey` (2836eb3c) reads the state before the step. If the seller's key is absent there because its add-contact has fallen, a buyer that names it as a contact can except it.
 - A buyer's file that also calls the seller's key stolen still excepts its purchase (documented). A seller's dispute with only `--stolen` then adds no void.
 - `sharesKey` counts tombstones, so a former contact of the other party blocks a true exception.
-- A refused bundle's file keeps the signatures of `submit --key` (`noteDoubts`). A single change's does not.
+- (Fixed: leads-on-members-clients.) A refused bundle's file keeps the signatures of `submit --key` (`noteDoubts`). A single change's does not.
 
 ## Leads from testing the operator's tools again
 
@@ -326,8 +326,8 @@ From c-record, at 1950bdac (read, not run, unless said):
 
 1. A recovery voided entry 79262 (personal data) and, it seems, its erasure. From then on audits list that document as missing, and exit 4 with "1 not readable" whenever
    a source's documents cannot be read, even a follower's URL, which has none. Nodes excuse a quarantined entry's document; the audit does not seem to.
-2. `record sync` guards only against earlier syncs' notes (`readUnsettled`). A held-up `record delete` of the same memory could undo a sync that found "already matched". From reading.
-3. The find's other form: X and Y are both held up, X is run again and saved with its old stamp, and Y then undoes it. From reading.
+2. (Fixed: leads-on-members-clients.) `record sync` guards only against earlier syncs' notes (`readUnsettled`). A held-up `record delete` of the same memory could undo a sync that found "already matched". From reading.
+3. (Refuted: `TestALateCommandDoesNotUndoTheRerunOfAnEarlierOne`.) The find's other form: X and Y are both held up, X is run again and saved with its old stamp, and Y then undoes it. From reading.
 
 ## Leads from the models that fixed bugs
 

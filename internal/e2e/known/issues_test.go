@@ -2,14 +2,6 @@ package known
 
 import "testing"
 
-func TestKnownIssueAnOrderIsOutrunOrHeldBack(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"suspect-q59-deletion-stops-an-order",
-		"last-doubt-lets-trustees-sign-a-deletion-by-name",
-	)
-}
-
 func TestKnownIssueAnExceptedSetChangeFallsWithItsPages(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
@@ -36,13 +28,6 @@ func TestKnownIssueAnOlderProgramsLateRequestUndoesAPause(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,
 		"cluster-late-resume-of-an-old-program",
-	)
-}
-
-func TestKnownIssueHonestRoutesOutOfOrderAreMarked(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"sentry-honest-drafts-page-the-member",
 	)
 }
 
