@@ -30,6 +30,9 @@ func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Rul
 		return err
 	}
 	now := &c.Current().Record.Config
+	if err := next.CheckRulesAfter(now); err != nil {
+		return err
+	}
 	if err := next.CheckMargin(now); err != nil {
 		return err
 	}
@@ -61,6 +64,14 @@ func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Rul
 		}
 	}
 	return c.checkNewKeys(next)
+}
+
+// CheckRulesAfter refuses to go back to earlier rules, which cannot read the state that later ones have left.
+func (c *Config) CheckRulesAfter(before *Config) error {
+	if c.Rules < before.Rules {
+		return fmt.Errorf("the rules cannot go back from version %d to %d: draft the record again, with the newest release", before.Rules, c.Rules)
+	}
+	return nil
 }
 
 // checkNewKeys refuses a key that gains a role, if nobody can sign with it or if it was retired.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/rules"
@@ -62,4 +63,28 @@ func TestPeersRefuseAReplicaThatLacksTheEpochsRules(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoUpkeepLowersTheVersionOfTheRules(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	sound := g.fenceForRotation()
+	lower := *sound
+	lower.Config.Rules--
+	if _, err := ceremony.NewReview(&lower, g.chain); err == nil || !strings.Contains(err.Error(), "go back") {
+		t.Errorf("a trustee's review ended with %v", err)
+	}
+	lower.Signatures = nil
+	lower.Sign(trusteeKey)
+	_, err := g.chain.Extend(&lower) // An earlier release may have stored such a chain.
+	check(t, err)
+	c := g.operator(0, operatorKey)
+	g.eventually("the leader refuses the record", func() bool {
+		err := c.Upkeep(t.Context(), &lower)
+		if err == nil {
+			t.Fatal("the epoch has opened")
+		}
+		return strings.Contains(err.Error(), "go back")
+	})
+	g.open(sound)
 }

@@ -26,6 +26,12 @@ func upkeepCall(withoutOldWitnesses bool) leaderCall {
 
 // submitUpkeep returns once the epoch that record opens has a saved checkpoint.
 func (l *leader) submitUpkeep(ctx context.Context, record *trust.Record, withoutOldWitnesses bool) error {
+	// The trustees' programs may be too old to check this. A record that is logged already stands.
+	if tip := l.line.Load().tip().epoch(); record.Epoch > tip.Number {
+		if err := record.Config.CheckRulesAfter(&tip.Config); err != nil {
+			return err
+		}
+	}
 	if err := l.handHoldsOn(ctx, record, withoutOldWitnesses); err != nil {
 		return err
 	}
