@@ -45,7 +45,8 @@ type Status struct {
 type Cosigner struct {
 	Name string `json:"name"`
 	// Signing tells whether it answered its latest request with a good
-	// cosignature, in time for the round or not.
+	// cosignature, in time for the round or not. A witness that the round
+	// cannot ask yet counts if it says that it is well.
 	Signing bool `json:"signing"`
 	// Size is the largest tree that it has cosigned.
 	Size  int64  `json:"size"`

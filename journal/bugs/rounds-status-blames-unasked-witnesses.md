@@ -6,8 +6,10 @@
 
 **Cause.** A leader [asks no witness](stress-q88-lost-round-stops-writes.md) until the round has a spare copy.
 
-**Fix.** Each such witness's note says that it has not been asked, and what to start. The count and `cadastre_witnesses_signing` are still 0.
+**First fix.** Each such witness's note said that it had not been asked, and what to start. The count and `cadastre_witnesses_signing` were still 0.
 
-**Test.** `TestStatusSaysWhyTheWitnessesWereNotAsked`.
+**Fix.** Once a round has left a witness waiting for 400 ms, the leader asks for its `/healthz` each second, and counts it by that. So one that stops meanwhile is noticed too. The same goes for stock witnesses, which wait for the mirrors. No vote changed.
 
-**Cost.** None.
+**Tests.** `TestWitnessesThatAreWellCountThoughTheRoundCannotAskThem`, and `TestStatusSaysWhyTheWitnessesWereNotAsked` for the time before the first answer.
+
+**Cost.** Those calls, during such an outage. A witness that is well but would refuse the round counts until it is asked.

@@ -101,13 +101,10 @@ func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 	case a.mirror: // at once, or a lost round would have no copy
 		return true
 	case a.to.Stock:
+		a.checkHealthUntil(ctx, r, r.reached[tally.StockAsked])
 		return r.await(ctx, tally.StockAsked)
 	case l == voting: // from the escrow on, the other lane asks for the vote too
-		select {
-		case <-r.copied:
-		case <-r.superseded:
-		case <-ctx.Done():
-		}
+		a.checkHealthUntil(ctx, r, r.copied)
 		return !r.AwaitsCopy() && !r.has(tally.Escrowed)
 	}
 	return r.await(ctx, tally.Escrowed) && a.wants(r) != tally.Wants{}

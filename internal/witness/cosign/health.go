@@ -2,6 +2,7 @@ package cosign
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -60,6 +61,45 @@ func (h *health) abandonBefore(r *Round, l lane, pressing bool) {
 	}
 }
 
+// A witness that a round leaves waiting is checked after firstCheck, which a round among sound nodes seldom reaches.
+const firstCheck, checkEvery = 400 * time.Millisecond, time.Second
+
+// checkHealthUntil waits for the witness's turn in r, or for the end of r. While the
+// mirrors are down that turn never comes, and only these checks tell how the witness is.
+func (a *asker) checkHealthUntil(ctx context.Context, r *Round, turn <-chan struct{}) {
+	var hanging <-chan time.Time
+	due, answer := time.After(firstCheck), make(chan error, 1)
+	for {
+		select {
+		case <-due:
+			hanging = time.After(hangingAfter)
+			// The call may outlast the wait, since ending it would close a connection that the rounds use.
+			go func() { answer <- a.collector.options.Client.checkHealth(ctx, a.to) }()
+		case <-hanging:
+			a.noteHealth(errHanging)
+		case err := <-answer:
+			a.noteHealth(err)
+			due, hanging = time.After(checkEvery), nil
+		case <-turn:
+			return
+		case <-r.superseded:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *asker) noteHealth(err error) {
+	a.collector.health.update(a.index, func(s *Signer) {
+		if s.Signing, s.Error = err == nil, ""; err != nil {
+			s.Error = err.Error()
+		}
+	})
+}
+
+var errHanging = errors.New("it is not answering")
+
 // hangingAfter is how long a call may be open before its cosigner stops counting
 // as signing.
 const hangingAfter = 2 * time.Second
@@ -74,7 +114,7 @@ func (c *Collector) Signers() []Signer {
 	hangs := func(try openTry) bool { return try.round != nil && time.Since(try.began) > hangingAfter }
 	for i, s := range report {
 		if s.Error == "" && slices.ContainsFunc(s.tries[:], hangs) {
-			report[i].Signing, report[i].Error = false, "it is not answering"
+			report[i].Signing, report[i].Error = false, errHanging.Error()
 		} else if s.Error == "" && unasked && !s.Signing && !s.Mirror {
 			report[i].Error = "it has not been asked, since no mirror has the open round: start a mirror or another replica"
 		}

@@ -52,8 +52,15 @@ func (c *Client) Reach(ctx context.Context, config *trust.Config) error {
 }
 
 func (c *Client) isWell(ctx context.Context, to trust.Cosigner) bool {
+	return c.checkHealth(ctx, to) == nil
+}
+
+func (c *Client) checkHealth(ctx context.Context, to trust.Cosigner) error {
 	_, err := c.do(ctx, to, call{path: "/healthz"})
-	return err == nil || to.Stock && gate.StatusOf(err) != 0 // a stock witness has no such call
+	if to.Stock && gate.StatusOf(err) != 0 { // a stock witness has no such call
+		return nil
+	}
+	return err
 }
 
 func pingQuorums(config *trust.Config, isWell func(trust.Cosigner) bool) error {
