@@ -70,8 +70,8 @@ func (t *stateTransfer) mount(mux *http.ServeMux) {
 		}
 		return v.State, encoded
 	})
-	mux.Handle("POST "+statesync.Path, t.group.ForReplicas(parts.ServeHTTP))
-	mux.Handle("POST "+wholeStatePath, t.group.ForReplicas(t.serveWhole))
+	mux.Handle("POST "+statesync.Path, t.group.ForReplicas(peer.InTurns(peer.PartsAtOnce, parts.ServeHTTP)))
+	mux.Handle("POST "+wholeStatePath, t.group.ForReplicas(peer.InTurns(peer.WholesAtOnce, t.serveWhole)))
 }
 
 // fetch returns a state that is close to the one wanted, and the offer that it belongs to. It fetches only what

@@ -107,7 +107,7 @@ func New(cfg Config) *Node {
 // Mount adds the calls that other nodes make to the private listener's mux.
 func (n *Node) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+surveyPath, n.greeted((*session).serveSurvey))
-	mux.Handle("POST "+logPath, n.greeted((*session).serveLog))
+	mux.Handle("POST "+logPath, peer.InTurns(peer.WholesAtOnce, n.greeted((*session).serveLog).ServeHTTP))
 	mux.Handle("POST "+replacedPath, n.greeted((*session).serveReplaced))
 	mux.HandleFunc("POST "+introducePath, n.serveIntroduction)
 	mux.Handle("POST "+samplePath, n.greeted((*session).serveSample))
