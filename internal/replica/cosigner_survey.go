@@ -7,12 +7,14 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -169,9 +171,13 @@ func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, er
 	chain := v.withTrustFile(v.line.Load().tip().chain) // a newer trust file may name other witnesses
 	for {
 		found.heard = gate.Survey{}
-		limited, done := v.limits.try(ctx, &v.limits.witnesses, surveyTimeout)
+		current, sequel := v.untilSequel(ctx, chain)
+		limited, done := v.limits.try(current, &v.limits.witnesses, surveyTimeout)
 		found.Surveyed, err = v.cosigners.Survey(limited, chain, found.heard)
 		found.took = done(true)
+		if chain = sequel(); err != nil && chain != nil {
+			continue
+		}
 		if err != nil || found.Fence == nil {
 			return found, err
 		}
@@ -183,6 +189,28 @@ func (v *surveyor) surveyWitnesses(ctx context.Context) (found witnessSurvey, er
 			found.sequelUnknown = !heard
 			return found, nil
 		}
+	}
+}
+
+// untilSequel returns a context that ends if a mirror shows a record after known's, since silent witnesses may have
+// been replaced. Sequel stops the asking, and returns the longer chain or nil. So silent mirrors add no wait.
+func (v *surveyor) untilSequel(ctx context.Context, known *trust.Chain) (_ context.Context, sequel func() *trust.Chain) {
+	ctx, cancel := context.WithCancel(ctx)
+	var longer *trust.Chain
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		if !sleep.For(ctx, newestTimeout) { // most surveys are over by then
+			return
+		}
+		if chain, _ := v.chainAtMirrors(ctx, known); chain != known {
+			longer = chain
+			cancel()
+		}
+	})
+	return ctx, func() *trust.Chain {
+		cancel()
+		asking.Wait()
+		return longer
 	}
 }
 

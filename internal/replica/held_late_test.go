@@ -46,6 +46,45 @@ func TestLateRequestUndoesNoLaterCommand(t *testing.T) {
 	}
 }
 
+// A program of release 0.11.0 takes no ticket, and takes any reply but an error for success.
+func TestRequestWithNoTicketUndoesNothing(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.pause(0, true)
+	c := g.operator(0, operatorKey)
+	for path, late := range map[string]any{
+		operator.PathPause:   operator.Pausing{},
+		operator.PathRelease: operator.Holding{What: "AS7"},
+		operator.PathHold:    operator.Holding{What: "AS7", Reason: "a dispute", For: time.Hour},
+	} {
+		body, _ := json.Marshal(late)
+		g.eventually("its sender is told what to do", func() bool {
+			_, err := c.Call(t.Context(), path, body)
+			if err == nil {
+				t.Fatalf("%s has succeeded", path)
+			}
+			return strings.Contains(err.Error(), "upgrade")
+		})
+	}
+	if list := g.at(0).holdsCopy.Load().In(1); list.Pause == nil || len(list.Holds) > 0 {
+		t.Fatalf("the late requests leave %+v", list)
+	}
+}
+
+func TestPauseGetsItsTicketThroughAReplicaThatLacksThatCall(t *testing.T) {
+	g := newRegistry(t, 3)
+	upgraded, mux := g.operator(0, g.keys[2]), http.NewServeMux()
+	mux.HandleFunc(operator.PathPause, func(w http.ResponseWriter, req *http.Request) {
+		reply, err := upgraded.Call(req.Context(), req.URL.Path, peek(req))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		}
+		_, _ = w.Write(reply)
+	})
+	g.standIn(2, mux)
+	g.pause(2, true)
+	g.eventually("the pause is in force", func() bool { return g.at(0).holdsCopy.Load().In(1).Pause != nil })
+}
+
 func TestEachEditCarriesTheTicketThatItsCommandTook(t *testing.T) {
 	g := newRegistry(t, 1)
 	issued := operator.Ticket{Issuer: 7, Number: 9}

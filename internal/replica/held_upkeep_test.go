@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,10 +39,7 @@ func TestUpkeepToNewWitnessesNeverDropsAPauseUnasked(t *testing.T) {
 		return strings.Contains(err.Error(), "--without-old-witnesses")
 	})
 	// Only the closed epoch's keeper reaches the newcomers before the replica loses its copy again.
-	g.intercept.Store(new(func(_ string, req *http.Request) bool {
-		var holding gate.HoldsRequest
-		return json.Unmarshal(peek(req), &holding) != nil || holding.Offer == nil || holding.Offer.Epoch < record.Epoch
-	}))
+	g.dropHoldsOf(record.Epoch)
 	g.open(record)
 	g.stop(0)
 	check(t, os.RemoveAll(filepath.Join(g.data(0), "raft")))
@@ -100,6 +98,72 @@ func TestPauseIsNotConfirmedInAnEpochWhoseSuccessorHasOpened(t *testing.T) {
 	g.pause(0, true)
 	g.hold(saved, g.save(0, g.fresh()))
 	g.wantRefused(sale, "an alarm")
+}
+
+func TestResumeIsNotConfirmedInAnEpochWhoseSuccessorHasOpened(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.rollBackAnUpkeep()
+	g.silence("mirror")
+	g.start(0)
+	g.eventually("it leads the closed epoch", func() bool { return g.at(0).leader.Load() != nil })
+	c := g.operator(0, operatorKey)
+	for name, edit := range map[string]func(context.Context) (operator.Held, error){
+		"resume":  func(ctx context.Context) (operator.Held, error) { return c.Pause(ctx, operator.Pausing{}) },
+		"release": func(ctx context.Context) (operator.Held, error) { return c.Release(ctx, "AS7") },
+	} {
+		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+		if _, err := edit(briefly); err == nil {
+			t.Errorf("the replaced witnesses alone confirmed a %s", name)
+		}
+		cancel()
+	}
+	g.silence()
+	g.pause(0, false)
+}
+
+func TestNewWitnessesThatHaveTheRecordAlreadyKeepThePause(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	sale := g.sale("AS7")
+	g.pause(0, true)
+	record := g.fenceForNewWitnesses()
+	chain, err := g.chain.Extend(record)
+	check(t, err)
+	for _, w := range record.Config.Witnesses.Members {
+		g.eventually("a witness has the record", func() bool { return g.at(0).cosigners.OpenEpoch(t.Context(), w, chain) == nil })
+	}
+	g.dropHoldsOf(record.Epoch)
+	g.open(record)
+	g.kill(0)
+	g.wipe(0)
+	g.dropHoldsOf(record.Epoch, "w1", "w2", "w3", "w4")
+	g.start(0)
+	g.save(0, g.fresh())
+	g.wantRefused(sale, "an alarm")
+
+	retired := gate.HoldsRequest{Offer: gate.NewHoldList(g.chain.Current(), 999, []byte("{}"), logKey)}
+	for _, w := range record.Config.Witnesses.Members {
+		g.eventually("a witness has seen the epoch open", func() bool {
+			status, err := g.at(0).cosigners.Status(t.Context(), w, chain)
+			_, cosigned := lastTree(chain.Current(), status)
+			return err == nil && cosigned
+		})
+		if _, err := g.at(0).cosigners.Holds(t.Context(), w, chain, retired); gate.StatusOf(err) != http.StatusConflict {
+			t.Errorf("%s answers a list of the closed epoch with %v", w.Name, err)
+		}
+	}
+}
+
+// dropHoldsOf keeps the lists of an epoch, and of later ones, from the witnesses. It also silences those that are gone.
+func (g *registry) dropHoldsOf(epoch uint64, gone ...string) {
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		if slices.Contains(gone, name) {
+			return false
+		}
+		var holding gate.HoldsRequest
+		return json.Unmarshal(peek(req), &holding) != nil || holding.Offer == nil || holding.Offer.Epoch < epoch
+	}))
 }
 
 func TestNewLeaderOfAFencedEpochAwaitsSlowMirrorsForAPause(t *testing.T) {

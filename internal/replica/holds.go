@@ -118,7 +118,8 @@ func editCall[Request any](do func(*leader, context.Context, Request) (*operator
 	return inJSON(func(l *leader, ctx context.Context, request Request) (*operator.Held, error) {
 		reply, err := do(l, ctx, request)
 		if errors.Is(err, holds.ErrExpired) {
-			return &operator.Held{Expired: true}, nil
+			fresh, err := l.ticket(ctx, struct{}{})
+			return &operator.Held{Expired: true, Fresh: fresh}, err
 		}
 		return reply, err
 	})
@@ -134,10 +135,11 @@ func (l *leader) pause(ctx context.Context, request operator.Pausing) (*operator
 		return nil, err
 	}
 	l.log.Warn("an operator has paused or resumed transfers", "paused", request.Paused, "reason", request.Reason)
+	var placed holds.List
 	if request.Paused {
-		err = l.awaitCovered(ctx, holds.List{Pause: new(api.Pause)})
+		placed.Pause = new(api.Pause)
 	}
-	return reply, err
+	return reply, l.awaitCovered(ctx, placed)
 }
 
 func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.Held, error) {
@@ -182,7 +184,7 @@ func (l *leader) release(ctx context.Context, request operator.Holding) (*operat
 	}
 	l.log.Warn("an operator has released a hold", "what", scope.What(), "found", ended != nil)
 	reply.Hold, reply.Overlapping = ended, others
-	return reply, nil
+	return reply, l.awaitCovered(ctx, holds.List{})
 }
 
 func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.Edit) (*operator.Held, error) {
@@ -205,6 +207,7 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 }
 
 // awaitCovered returns once the changes that list covers, and that were admitted before it, are saved or dropped.
+// An edit that places nothing waits too, since a round that the leader lacks may be an upkeep's, whose epoch has another list.
 func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()

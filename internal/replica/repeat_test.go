@@ -151,7 +151,10 @@ func TestPauseDoesNotSucceedBeforeEarlierTransfersAreSaved(t *testing.T) {
 		if l == nil {
 			return errNotLeading
 		}
-		_, err := l.pause(ctx, operator.Pausing{Paused: true})
+		ticket, err := l.ticket(ctx, struct{}{})
+		if err == nil {
+			_, err = l.pause(ctx, operator.Pausing{Paused: true, Ticket: ticket})
+		}
 		return err
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

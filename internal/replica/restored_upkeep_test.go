@@ -87,3 +87,17 @@ func TestRecordInTheTrustFileOfARestoredReplicaDropsNoPause(t *testing.T) {
 	g.save(0, g.fresh())
 	g.wantRefused(sale, "an alarm")
 }
+
+func TestRestoreJustAfterAnUpkeepNeedsNoOldWitness(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	sale, saved := g.sale("AS7"), g.save(0, g.fresh())
+	g.pause(0, true)
+	g.open(g.fenceForNewWitnesses())
+	g.kill(0) // The mirror gets an epoch's first saved checkpoint only with the next round.
+	g.wipe(0)
+	g.silence("w1", "w2", "w3", "w4")
+	g.start(0)
+	g.hold(saved, g.save(0, g.fresh()))
+	g.wantRefused(sale, "an alarm")
+}

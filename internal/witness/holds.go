@@ -31,37 +31,41 @@ type keptHolds struct {
 // Holds stores the list that req offers, if that is the latest, and says which edition the witness keeps.
 // A fence does not stop it, since an upkeep may follow, and neither does the survey at a start.
 func (s *Store) Holds(req gate.HoldsRequest) (gate.HoldsReply, error) {
-	chain := s.Chain()
+	now := s.State()
 	kept, err := s.keepHolds(nil)
 	// Anyone can send an offer, so it is verified between two turns at the lock.
 	if err == nil && outranks(req.Offer, kept) {
-		if err = checkOffer(chain, req.Offer); err == nil {
+		if err = checkOffer(&now, req.Offer); err == nil {
 			kept, err = s.keepHolds(req.Offer)
 		}
 	}
 	if err != nil {
 		return gate.HoldsReply{}, err
 	}
-	return req.Reply(chain, kept, s.key), nil
+	return req.Reply(now.Chain, kept, s.key), nil
 }
 
 func outranks(offer, kept *gate.HoldList) bool {
 	return offer != nil && (kept == nil || kept.Less(offer.Edition))
 }
 
-func checkOffer(chain *trust.Chain, list *gate.HoldList) error {
-	if err := checkEpochOf(chain, list); err != nil {
+func checkOffer(g *gate.Gate, list *gate.HoldList) error {
+	if err := checkEpochOf(g, list); err != nil {
 		return err
 	}
-	if err := list.Check(chain); err != nil {
+	if err := list.Check(g.Chain); err != nil {
 		return gate.Refuse(http.StatusForbidden, "%v", err)
 	}
 	return nil
 }
 
-func checkEpochOf(chain *trust.Chain, list *gate.HoldList) error {
-	if now := chain.Current().Number; list.Epoch != now { // an earlier epoch's log key may have been retired for a reason
-		return &gate.Refusal{Status: http.StatusConflict, Reason: fmt.Sprintf("this witness is in epoch %d", now), At: now}
+// checkEpochOf refuses an earlier epoch's list, since that log key may have been retired for a reason. But a
+// witness may learn of an upkeep before the list is handed on, so it takes that until the new epoch's first round.
+func checkEpochOf(g *gate.Gate, list *gate.HoldList) error {
+	e := g.Chain.Current()
+	opening := e.Record.Kind == trust.Upkeep && g.Voted == e.Record.Head
+	if handedOn := opening && list.Epoch == e.Number-1; list.Epoch != e.Number && !handedOn {
+		return &gate.Refusal{Status: http.StatusConflict, Reason: fmt.Sprintf("this witness is in epoch %d", e.Number), At: e.Number}
 	}
 	return nil
 }
@@ -71,16 +75,16 @@ func (s *Store) keepHolds(offer *gate.HoldList) (*gate.HoldList, error) {
 	h := &s.holds
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	chain := s.Chain()
-	if h.chain != chain {
-		list, err := s.readHolds(chain)
+	now := s.State()
+	if h.chain != now.Chain {
+		list, err := s.readHolds(now.Chain)
 		if err != nil {
 			return nil, err
 		}
-		h.chain, h.list = chain, list
+		h.chain, h.list = now.Chain, list
 	}
 	if outranks(offer, h.list) {
-		if err := s.writeHolds(chain, offer); err != nil {
+		if err := s.writeHolds(&now, offer); err != nil {
 			return nil, err
 		}
 		h.list = offer
@@ -102,8 +106,8 @@ func (s *Store) readHolds(chain *trust.Chain) (*gate.HoldList, error) {
 }
 
 // writeHolds needs s.holds.mu.
-func (s *Store) writeHolds(chain *trust.Chain, list *gate.HoldList) error {
-	if err := checkEpochOf(chain, list); err != nil { // a record may have come since it was verified
+func (s *Store) writeHolds(g *gate.Gate, list *gate.HoldList) error {
+	if err := checkEpochOf(g, list); err != nil { // a record may have come since it was verified
 		return err
 	}
 	if s.holds.closed { // a request that outlived the server; the directory may have a new owner

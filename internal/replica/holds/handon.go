@@ -124,7 +124,7 @@ func (k *Keeper) offerToNext(ctx context.Context, list *gate.HoldList) error {
 		switch {
 		case !refused || elsewhere.Status != http.StatusConflict:
 			return nil, err
-		case elsewhere.At > k.epoch.Number: // It has the next record already, and takes a list only from that epoch's keeper.
+		case elsewhere.At > k.epoch.Number: // It has seen the next epoch's first round, or its release takes no list once it has the record.
 			return nil, nil
 		}
 		return nil, errors.Join(err, k.Teach(k.ctx, w, k.Chain)) // A newcomer may have an old trust file.

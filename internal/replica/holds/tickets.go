@@ -18,6 +18,7 @@ var (
 	// ErrExpired means that a ticket is not of these Tickets. Only a command that still runs can take another.
 	ErrExpired = errors.New("the request was meant for an earlier leader")
 
+	errNoTicket  = errors.New("nothing was changed, since a request of release 0.11.0 could undo a later command: upgrade the operator's program, and repeat it")
 	errOvertaken = errors.New("a later command on the same pause or hold has overtaken this one, and stands: see cadastre status")
 )
 
@@ -30,7 +31,6 @@ type Tickets struct {
 
 // A Request is what an operator asks for.
 type Request struct {
-	// Ticket is zero from a program of release 0.11.0. Such a request counts from its arrival.
 	Ticket operator.Ticket
 	// Subject names the pause or the hold, and Wish what is to become of it.
 	Subject, Wish string
@@ -54,10 +54,10 @@ func (t *Tickets) startAfresh() {
 
 // InOrder returns an edit that fails if a request with a later ticket has had another wish carried out.
 func (t *Tickets) InOrder(r Request, edit Edit) Edit {
-	if r.Ticket.Number == 0 {
-		r.Ticket = t.Next()
-	}
 	return func(l List) (List, error) {
+		if r.Ticket.Number == 0 {
+			return l, errNoTicket
+		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if len(t.latest) >= maxSubjects {

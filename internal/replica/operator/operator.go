@@ -3,10 +3,12 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"meridian.example/cadastre/api"
@@ -92,6 +94,8 @@ type Held struct {
 	Warning string `json:"warning,omitempty"`
 	// Expired means only that the ticket is of another leader. A Client then takes a new one.
 	Expired bool `json:"expired,omitempty"`
+	// Fresh comes with Expired, for a Client whose replica does not pass PathTicket on.
+	Fresh Ticket `json:"fresh,omitzero"`
 }
 
 // A Client makes the calls on one replica.
@@ -169,14 +173,20 @@ func (c *Client) Ticket(ctx context.Context) (t Ticket, _ error) {
 const editPatience = 20 * time.Second
 
 // edit sends a request, of which ticket is a field.
-func (c *Client) edit(ctx context.Context, path string, request any, ticket *Ticket) (_ Held, err error) {
+func (c *Client) edit(ctx context.Context, path string, request any, ticket *Ticket) (Held, error) {
+	// A replica of release 0.11.0 passes only the edit on. Its leader then answers a ticket that it never gave with a fresh one.
+	fallback := Ticket{Number: math.MaxUint64}
 	for began := time.Now(); time.Since(began) < editPatience; {
-		if *ticket, err = c.Ticket(ctx); err != nil {
+		taken, err := c.Ticket(ctx)
+		if err != nil {
 			return Held{}, err
 		}
-		if held, err := c.send(ctx, path, request); err != nil || !held.Expired {
+		*ticket = cmp.Or(taken, fallback)
+		held, err := c.send(ctx, path, request)
+		if err != nil || !held.Expired {
 			return held, err
 		}
+		fallback = held.Fresh
 	}
 	return Held{}, ErrUnfinished
 }
