@@ -23,17 +23,3 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 		"suspect-q102-sparse-allocations-are-refused",
 	)
 }
-
-func TestKnownIssueAnOlderProgramsLateRequestUndoesAPause(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"cluster-late-resume-of-an-old-program",
-	)
-}
-
-func TestKnownIssueARestoreJustAfterNewWitnessesStaysFenced(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"rounds-restore-just-after-new-witnesses-stays-fenced",
-	)
-}
