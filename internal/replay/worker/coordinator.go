@@ -105,6 +105,8 @@ type coordinator struct {
 	// nodes has each member's, or nil. starting counts those that have yet to open or fail once.
 	nodes    []*node
 	starting int
+	// reopening has the members whose session has ended, until each has been asked for another.
+	reopening map[*member]bool
 	// firstOpened is when the wait for those began.
 	firstOpened time.Time
 	cuts        []cut
@@ -129,7 +131,7 @@ func (f fleet) Start(ctx context.Context, task replay.Task) replay.Coordinator {
 	c := &coordinator{
 		fleet: f, Task: task, id: id, path: replayPath + id + "/", began: time.Now(), sources: f.pool.sourcesOf(f.log.Locations()),
 		keeper: &keeper{dir: task.Scratch, room: int64(min(memory.Allowed()/4, 1<<40))},
-		nodes:  make([]*node, len(f.pool.members)), starting: len(f.pool.members),
+		nodes:  make([]*node, len(f.pool.members)), starting: len(f.pool.members), reopening: map[*member]bool{},
 		finishing: make(chan struct{}), finished: make(chan struct{}),
 	}
 	c.ctx, c.fail = context.WithCancelCause(ctx)

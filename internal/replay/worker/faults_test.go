@@ -260,6 +260,20 @@ func TestReplayFinishesAloneWhenNoWorkerIsLeft(t *testing.T) {
 	}
 }
 
+// A pause of the coordinator ends every worker's session at once.
+func TestWorkersThatAllLostTheirSessionsGetNewOnes(t *testing.T) {
+	for _, moment := range []string{"scan", "apply", "finish"} {
+		t.Run(moment, func(t *testing.T) {
+			withFault(t, func(s *scene) {
+				s.before = s.at(moment, func(m *machine) { m.orphan() })
+				s.locations = []string{shared.Copy("mirror0")}
+				s.add(1, s.locations...)
+				s.expectRight()
+			})
+		})
+	}
+}
+
 // The log's tallies and holes are dropped only for a replay that is made again.
 func TestWorkersLostAfterTheirLastRecordsCostNoTally(t *testing.T) {
 	s := newScene(t)

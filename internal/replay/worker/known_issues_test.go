@@ -1,20 +1,28 @@
 package worker_test
 
 import (
+	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 )
 
-// The test ends the worker's session as the pause would, and so need not wait.
-func TestKnownIssueACoordinatorThatPausesLosesItsWorkers(t *testing.T) {
+// See journal/shuffle.md: the batches of a worker that serves its disk to many others wait behind their reads.
+func TestKnownIssueABusyWorkerIsTakenForCutOff(t *testing.T) {
 	s := newScene(t)
-	s.before = s.at("scan", func(m *machine) { m.orphan() })
-	s.locations = []string{shared.Copy("mirror0")}
-	s.add(1, s.locations...)
-	if _, err := s.replay(t.Context()); err != nil {
-		t.Fatalf("%v\n%s", err, s.text())
+	free := make(chan struct{})
+	beginBusySpell := sync.OnceFunc(func() { time.AfterFunc(10*time.Second, func() { close(free) }) })
+	s.before = func(m *machine, r *http.Request) {
+		if m.number == 0 && is(r, "batches") {
+			beginBusySpell()
+			hang(r, free)
+		}
 	}
-	if strings.Contains(s.text(), "alone") {
-		t.Skipf("known issue: the coordinator gives up before it opens a new session:\n%s", s.text())
+	s.locations = []string{shared.Copy("mirror0")}
+	s.add(4, s.locations...)
+	s.expectRight()
+	if strings.Contains(s.text(), "cannot reach each other") {
+		t.Skip("known issue: its work is done again, though it would have answered")
 	}
 }

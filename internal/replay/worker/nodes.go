@@ -83,10 +83,11 @@ func (c *coordinator) employ(m *member) {
 			if !started {
 				c.starting--
 			}
+			delete(c.reopening, m)
 		})
 		if err == nil {
 			sessions++
-			c.attend(n)
+			c.attend(n, sessions < mostSessions)
 		} else if !started && m.Cores > 0 && c.ctx.Err() == nil {
 			c.pool.log.Printf("going on without it: %v", m.failure(err))
 		}
@@ -118,13 +119,16 @@ func (c *coordinator) open(m *member) (*node, error) {
 }
 
 // attend answers a node's calls and sends it the news, until it fails or the replay ends.
-func (c *coordinator) attend(n *node) {
+func (c *coordinator) attend(n *node, mayReopen bool) {
 	server := &http.Server{Handler: c.supply, ReadHeaderTimeout: time.Hour, ErrorLog: log.New(io.Discard, "", 0)}
 	defer server.Close()
 	go func() { n.drop(server.Serve(callbackListener{n.ctx, n.base + c.path + "callback", n.dial})) }()
 	n.drop(c.inform(n))
 	c.update(func() {
 		c.nodes[n.number] = nil
+		if mayReopen {
+			c.reopening[n.member] = true
+		}
 		if c.ctx.Err() == nil {
 			c.pool.log.Printf("going on, on %d workers: %v", len(c.usable()), n.failure(context.Cause(n.ctx)))
 		}
@@ -152,7 +156,8 @@ func (c *coordinator) reviewNodes() bool {
 		return false // or the first to answer would get every shard
 	}
 	if len(open) == 0 {
-		if !slices.ContainsFunc(c.nodes, func(n *node) bool { return n != nil }) {
+		// A pause here ends every session, though no worker has failed.
+		if len(c.reopening) == 0 && !slices.ContainsFunc(c.nodes, func(n *node) bool { return n != nil }) {
 			c.giveUp(errors.New("no worker is left"))
 		}
 		return false

@@ -1,0 +1,15 @@
+# A coordinator that paused for over 30 s lost its workers for good
+
+**Found by** the model that built the workers, which wrote it down as a limit (row Q85). Releases up to 0.12.0 have it.
+
+**How it showed.** A worker ends a session 30 s after its last heartbeat. After a longer pause the coordinator said "no worker is left", and replayed the whole log alone. The result was right.
+
+**Cause.** It opens a new session on a worker whose last one failed, but it gave up as soon as no session was open, before it had asked.
+
+**Fix.** It gives up only once every worker has failed to open a new session, or has had its four.
+
+**Cost.** If every worker is frozen, the coordinator goes on alone 10 s later.
+
+**Test.** `TestWorkersThatAllLostTheirSessionsGetNewOnes`, seen failing at each of its three moments.
+
+**Left.** The same row has a busy worker that is taken for cut off, which cost 10 to 24 s of 73 [on separate machines](../shuffle.md). `TestKnownIssueABusyWorkerIsTakenForCutOff` shows it. No fix was tried.
