@@ -18,6 +18,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Moving a displaced edit or page aside, in version 6 of the rules](moving-aside.md)
 - [Version 7 of the rules: the design](rules-7.md)
 - [Version 7 of the rules against the reference model](rules-7-model.md)
+- [What would need a version 8 of the rules](rules-8.md)
 - [AS sets in the fast replay](replay-of-sets.md)
 - [What the fixes of 0.12.0 cost](cost-of-0.12.md)
 - [The checks of the promises for 0.12.0](promise-checks-0.12.md)

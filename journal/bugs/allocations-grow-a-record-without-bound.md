@@ -13,3 +13,5 @@ Orders pass. With 300 bytes of fields, the limit comes after about 3,000 sparse 
 Two cures were rejected. Storing equal pieces once still grows with each cut, and no released client could read it. Dropping a record that has too many pieces loses what its holder wrote.
 
 **Test.** `TestSparseAllocationsCannotGrowRecordsWithoutBound` in `rules`.
+
+**Still open** (`suspect-q102-sparse-allocations-are-refused`). Giving an imported `available` row no record was considered, and not tried. The record holds the row's country, date and tail, which an export must write back, and registries that are founded already have it.
