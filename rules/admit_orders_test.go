@@ -239,6 +239,24 @@ func TestAnOrderIsRefusedIfItMayUndoOneOfAnEarlierVersion(t *testing.T) {
 	}
 }
 
+func TestAHeldBackOrderIsRefusedThoughTheRecordNoLongerShowsTheLaterOne(t *testing.T) {
+	for _, versions := range [][2]uint64{{3, 3}, {4, 4}, {3, rules.Version}, {4, rules.Version}} {
+		for _, cover := range []entry.Code{entry.CodeCreateRecord, entry.CodeDeleteRecord} {
+			l := newLeader(t).under(versions[0])
+			held := l.holdBackAcrossASale(entry.CodeCreateRecord, entry.CodeCreateRecord)
+			held.RanksSharedFrom = l.size
+			l.under(versions[1])
+			covering := l.record(cover, "10.0.0/23", "the holder's")
+			if cover == entry.CodeDeleteRecord {
+				covering.Fields = nil
+			}
+			l.want("", l.draft(covering, alice))
+			l.want(rules.RefusedConflict, held)
+			l.want("", l.draft(held.Op, trustee))
+		}
+	}
+}
+
 func TestOrdersForTwoHoldersOfARecordMayBeDraftedTogether(t *testing.T) {
 	const name = "10.0.0/23"
 	for _, action := range []entry.Code{entry.CodeCreateRecord, entry.CodeEditRecord} {

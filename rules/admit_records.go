@@ -64,7 +64,7 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 	case m.order && isBarredAsOrder(op):
 		return refuse(RefusedHalfOrder, "it would leave the fields that were written after its drafting, so it is unfit for an order: have it drafted again with --whole")
 	case m.order:
-		return m.lateOrder(op, was)
+		return m.lateOrder(op)
 	case m.d.Meta().isMarker(op, was):
 	case outgrowsWhole(op.Name, m.a.Index, was, is):
 		return refuse(RefusedLimit, "the parts of %s, each with its own copy of the fields, would take more than %d bytes: make them records of their own", op.Name, MaxRecord)

@@ -107,20 +107,6 @@ func TestKnownIssueAnEarlierProgramsEndedSetComesBack(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALateOrderPassesOneOfOldRules(t *testing.T) {
-	holdsUnder(t, 4, "the leader saves a held-back order after a later one", func(l *leader) bool {
-		held := l.holdBackAcrossASale(entry.CodeCreateRecord, entry.CodeCreateRecord)
-		if l.txn.Meta().Version < rules.Version {
-			held.RanksSharedFrom = l.size
-			l.under(rules.Version)
-		}
-		// This takes the later order's stamp, by which admission knows of it, out of the record.
-		l.want("", l.draft(l.record(entry.CodeCreateRecord, "10.0.0/23", "later"), alice))
-		held.Index = l.size
-		return rules.Admit(l.txn, held, now) != nil || !l.apply(held).Effect
-	})
-}
-
 func TestKnownIssueOldRulesListNoUnapprovedName(t *testing.T) {
 	holdsUnder(t, 4, "a new name that the leader refuses takes effect, and no audit lists it", func(l *leader) bool {
 		renaming := l.draft(l.set(map[string]string{"name": "A Central Bank"}), alice)

@@ -8,7 +8,7 @@ import (
 
 // Before version 5, an order on a record left its stamp under the subjects of the record's holder at the time.
 // The state does not say who that was, so validity cannot rank an order for another holder against it, even after
-// an upkeep to version 5. The log has both orders' stamps, so an audit can. Admission has only the record, and errs towards refusing.
+// an upkeep to version 5. The log has both orders' stamps, so an audit can. Admission has only the state, and errs towards refusing.
 
 // RanksOrders reports whether an order can prevail over a higher stamp, and so be late.
 func (m *Meta) RanksOrders() bool { return m.ranked() }
@@ -38,41 +38,17 @@ func IsLateOrder(order, logged *entry.Change) bool {
 	return slices.ContainsFunc(recordScope(newest, entry.Pool, other).writes, func(s Subject) bool { return slices.Contains(rivals, s) })
 }
 
-// lateOrder refuses an order that would overwrite one which its signers had not seen, if the
-// numbers have changed hands since. Nothing in the state tells which of the two was drafted first.
-func (m admission) lateOrder(op *entry.RecordOp, was Record) error {
-	for p := range was.Pieces(op.Name) {
-		at, overlaps := p.Range.Intersect(op.Addresses)
-		if !overlaps {
-			continue
-		}
-		for _, index := range m.unrankedOrders(op, p) {
-			if slices.ContainsFunc(m.d.Holdings(at, nil), func(h Holding) bool { return h.Since.Index > index }) {
-				return refuse(RefusedConflict, "the order in entry %d changed %s after this one was drafted, and its numbers have changed hands since: look again and sign afresh", index, op.Name)
-			}
+// lateOrder refuses an order that was drafted before version 5, if its numbers have changed hands since. An order for
+// the holder in between may have been saved, and the record keeps no trace of that once a key has written over it.
+func (m admission) lateOrder(op *entry.RecordOp) error {
+	meta, seen := m.d.Meta(), m.a.Stamp.Seen
+	if !meta.ranked() || meta.since5() && seen >= m.a.RanksSharedFrom {
+		return nil
+	}
+	for _, h := range m.d.Holdings(op.Addresses, nil) {
+		if h.Since.Index > seen {
+			return refuse(RefusedConflict, "%s has changed hands since this order was drafted (entry %d), so it could undo a later order: look again and sign afresh", h.Range, h.Since.Index)
 		}
 	}
 	return nil
-}
-
-// unrankedOrders lists the entries of the orders that op would overwrite in a piece, that its signers
-// had not seen, and that left no stamp under the subjects which all holders share.
-func (m admission) unrankedOrders(op *entry.RecordOp, p Piece) (indexes []uint64) {
-	isUnranked := func(s entry.Stamp) bool {
-		isShared := m.d.Meta().since5() && s.Seen >= m.a.RanksSharedFrom
-		return s == highestAt(s.Seen) && s.Seen >= m.a.Stamp.Seen && !isShared
-	}
-	cell := p.Cell.Open()
-	if isUnranked(cell.Floor) {
-		indexes = append(indexes, cell.Floor.Seen)
-	}
-	for f := range cell.Fields.Rows() {
-		if !isUnranked(f.Stamp) {
-			continue
-		}
-		if _, named := fieldIn(op.Fields, string(f.Name)); named || op.Action != entry.CodeEditRecord {
-			indexes = append(indexes, f.Stamp.Seen)
-		}
-	}
-	return indexes
 }
