@@ -188,7 +188,7 @@ From reading, unless said otherwise.
 ### Second pass (b-recovery), from reading unless said otherwise
 - A late answer that lengthens the HEAD, changes the escrowed note's bytes, or a changed count of kept irregular changes, still replaces a sound draft of 0.11.0.
 - A partly signed wrong draft of 0.11.0 is checked only with keys at hand. Without, `recover` asks for more signatures, and `trustee sign` gives them.
-- `seals.Check.Run` returns at once if there are holes, so an audit or trustee's check with a missing tile drops a false seal that 0.11.0 found. My try lost the whole head instead, where 0.11.0 drops it too.
+- (Shown and fixed: leads-of-rulings-and-seals.) `seals.Check.Run` returns at once if there are holes, so an audit or trustee's check with a missing tile drops a false seal that 0.11.0 found. My try lost the whole head instead, where 0.11.0 drops it too.
 - `recover` and `explain` repeat a false wrong-seal alarm of 0.11.0 until a plain audit has run.
 - With 10 or more of 40 witnesses slow, an EMPTY source still makes a cut wait for all of them (`mayVouchForMore`).
 - RUN: 0.11.0 refuses a new `positions` and says to remove it, which loses the place. It takes a downgrade, and the journal admits it.
@@ -199,7 +199,7 @@ From reading, unless said otherwise.
 - `keepOutdatedDigest` puts back all of `Abandoned`, so it also drops a rival head that was learned since, which cosigners need in order to follow.
 - `lastRuling` brings back `give_up` and `adopt_quarantine` without `reconsider`.
 - 0.11.0's `record.ruling` has no checksum, so with no draft a flipped digit voids another change.
-- A new `--ruling` whose run is refused or killed before it drafts is forgotten: the next run without the flag takes the older one.
+- (Ended by `intent.json`: TestNoRunOffersARecordUnderAnotherRulingThanTheLastThatWasGiven.) A new `--ruling` whose run is refused or killed before it drafts is forgotten: the next run without the flag takes the older one.
 - Not done, for want of time: a cluster under load and faults with a recorder.
 
 ## Leads on 4d3bc031
@@ -268,7 +268,7 @@ Load: lib-history for 3 minutes, before my fixes: 62,045 operations, 0 violation
 ### Leads on c50640db (from reading; not shown)
 - A `recover` that is refused for `unmatched-ruling` or revived forgeries marks every new irregular change as shown, though it names only the first five.
 - A trustee's check or standby in the recovery's directory may also count as shown.
-- `shown` has indexes and no IDs, so after a cut it may cover another change at the same index.
+- (Shown and fixed: leads-of-rulings-and-seals.) `shown` has indexes and no IDs, so after a cut it may cover another change at the same index.
 - `staleCheckpoints` = 10 was reasoned for five replicas. More replicas, with held-up calls, might raise a false alarm.
 - `later-copy` also masks the doubts `ruling` and `lost-entry` in the leads.
 
@@ -299,7 +299,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 ### Seen once, with no script
 
 - (Fixed: leads-on-members-clients.) `change withdraw` of a saved sale exits 0, and not "too late", once the seller has bought the numbers back (`precheck.NotSaved`).
-- `rule --stolen KEY@LATER` beside an accepted dispute leaves its earlier `--not-mine` entry standing, with no void and no lead.
+- (Shown and fixed: leads-of-rulings-and-seals.) `rule --stolen KEY@LATER` beside an accepted dispute leaves its earlier `--not-mine` entry standing, with no void and no lead.
 - (No bug: it names the certificate's epoch, and offline nothing shows a later one.) `verify` with an older certificate says "Kept", and exits 0, for a sale that a later recovery voided. The trust file lacked that recovery.
 
 ### Only read
@@ -333,7 +333,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 
 - A plain audit passes a head with no seal. Mirrors that hang, and do not refuse, still give the monitor `withheld`.
 - After a recovery, a replaced replica's key counts again if `--peer` still names it.
-- A trustee's check does not refuse a ruling that voids only a stripped copy. Past entry 262,144, unchecked seals make a proven forgery doubtful under `keep`.
+- A trustee's check does not refuse a ruling that voids only a stripped copy (shown and fixed: leads-of-rulings-and-seals). Past entry 262,144, unchecked seals make a proven forgery doubtful under `keep`.
 - A registry that was founded from a delegated file alone plans edits when it is given its own RPSL export. Opaque ids of which only some change count as sales.
 - If version 7 is adopted between a theft and its recovery, a set whose page comes back is not listed. Nor are the sets that come back when an order to delete an AS number's record falls.
 
@@ -378,7 +378,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 - A static tile server has no .p/1 tiles, so the last pass downloads its whole log.
 - A ledger remark in Latin-1 now counts as damage.
 - Under irregular void, trustee check replays a second time after the fence if the head moved (seen; cost at size unknown).
-- `--irregular keep` in a new directory is refused only after the trustees have signed the fence (seen; nothing is fenced).
+- (Shown and fixed: leads-of-rulings-and-seals.) `--irregular keep` in a new directory is refused only after the trustees have signed the fence (seen; nothing is fenced).
 
 ## Leads from testing the ports' turns
 

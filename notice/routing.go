@@ -7,7 +7,9 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
@@ -22,6 +24,14 @@ func (n *Notice) Fallen(yield func(*verdict.Verdict, entry.Op) bool) {
 			return
 		}
 	}
+}
+
+// SignersAt returns the keys that signed the change at an index, if it is in Undone.
+func (n *Notice) SignersAt(index uint64) []sig.PublicKey {
+	if at := slices.IndexFunc(n.Undone, func(u Undone) bool { return u.Index == index }); at >= 0 {
+		return signers.Of(n.Undone[at].Change)
+	}
+	return nil
 }
 
 func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
@@ -42,7 +52,7 @@ func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
 		return err
 	}
 	if len(answers) > 0 {
-		n.Routing = inforce.NewUndoing(n.Fallen, n.epochs).Among(slices.Values(slices.Concat(answers, sets)))
+		n.Routing = inforce.NewUndoing(n.Fallen, n.SignersAt, n.epochs).Among(slices.Values(slices.Concat(answers, sets)))
 		n.NotProven = append(n.NotProven, "That no other routes or delegations were withdrawn or restored. Compare yours with cadastre lookup.")
 	}
 	return n.addPaged(v, f, sets)

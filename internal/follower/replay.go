@@ -80,7 +80,7 @@ func (r replayer) extend(ctx context.Context, start replay.Start, to cosigned, l
 		return nil, nil, err
 	}
 	end, err := r.archive.Log.Entry(job.Size - 1)
-	return result.State, cmp.Or(earlier(alarm, sealAlarm(result.FalseSeals)), monitor.Unsealed(end, job.Size, to.chain.Current())), err
+	return result.State, cmp.Or(earlier(alarm, sealAlarm(result.FalseSeals)), findings.UnsealedAlarm(end, job.Size, to.chain.Current())), err
 }
 
 // isIrregular reports whether no honest leader can have logged a change, whatever a member sent. Before the rules counted keys, leaders of
@@ -165,7 +165,7 @@ func (r replayer) whole(ctx context.Context, to cosigned) (*state.State, *findin
 	}
 	last, err := r.archive.Log.Entry(job.Size - 1)
 	if err != nil || !monitor.IsFalseSeal(last, result) {
-		return result.State, monitor.Unsealed(last, job.Size, to.chain.Current()), err
+		return result.State, findings.UnsealedAlarm(last, job.Size, to.chain.Current()), err
 	}
 	job.From = result
 	found, err := replay.CheckSeals(ctx, job, dealtWith, nil)

@@ -17,6 +17,6 @@ A second model found the first less strict than the script: it had no ruling, an
 
 **Cost.** A notice with such evidence has the new format 6, which `verify` of 0.11.0 refuses. An audit reads the record or the heads of every AS number.
 
-**What is left.** The conversion keeps no page's address or hash. If the registry adopts version 7 between the theft and the recovery, a set that gets its page back is restored but not listed, and an incomplete one is listed but gets no draft.
+**What was left.** An adoption of version 7 between the theft and the recovery, [since fixed](adoption-hides-what-fell-of-pages.md).
 
 **Wrong guesses.** At first a list of version 6 was drafted only if its pages had fallen too. When only the AS number falls they stand, and the notice then offered just the edit that the list had replaced. The writer now finds those pages in the log.

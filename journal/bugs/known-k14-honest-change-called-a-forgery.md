@@ -16,3 +16,10 @@ takes far longer than the hour that a recovery has. Nor could it know what the f
 sketch of a fix does not, so the test below replaces it. It runs the same programs, and checks the words that the promise is about.
 
 **Test.** `TestAMemberWhoReliedOnAFalseSealIsNotAccused` in `internal/e2e/irregular`.
+
+## Why no fix exists
+
+The class is part of the verdict, and so of the quarantine root. Logs keep their verdicts under rules 1 to 7, so no program may certify another class for this log.
+
+Nor could a later version be exact. Take two logs with a false seal, and then a holder's edit of a record that it lacks. In one the false state had the record, and the holder was misled. In the other it had not, and the signer knew.
+The logs differ only in a root whose preimage the intruder need not show. A version could at most add a class for "in doubt", which is what the programs' words say now.

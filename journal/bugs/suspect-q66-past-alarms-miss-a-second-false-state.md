@@ -13,3 +13,8 @@
 **Cost.** While the seals stay false, each of the monitor's audits reads the entries since the alarm again.
 
 **Still open.** If a change lies between the two seals, the root differs in any case. Only the false state tells what it should be, and the log has nothing of that but its root. The monitor now warns of this as it starts. `TestKnownIssueAChangeHidesASecondFalseState` shows it.
+
+## Why no fix exists
+
+Take a false root, a valid change, and a second root. In one history the second is that of the false state after the change, and in the other the intruder has altered more. `--past-alarms` must pass the first and stop at the second.
+Both are hashes of states that only the intruder's replicas hold, so nothing that the witnesses and mirrors have tells them apart. To stop at both is what the monitor does without the flag.

@@ -118,7 +118,10 @@ func (f *explainFlags) tryRuling(cmd *cobra.Command, c explain.Case, draft *ruli
 		return nil, err
 	}
 	spared := explain.SpareCopies(draft, voids, c, explain.NewCase(found))
-	if spared > 0 {
+	for key, pages := range found.UnexceptedPages {
+		draft.TheftOf(key).AddExceptions(pages...)
+	}
+	if spared+len(found.UnexceptedPages) > 0 {
 		if found, err = f.auditAgain(cmd, c, *draft); err != nil {
 			return nil, err
 		}

@@ -194,6 +194,7 @@ func (given givenItems) amend(in inquiry, draft *ruling.Draft, taken disputes.St
 	for _, theft := range given.stolen {
 		draft.SetStolen(theft.Key, theft.Index)
 	}
+	voids = append(voids, taken.DisownedBeforeThefts(draft)...)
 	draft.KeepCertified(in.Chain().Effects(), in.Ruling)
 	taken.ExceptAccepted(draft)
 	for _, exception := range given.excepted {

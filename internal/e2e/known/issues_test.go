@@ -2,13 +2,6 @@ package known
 
 import "testing"
 
-func TestKnownIssueAnExceptedSetChangeFallsWithItsPages(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"seven-excepted-large-set-falls-with-its-pages",
-	)
-}
-
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
 	expectToFail(t,

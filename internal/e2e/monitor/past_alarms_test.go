@@ -120,6 +120,9 @@ func TestARoundWithNoSealRaisesAnAlarm(t *testing.T) {
 		}).Size - 1
 	}
 	unwatched := forge()
+	if out, status := s.Text("audit", "--trust", s.Trust, "--dir", t.TempDir()); status != findings.FoundStatus || !strings.Contains(out, "does not end in a seal") {
+		t.Errorf("a plain audit ends with status %d:\n%s", status, out)
+	}
 	follow(t, s).awaitAlarm(s, findings.AlarmUnsealed, unwatched)
 	m := follow(t, s, "--past-alarms")
 	m.await("following from")

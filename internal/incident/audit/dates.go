@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/routes/inforce"
 )
 
 // seenBy returns, for each chunk of the head, a Unix time by which an honest witness had cosigned it, or 0.
@@ -46,7 +47,10 @@ func (a *Auditor) FixDates(ctx context.Context, draft *ruling.Draft) error {
 func (r *Result) DateCauses(ctx context.Context) {
 	var beside sync.WaitGroup
 	if r.Replay != nil {
-		beside.Go(func() { r.Findings.AddRouting(r.Replay, r.certified, r.job.Epochs) })
+		atAdoption := func(u *inforce.Undoing, index uint64) ([]inforce.PagedSet, bool) {
+			return r.pagedAtAdoption(ctx, u, index)
+		}
+		beside.Go(func() { r.Findings.AddRouting(r.Replay, r.certified, r.job.Epochs, atAdoption) })
 	}
 	r.AddAccount(ctx)
 	beside.Wait()

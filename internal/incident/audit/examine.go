@@ -177,6 +177,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	}
 	r.keepHearing(hearing, earlier)
 	a.sealsOf(r).CompareLast(hearing)
+	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)
@@ -219,7 +220,7 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 	if drafted != nil {
 		return nil
 	}
-	return cmp.Or(a.Draft.RefuseUnknownKeys(a.Chain, r.Replay), ruling.RefuseVoidedCopies(r.Findings.Ruling, r.Replay))
+	return cmp.Or(a.Draft.RefuseUnknownKeys(a.Chain, r.Replay), ruling.RefuseVoidedCopies(r.Findings.Ruling, r.Replay), ruling.RefuseUnexceptedPages(r.Findings))
 }
 
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {

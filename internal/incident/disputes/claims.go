@@ -91,8 +91,12 @@ func (e *evidence) draftFrom(st *Statement) {
 	}
 	for _, disowned := range st.dispute.NotMine {
 		change := e.logged[disowned.Index]
-		if !e.fallsWithKey(st, change) && !e.fallsByProof(change.Index) {
-			st.Ruling.Void = append(st.Ruling.Void, rules.Void{Index: change.Index, ID: change.ID()})
+		switch void := (rules.Void{Index: change.Index, ID: change.ID()}); {
+		case e.fallsByProof(change.Index):
+		case e.fallsWithKey(st, change):
+			st.leftToThefts = append(st.leftToThefts, leftToThefts{void, e.ownKeys(st, change)})
+		default:
+			st.Ruling.Void = append(st.Ruling.Void, void)
 		}
 	}
 }

@@ -65,6 +65,8 @@ type Statement struct {
 	digest  entry.Hash
 	// named has the entries that it disowns by name.
 	named map[uint64]bool
+	// leftToThefts has those of them that Ruling does not void, since they should fall with these keys.
+	leftToThefts []leftToThefts
 	// discredited says that each of its signers is ruled stolen, signed a forgery or is removed.
 	discredited bool
 	// speakers are the Signers without those, unless it is discredited.
@@ -143,6 +145,7 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	}
 	for _, theft := range c.Ruling.Stolen {
 		stolen[theft.Key] = true
+		indexes = append(indexes, theft.Except...)
 	}
 	for _, st := range all.With(Taken) {
 		for _, e := range slices.Concat(st.dispute.NotMine, st.dispute.Mine) {

@@ -5,6 +5,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
@@ -98,7 +99,13 @@ func (e *evidence) unconfirmedExceptions(st *Statement, theft rules.Theft) []uin
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(ruled.Except), func(index uint64) bool {
-		_, confirmed := slices.BinarySearch(st.Confirmed, index)
-		return index < theft.From || confirmed || slices.ContainsFunc(st.Ruling.Void, func(v rules.Void) bool { return v.Index == index })
+		return index < theft.From || e.confirms(st, index) || slices.ContainsFunc(st.Ruling.Void, func(v rules.Void) bool { return v.Index == index })
 	})
+}
+
+// confirms reports whether a statement confirms an entry, or the change of which that is a page.
+func (e *evidence) confirms(st *Statement, index uint64) bool {
+	later, named := slices.BinarySearch(st.Confirmed, index)
+	page := e.logged[index]
+	return named || page != nil && slices.ContainsFunc(st.Confirmed[later:], func(list uint64) bool { return ruling.IsPageOf(page.Change, e.logged[list].Change) })
 }

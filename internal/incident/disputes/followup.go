@@ -6,6 +6,8 @@ import (
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/leads"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 )
 
 // AddQuestions has the holder of each statement that is held back asked about it, though no lead may point at the holder.
@@ -34,6 +36,27 @@ func (all Statements) ExceptAccepted(draft *ruling.Draft) {
 			}
 		}
 	}
+}
+
+// A leftToThefts is a disowned change that needs no void, while all the holder's keys that signed it are stolen by then.
+type leftToThefts struct {
+	void rules.Void
+	keys []sig.PublicKey
+}
+
+// DisownedBeforeThefts returns a void for each change that a statement left to a theft which the trustees have since dated later.
+func (all Statements) DisownedBeforeThefts(draft *ruling.Draft) (voids []rules.Void) {
+	for _, st := range all {
+		for _, left := range st.leftToThefts {
+			if slices.ContainsFunc(left.keys, func(key sig.PublicKey) bool {
+				theft := draft.TheftOf(key)
+				return theft != nil && theft.From != nil && *theft.From > left.void.Index
+			}) {
+				voids = append(voids, left.void)
+			}
+		}
+	}
+	return voids
 }
 
 // CautionIfFallen tells of the changes that a taken statement confirms, and that fall all the same in the case after it.

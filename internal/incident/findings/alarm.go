@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
@@ -108,6 +109,9 @@ func (f *Findings) Found(chain *trust.Chain) error {
 	if alarm := f.alarmAmong(LatestRecoverySize(chain), math.MaxUint64); alarm != nil {
 		return &Found{alarm.Reason}
 	}
+	if f.Unsealed {
+		return &Found{unsealedReason(f.Head.Size)}
+	}
 	for _, s := range f.Sources {
 		if s.Rewritten || len(s.Damaged) > 0 || s.BadDocuments > 0 {
 			return &Found{"source " + s.Describe()}
@@ -138,6 +142,20 @@ func IrregularAlarm(c Change) *Alarm {
 func WrongSealAlarm(index uint64) *Alarm {
 	reason := fmt.Sprintf("the seal at entry %d holds a state root that the log does not lead to, so lookups may be false", index)
 	return NewAlarm(AlarmWrongSeal, index, reason)
+}
+
+// UnsealedAlarm returns the alarm for a checkpoint of an epoch if its last entry is no seal, or else nil.
+// Honest leaders sign none such, and no answer can be proven at one, so readers would stay behind it unwarned.
+func UnsealedAlarm(last []byte, size uint64, epoch *trust.Epoch) *Alarm {
+	// An epoch that has yet to log anything has sealed nothing.
+	if _, isSeal := entry.ParseSeal(last); isSeal || size <= epoch.Record.Head.Size {
+		return nil
+	}
+	return NewAlarm(AlarmUnsealed, size-1, unsealedReason(size))
+}
+
+func unsealedReason(size uint64) string {
+	return fmt.Sprintf("the checkpoint of %d entries does not end in a seal, so someone else has the log key", size)
 }
 
 // FirstAlarm returns the first thing wrong that no recovery has dealt with, or nil. It goes by no change

@@ -39,6 +39,8 @@ type Findings struct {
 
 	// Ruling is the draft ruling that was applied, with Dates resolved.
 	Ruling rules.Ruling `json:"ruling"`
+	// UnexceptedPages has, by stolen key, the entries that the ruling must also except for the set changes that it excepts to stand.
+	UnexceptedPages map[sig.PublicKey][]uint64 `json:"unexcepted_pages,omitempty"`
 
 	// Quarantine is the verdicts in order of index, but for any Unlisted.
 	Quarantine []Change `json:"quarantine"`
@@ -149,6 +151,8 @@ type Summary struct {
 	// WrongSeal says that a seal since the latest recovery is known to hold some other state.
 	WrongSeal bool  `json:"wrong_seal"`
 	Seals     Seals `json:"seals"`
+	// Unsealed says that the head is a witnessed checkpoint whose last entry is no seal.
+	Unsealed bool `json:"unsealed,omitempty"`
 	// LastSealSkipped says that a ruling kept the last seal from being compared. Seals may still cover it.
 	LastSealSkipped bool `json:"last_seal_skipped,omitempty"`
 	// Alarms are all that a monitor has raised in this directory.

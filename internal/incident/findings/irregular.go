@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
@@ -109,6 +111,8 @@ type lastIrregular struct {
 	Index uint64 `json:"index"`
 	// Shown has the indexes, in order, in the latest list that a person was given.
 	Shown []uint64 `json:"shown,omitempty"`
+	// Head is the log that those indexes are in.
+	Head checkpoint.Tree `json:"head,omitzero"`
 	// Counted is the size of the log if that list was full. A count is then all that any audit shows of the rest.
 	Counted uint64 `json:"counted,omitempty"`
 }
@@ -127,7 +131,7 @@ func (f *Findings) NoteShown(dir string) error {
 		return nil
 	}
 	return workdir.UpdateJSON(dir, workdir.IrregularFile, func(last *lastIrregular) {
-		last.Shown, last.Counted = nil, 0
+		last.Shown, last.Counted, last.Head = nil, 0, f.Head
 		for i := range f.Irregular {
 			last.Shown = append(last.Shown, f.Irregular[i].Index)
 		}
@@ -143,9 +147,10 @@ func NoteIrregularFrom(dir string, first uint64) error {
 }
 
 // WasShown returns a test of whether the latest findings that a person was given in dir had an irregular change.
-func WasShown(dir string) func(index uint64) bool {
+// A list of another branch than head's covers nothing, since its indexes may be those of other changes.
+func WasShown(dir string, head *stitch.Tree) func(index uint64) bool {
 	var last lastIrregular
-	if workdir.ReadJSON(dir, workdir.IrregularFile, &last) != nil {
+	if workdir.ReadJSON(dir, workdir.IrregularFile, &last) != nil || last.Head.Size == 0 || !head.Contains(last.Head.Size, last.Head.Root) {
 		return func(uint64) bool { return false }
 	}
 	return func(index uint64) bool {

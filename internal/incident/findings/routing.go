@@ -9,12 +9,14 @@ import (
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )
 
 // AddRouting lists the routes and delegations that the new verdicts withdraw or restore, and what AS sets have lost.
-// certified is the earlier quarantine, or nil.
-func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs []rules.Epoch) {
+// certified is the earlier quarantine, or nil. atAdoption gives Undoing.PagedAtAdoption, if it can.
+func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs []rules.Epoch, atAdoption func(u *inforce.Undoing, index uint64) ([]inforce.PagedSet, bool)) {
+	signersAt := func(index uint64) []sig.PublicKey { return FallenAt(r, index).Signers }
 	undoing := inforce.NewUndoing(func(yield func(*verdict.Verdict, entry.Op) bool) {
 		earlier := certified.Finder()
 		var decoder entry.Decoder
@@ -27,12 +29,29 @@ func (f *Findings) AddRouting(r *replay.Result, certified *verdict.Store, epochs
 				return
 			}
 		}
-	}, epochs)
+	}, signersAt, epochs)
 	f.Routing = undoing.In(r.State)
-	paged := undoing.PagedSets(r.State)
-	f.MoreRouting = undoing.Partial
+	var adopted []inforce.PagedSet
+	known := true
+	if index, hides := undoing.AdoptionHidesPages(r.State); hides {
+		adopted, known = atAdoption(undoing, index)
+	}
+	paged := undoing.PagedSets(r.State, adopted)
+	f.MoreRouting = undoing.Partial || !known
 	f.addOverwritten(r, f.firstUntold(epochs))
 	f.addPagedSets(r, paged)
+}
+
+// FallenAt returns the entry at index if it has a verdict, or else nothing.
+func FallenAt(r *replay.Result, index uint64) replay.Action {
+	_, place := r.Ledger.Finder().From(index)
+	for line := range r.Ledger.Lines(place) {
+		if line.Index == index {
+			return line.Action()
+		}
+		break
+	}
+	return replay.Action{}
 }
 
 // addPagedSets leaves out a set of which Overwritten tells already, unless it knows what that lacks.

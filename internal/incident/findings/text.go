@@ -158,6 +158,9 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 	if f.WrongSeal {
 		fmt.Fprintln(w, "State:       the replicas have sealed a state that is NOT the legitimate one")
 	}
+	if f.Unsealed {
+		fmt.Fprintf(w, "UNSEALED:    %s\n", unsealedReason(f.Head.Size))
+	}
 	f.writeSeals(w)
 	for _, theft := range f.Ruling.Stolen {
 		signed := 0

@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/trust"
 )
 
 // FirstForgery returns the alarm for the first entry from index first on that a replay did not let stand, or nil.
@@ -41,17 +40,6 @@ func FirstForgery(r *replay.Result, first uint64) *findings.Alarm {
 func IsFalseSeal(last []byte, r *replay.Result) bool {
 	root, isSeal := entry.ParseSeal(last)
 	return isSeal && root != r.State.Root()
-}
-
-// Unsealed returns the alarm for a checkpoint of an epoch if its last entry is no seal, or else nil.
-// Honest leaders sign none such, and no answer can be proven at one, so readers would stay behind it unwarned.
-func Unsealed(last []byte, size uint64, epoch *trust.Epoch) *findings.Alarm {
-	// An epoch that has yet to log anything has sealed nothing.
-	if _, isSeal := entry.ParseSeal(last); isSeal || size <= epoch.Record.Head.Size {
-		return nil
-	}
-	reason := fmt.Sprintf("the checkpoint of %d entries does not end in a seal, so someone else has the log key", size)
-	return findings.NewAlarm(findings.AlarmUnsealed, size-1, reason)
 }
 
 // altersUnlogged reports whether two neighbouring entries seal different states. That takes no knowledge of either state.

@@ -220,7 +220,7 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 		alarm.Through, alarm.SealsFalse = next.Size, f.falseSeal != nil
 		return alarm
 	}
-	if alarm := f.monitor.unlessRaised(Unsealed(last, target.Size, f.monitor.auditor.Chain.Current())); alarm != nil {
+	if alarm := f.monitor.unlessRaised(findings.UnsealedAlarm(last, target.Size, f.monitor.auditor.Chain.Current())); alarm != nil {
 		return alarm
 	}
 	f.replayed = next

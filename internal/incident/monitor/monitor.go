@@ -146,7 +146,7 @@ func (m *monitor) followFrom(ctx context.Context, r *audit.Result) error {
 	}
 	last := r.Head.Tree.NewReader().Entry(edge.Size() - 1)
 	if last != nil {
-		if alarm := m.unlessRaised(Unsealed(last, edge.Size(), m.auditor.Chain.Current())); alarm != nil {
+		if alarm := m.unlessRaised(findings.UnsealedAlarm(last, edge.Size(), m.auditor.Chain.Current())); alarm != nil {
 			return alarm
 		}
 	}

@@ -280,7 +280,7 @@ const mostRoutedBytes = 8 << 20
 
 // proveRouting adds to f a proof for the numbers and the sets whose routing n's changes had altered.
 func (r *Recovery) proveRouting(f *notice.File, n *notice.Notice, paged []inforce.PagedSet) {
-	size, undoing := 0, inforce.NewUndoing(n.Fallen, r.Chain.Effects())
+	size, undoing := 0, inforce.NewUndoing(n.Fallen, n.SignersAt, r.Chain.Effects())
 	for _, undone := range undoing.In(r.state) {
 		lookup := notice.Lookup{Range: undone.Numbers}
 		lookup.Proof = r.state.AppendProof(nil, lookup.Query())

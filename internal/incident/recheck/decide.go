@@ -71,6 +71,12 @@ func Decide(ctx context.Context, a *audit.Auditor, record *trust.Record) (*Decis
 	if wrongIndex != "" {
 		d.FalseRoots = append(d.FalseRoots, wrongIndex)
 	}
+	if r := ruling.RefuseVoidedCopies(record.Ruling, r.Replay); r != nil {
+		d.Faults.Wrong = append(d.Faults.Wrong, r.Reason)
+	}
+	if r := ruling.RefuseUnexceptedPages(r.Findings); r != nil { // 0.12.0 drafted such records, and its notices tell of the loss
+		d.Faults.Warnings = append(d.Faults.Warnings, r.Reason)
+	}
 	if err := CheckNewKeys(r.Replay, record.Config.LogKey, record.Pool); err != nil {
 		d.Faults.Wrong = append(d.Faults.Wrong, err.Error())
 	}

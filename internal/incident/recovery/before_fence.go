@@ -56,7 +56,8 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 		}
 	}
 	hasRuling := r.Ruling != nil && (r.Ruling.RulesOnChanges() || !r.Ruling.AdoptQuarantine.IsZero())
-	if r.FenceAnyway || r.live != nil || !hasRuling && !findings.KnowsOfIrregular(r.Dir, r.Chain) {
+	keeps := r.intent.Ruling.Irregular == findings.Keep // which covers only what an audit here has listed
+	if r.FenceAnyway || r.live != nil || !hasRuling && !keeps && !findings.KnowsOfIrregular(r.Dir, r.Chain) {
 		return nil
 	}
 	r.Log.Printf("checking, before the fence, that the ruling is usable and decides on every irregular change")

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -12,10 +13,13 @@ import (
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/leads"
+	"meridian.example/cadastre/internal/incident/recheck"
+	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 )
 
 func (l *sharedLog) sale(from, to int) *entry.Transfer {
@@ -260,5 +264,49 @@ func TestAnOrderThatGivesTheCustodianAMembersHolderIsListed(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("it lists entries %v, not %v", got, want)
+	}
+}
+
+func TestKeepInANewDirectoryIsRefusedBeforeAnyTrusteeSigns(t *testing.T) {
+	l := newSharedLog(t)
+	l.round(l.unapprovedSale(), false)
+	l.save(l.in)
+	l.options.Dir, l.options.Irregular, l.options.Signatures.AtHand = t.TempDir(), findings.Keep, nil
+	_, _ = l.refused(findings.UndecidedIrregular)
+}
+
+func TestKeepCoversNoChangeAtAnIndexThatWasShownOfAnotherBranch(t *testing.T) {
+	l := newSharedLog(t)
+	l.round(l.unapprovedSale(), false)
+	l.save(l.in)
+	other := l.examine(ruling.Draft{}, nil)
+	other.Head.Root[0]++
+	other.Irregular[0].ID[0]++
+	l.check(other.NoteShown(l.options.Dir))
+	l.options.Ruling, l.options.Irregular = nil, findings.Keep
+	_, _ = l.refused(findings.UndecidedIrregular)
+}
+
+func TestATrusteesCheckRefusesARulingThatVoidsOnlyAStrippedCopy(t *testing.T) {
+	l := newSharedLog(t)
+	stripped, _ := doubtfulChanges["a stripped copy of a saved sale"](l)
+	l.save(l.in)
+	signed := l.logged[len(l.logged)-1].Index
+	l.options.Ruling = new(voiding(stripped))
+	l.options.Ruling.AddVoids(rules.Void{Index: signed})
+	l.draft()
+	wrong := func(record trust.Record) string {
+		a := l.auditor()
+		a.Dir = t.TempDir()
+		a.Learn(t.Context())
+		return strings.Join(must(recheck.Decide(t.Context(), &a, &record)).Wrong(), "; ")
+	}
+	record := *must(trust.ParseRecord(must(os.ReadFile(l.file(recovery.RecordFile)))))
+	if said := wrong(record); said != "" {
+		t.Fatalf("both are named: %s", said)
+	}
+	record.Ruling.Void = record.Ruling.Void[:1]
+	if said := wrong(record); !strings.Contains(said, fmt.Sprint("entry ", signed)) {
+		t.Errorf("entry %d falls unnamed, and the check says %q", signed, said)
 	}
 }

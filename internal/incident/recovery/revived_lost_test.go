@@ -31,8 +31,11 @@ type lostRemoval struct {
 	removal, forged, honest uint64
 }
 
-func plantLostRemoval(t *testing.T) lostRemoval {
+func plantLostRemoval(t *testing.T, entriesBefore ...[]byte) lostRemoval {
 	s, in, replica := breakIn(t)
+	for _, e := range entriesBefore {
+		s.check(in.Raw(e))
+	}
 	_, first := s.certified()
 	r := revival{s, in, first.Chain.Current().Effect().Context, s.Key("former")}
 	padTo := func(multiple uint64) {
@@ -191,5 +194,21 @@ func TestATrusteesOwnProgressFromBeforeALossSparesTheWaiver(t *testing.T) {
 	}
 	if faults := wrong(prepared); faults != "" {
 		t.Errorf("a trustee with progress finds: %q", faults)
+	}
+}
+
+func TestAMissingTileHidesNoFalseSealBeforeIt(t *testing.T) {
+	l := plantLostRemoval(t, entry.Seal(entry.Hash{1}))
+	l.lose()
+	l.options.Dir, l.purpose = t.TempDir(), audit.ForOperator
+	for range 2 {
+		f := must(l.audit(t.Context())).Findings
+		if len(f.Missing) == 0 || !f.WrongSeal || f.Seals.Checked.Size != f.FirstMissing() || f.Seals.False[len(f.Seals.False)-1].Count != 1 {
+			t.Fatalf("with %v missing, wrong_seal is %t, and the seals are %+v", f.Missing, f.WrongSeal, f.Seals)
+		}
+	}
+	l.options.Ruling, l.options.Sources.Locations = nil, []string{l.whole}
+	if f := must(l.audit(t.Context())).Findings; f.Seals.Checked != f.Head || !f.WrongSeal {
+		t.Errorf("with the tile back, the seals are %+v", f.Seals)
 	}
 }

@@ -118,6 +118,8 @@ func headline(c explain.Case, im *explain.Impact) string {
 		return "No forgery is proven, but the log holds changes that the registry should have refused."
 	case c.WrongSeal:
 		return "No forgery is in the log, but the registry has served answers that do not follow from it."
+	case c.Unsealed:
+		return "No forgery is in the log, but somebody other than the registry's replicas has signed its end."
 	case len(c.Missing) > 0:
 		return "No forgery was found, but part of the log is in no copy, and could not be checked."
 	case sourceAltered || len(c.Unwitnessed) > 0:

@@ -58,7 +58,7 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 	switch decision {
 	case findings.Keep:
 		if h.ForRecord && !drafted {
-			isCovered = findings.WasShown(h.Dir)
+			isCovered = findings.WasShown(h.Dir, h.Entries.Tree)
 		}
 	case findings.Void:
 		v := voiding{h: h, find: func() iter.Seq[irregular] { return doubts.mark(list()) }}

@@ -110,20 +110,30 @@ func (c *Check) Recall() {
 	f.WrongSeal = f.FirstFalseSeal(findings.LatestRecoverySize(c.Chain)) != 0
 }
 
-// Run checks the seals that no earlier run did, unless it is Hurried and there are many.
+// Run checks the seals that no earlier run did, up to the first missing entry, unless it is Hurried and there are many.
 func (c *Check) Run(ctx context.Context) error {
+	err := c.run(ctx)
+	if err != nil && len(c.Holes) > 0 { // the audit ends with its refusal, which says more
+		c.Log.Printf("the seals before the missing entries stay unchecked: %v", err)
+		return ctx.Err()
+	}
+	return err
+}
+
+func (c *Check) run(ctx context.Context) error {
 	f := c.Findings
 	next := f.Seals.Checked.Size
+	last := max(next, min(f.Head.Size, f.FirstMissing()))
 	// Each record in a crowd makes the trie copy all the others, so a flood of them takes minutes.
 	crowding := f.Irregulars.Kinds[rules.Crowded] + f.Irregulars.Kinds[rules.PartOfName]
-	slow := c.Hurried && (f.Head.Size-next > quickSeals || crowding > quickCrowding)
-	left := slices.Clone(f.Seals.Left)
+	slow := c.Hurried && (last-next > quickSeals || crowding > quickCrowding)
+	left := slices.DeleteFunc(slices.Clone(f.Seals.Left), func(s rules.Stretch) bool { return s.End > f.FirstMissing() })
 	if !c.checksAll() {
 		// A draft that has since been withdrawn may be all that held an earlier audit up.
 		left = slices.DeleteFunc(left, func(s rules.Stretch) bool { return c.isRuledOn(s) || c.Hurried && s.End-s.First > quickSeals })
 	}
-	todo := f.Head.Size - next + findings.EntriesIn(left)
-	if todo == 0 || slow && !c.checksAll() || len(c.Holes) > 0 {
+	todo := last - next + findings.EntriesIn(left)
+	if todo == 0 || slow && !c.checksAll() {
 		return nil
 	}
 	meter := c.Log.Meter("seals", todo)
@@ -141,7 +151,7 @@ func (c *Check) Run(ctx context.Context) error {
 		done += stretch.End - stretch.First
 	}
 	f.Seals.Stopped = ""
-	for next < f.Head.Size && f.Seals.Stopped == "" {
+	for next < last && f.Seals.Stopped == "" {
 		end, err := c.checkToRecovery(ctx, next, report)
 		if err != nil {
 			return err
@@ -190,19 +200,23 @@ func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(u
 	known := &c.Findings.Seals
 	job, since := c.stretchAt(first)
 	isClosed := len(job.Epochs) < len(c.Job.Epochs)
-	if !c.statesKnowable(job, since) {
+	isKnowable := c.statesKnowable(job, since)
+	ruling, isCertified := c.rulingAfter(job)
+	if missing := c.Findings.FirstMissing(); missing < job.Size { // it may turn up, and a later audit then goes on from there
+		job, isClosed, isCertified = job.EndingAt(missing), false, false
+	}
+	if !isKnowable {
 		known.Unknowable += job.Size - first
 		return job.Size, nil
 	}
 	whole := rules.Stretch{First: since, End: job.Size}
 	var passed uint64
-	if at := slices.IndexFunc(c.Passed, func(p replay.CheckedSeals) bool { return p.First == first }); at >= 0 {
+	if at := slices.IndexFunc(c.Passed, func(p replay.CheckedSeals) bool { return p.First == first && p.End <= job.Size }); at >= 0 {
 		addFalse(known, whole, c.Passed[at].False)
 		passed, first = c.Passed[at].End-first, c.Passed[at].End
 	}
 	job.Progress = func(more uint64) { report(passed + more) }
 	job.LeavesCostlySeals = !c.checksAll() || slices.ContainsFunc(known.False, func(f replay.FalseSeals) bool { return whole.Contains(f.First) })
-	ruling, isCertified := c.rulingAfter(job)
 	found, end, err := c.checkStretch(ctx, job, since, first, ruling)
 	if err != nil {
 		for i, src := range c.Copies.Opened {

@@ -12,14 +12,18 @@ import (
 // had. They had every entry, and knew of no draft ruling. Call it after FindRevived and Recall.
 func (c *Check) CompareLast(h *ruling.Hearing) {
 	f := c.Findings
-	// What a drafted record gives up is not among the holes, but the replay went without it too.
-	lacksEntries := len(c.Holes) > 0 || findings.FirstNewGap(c.Replay.Gaps, f.Lost) != math.MaxUint64
 	// An epoch that has yet to log anything has sealed nothing.
-	if f.WrongSeal || lacksEntries || f.Head == c.Chain.Current().Record.Head {
+	if f.Head == c.Chain.Current().Record.Head {
 		return
 	}
-	sealed, isSeal := entry.ParseSeal(c.Entries.Tree.NewReader().Entry(f.Head.Size - 1))
-	if !isSeal {
+	last := c.Entries.Tree.NewReader().Entry(f.Head.Size - 1)
+	if last != nil && f.Basis != findings.Ruled { // the trustees may cut anywhere
+		f.Unsealed = findings.UnsealedAlarm(last, f.Head.Size, c.Chain.Current()) != nil
+	}
+	// What a drafted record gives up is not among the holes, but the replay went without it too.
+	lacksEntries := len(c.Holes) > 0 || findings.FirstNewGap(c.Replay.Gaps, f.Lost) != math.MaxUint64
+	sealed, isSeal := entry.ParseSeal(last)
+	if f.WrongSeal || lacksEntries || !isSeal {
 		return
 	}
 	switch {

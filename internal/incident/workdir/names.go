@@ -28,6 +28,9 @@ const IrregularFile = "irregular.json"
 // SealsFile, in an audit's directory, holds what is known of the seals, as JSON.
 const SealsFile = "seals.json"
 
+// AdoptedPagesFile lists the AS sets that fallen changes had cost a page, or given one, when version 7 of the rules was adopted.
+const AdoptedPagesFile = "adopted-pages.json"
+
 // ProgressFile, in an audit's directory, is a header line, a line of JSON with its
 // checksum, and a saved replay. It is believed, so an audit's directory must be on a clean machine.
 const ProgressFile = "progress"

@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )
@@ -55,7 +56,9 @@ type Undoing struct {
 	// Sets names the sets of version 7 that In or Among has listed.
 	Sets []string
 
-	fallen Fallen
+	fallen    Fallen
+	signersAt func(index uint64) []sig.PublicKey
+	epochs    []rules.Epoch
 	// adoption is the index from which sets have a layer of their own.
 	adoption   uint64
 	editedSets map[string]bool
@@ -68,9 +71,9 @@ type Undoing struct {
 	written map[number.Range]bool
 }
 
-// NewUndoing reads the changes for the first time.
-func NewUndoing(fallen Fallen, epochs []rules.Epoch) *Undoing {
-	u := &Undoing{fallen: fallen, sellers: map[entry.HolderID]bool{}, written: map[number.Range]bool{}}
+// NewUndoing reads the changes for the first time. signersAt gives the keys that signed one of them.
+func NewUndoing(fallen Fallen, signersAt func(index uint64) []sig.PublicKey, epochs []rules.Epoch) *Undoing {
+	u := &Undoing{fallen: fallen, signersAt: signersAt, epochs: epochs, sellers: map[entry.HolderID]bool{}, written: map[number.Range]bool{}}
 	u.adoption, u.editedSets, u.pages = adoptionIn(epochs), map[string]bool{}, Pages{}
 	moves := 0
 	for v, op := range fallen {

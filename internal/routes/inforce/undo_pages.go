@@ -44,29 +44,43 @@ func WithRestored(all []Undone, set PagedSet, holder string) []Undone {
 	return all
 }
 
-// PagedSets returns all those of the recovered state s.
-func (u *Undoing) PagedSets(s *state.State) (all []PagedSet) {
-	add := func(owner number.Range, set PagedSet) {
-		for held := range s.EachHolding(owner) {
-			if set.Holder = held.Holder; set.Holder != entry.Pool {
-				all = append(all, set)
-			}
+// PagedSets returns all those of the recovered state s. atAdoption is what PagedAtAdoption gave, if AdoptionHidesPages.
+func (u *Undoing) PagedSets(s *state.State, atAdoption []PagedSet) (all []PagedSet) {
+	if !s.Meta().HasSets() {
+		return u.pagedInRecords(s)
+	}
+	then := map[string]PagedSet{}
+	for _, set := range atAdoption {
+		then[set.Name] = set
+	}
+	for id, head := range s.SetHeads(number.ASN.All()) {
+		if hasGap(s, id) {
+			all = appendHeld(all, s, id.Numbers(), PagedSet{Name: head.Name, Lacks: notEditedSince(s, id, then[head.Name].Lacks)})
+		} else if then[head.Name].IsRestored() && u.isConverted(s, id) {
+			all = appendHeld(all, s, id.Numbers(), then[head.Name])
 		}
 	}
-	if s.Meta().HasSets() {
-		for id, head := range s.SetHeads(number.ASN.All()) {
-			if hasGap(s, id) {
-				add(id.Numbers(), PagedSet{Name: head.Name})
-			}
-		}
-		return all
-	}
+	return all
+}
+
+// pagedInRecords is PagedSets for a state whose sets are not converted.
+func (u *Undoing) pagedInRecords(s *state.State) (all []PagedSet) {
 	served := u.servedPages(s)
 	for d := range Overlapping(s, number.ASN.All()) {
 		for _, set := range d.Sets {
 			if paged, listed := u.comparePages(s, set, served); listed {
-				add(d.Numbers, paged)
+				all = appendHeld(all, s, d.Numbers, paged)
 			}
+		}
+	}
+	return all
+}
+
+// appendHeld gives a set the holder of its AS number, and leaves it out if that is no member.
+func appendHeld(all []PagedSet, s *state.State, owner number.Range, set PagedSet) []PagedSet {
+	for held := range s.EachHolding(owner) {
+		if set.Holder = held.Holder; set.Holder != entry.Pool {
+			all = append(all, set)
 		}
 	}
 	return all

@@ -98,7 +98,7 @@ func (u *Undoing) compareSet(set *state.Set) *setComparison {
 
 // applyToSets takes a fallen change to the record of the sets' AS number.
 func (u *Undoing) applyToSets(c *comparison, index uint64, op *entry.RecordOp) {
-	if op.Replaces() && index < u.adoption {
+	if op.Replaces() && index < u.adoption || len(c.sets) > 0 && rules.MayDropSets(op) && u.isByTrustees(index) {
 		c.setsCleared = index
 	}
 	for _, edit := range SetEditsIn(op) {
@@ -113,6 +113,23 @@ func (u *Undoing) applyToSets(c *comparison, index uint64, op *entry.RecordOp) {
 			}
 		}
 	}
+}
+
+// isByTrustees reports whether a threshold of the trustees of its time signed a fallen change.
+func (u *Undoing) isByTrustees(index uint64) bool {
+	var trustees entry.Trustees
+	for _, e := range u.epochs {
+		if e.Index <= index {
+			trustees = e.Trustees
+		}
+	}
+	signed := 0
+	for _, key := range u.signersAt(index) {
+		if slices.Contains(trustees.Keys, key) {
+			signed++
+		}
+	}
+	return signed >= max(1, trustees.Threshold)
 }
 
 func (c *setComparison) apply(index uint64, action rules.SetAction, members []string) {

@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"context"
+	"slices"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/routes/inforce"
+)
+
+// adoptedPages is the content of workdir.AdoptedPagesFile. The entries before the adoption, and their verdicts, fix Sets.
+type adoptedPages struct {
+	Before   checkpoint.Tree    `json:"before"`
+	Gaps     replay.Gaps        `json:"gaps,omitempty"`
+	Verdicts entry.Hash         `json:"verdicts"`
+	Sets     []inforce.PagedSet `json:"sets"`
+}
+
+// pagedAtAdoption is Undoing.PagedAtAdoption, and reports whether it could tell. That takes a replay up to the
+// adoption at index, so the directory keeps the outcome, for the recovery that asks again while writes are stopped.
+func (r *Result) pagedAtAdoption(ctx context.Context, undoing *inforce.Undoing, index uint64) (_ []inforce.PagedSet, known bool) {
+	root, isRooted := r.Head.Tree.RootAt(index)
+	now := adoptedPages{Before: checkpoint.Tree{Size: index, Root: root}, Gaps: r.Replay.Gaps.Within(0, index), Verdicts: r.Replay.Ledger.RootBefore(index)}
+	dir := r.job.Scratch
+	canKeep := dir != "" && isRooted
+	var kept adoptedPages
+	if canKeep && workdir.ReadJSON(dir, workdir.AdoptedPagesFile, &kept) == nil && kept.Before == now.Before && kept.Verdicts == now.Verdicts && slices.Equal(kept.Gaps, now.Gaps) {
+		return kept.Sets, true
+	}
+	r.Log.Progress.Printf("replaying up to entry %d again, for the pages that AS sets had before version 7 of the rules", index)
+	job, log := r.job, r.Log.Again()
+	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, nil // a recovery may be done with its workers
+	job.From, job.Pending = r.Replay, r.Findings.Ruling
+	before, err := replay.BeforeAdoption(ctx, job)
+	if err != nil {
+		r.Log.Progress.Printf("the list of AS sets may be incomplete: %v", err)
+		return nil, false
+	}
+	if now.Sets = undoing.PagedAtAdoption(before); canKeep {
+		if err := workdir.WriteJSON(dir, workdir.AdoptedPagesFile, now, 0o644); err != nil {
+			r.Log.Progress.Printf("the next audit here will take longer: %v", err)
+		}
+	}
+	return now.Sets, true
+}
