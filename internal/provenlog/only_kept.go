@@ -3,6 +3,7 @@ package provenlog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,7 +17,7 @@ import (
 )
 
 // OnlyKept lists, in order, the whole chunks that the own copy claims, and that no one source holds whole. Each source
-// that has lost part of one is noted as Failed. Nodes are probed, and read only if none passes. Call it once the readers are done.
+// that has lost part of one is noted as Failed. Nodes are probed, and read only if that leaves a doubt. Call it once the readers are done.
 func (l *Log) OnlyKept(ctx context.Context) ([]uint64, error) {
 	return (&keptSearch{log: l, atOnce: provingCores()}).run(ctx)
 }
@@ -27,7 +28,7 @@ func (l *Log) SomeOnlyKept(ctx context.Context) ([]uint64, error) {
 	return (&keptSearch{log: l, atOnce: provingCores(), isHurried: true}).run(ctx)
 }
 
-// hurriedSearch is needed because a chunk takes 16 round trips, which come to hours for a long log on a distant node.
+// hurriedSearch is needed because the nodes take minutes to check a long log.
 const hurriedSearch = 20 * time.Second
 
 // A keptSearch looks in the sources for the chunks of the own copy.
@@ -49,10 +50,13 @@ func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
 	sources, count := l.Tree.Sources(), l.Tree.Chunks()
 	own, first, began := keeperAmong(sources), rand.Uint64N(count+1), time.Now()
 	k.spent = make([]time.Duration, len(sources))
+	meter := l.Progress.Meter("asking whether the sources still hold this directory's copy", count*stitch.ChunkSize)
+	defer meter.Stop()
 	var group errgroup.Group
 	group.SetLimit(k.atOnce)
 	for i := uint64(0); own != nil && i < count && ctx.Err() == nil; i++ {
 		n := (first + i) % count
+		meter.Set(i * stitch.ChunkSize)
 		from, wasRead := l.used[n]
 		if root, whole := l.ChunkHash(n); !whole || !own.Claims(n, root) || wasRead && sources[from] != stitch.Source(own) {
 			continue
@@ -74,7 +78,7 @@ func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
 	}
 	_ = group.Wait() // a source that fails only holds nothing
 	if k.left > 0 {
-		l.Progress.Printf("there was no time to ask whether the sources still hold %d entries of this directory's copy: audit --scan does that, and so does recover at its end", k.left*stitch.ChunkSize)
+		l.Progress.Printf("there was no time to ask whether the sources still hold %d entries of this directory's copy: recover does that at its end", k.left*stitch.ChunkSize)
 	}
 	slices.Sort(k.alone)
 	return k.alone, ctx.Err()
@@ -84,17 +88,17 @@ func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
 func (k *keptSearch) seek(n uint64) (isHeld, isKnown bool) {
 	l, claiming := k.log, k.claiming(n)
 	isSlow := func(i int) bool { return k.source(i).slow.Load() }
-	passes := func(i int) bool { return k.probe(i, k.source(i).sourceView, n) }
-	passesSlowly := func(i int) bool { return isSlow(i) && k.probe(i, k.source(i).view(false, tiles.RequestTimeout), n) }
-	if slices.ContainsFunc(claiming, passes) || !k.isHurried && slices.ContainsFunc(claiming, passesSlowly) {
+	vouching, isVouched := k.askNodes(claiming, n)
+	if isVouched {
 		return true, true
 	}
+	others := slices.DeleteFunc(slices.Clone(claiming), func(i int) bool { return slices.Contains(vouching, i) })
 	reader := l.Tree.NewReader()
 	read := reader.Scan
 	if k.isHurried {
 		read = reader.Check
 	}
-	for _, i := range claiming {
+	for _, i := range slices.Concat(vouching, others) {
 		outcome := read(i, n)
 		if outcome == stitch.True {
 			return true, true
@@ -106,6 +110,26 @@ func (k *keptSearch) seek(n uint64) (isHeld, isKnown bool) {
 		}
 	}
 	return false, isKnown || !k.isHurried || !slices.ContainsFunc(claiming, isSlow)
+}
+
+// askNodes returns some nodes that say that they hold the nth chunk, and whether to believe them. One may lie, so it
+// takes two, or one that no other denies. A hurried search takes any one's word, since a whole search follows it.
+func (k *keptSearch) askNodes(claiming []int, n uint64) (vouching []int, isVouched bool) {
+	isDenied := false
+	ask := func(i int, view sourceView) (isEnough bool) {
+		err := k.probe(i, view, n)
+		if err == nil {
+			vouching = append(vouching, i)
+		}
+		isDenied = isDenied || tiles.IsNotHeld(err)
+		return len(vouching) > 1 || len(vouching) > 0 && k.isHurried
+	}
+	promptly := func(i int) bool { return ask(i, k.source(i).sourceView) }
+	patiently := func(i int) bool {
+		return k.source(i).slow.Load() && !slices.Contains(vouching, i) && ask(i, k.source(i).view(false, tiles.RequestTimeout))
+	}
+	isEnough := slices.ContainsFunc(claiming, promptly) || !k.isHurried && slices.ContainsFunc(claiming, patiently)
+	return vouching, isEnough || len(vouching) > 0 && !isDenied
 }
 
 // claiming returns the open sources that claim the nth chunk, in the order in which to ask them.
@@ -123,15 +147,15 @@ func (k *keptSearch) claiming(n uint64) (sources []int) {
 
 func (k *keptSearch) source(i int) *Source { return k.log.Tree.Sources()[i].(*Source) }
 
-// probe reports whether source i, read through a view, serves a sample of the nth chunk. It is false for a directory.
-func (k *keptSearch) probe(i int, view sourceView, n uint64) bool {
+// probe asks source i, through a view, whether it holds the nth chunk. Only a node can say.
+func (k *keptSearch) probe(i int, view sourceView, n uint64) error {
 	if _, isNode := view.of.Log.(*tiles.Client); !isNode || view.of.IsAttached() {
-		return false
+		return errors.ErrUnsupported
 	}
 	began := time.Now()
 	err := view.attempt(request{"probe", k.log.Tree.ChunkSpan(n)}, func(log logstore.Source) error { return log.(*tiles.Client).Probe(n) })
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.spent[i] += time.Since(began)
-	return err == nil
+	return err
 }

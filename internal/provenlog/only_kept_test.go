@@ -1,8 +1,10 @@
 package provenlog
 
 import (
+	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/merkle"
@@ -18,19 +21,19 @@ import (
 
 func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 	t.Parallel()
-	const chunks, perChunk = 4, segment.ChunkSize / segment.TileSize
+	const chunks, perChunk = 4, segment.ChunkSize / segment.BlockSize
 	m, own := newMirrors(t, chunks*stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
 	m.pass(t, m.open(t, own))
 	root := merkle.RootOf(m.entries, 0, nil)
 	// On the bubble's clock, a chunk takes a far node 8 s. A farther one overruns the cap.
-	const near, far, farther = time.Millisecond, time.Second / 2, time.Second
+	const near, far, farther = time.Millisecond, 4 * time.Second, 8 * time.Second
 	for name, c := range map[string]struct {
 		delays    []time.Duration
 		isHurried bool
 		// The first node is asked about at least and at most so many chunks.
 		least, most int64
 	}{
-		"one is far":              {[]time.Duration{far, near}, false, 0, 1},
+		"one is far":              {[]time.Duration{far, near, near}, false, 0, 1},
 		"all are far":             {[]time.Duration{far}, false, chunks, chunks},
 		"far, before a fence":     {[]time.Duration{far}, true, 1, chunks - 1},
 		"past the cap":            {[]time.Duration{farther}, false, chunks, chunks + 1},
@@ -44,10 +47,11 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 				handler := m.archive.Handler(nil)
 				counted := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					switch {
+					case strings.Contains(r.URL.Path, "/held/"):
+						probes[i].Add(1)
+						_, _ = io.WriteString(w, "held\n")
 					case !strings.Contains(r.URL.Path, "/entries/"):
 						handler.ServeHTTP(w, r)
-					case strings.HasSuffix(r.URL.Path, ".p/1"): // only its status counts
-						probes[i].Add(1)
 					default:
 						downloads.Add(1)
 					}
@@ -65,4 +69,51 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneNodesWordDoesNotHideThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
+	t.Parallel()
+	m, own := newMirrors(t, stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
+	m.pass(t, m.open(t, own))
+	whole := m.archive.Handler(nil)
+	lost := http.StripPrefix("/log", tiles.Handler(entriesLost{m.archive.Log}, nil))
+	// probedAt sends a node's probes to one handler, and its other requests to another.
+	probedAt := func(probes, rest http.Handler, marks ...string) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if slices.ContainsFunc(marks, func(mark string) bool { return strings.Contains(r.URL.Path, mark) }) {
+				probes.ServeHTTP(w, r)
+			} else {
+				rest.ServeHTTP(w, r)
+			}
+		})
+	}
+	liar := probedAt(whole, lost, "/held/", ".p/1")
+	earlierLiar := probedAt(http.NotFoundHandler(), liar, "/held/")
+	for name, c := range map[string]struct {
+		nodes []http.Handler
+		alone int
+	}{
+		"one lies":                               {[]http.Handler{liar, lost, lost}, 1},
+		"one has it":                             {[]http.Handler{whole, lost, lost}, 0},
+		"two of an earlier release are not read": {[]http.Handler{earlierLiar, earlierLiar}, 0},
+	} {
+		var sources []stitch.Source
+		for _, node := range c.nodes {
+			log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{node, 0}})
+			must(t, err)
+			sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
+		}
+		pool := stitch.NewPool(t.Context(), append(sources, newKeeper(own, nil))...)
+		log := NewLog(pool.Prove(stitch.ChunkSize, merkle.RootOf(m.entries, 0, nil), stitch.Exhaustive), nil)
+		if alone, err := log.OnlyKept(t.Context()); err != nil || len(alone) != c.alone {
+			t.Errorf("%s: chunks %v are called only kept: %v", name, alone, err)
+		}
+	}
+}
+
+// entriesLost is a log that has only its hashes left.
+type entriesLost struct{ logstore.Source }
+
+func (entriesLost) Read(_ uint64, count int, _ *segment.Buffer) ([][]byte, error) {
+	return make([][]byte, count), logstore.ErrUnavailable
 }

@@ -302,18 +302,3 @@ func (c *Client) Read(first uint64, count int, buf *segment.Buffer) ([][]byte, e
 	})
 	return out, errors.Join(err, beyond)
 }
-
-// Probe fetches one entry of each tile of a whole chunk. A node checks the whole tile before it
-// serves any of it, so this finds what an honest node has lost, for a small part of a download.
-func (c *Client) Probe(chunk uint64) error {
-	const tiles = segment.ChunkSize / segment.TileSize
-	group, ctx := errgroup.WithContext(c.ctx)
-	group.SetLimit(Parallel)
-	for n := chunk * tiles; n < (chunk+1)*tiles; n++ {
-		group.Go(func() error {
-			_, err := c.get(ctx, torchwood.TilePath(tlog.Tile{H: segment.TileLevel, L: -1, N: int64(n), W: 1}), 2+segment.MaxEntry)
-			return err
-		})
-	}
-	return group.Wait()
-}

@@ -1,7 +1,7 @@
 // Package tiles serves and fetches a log as c2sp.org/tlog-tiles.
 //
 // Tiles are cut from the log on demand, so a partial tile of any width exists.
-// There is one addition, the resource "extent": how many entries the server
+// There are two additions: probes, and the resource "extent": how many entries the server
 // holds, which may be more than its checkpoint covers, and its holes. Inside a
 // hole, hashes are zero and entries are empty.
 package tiles
@@ -45,6 +45,7 @@ func Handler(log logstore.Source, latest func() []byte) http.Handler {
 	mux.HandleFunc("GET /checkpoint", h.checkpoint)
 	mux.HandleFunc("GET /extent", h.extent)
 	mux.HandleFunc("GET /tile/", h.tile)
+	mux.HandleFunc("GET /"+heldPath+"{block}", h.held)
 	mux.Handle("GET /tile/entries/", gzhttp.GzipHandler(http.HandlerFunc(h.tile)))
 	return mux
 }
@@ -77,16 +78,8 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, err := h.read(t)
-	if errors.Is(err, merkle.ErrBeyond) {
-		http.Error(w, "the tile lies beyond the end of the log", http.StatusNotFound)
-		return
-	}
-	if logstore.Lacks(err) {
-		http.Error(w, notHeldReply, http.StatusServiceUnavailable)
-		return
-	}
 	if err != nil {
-		http.Error(w, "this copy lacks that tile for now; ask another", http.StatusServiceUnavailable)
+		refuse(w, err)
 		return
 	}
 	// A path names no epoch, and a recovery that gives up a branch replaces even
@@ -99,6 +92,17 @@ func (h handler) tile(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	reply(w, "application/octet-stream", revalidate, body)
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	switch {
+	case errors.Is(err, merkle.ErrBeyond):
+		http.Error(w, "the tile lies beyond the end of the log", http.StatusNotFound)
+	case logstore.Lacks(err):
+		http.Error(w, notHeldReply, http.StatusServiceUnavailable)
+	default:
+		http.Error(w, "this copy lacks that tile for now; ask another", http.StatusServiceUnavailable)
+	}
 }
 
 // read returns the bytes of a tile, or of an entry bundle if its level is -1.

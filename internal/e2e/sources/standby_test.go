@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type standby struct {
 	atFence, atRecord func()
 	// seedBegun is sent to when all that needs no signature has been written.
 	seedBegun chan struct{}
+	// ranOutOfTime is set if the recovery said that it went to its fence without asking about every chunk.
+	ranOutOfTime atomic.Bool
 }
 
 func standBy(t *testing.T) *standby {
@@ -60,6 +63,9 @@ func (s *standby) Write(line []byte) (int, error) {
 	}
 	if strings.Contains(string(line), "lacks only the signed record") {
 		s.seedBegun <- struct{}{}
+	}
+	if strings.Contains(string(line), "there was no time to ask") {
+		s.ranOutOfTime.Store(true)
 	}
 	return len(line), nil
 }
@@ -355,11 +361,13 @@ func TestWhatOnlyTheOwnCopyHoldsIsReportedAndIsInTheSeedFromTheStart(t *testing.
 		t.Errorf("the audit says: %s", source.Describe())
 	}
 	s.atRecord = func() {
-		if <-s.seedBegun; !s.seedHoldsFirstChunk("seed.partial") {
+		if <-s.seedBegun; !s.seedHoldsFirstChunk("seed.partial") && !s.ranOutOfTime.Load() {
 			t.Error("a replica would get a seed without the chunk")
 		}
 	}
-	must(recovery.Run(t.Context(), s.options))
+	if must(recovery.Run(t.Context(), s.options)); !s.seedHoldsFirstChunk(workdir.SeedDir) {
+		t.Error("only the own copy has the chunk")
+	}
 }
 
 func TestWhatTheSourcesLoseAtTheFenceIsAddedToTheSeed(t *testing.T) {
