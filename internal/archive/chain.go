@@ -122,7 +122,7 @@ func (a *Archive) loadChain() error {
 // mendRecords stores the records that others stood in for, and gives the log their holes.
 func (a *Archive) mendRecords() error {
 	stored := a.epochs.Load()
-	if stored.entered == 0 {
+	if stored == nil || stored.entered == 0 {
 		return nil
 	}
 	return a.PutRecords(stored.chain.Files())

@@ -53,6 +53,9 @@ func (a *Archive) Maintain(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-daily.C:
+			if err := a.mendRecords(); err != nil {
+				a.opts.Logger.Warn("an epoch record is damaged, and cannot be stored again", "dir", a.Dir, "error", err)
+			}
 			m.startOver() // Nothing is known to be amiss, so the archive stays complete.
 		case <-a.wake:
 			all, some := a.progress.take()

@@ -110,6 +110,13 @@ func copyVerdicts(path, scratch string) (*verdict.Store, error) {
 // If not, the node finds that it lacks them and asks the others.
 func copyQuarantine(from, to string, chain *trust.Chain) error {
 	recoveries := slices.DeleteFunc(chain.Records(0), func(r *trust.Record) bool { return r.Kind != trust.Recovery })
+	for _, r := range recoveries { // After a restore, no node may have the earlier lists.
+		if root := r.QuarantineRoot; KeepsQuarantine(from, root) {
+			if err := durable.Copy(KeptQuarantinePath(from, root), KeptQuarantinePath(to, root)); err != nil {
+				return err
+			}
+		}
+	}
 	if len(recoveries) == 0 || !HasRoot(QuarantinePath(from), recoveries[len(recoveries)-1].QuarantineRoot) {
 		return nil
 	}

@@ -2,8 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
@@ -61,4 +65,19 @@ func TestAskingForADocumentThatNoEntryNamesStartsNoCheck(t *testing.T) {
 			t.Errorf("%v: %d checks are due: %v", k, len(a.progress.some), err)
 		}
 	}
+}
+
+func TestRecordThatRotsOnARunningNodeIsMendedWithinADay(t *testing.T) {
+	t.Parallel()
+	chain, dir := founded(t), t.TempDir()
+	must(t, errors.Join(Create(dir), PutRecord(dir, 1, chain.Files()[0])))
+	synctest.Test(t, func(t *testing.T) {
+		a := open(t, dir, Options{Trust: chain})
+		must(t, PutRecord(dir, 1, []byte("rotten")))
+		ctx, cancel := context.WithTimeout(t.Context(), checkEvery+time.Minute)
+		defer cancel()
+		if a.Maintain(ctx); !bytes.Equal(a.Records()[0], chain.Files()[0]) {
+			t.Error("it still serves the damaged record")
+		}
+	})
 }

@@ -2,7 +2,10 @@ package backup
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/sig"
 )
 
 func TestOnlyTheLogTellsAnErasedDocumentFromAMissingOne(t *testing.T) {
@@ -56,5 +60,31 @@ func TestOnlyTheLogTellsAnErasedDocumentFromAMissingOne(t *testing.T) {
 	checked, err := Check(t.Context(), dir, chain, nil)
 	if must(t, err); made.MissingDocuments != 2 || checked.MissingDocuments != 2 {
 		t.Errorf("of 2 missing documents the backup counts %d, and its check %d", made.MissingDocuments, checked.MissingDocuments)
+	}
+}
+
+// The source may still keep the document, and a recovery may void the erasure.
+func TestAnErasureDoesNotExcuseASourceThatWasNotRead(t *testing.T) {
+	t.Parallel()
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	change, data := logtest.Evidence(0)
+	k := document.Key{Index: 1, Hash: data.Hash()}
+	erasure := entry.Change{Context: chain.Current().Context, Op: &entry.Erase{Index: k.Index, Document: k.Hash}}
+	for _, name := range []string{"trustee-0", "trustee-1", "trustee-2"} {
+		erasure.Sign(trusttest.Key(name))
+	}
+	a := cosignedArchive(t, chain, [][]byte{entry.Seal([32]byte{}), change, erasure.Bytes()})
+	must(t, a.Documents.Put(document.Document{Key: k, Data: data}))
+	files := a.Handler(func(sig.PublicKey) bool { return true })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == archive.DocumentsPath && r.FormValue("first") == "1" {
+			http.Error(w, "not just now", http.StatusServiceUnavailable)
+			return
+		}
+		files.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	if _, err := Make(t.Context(), server.URL, t.TempDir(), chain, registrar); err == nil || !strings.Contains(err.Error(), "were not read") {
+		t.Errorf("the backup gives %v", err)
 	}
 }

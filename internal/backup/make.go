@@ -177,8 +177,8 @@ func fill(ctx context.Context, from, to string, key *sig.PrivateKey, held *archi
 		err = documents.finishErasing(from, a)
 	}
 	missing = documents.missing(a.Log.Local())
-	if cause := unread.Load(); err == nil && len(missing) > 0 && cause != nil {
-		err = fmt.Errorf("%d documents were not read; run the backup again, or from another node: %w", len(missing), *cause)
+	if cause := unread.Load(); err == nil && len(documents.absent) > 0 && cause != nil { // The source may keep those that the log excuses.
+		err = fmt.Errorf("%d documents were not read; run the backup again, or from another node: %w", len(documents.absent), *cause)
 	}
 	return missing, err
 }

@@ -5,10 +5,14 @@ import (
 	"io/fs"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -47,4 +51,39 @@ func TestAnEarlierRecoverysVerdictsCountAsMissing(t *testing.T) {
 	if lacksVerdicts(dir, chain) {
 		t.Error("with both lists, one is missed")
 	}
+}
+
+func TestARestoreTakesTheVerdictsOfEveryRecovery(t *testing.T) {
+	t.Parallel()
+	chain, entries := trusttest.Found(t, trusttest.Founding(4, 3, 0)), logtest.Tiny(0, 0, 30)
+	tree := func(size int) checkpoint.Tree {
+		return checkpoint.Tree{Size: uint64(size), Root: logtest.Root(entries[:size])}
+	}
+	verdicts := verdict.List{{Index: 3, Class: verdict.Voided, Fault: rules.Voided}, {Index: 15, Class: verdict.Voided, Fault: rules.Voided}}
+	for i, size := range []int{9, 20} {
+		record := trusttest.Recovery(chain.Current(), tree(size))
+		record.QuarantineRoot = verdicts[:i+1].Root()
+		chain = trusttest.Extend(t, chain, record)
+	}
+	from, dir := cosignedArchive(t, chain, entries), t.TempDir()
+	must(t, errors.Join(archive.PutQuarantine(from.Dir, verdicts), archive.KeepQuarantine(from.Dir, verdicts[:1].Store())))
+	_, err := Make(t.Context(), from.Dir, dir, chain, registrar)
+	must(t, err)
+	restored, err := archive.Open(t.TempDir(), archive.Options{Trust: chain, Seed: dir})
+	must(t, err)
+	defer restored.Close()
+	if lacksVerdicts(dir, chain) || lacksVerdicts(restored.Dir, chain) {
+		t.Errorf("verdicts are lacking in the restored archive, and in the backup: %t", lacksVerdicts(dir, chain))
+	}
+}
+
+// cosignedArchive returns an archive whose entries are cosigned in the chain's last epoch.
+func cosignedArchive(t *testing.T, chain *trust.Chain, entries [][]byte) *archive.Archive {
+	a, err := archive.Open(t.TempDir(), archive.Options{})
+	must(t, err)
+	t.Cleanup(func() { must(t, a.Close()) })
+	e, tree := chain.Current(), checkpoint.Tree{Size: uint64(len(entries)), Root: logtest.Root(entries)}
+	note := trusttest.Cosign(trusttest.Sign(e, tree), time.Unix(1e9, 0), e.Config.Cosigners()...)
+	must(t, errors.Join(a.Log.Append(entries), a.PutRecords(chain.Files()), a.PutCheckpoint(note.Bytes())))
+	return a
 }

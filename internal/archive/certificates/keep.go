@@ -22,6 +22,9 @@ import (
 // A node looks for what it lacks after lookEvery, and ever less often up to longestPause.
 const lookEvery, longestPause = time.Second, time.Minute
 
+// recheckEvery is how often it looks again at what it has.
+const recheckEvery = 24 * time.Hour
+
 // uncountedSuffix marks a certificate that waits for its verdicts. Nobody signs
 // their count, so it is not served until they have been counted.
 const uncountedSuffix = ".uncounted"
@@ -125,8 +128,8 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 			if record.Kind != trust.Recovery {
 				continue
 			}
-			if keepers[record.Epoch] == nil {
-				keepers[record.Epoch] = &keeper{dir: dir, recovery: record, heard: map[string]bool{}}
+			if k := keepers[record.Epoch]; k == nil || time.Since(k.began) > recheckEvery {
+				keepers[record.Epoch] = &keeper{dir: dir, recovery: record, began: time.Now(), heard: map[string]bool{}}
 			}
 			err := keepers[record.Epoch].complete(ctx, known, peers())
 			// It warns once, after about a minute: a recovery publishes only when it has ended.
@@ -142,6 +145,7 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 type keeper struct {
 	dir      string
 	recovery *trust.Record
+	began    time.Time
 	whole    bool            // both are served
 	strength []uint64        // of the best that was offered and stored
 	heard    map[string]bool // the peers that have sent a valid certificate
