@@ -37,13 +37,13 @@ From b-cluster (only read, but for 15):
 ### From reading, unless said otherwise
 
 - A seed of a later epoch, or a newer trust file, makes a replica or mirror with a full disk exit at its start (`Archive.adopt`, `Mirror.followEpoch`). Seen once, at a replica with a recovery's seed.
-- `adopt` copies only the latest verdicts of a backup, and a backup has no certificate. Mirrors seek both only at present peers, and "the archive is complete" covers neither. So they could be lost with the dropped mirrors, if the new ones start only after the record.
+- `adopt` copies only the latest verdicts of a backup, and a backup has no certificate. Mirrors seek both only at present peers, and "the archive is complete" covers neither. So they could be lost with the dropped mirrors, if the new ones start only after the record. **The verdicts: shown and [fixed](bugs/restore-drops-older-verdicts.md).** The rest is untried.
 - `replacedMirrors` ignores `--dial`. Its finder is built once, from the stored chain, which may not have the new epoch yet.
 - `takesV2` does not ask new cosigners for their version once the registry is of the new kind, and the roll call does not check a cosigner's role. Either gives a fence and then an epoch that cannot open.
 - After a fence, an upkeep in a new `--dir` that only wants to reopen with the same roster is told "nothing would change".
 - A replica that keeps `--await-seed` from its recovery, and loses the disk with both `--dir` and the seed, waits for ever, though its peers could fill it. One whose `--seed` has expired exits on an empty disk.
-- Epoch records, certificates and a replica's verdicts seem to be checked only at a start, and not daily (C30).
-- No erasure reaches the documents in a recovery's seed, which stays on each replica's machine. X46 does not list it.
+- Epoch records, certificates and a replica's verdicts seem to be checked only at a start, and not daily (C30). **Shown and [fixed](bugs/records-and-certificates-rot-until-a-restart.md).**
+- No erasure reaches the documents in a recovery's seed, which stays on each replica's machine. X46 does not list it. **True, by reading:** the limits now list it.
 - `backup --to` a fresh ext4 mount point would be refused for its `lost+found`.
 
 ### Tried, and held
@@ -69,7 +69,7 @@ All below is from reading.
 From reading, and not tried, unless said otherwise.
 
 - The author's admitted gaps that have no script: an address that is false in a node's own trust file is vouched for; a statement that 0.11.0 stored, or one edited after `draft`, can name a future entry, and mirrors now share it; padding stays on disk; a stalling mirror can hold a feed for 15 s; an unmounted seed directory counts as having answered (`Dir.packs` takes ENOENT for empty); a restored mirror serves passed-on data for up to a minute; an audit blames sources after a voided, passed-on erasure; over 1,048,576 absent documents.
-- A damaged file in a mirror's `erasures/` is never fetched again, since `learnFrom` only stats it. Peers stop reading that mirror's list at it.
+- A damaged file in a mirror's `erasures/` is never fetched again, since `learnFrom` only stats it. Peers stop reading that mirror's list at it. **[Fixed](bugs/documents-retired-trustee-revives-erased-data.md).**
 - "The archive is complete" does not wait for the dropped mirrors' statements.
 - A mirror no longer serves in packs the documents of a branch that it set aside. A recovery that takes that branch needs the mirror's directory.
 - A dropped mirror that never gets the record answers 403, which keeps its successors `filling`.
@@ -149,7 +149,7 @@ Not tried: partitions between nodes. The JavaScript example was only read.
 
 None of these is confirmed.
 
-1. **Damage under a running node is mended only at its next start, for records, certificates and verdicts.** The daily `Maintain` checks segments, documents and hints. `mendRecords` runs only in `Open`, and `keeper.whole` stays true, so `/archive/epochs/N` and `/certificates/N` would serve damaged bytes while the archive is "complete" (C30, C31). From reading.
+1. **Damage under a running node is mended only at its next start, for records, certificates and verdicts.** The daily `Maintain` checks segments, documents and hints. `mendRecords` runs only in `Open`, and `keeper.whole` stays true, so `/archive/epochs/N` and `/certificates/N` would serve damaged bytes while the archive is "complete" (C30, C31). From reading. **Shown and [fixed](bugs/records-and-certificates-rot-until-a-restart.md).**
 2. **A follower takes a failed survey for a survey** (`follower/cosigners.go` sets `surveyed` whatever happened), so one on an old disk with a stale upstream and slow witnesses would answer, and never stop (F5). From reading. It is the follower's copy of `record-old-disk-asks-once`.
 3. **A power cut of the witnesses can take all of a young epoch from their rings.** Three followers then found no true seal before a forgery, and served nothing until the recovery. The manual allows "their last seconds"; the loss seems to reach back to the kernel's last writeback. Seen once. Near Q110. Such a follower also logs `current` at checkpoint 0:0.
 4. **An audit exits 4 for a replica that is only still fetching its documents** after a recovery or restore ("284 documents lost or altered"). Seen twice.
@@ -320,7 +320,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 | New witnesses whose trust file has the upkeep's record count as having stored the holds (holds/handon.go, `offerToNext`). Losing the replicas just as the epoch opens may lose a pause. | Read only |
 | f0cb9252: `othersGoOn` goes by `vouches`, which is false in any stall of 2.5 s. A supervisor that keeps restarting a refused replica gets it in at the first stall. | Read only |
 | An upkeep's trust file drops a dropped mirror's unsigned address, so nodes that start with it may not reach that mirror for documents. | Read only |
-| `backup` ignores an unread source if only excused documents are missing (backup/make.go, `fill`). | Read only |
+| `backup` ignores an unread source if only excused documents are missing (backup/make.go, `fill`). | Read only. **Since shown and [fixed](bugs/backup-excuses-an-unread-source.md)** |
 
 ## Leads from the second check of the promises
 
@@ -372,7 +372,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 ## Leads from testing a recovery's kept intent
 
 - No full-size or bench run, no load with faults, no mixed cluster. 69138e4f was only read in part.
-- recover's last pass is still 2.3 million requests at full size, with no progress line, and the final guide waits for it.
+- recover's last pass is still 2.3 million requests at full size, with no progress line, and the final guide waits for it. **[Eased](bugs/own-copy-rests-on-one-nodes-word.md):** a quarter as many, with a progress line. The guide still waits.
 - If every mirror is down after the opening, handOnKept writes the whole log into the seed, with no look at free space.
 - copy.alone is not removed when a later run finds that the sources have those chunks.
 - A static tile server has no .p/1 tiles, so the last pass downloads its whole log.

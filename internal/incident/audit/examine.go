@@ -166,7 +166,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	a.Search().HearRest(s, f)
 	// The own copy must not hide that every source has lost some entries.
 	if a.Purpose == ForOperator && !f.Trial && !a.Scan {
-		if _, err := read.SomeOnlyKept(ctx); err != nil {
+		if _, err := read.OnlyKept(ctx); err != nil {
 			return nil, err
 		}
 	}
