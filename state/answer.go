@@ -111,6 +111,8 @@ type Holder struct {
 	CustodyUnconfirmed bool `json:"custody_unconfirmed,omitempty"`
 	// Contacts is filled only by a QueryHolder.
 	Contacts []Contact `json:"contacts,omitempty"`
+
+	importedKey string
 }
 
 // ConfirmCustody settles h's custody, if it is unconfirmed, by the pool of the same registry. Either may be nil.
@@ -274,7 +276,7 @@ func showHolder(id entry.HolderID, h rules.Holder) *Holder {
 	return &Holder{
 		ID: id, Handle: h.Handle(), Fields: fields, StaleDates: staleDatesOf(h.Fields, fields), Origin: originOf(h.Last, h.Imported, h.Floor),
 		TransferThreshold: int(h.Transfer.Need), ManageThreshold: int(h.Manage.Need), LastResort: h.LastResort,
-		Custodial: custodial, CustodyUnconfirmed: custodial && !h.FoundedInCustody(),
+		Custodial: custodial, CustodyUnconfirmed: custodial && !h.FoundedInCustody(), importedKey: importedKey(h),
 	}
 }
 

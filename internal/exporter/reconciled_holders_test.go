@@ -206,14 +206,6 @@ func TestAForgottenOmitStopsAFieldThatOnlyNewObjectsHave(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAHoldersLaterOrganisationIsProvenAbsent(t *testing.T) {
-	r := newCustodial(t, transitRows)
-	r.take(r.plan(transitRows, "organisation: ORG-B\norg-name: Beta\n\naut-num: AS2\norg: ORG-B\n\naut-num: AS1\n").Steps)
-	if len(r.txn.HoldersByHandle("ORG-B")) == 0 {
-		t.Skip("known issue: the key does not lead to a holder that the registry had before it")
-	}
-}
-
 func TestAForgottenOmitStopsAFieldThatNoStoredObjectShows(t *testing.T) {
 	const org = "organisation: A\norg-name: Alpha\n"
 	for _, field := range []string{"descr", "country"} {
@@ -260,5 +252,46 @@ func TestKnownIssueOneFreshIDCountsAsASale(t *testing.T) {
 	r := newCustodial(t, transitRows)
 	if len(r.plan(strings.ReplaceAll(transitRows, "|B\n", "|freshB\n")).Steps) > 0 {
 		t.Skip("known issue: the file is also that of a sale which keeps its date")
+	}
+}
+
+func TestAHolderIsFoundByAnOrganisationThatItGetsLater(t *testing.T) {
+	t.Parallel()
+	const set = "\nas-set: AS-B\nmembers: AS9\n"
+	dump := func(key string) string {
+		return fmt.Sprintf("organisation: %s\norg-name: Beta\n\naut-num: AS2\norg: %[1]s\n\naut-num: AS1\n%sowner-as: AS2\n", key, set)
+	}
+	for _, rows := range []string{transitRows, strings.ReplaceAll(transitRows, "|B\n", "|ENROLLED\n")} {
+		r := newCustodial(t, transitRows)
+		r.take(r.plan(rows).Steps)
+		id := r.holderOf("AS2")
+		for _, key := range []string{"12345", "ORG-B", "ORG-C"} { // a number cannot be a handle
+			r.take(r.plan(rows, dump(key)).Steps)
+			if found := r.txn.HoldersByHandle(key); key != "12345" && (len(found) != 1 || found[0] != id) {
+				t.Errorf("%s leads to %v", key, found)
+			}
+			r.wantRows(rows)
+			r.wantNoDifference(rows, dump(key))
+			r.wantNoDifference(r.export("delegated", everything), r.export("rpsl", everything))
+		}
+		spoilt := r.planWith(importer.Options{AcceptLoss: []string{"routing"}}, rows, strings.Replace(dump("ORG-C"), "AS9", "AS9!", 1))
+		if len(spoilt.Steps) > 0 {
+			t.Errorf("a set that is left out calls for %s", spoilt.Steps[0].Op)
+		}
+		r.claim(id)
+		r.wantRows(rows)
+		r.wantNoDifference(rows, dump("ORG-C"))
+	}
+}
+
+func TestAForgottenOmitStopsTheRowsExtensions(t *testing.T) {
+	extended := strings.ReplaceAll(transitRows, "|B\n", "|B|Jane Doe\n")
+	for _, later := range []string{extended, strings.Replace(extended, "asn|2|", "asn|3|", 1)} {
+		if newCustodial(t, transitRows).plan(later).CheckPublished(nil) == nil {
+			t.Errorf("nothing stops\n%s", later)
+		}
+		if err := newCustodial(t, extended).plan(later).CheckPublished(nil); err != nil {
+			t.Error(err)
+		}
 	}
 }

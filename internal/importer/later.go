@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/number"
 )
 
@@ -79,11 +80,15 @@ func (l *loader) leaveOut(o LeftOut, why string) {
 func (all StoredSets) staying(holdings []holding) StoredSets {
 	kept := StoredSets{}
 	for name, set := range all {
-		if h, err := soleHolder(holdings, set.owner()); err == nil && (h.identity == set.Holder || strings.EqualFold(h.id, set.Handle)) {
+		if h, err := soleHolder(holdings, set.owner()); err == nil && (h.identity == set.Holder || h.isCalled(set.Handle)) {
 			kept[name] = set
 		}
 	}
 	return kept
+}
+
+func (h *holder) isCalled(name string) bool {
+	return strings.EqualFold(h.id, name) || name != "" && strings.EqualFold(get(h.fields, rpsl.FieldOrganisation), name)
 }
 
 func (s StoredSet) owner() number.Range {

@@ -34,6 +34,7 @@ func (d disclosure) note(stored rules.Table, last rules.Write, edits map[string]
 	for f := range stored.Rows() {
 		switch {
 		case len(f.Value) == 0 || d.imported[string(f.Name)]:
+		case string(f.Name) == rpsl.FieldTail && !hasExtensions(rpsl.FieldTail, string(f.Value)):
 		case isImport(last):
 			d.imported[string(f.Name)] = true
 		default:
@@ -45,22 +46,35 @@ func (d disclosure) note(stored rules.Table, last rules.Write, edits map[string]
 			d.added[field]++
 		}
 	}
-	d.noteDuplicates(edits[rpsl.FieldDuplicates])
+	for _, field := range []string{rpsl.FieldDuplicates, rpsl.FieldTail} {
+		d.noteWithin(field, edits[field])
+	}
 }
 
 func (d disclosure) noteNew(object entry.Fields) {
 	for field, value := range object.All() {
 		if canBeOmitted(field) {
 			d.brought[field] = true
-		} else if field == rpsl.FieldDuplicates {
-			d.noteDuplicates(value)
 		}
+		d.noteWithin(field, value)
 	}
 }
 
-// noteDuplicates takes the objects that are folded into one field for new.
-func (d disclosure) noteDuplicates(objects string) {
-	for line := range strings.Lines(objects) {
+// hasExtensions reports whether a field is a row's tail with more than the id and the list of rows, which no --omit leaves out.
+func hasExtensions(field, value string) bool {
+	_, extensions := rpsl.CutTail(value)
+	return field == rpsl.FieldTail && extensions != ""
+}
+
+// noteWithin takes for new a row's extensions, and the objects that are folded into one field.
+func (d disclosure) noteWithin(field, value string) {
+	if hasExtensions(field, value) {
+		d.brought[field] = true
+	}
+	if field != rpsl.FieldDuplicates {
+		return
+	}
+	for line := range strings.Lines(value) {
 		if field, _, ok := strings.Cut(line, ": "); ok && canBeOmitted(field) {
 			d.brought[field] = true
 		}
@@ -73,7 +87,7 @@ func canBeOmitted(field string) bool {
 
 func (d disclosure) has(field string) bool { return d.imported[field] || d.stored[field] > 0 }
 
-// followsObjects is false if a registry has nothing but rows. An import refuses to omit a field that no file has, so it can then have omitted only their country.
+// followsObjects is false if a registry has nothing but rows. An import refuses to omit a field that no file has, so it can then have omitted only their country or extensions.
 func followsObjects(s *state.State) bool {
 	for _, holder := range s.Holders() {
 		if holder.Fields.Get(rpsl.FieldOrganisation) != "" {
@@ -95,7 +109,7 @@ func (p *Plan) CheckPublished(named []string) error {
 	unnamed := map[string]bool{}
 	for _, d := range []disclosure{p.ofRecords, p.ofHolders} {
 		for field := range d.brought {
-			if (p.followsObjects || field == "country") && !p.ofRecords.has(field) && !p.ofHolders.has(field) && !slices.Contains(named, field) {
+			if (p.followsObjects || !isFromAnObject(field)) && !p.ofRecords.has(field) && !p.ofHolders.has(field) && !slices.Contains(named, field) {
 				unnamed[field] = true
 			}
 		}

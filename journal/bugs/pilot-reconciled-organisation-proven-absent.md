@@ -12,4 +12,4 @@
 
 **Cost.** Such a holder is no longer found by its id.
 
-**Left.** A holder that the registry had before it got an organisation is still not found by that key: `TestKnownIssueAHoldersLaterOrganisationIsProvenAbsent`.
+**Later.** The same was [mended](organisation-key-proven-absent.md) for a holder that the registry had before its organisation.

@@ -13,5 +13,4 @@
 
 **Cost.** None beyond [the new wording](spec-whois-proves-routes-absent.md).
 
-**What remains.** RDAP's entity is written from the holdings alone, so it still lists both, and their self links lead to the wider record. The tester's script fails on that part, and `TestKnownIssueAnEntitysNetworkLinksToAWiderRecord` shows it.
-A fix needs a proof for each holding on the page, and pages that end by their size. `-i org` too shows the holdings under an imported record that was never edited, since that may span several holders.
+**Later.** RDAP's entity was [mended](entity-links-to-a-wider-record.md) in wording 11.

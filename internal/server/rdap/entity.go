@@ -28,8 +28,6 @@ var afterAutnums = string(entry.Name{Range: number.Single(number.ASN, number.ASN
 // entityPath goes by id, since a handle can move or be shared.
 func entityPath(id entry.HolderID) string { return "/entity/" + id.String() }
 
-func isAutnum(h state.Holding) bool { return h.Range.Family == number.ASN }
-
 // holder answers for a holder, with a page of its holdings.
 func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	if r.Version >= 3 {
@@ -45,7 +43,7 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	if err != nil || q.Check() != nil {
 		return http.StatusBadRequest, "The cursor must come from the previous page's next link."
 	}
-	a := r.AskHolder(q)
+	objects, a := held(r, q)
 	if len(a.Ambiguous) > 0 {
 		return http.StatusNotFound, fmt.Sprintf("Several holders have that handle. Ask for one by its id: %v", a.Ambiguous)
 	}
@@ -53,25 +51,37 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 		return http.StatusNotFound, fmt.Sprintf("No holder is named %q.", key)
 	}
 	w.entity(a.Holder, true, a.Next)
-	autnums, networks := lists(r, a)
+	autnums, networks := lists(r, objects, a)
 	w.holdings("networks", networks)
 	w.holdings("autnums", autnums)
 	w.truncated = a.Next != nil || q.After != ""
 	return http.StatusOK, ""
 }
 
+// held returns the objects on a page of a holder's holdings.
+func held(r *reading.Reading, q state.Query) (objects []reading.Object, a *state.Answer) {
+	if r.Version >= reading.HeldVersion {
+		return r.Held(q)
+	}
+	a = r.AskHolder(q)
+	for _, h := range a.Holdings {
+		objects = append(objects, reading.Bare(h))
+	}
+	return objects, a
+}
+
 // lists divides a page of holdings. Autnums come first, but an entity that has
 // networks must show one (NRO profile, 5.1.2). So if autnums fill the first page,
 // the first network moves there.
-func lists(r *reading.Reading, a *state.Answer) (autnums, networks []state.Holding) {
-	split := slices.IndexFunc(a.Holdings, func(h state.Holding) bool { return !isAutnum(h) })
+func lists(r *reading.Reading, objects []reading.Object, a *state.Answer) (autnums, networks []reading.Object) {
+	split := slices.IndexFunc(objects, func(o reading.Object) bool { return o.Range.Family != number.ASN })
 	if split < 0 {
-		split = len(a.Holdings)
+		split = len(objects)
 	}
-	autnums, networks = a.Holdings[:split], a.Holdings[split:]
+	autnums, networks = objects[:split], objects[split:]
 	switch after := a.Query.After; {
 	case after == "" && a.Next != nil && len(networks) == 0:
-		networks = r.Ask(state.Query{Kind: state.QueryHoldings, Holder: a.Holder.ID, After: afterAutnums, Limit: 1}).Holdings
+		networks, _ = held(r, state.Query{Kind: state.QueryHoldings, Holder: a.Holder.ID, After: afterAutnums, Limit: 1})
 	case after != "" && len(networks) > 0:
 		if last, _ := number.Decode([]byte(after[1:])); last.Family == number.ASN {
 			networks = networks[1:]
@@ -81,16 +91,16 @@ func lists(r *reading.Reading, a *state.Answer) (autnums, networks []state.Holdi
 }
 
 // holdings leaves out an empty list, as the NRO profile demands (5.1.2).
-func (w *writer) holdings(name string, list []state.Holding) {
+func (w *writer) holdings(name string, list []reading.Object) {
 	if len(list) == 0 {
 		return
 	}
 	w.key(name)
 	w.raw("[")
-	for _, h := range list {
+	for _, o := range list {
 		w.next()
 		w.raw("{")
-		o := reading.Bare(h)
+		o.Fields, o.StaleDates = nil, state.StaleDates{}
 		p := place{handle: o.Range.String()}
 		if w.version > 1 {
 			p.query = queryFor(o) // an assignment may fill the holding

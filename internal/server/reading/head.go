@@ -48,6 +48,8 @@ type Head struct {
 	hasSets bool
 	// pool shows whether the registry has a custodian.
 	pool *state.Holder
+	// otherNames is nil in a verifier.
+	otherNames *nameIndex
 }
 
 func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *state.Answer, packed string, fence *trust.Fence) *Head {
@@ -82,7 +84,7 @@ func NewHead(registry string, cosigned time.Time, seal receipt.Receipt, s *state
 		}
 	}
 	head := newHead(registry, trust.NumberOf(seal.Checkpoint.Checkpoint), cosigned, pool, packed, fence)
-	head.hasSets = s.Meta().HasSets()
+	head.hasSets, head.otherNames = s.Meta().HasSets(), new(nameIndex)
 	return head
 }
 

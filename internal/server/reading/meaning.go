@@ -42,15 +42,6 @@ func Mailbox(version byte, stored map[string]string) string {
 	return mailbox
 }
 
-// AskHolder is Ask for a query that names a holder, perhaps by the key that it was imported with.
-func (r *Reading) AskHolder(q state.Query) *state.Answer {
-	a := r.Ask(q)
-	if byKey, ok := a.ByOrganisation(); ok && r.Version >= CheckedVersion {
-		return r.Ask(byKey)
-	}
-	return a
-}
-
 // dateTransferred gives a holding that was transferred its holder's country and the transfer's
 // day, where its own record has none, as the statistics do.
 func dateTransferred(o *Object, h *state.Holding, holder *state.Holder) {

@@ -169,14 +169,21 @@ func (r *Reading) objectOf(h state.Holding) (o Object, listed bool) {
 	}
 	o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
 	wider := covering[own].Range
-	if r.Version < AgreeingVersion || wider == h.Range || !covering[own].hasOneHolder() {
+	mayBeShared := !covering[own].hasOneHolder()
+	if r.Version < AgreeingVersion || wider == h.Range || mayBeShared && r.Version < HeldVersion {
 		return o, true
 	}
 	o.Range = wider
-	before, some := wider.Below(h.Range)
-	if !some {
-		return o, true
+	if before, some := wider.Below(h.Range); some {
+		previous := r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(before.Family, before.Last), Limit: 1}).Holding
+		if previous != nil && previous.Holder == h.Holder && wider.Contains(previous.Range) {
+			return o, false
+		}
 	}
-	previous := r.Ask(state.Query{Kind: state.QueryNumbers, Range: number.Single(before.Family, before.Last), Limit: 1}).Holding
-	return o, previous == nil || previous.Holder != h.Holder || !wider.Contains(previous.Range)
+	if mayBeShared {
+		if cut, _ := r.Covering(h.Range); own < len(cut) {
+			o.Range = cut[own].Range
+		}
+	}
+	return o, true
 }

@@ -31,7 +31,7 @@ const (
 	WhoisVersion = newestVersion
 	RDAPVersion  = newestVersion
 
-	newestVersion = edgeZonesVersion
+	newestVersion = HeldVersion
 )
 
 // insideVersion is the first wording that lists the objects inside a range rightly.
@@ -48,6 +48,9 @@ const AgreeingVersion = 9
 
 // edgeZonesVersion is the first wording whose lists have the zones of a prefix that reaches over one end of their range.
 const edgeZonesVersion = 10
+
+// HeldVersion is the first wording whose lists of what a holder holds all have the objects that lookups give.
+const HeldVersion = 11
 
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.
@@ -84,6 +87,8 @@ type Reading struct {
 	// proofs are those of the verified answers. A rewording takes its own from here, in any order.
 	proofs      map[state.Query][]byte
 	isRewording bool
+	// suggested is what suggestHolder returned, which a rewording takes over.
+	suggested []byte
 	// atEdges are the records at the two ends of a list's range. listedAll says that one query has shown all that lie inside it.
 	atEdges   []state.Record
 	listedAll bool
@@ -171,9 +176,7 @@ func (r *Reading) askStored(q state.Query) *state.Answer {
 		r.proof = append(r.proof, r.proofs[q]...)
 		answer, r.err = state.Verify(r.root, q, r.proof[start:])
 	default:
-		if size := r.unread.Take(4); len(size) == 4 {
-			r.proof = append(r.proof, r.unread.Take(uint64(binary.BigEndian.Uint32(size)))...)
-		}
+		r.proof = append(r.proof, r.takePart()...)
 		answer, r.err = state.Verify(r.root, q, r.proof[start:])
 		r.verified, r.proofs[q] = append(r.verified, answer), r.proof[start:]
 	}
@@ -183,6 +186,14 @@ func (r *Reading) askStored(q state.Query) *state.Answer {
 	}
 	answer.Holder.ConfirmCustody(r.pool)
 	return answer
+}
+
+// takePart returns the next part of a verifier's proof.
+func (r *Reading) takePart() []byte {
+	if size := r.unread.Take(4); len(size) == 4 {
+		return r.unread.Take(uint64(binary.BigEndian.Uint32(size)))
+	}
+	return nil
 }
 
 // Disclaim notes that an old wording says something here that the proof does not show.

@@ -11,7 +11,7 @@ func (r *Reading) DisclaimDifference(said []byte, say func(*Reading) []byte) {
 	}
 	newest := Begin(r.Head, nil, newestVersion, r.Request)
 	defer newest.Free()
-	newest.root, newest.proofs, newest.isRewording = r.root, r.proofs, true
+	newest.root, newest.proofs, newest.suggested, newest.isRewording = r.root, r.proofs, r.suggested, true
 	if !bytes.Equal(say(newest), said) || newest.err != nil {
 		r.Disclaim("that a server of this release would give the same answer, with nothing added")
 	}

@@ -80,6 +80,26 @@ func Found(t testing.TB, founding *trust.Record) *Registry {
 	return r
 }
 
+// Import founds a registry with a manifest of these items.
+func Import(t testing.TB, items ...entry.Imported) *Registry {
+	var manifest entry.Manifest
+	for _, item := range items {
+		if err := manifest.Add(item); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first, chunks := manifest.Finish()
+	founding := trusttest.Founding(5, 4, 3)
+	founding.Import = first
+	r := Found(t, founding)
+	for _, chunk := range chunks {
+		rules.Import(r.txn, uint64(len(r.entries)), chunk)
+		r.append(chunk)
+	}
+	r.seal()
+	return r
+}
+
 // Range parses numbers that are known to be well written.
 func Range(text string) number.Range {
 	r, err := number.Parse(text)

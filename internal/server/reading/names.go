@@ -1,0 +1,64 @@
+package reading
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+// namesVersion is the first wording that finds a holder by its [state.Holder.OtherNames] and its imported id.
+const namesVersion = 11
+
+// AskHolder is Ask for a query that names a holder, perhaps as the old database did.
+func (r *Reading) AskHolder(q state.Query) *state.Answer {
+	a := r.Ask(q)
+	byKey, isAbsent := a.ByOrganisation()
+	switch {
+	case !isAbsent || r.Version < CheckedVersion:
+		return a
+	case r.Version < namesVersion:
+		return r.Ask(byKey)
+	}
+	for _, byIdentity := range a.ByIdentity() {
+		if other := r.Ask(byIdentity); other.Holder.WasImportedAs(q.Handle) {
+			return other
+		}
+	}
+	name := rules.FoldHandle(q.Handle)
+	id := r.suggestHolder(name)
+	if len(id) != len(q.Holder) {
+		return a
+	}
+	q.Holder, q.Handle = entry.HolderID(id), ""
+	if a = r.Ask(q); r.err == nil && (a.Holder == nil || !slices.Contains(a.Holder.OtherNames(r.pool), name)) {
+		r.err = errors.New("it shows a holder that does not have the name which was asked for")
+	}
+	return a
+}
+
+// A nameIndex is built when a name is first missed at its checkpoint.
+type nameIndex struct {
+	build   sync.Once
+	holders map[string]entry.HolderID
+}
+
+// suggestHolder returns the id of the holder that has a name which the state does not index, if
+// there is one. A replica puts that in the proof, from which a verifier takes it. Its absence proves nothing.
+func (r *Reading) suggestHolder(name string) []byte {
+	switch {
+	case r.state != nil && r.otherNames != nil:
+		r.otherNames.build.Do(func() { r.otherNames.holders = r.state.HoldersByOtherName() })
+		if id, ok := r.otherNames.holders[name]; ok {
+			r.suggested = id[:]
+		}
+	case r.state == nil && !r.isRewording:
+		r.suggested = r.takePart()
+	}
+	r.proof = append(binary.BigEndian.AppendUint32(r.proof, uint32(len(r.suggested))), r.suggested...)
+	return r.suggested
+}
