@@ -241,6 +241,9 @@ func TestARegistryOfRowsAgreesWithItsOwnRPSL(t *testing.T) {
 	r := newCustodial(t, transitRows)
 	rows, objects := r.export("delegated", everything), r.export("rpsl", everything)
 	r.wantNoDifference(rows, objects)
+	claimed := newCustodial(t, transitRows)
+	claimed.claim(entry.ImportedHolder("A"))
+	claimed.wantNoDifference(rows, objects)
 	r.take(r.plan(rows, strings.ReplaceAll(objects, "EXAMPLE", "OTHER")).Steps)
 	if got := r.export("rpsl", everything); strings.Contains(got, "EXAMPLE") {
 		t.Errorf("another source is not followed:\n%s", got)

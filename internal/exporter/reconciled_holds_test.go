@@ -138,7 +138,10 @@ func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
 		"a route with no sale":     {[]string{transitRows, whole}, []string{transitRows, half}, "10.0.1.0/25", "AS9"},
 		"a reverse domain":         {[]string{wide, "domain: " + zone}, []string{wideSold, "domain: 1." + zone}, "10.0.1.0/25", "ns.example.net"},
 		"a domain with no sale":    {[]string{wide, "domain: " + zone}, []string{wide, "domain: 1." + zone}, "10.0.1.0/25", "ns.example.net"},
-		"a set":                    {[]string{autNums, set}, []string{sellFirst(autNums), set}, "AS5", " AS-TRANSIT"},
+		"the domain of a row": {
+			[]string{strings.Replace(wideSold, "|B\n", "|A\n", 1), "domain: 0." + zone}, []string{wide, "domain: " + zone}, "10.0.1.0/25", "ns.example.net",
+		},
+		"a set": {[]string{autNums, set}, []string{sellFirst(autNums), set}, "AS5", " AS-TRANSIT"},
 		"an assignment": {
 			[]string{transitRows, "inetnum: 10.0.1.0/25\nnetname: CAFE\n"}, []string{transitRows, "inetnum: 10.0.1.0/24\nnetname: CAFE\n"}, "10.0.1.0/25", "CAFE",
 		},

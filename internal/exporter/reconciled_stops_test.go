@@ -96,3 +96,20 @@ func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 		t.Error("the return is undone")
 	}
 }
+
+func TestAnEndMarkIsNeverPartOfTheLastValue(t *testing.T) {
+	_, err := importer.Options{}.Load(saved(t, transitRows, "inetnum: 10.0.0.0/24\nsource: EXAMPLE% end of dump\n")...)
+	if err == nil || !strings.Contains(err.Error(), "line of its own") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAMembersObjectThatIsLeftOutRaisesNoAlarm(t *testing.T) {
+	r := newCustodial(t, transitRows, transitObjects)
+	r.claim(entry.ImportedHolder("A"))
+	for _, class := range []string{"route", "domain", "as-set"} {
+		if plan := r.planWith(importer.Options{AcceptLoss: []string{class}}, transitRows, transitObjects); len(plan.Alarms)+len(plan.Refused)+len(plan.Steps) > 0 {
+			t.Errorf("without %s: %q, %q, %v", class, plan.Alarms, plan.Refused, plan.Steps)
+		}
+	}
+}

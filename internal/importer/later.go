@@ -122,22 +122,22 @@ func (p *setPlacer) checkStoredName(o *setObject, inFiles map[string]bool) error
 	return nil
 }
 
-// keepStoredSets places the stored members of each set that was left out. Only those sets remain in l.leftOut.
+// keepStoredSets places the stored members of each set that was left out. Only those sets remain in l.leftOut, unless they are a member's.
 func (l *loader) keepStoredSets(p *setPlacer, paired map[string]*holder, inFiles, placed map[string]bool) {
 	l.leftOut = slices.DeleteFunc(l.leftOut, func(o LeftOut) bool {
 		if o.Class != "as-set" {
 			return false
 		}
 		stored, ok := p.storedAs(o.owners, l.organisation(o.owners.org, paired), inFiles)
-		if !ok || stored.Independent || placed[o.Set] {
+		if !ok || placed[o.Set] {
 			return true
 		}
 		if p.taken[stored.Name] {
-			return false
+			return stored.Independent
 		}
-		if err := p.place(&setObject{name: stored.Name, members: stored.Members, at: o.Place}, nil); err != nil {
+		if err := p.place(&setObject{name: stored.Name, members: stored.Members, at: o.Place}, nil); err != nil && !stored.Independent {
 			l.report.add(o.Place, Conflict, "the registry would lose %s, since %v; remove another", stored.Name, err)
 		}
-		return false
+		return stored.Independent
 	})
 }

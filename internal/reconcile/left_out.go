@@ -48,9 +48,10 @@ func (w *recordWriter) keepLeftOut(d *dump) (assignments map[entry.Name]bool) {
 		switch name := (entry.Name{Kind: entry.KindAssignment, Range: o.Numbers}); {
 		case o.Set != "":
 			w.refuseLeftOut(o)
-		case o.Numbers == number.Range{}, w.isAMembers(o.Numbers):
+		case o.Numbers == number.Range{}:
 		case o.Class != "":
 			byRecord[inforce.Name(o.Numbers)] = append(byRecord[inforce.Name(o.Numbers)], o)
+		case w.isAMembers(o.Numbers):
 		case slices.ContainsFunc(spans.Overlapping(d.holdings, o.Numbers), func(row holding) bool { return len(w.liveIn(name, row.Range)) > 0 }):
 			assignments[name] = true
 			w.refuseLeftOut(o)
@@ -87,7 +88,7 @@ func (w *recordWriter) withStored(name entry.Name, wanted entry.Fields, objects 
 				kept[field] = value
 			}
 		}
-		if len(kept) > before {
+		if len(kept) > before && !w.isAMembers(o.Numbers) {
 			w.refuseLeftOut(o)
 		}
 	}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,4 +41,18 @@ func TestReconcilingStopsAtWhatNobodyDecided(t *testing.T) {
 	s.run(0, "transfer 10.4.0.0/22 --to ALPHA"+custodian+registrar)
 	s.run(1, command, "--accept-loss newer-rows", "0 were saved")
 	s.run(0, command+" --accept-loss newer-rows", "1 transfer")
+}
+
+func TestAHolderThatGetsAnOrganisationIsFoundByBothNames(t *testing.T) {
+	s := newScene(t)
+	s.dump()
+	s.write("db", "organisation: ORG-A1\norg-name: Alpha Ltd\n\ninetnum: 10.1.0.0/22\norg: ORG-A1\n\n% end of dump\n")
+	s.run(0, "reconcile later db"+custodian+registrar)
+	for _, name := range []string{"org-a1", "alpha"} {
+		s.run(0, "lookup "+name, "Alpha Ltd")
+		s.rdap("/entity/"+name, http.StatusOK, "Alpha Ltd")
+		s.whois(name, "Alpha Ltd")
+	}
+	s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")
+	s.run(0, "holder claim ALPHA --key member.key"+custodian+registrar)
 }
