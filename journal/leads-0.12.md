@@ -91,24 +91,24 @@ A mirror replaced at the same URL. A recovery with no mirrors, `--deliver` and 1
 
 ## Leads: importer, reconcile, record sync
 1. Seen once: since b77f7498 a killed sync leaves its unsent steps noted too. A `--prune` rerun with a shorter file logged a create and a delete for each of 6,000 rows that were never sent (22,000 changes; 0.11.0: 10,000). The result is right, but those ranges become public.
-2. Seen once: `reconcile later.manifest` stops at any deletion and advises an end mark, which a manifest does not carry. By reading, with `missing-objects` it then deletes what the import left out.
-3. Seen once: reconciling the registry's own export raises alarms for a claimed holder whose row had no object (`source`, `organisation`). Compare X48 and pilot-reconcile-alarms-on-a-true-dump.
-4. Not tried (author's notes): a hold that begins in mid-run refuses reconcile's restoration, or a sync's row after its deletion.
+2. Seen once: `reconcile later.manifest` stops at any deletion and advises an end mark, which a manifest does not carry. By reading, with `missing-objects` it then deletes what the import left out. **Open:** a manifest does not record what was left out.
+3. Seen once: reconciling the registry's own export raises alarms for a claimed holder whose row had no object (`source`, `organisation`). Compare X48 and pilot-reconcile-alarms-on-a-true-dump. **No longer shows:** `TestARegistryOfRowsAgreesWithItsOwnRPSL`.
+4. Not tried (author's notes): a hold that begins in mid-run refuses reconcile's restoration, or a sync's row after its deletion. **Shown for reconcile:** late-hold-ends-a-route.
 5. Not tried (author's notes): a set renamed to its full name is exported under the old one. A cut dump passes the founding import (X48).
 6. By reading: an older file still undoes a return to the pool of numbers that were added after the founding. The state does not tell such a return from an addition.
 7. By reading: with one of several marked dumps left out, or all of them for objects written since the import, only a large loss stops the run.
-8. By reading: `dump && echo '% end of dump'` after a dump with no last newline joins the mark to the last value.
+8. By reading: `dump && echo '% end of dump'` after a dump with no last newline joins the mark to the last value. **Shown and fixed:** end-mark-joins-the-last-value.
 9. By reading: a set that moves to a held AS number is deleted at the old one. A left-out set that has lost a page is placed again with fewer members.
 10. By reading: syncs read their file before their turn, and turns are not in order, so of two that wait the older file may win.
 11. Seen once, at dc5e01a0: sold numbers with no record are dated by the day of the run. A backlog file that sells them again stops as "older".
 12. Seen three times: a row is split with no sale, and one part is too large. The other part and its route wait in every run (as the manual says).
-13. Seen once, also in 0.11.0: a claimed holder's imported set or domain that `--accept-loss routing` leaves out raises an alarm, though the dump has it.
+13. Seen once, also in 0.11.0: a claimed holder's imported set or domain that `--accept-loss routing` leaves out raises an alarm, though the dump has it. **Shown and fixed:** members-left-out-object-is-an-alarm.
 14. By reading: `stuckBehind` scans all stuck deletions for each creation, again for each batch. A hold on a very large renumbering may be slow.
-15. By reading: a sale cuts a route that spans rows, and a hold in the unsold row refuses its successor. The transfer does not wait.
+15. By reading: a sale cuts a route that spans rows, and a hold in the unsold row refuses its successor. The transfer does not wait. **Shown and fixed:** late-hold-ends-a-route.
 
 ## Leads of the last tester (6fa8c5ac): read, and not run
 
-1. `sender.send` recomputes ties only between batches of 1,000, and `restore` undoes only deletions. So the edits that remove a row's reverse domain should be lost under a late hold, as its route is.
+1. `sender.send` recomputes ties only between batches of 1,000, and `restore` undoes only deletions. So the edits that remove a row's reverse domain should be lost under a late hold, as its route is. **Does not show** after late-hold-ends-a-route.
 2. A dump that joins routes *and* changes their origin, beside a hold, leaves the unheld part with no route. 3a398ded chose that, and the manual does not say so.
 3. (Fixed: last-doubt-lets-trustees-sign-a-deletion-by-name.) `FitsAnOrder` needs the unsigned note `replaces`, which "a program that signs a file may drop". Without it, a deletion by name passes as an order.
 4. `change submit --replace` of 0.11.0 may still write `replaces` on a bundle's routes, which the new program then refuses as an order.
@@ -390,7 +390,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 
 ## Leads from testing the later changes to `reconcile`
 
-- With fresh ids and no organisations, a sale that keeps its dates can pass for a fresh id. On AFRINIC's two files with ids hashed: 231 enrolments and 902 transfers, against 236 and 935.
-- By reading: a hold that begins mid-run still ends such a set.
+- With fresh ids and no organisations, a sale that keeps its dates can pass for a fresh id. On AFRINIC's two files with ids hashed: 231 enrolments and 902 transfers, against 236 and 935. **No fix exists:** some-fresh-ids-count-as-sales.
+- By reading: a hold that begins mid-run still ends such a set. **Shown and fixed:** late-hold-ends-a-route.
 - A hold on the SOLD AS number leaves the set at both AS numbers meanwhile (seen once).
 - reconcile deletes a withheld e-mail line (LACNIC's city) without printing the import's "Left out" sentence.
