@@ -59,6 +59,14 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 		signatures.Copies, signatures.Returned = slices.Concat(given, copies), ceremony.ReadInbox(returned.dir)
 		return &signatures
 	}
+	var opened stop
+	running, ended := context.WithCancel(cmd.Context())
+	defer ended()
+	options.Opened = func(o *recovery.Outcome) {
+		if opened = f.stopAt(cmd, signatures, o, nil); opened.guide != nil {
+			go f.guideEarly(running, opened.guide, options.Log)
+		}
+	}
 	outcome, err := recovery.Run(cmd.Context(), options)
 	for draft.next != nil || outcome.Superseded {
 		if draft.next != nil {
@@ -76,7 +84,19 @@ func (f *recoverFlags) advance(cmd *cobra.Command, options recovery.Options) sto
 		}
 		return reached
 	}
+	if err == nil && opened.guide != nil {
+		return opened
+	}
 	return f.stopAt(cmd, signatures, outcome, err)
+}
+
+// guideEarly shows the final guide if the last checks keep the command running for more than a moment.
+func (f *recoverFlags) guideEarly(running context.Context, g *guide, log *progress.Log) {
+	if sleep.For(running, 5*time.Second) {
+		var text strings.Builder
+		g.write(&text)
+		log.Printf("the last checks go on. Begin these steps now, but leave any with --dir %s until this command has ended.\n%s", f.dir, &text)
+	}
 }
 
 // An inbox is the directory to which trustees' signed copies come back.

@@ -394,3 +394,19 @@ func TestWhatAnHonestNodeHasLostCanBeGivenUp(t *testing.T) {
 		t.Error("the record gives up nothing")
 	}
 }
+
+func TestTheFinalGuideNeedNotWaitForTheLastSearchOfTheSources(t *testing.T) {
+	s := standBy(t)
+	other := s.node.archive
+	swapDisks := func(*recovery.Outcome) {
+		s.node.mu.Lock()
+		defer s.node.mu.Unlock()
+		s.node.archive, other = other, s.node.archive
+	}
+	s.serveRotten()
+	swapDisks(nil)
+	s.options.Opened = swapDisks
+	if must(recovery.Run(t.Context(), s.options)); !s.seedHoldsFirstChunk(workdir.SeedDir) {
+		t.Error("the sources were not searched after the opening was told")
+	}
+}

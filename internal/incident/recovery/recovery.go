@@ -76,6 +76,8 @@ type Options struct {
 	// Await, if set, is called whenever signatures are lacking. It returns all that there are once more have come, or nil
 	// to end the run. If it waits, it should call meanwhile again and again, which gets the next step ready.
 	Await func(o *Outcome, w *ceremony.Waiting, meanwhile func()) *ceremony.Signatures
+	// Opened, if set, is called once only the checks of the own copy are left, which take minutes for a long log.
+	Opened func(*Outcome)
 }
 
 // Outcome is how far a recovery has come.
@@ -209,6 +211,10 @@ func (r *recovery) conclude(ctx context.Context) error {
 	}
 	if err := r.past.keepFinalSeed(r.certificate); err != nil {
 		return fmt.Errorf("the seed is ready, but notices need its copy too, so run the same command again: %w", err)
+	}
+	if r.Opened != nil && r.dir.has(copyOwed) {
+		r.Earlier = false
+		r.Opened(&r.Outcome)
 	}
 	if err := r.rehashCopy(ctx); err != nil {
 		return err
