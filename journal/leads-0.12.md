@@ -372,7 +372,7 @@ From c-record, at 1950bdac (read, not run, unless said):
 ## Leads from testing a recovery's kept intent
 
 - No full-size or bench run, no load with faults, no mixed cluster. 69138e4f was only read in part.
-- recover's last pass is still 2.3 million requests at full size, with no progress line, and the final guide waits for it. **[Eased](bugs/own-copy-rests-on-one-nodes-word.md):** a quarter as many, with a progress line. The guide still waits.
+- recover's last pass is still 2.3 million requests at full size, with no progress line, and the final guide waits for it. **[Eased](bugs/own-copy-rests-on-one-nodes-word.md):** a quarter as many, with a progress line, and the guide comes meanwhile.
 - If every mirror is down after the opening, handOnKept writes the whole log into the seed, with no look at free space.
 - copy.alone is not removed when a later run finds that the sources have those chunks.
 - A static tile server has no .p/1 tiles, so the last pass downloads its whole log.
