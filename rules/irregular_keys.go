@@ -79,8 +79,15 @@ func irregularKeys(r Reader, a *Act) Irregularity {
 }
 
 func (w RecordWrite) irregularKeys() Irregularity {
+	if !w.Meta.CountsKeys() {
+		return Regular
+	}
+	return w.lackingKeys()
+}
+
+func (w RecordWrite) lackingKeys() Irregularity {
 	switch {
-	case w.Op.Name.Kind != entry.KindHolding || !w.Meta.CountsKeys():
+	case w.Op.Name.Kind != entry.KindHolding:
 	case w.statement().Changed != 0 && !isApproved(w.Keys, w.Act):
 		return UnapprovedFact
 	case w.Meta.since7() && len(givesAliases(w.Op)) > 0 && !isApproved(w.Keys, w.Act):

@@ -107,16 +107,6 @@ func TestKnownIssueAnEarlierProgramsEndedSetComesBack(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOldRulesListNoUnapprovedName(t *testing.T) {
-	holdsUnder(t, 4, "a new name that the leader refuses takes effect, and no audit lists it", func(l *leader) bool {
-		renaming := l.draft(l.set(map[string]string{"name": "A Central Bank"}), alice)
-		if renaming.Index = l.size; rules.Admit(l.txn, renaming, now) == nil {
-			t.Fatal("the leader takes a new name without the registrar")
-		}
-		return l.wouldList(renaming) || !l.apply(renaming).Effect
-	})
-}
-
 func TestKnownIssueAnOrderForSeveralHoldersFallsWithOne(t *testing.T) {
 	l, heir := newLeader(t), sig.PublicKey{9}
 	bindsBeside := func(other entry.HolderID) bool {

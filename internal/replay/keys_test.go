@@ -86,6 +86,12 @@ const tooFewKeys = `
 	a set alpha routing-threshold=                        ? too-few-keys
 `
 
+// isForReview reports whether a line of tooFewKeys has a remark, though it is regular, under rules that count no keys.
+// A replay does not know there whether a holder that sets its own country has received numbers.
+func isForReview(line, kind string) bool {
+	return kind == "unapproved-fact" || kind == "too-few-keys" || strings.Contains(line, " set ") && strings.Contains(line, "country=US")
+}
+
 func TestAChangeWithTooFewKeysIsIrregularOnlyUnderTheNewestRules(t *testing.T) {
 	for _, how := range []string{"kept", "voided", "version 4"} {
 		for _, spaced := range []bool{false, true} {
@@ -102,6 +108,8 @@ func TestAChangeWithTooFewKeysIsIrregularOnlyUnderTheNewestRules(t *testing.T) {
 						if how == "voided" && kind != "false-claim" {
 							line, want[label] = line+" => voided voided", kind+" voided"
 						}
+					} else if how == "version 4" && isForReview(line, kind) {
+						line, want[label] = label+": "+line, "regular"
 					}
 					text.WriteString(line + "\n")
 				}

@@ -121,7 +121,9 @@ func (p *plainReplay) change(index uint64, c *entry.Change) {
 	displaced := rules.Displaced(p.txn, act)
 	unfounded, isFirst := plainFacts{p.txn}.isUnfounded(c.Op), plainFacts{p.txn}.isFirstReceipt(c.Op)
 	why.EndsUnseenList = rules.EndsUnseenList(p.txn, act)
+	lacksKeys := rules.LacksUncountedKeys(p.txn, act)
 	out := rules.Apply(p.txn, act)
+	why.NoteKeys(lacksKeys, &out)
 	why.NoteRecordWrite(act, p.txn.Meta(), displaced, &out)
 	why.NoteStated(stated, &out)
 	why.FalseClaim = why.Stated.Claimed != 0 && unfounded

@@ -101,9 +101,9 @@ func writeLeftStanding(w io.Writer, f *findings.Findings, record *trust.Record) 
 			}
 		}
 	}
-	if len(record.Ruling.Stolen)+len(record.Ruling.Void) == 0 && f.Reviewable > 0 {
+	if len(record.Ruling.Stolen)+len(record.Ruling.Void) == 0 && f.Reviewable > f.LackingKeys {
 		fmt.Fprintf(w, "WARNING: the record has no ruling on any key or change. It keeps %s on the registrar's word alone: the report lists them for review.\n",
-			explain.Plural(int(f.Reviewable), "action"))
+			explain.Plural(int(f.Reviewable-f.LackingKeys), "action"))
 	}
 }
 

@@ -72,6 +72,9 @@ func (c Case) Why(change *findings.Change) string {
 		if change.StolenApproval {
 			return "it stands, but a key that is ruled stolen approved it"
 		}
+		if change.LacksKeys {
+			return "it stands, but lacks keys that every leader since release 0.9.0 asks for"
+		}
 		return "it stands"
 	case verdict.Unwitnessed:
 		return "it is in " + strings.Join(change.Sources, ", ") + ", but not in the head: no quorum of witnesses is shown to vouch for it, or a ruling gave its branch up"
@@ -109,7 +112,7 @@ func (c Case) questioned(index uint64) *findings.Change {
 	if change := find(c.Irregular, index); change != nil && change.Decision != findings.Void {
 		return change
 	}
-	if change := c.Reviewed(index); change != nil && change.StolenApproval {
+	if change := c.Reviewed(index); change != nil && (change.StolenApproval || change.LacksKeys) {
 		return change
 	}
 	return nil

@@ -173,6 +173,8 @@ type Summary struct {
 	RevivedUntried bool `json:"revived_untried,omitempty"`
 	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
 	StolenApprovals int `json:"stolen_approvals"`
+	// LackingKeys counts the changes to review that have LacksKeys.
+	LackingKeys uint64 `json:"lacking_keys,omitempty"`
 	// Reviewable counts all that Review would list if it had no limit.
 	Reviewable uint64 `json:"reviewable"`
 	// UnlistedReview counts those that are only in ReviewFile.
@@ -277,6 +279,8 @@ type Change struct {
 	Doubt     Doubt              `json:"doubt,omitempty"`
 	NoAlarm   bool               `json:"no_alarm,omitempty"`
 	Decision  Decision           `json:"decision,omitempty"`
+	// LacksKeys says that a change under review, from before version 5 of the rules, lacks keys that leaders now ask for.
+	LacksKeys bool `json:"lacks_keys,omitempty"`
 	// StolenApproval says that a change under review was signed by a key ruled stolen.
 	StolenApproval bool `json:"stolen_approval,omitempty"`
 	// Earlier says that an earlier recovery has set it aside already.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"iter"
 	"maps"
@@ -29,8 +30,8 @@ const (
 // A reviewItem is a change to review. It lasts until the next.
 type reviewItem struct {
 	replay.Reviewed
-	// stolen says that a key ruled stolen signed it.
-	stolen bool
+	// stolen says that a key ruled stolen signed it, and lacksKeys is as in Change.
+	stolen, lacksKeys bool
 }
 
 func (i reviewItem) weight() int { return max(i.Size(), maxReviewBytes/maxReview) }
@@ -38,7 +39,7 @@ func (i reviewItem) weight() int { return max(i.Size(), maxReviewBytes/maxReview
 func (i reviewItem) describe() Change {
 	a := i.Action()
 	c := Describe(a.Index, a.Change, a.Signers)
-	c.Unsigned, c.StolenApproval = nil, i.stolen
+	c.Unsigned, c.StolenApproval, c.LacksKeys = nil, i.stolen, i.lacksKeys
 	return c
 }
 
@@ -46,7 +47,7 @@ func (i reviewItem) describe() Change {
 func lasting(items iter.Seq[reviewItem], wanted func(reviewItem) bool) iter.Seq[reviewItem] {
 	return func(yield func(reviewItem) bool) {
 		for item := range items {
-			if wanted(item) && !yield(reviewItem{item.Clone(), item.stolen}) {
+			if wanted(item) && !yield(reviewItem{item.Clone(), item.stolen, item.lacksKeys}) {
 				return
 			}
 		}
@@ -72,26 +73,26 @@ func encodeItems(items []reviewItem) (*bytes.Buffer, error) {
 	return b, nil
 }
 
-// reviewItems yields, in order, what stands on the registrar's word, and what stands although a stolen key signed it.
+// reviewItems yields, in order, what stands on the registrar's word, and what stands although a stolen key signed it, or it lacks keys.
 func reviewItems(r *replay.Result) iter.Seq[reviewItem] {
 	return func(yield func(reviewItem) bool) {
 		next, stop := iter.Pull(r.Review())
 		defer stop()
 		action, more := next()
 		for remark := range r.Remarks(0) {
-			if !remark.Stolen {
+			if !remark.Stolen && !remark.LacksKeys {
 				continue
 			}
 			for ; more && action.Index <= remark.Index; action, more = next() {
-				if action.Index < remark.Index && !yield(reviewItem{action, false}) {
+				if action.Index < remark.Index && !yield(reviewItem{Reviewed: action}) {
 					return
 				}
 			}
-			if !yield(reviewItem{remark.Reviewed(), true}) {
+			if !yield(reviewItem{remark.Reviewed(), remark.Stolen, remark.LacksKeys}) {
 				return
 			}
 		}
-		for more && yield(reviewItem{action, false}) {
+		for more && yield(reviewItem{Reviewed: action}) {
 			action, more = next()
 		}
 	}
@@ -104,6 +105,9 @@ func (f *Findings) listReview(r *replay.Result) {
 	registrars, stolen := map[entry.Code]int{}, map[entry.Code]int{}
 	for item := range reviewItems(r) {
 		f.Reviewable++
+		if item.lacksKeys {
+			f.LackingKeys++
+		}
 		if item.stolen {
 			f.StolenApprovals++
 			stolen[item.Code()] += item.weight()
@@ -140,6 +144,22 @@ func (f *Findings) listReview(r *replay.Result) {
 	f.UnlistedReview = f.Reviewable - uint64(len(f.Review))
 	if f.UnlistedReview > 0 {
 		f.toReview = r
+	}
+}
+
+func (f *Findings) writeLackingKeys(w io.Writer) {
+	if f.LackingKeys == 0 {
+		return
+	}
+	fmt.Fprintf(w, "REVIEW:      %d changes from before version 5 of the rules STAND without the registrar's key, or those that their holder demands. "+
+		"Only leaders up to 0.8.0 admitted such; a ruling can undo one\n", f.LackingKeys)
+	const most = 5
+	shown := 0
+	for i := range slices.Backward(f.Review) {
+		if c := &f.Review[i]; c.LacksKeys && shown < most {
+			fmt.Fprintf(w, "             entry %d: %s\n", c.Index, c.Says)
+			shown++
+		}
 	}
 }
 

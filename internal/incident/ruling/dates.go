@@ -3,6 +3,7 @@ package ruling
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"time"
@@ -24,11 +25,13 @@ type fixedDates struct {
 	Dates   []findings.Date `json:"dates"`
 }
 
-// readFixedDates takes a damaged file, or one of another epoch or release, as empty.
+// readFixedDates takes a file that may be damaged, or one of another epoch, as empty.
 func readFixedDates(dir string, e *trust.Epoch) *fixedDates {
 	if dir != "" {
 		fixed := new(fixedDates)
-		if workdir.ReadJSON(dir, sinceFile, fixed) == nil && fixed.Version == 1 && fixed.Epoch == e.Digest {
+		err := workdir.ReadJSON(dir, sinceFile, fixed)
+		// No replay bears on a date, and the witnesses may since have thinned what did.
+		if (err == nil || errors.Is(err, workdir.ErrOtherLogic)) && fixed.Version == 1 && fixed.Epoch == e.Digest {
 			return fixed
 		}
 	}

@@ -22,6 +22,8 @@ import (
 var (
 	ErrDamaged  = errors.New("it is damaged, since its checksum is wrong")
 	ErrOutdated = errors.New("another release wrote it")
+	// ErrOtherLogic is the ErrOutdated of a file whose checksum is right.
+	ErrOtherLogic = fmt.Errorf("%w", ErrOutdated)
 )
 
 const (
@@ -97,7 +99,7 @@ func Unwrap(file []byte) ([]byte, error) {
 	}
 	var err error
 	if string(found[2]) != strconv.Itoa(replay.Logic) {
-		err = ErrOutdated
+		err = ErrOtherLogic
 	}
 	return append(file[:end], objectEnd...), err
 }

@@ -85,8 +85,9 @@ func (ap *applier) judge(a *rules.Act) (why stage.Reasons, out rules.Outcome) {
 	} else {
 		stated, displaced := rules.Stated(ap.state, a), rules.Displaced(ap.state, a)
 		why.EndsUnseenList = rules.EndsUnseenList(ap.state, a)
-		mayTake := rules.MayTakeCustody(ap.state, a)
+		mayTake, lacksKeys := rules.MayTakeCustody(ap.state, a), !a.Voided && rules.LacksUncountedKeys(ap.state, a)
 		out = ap.state.Apply(a)
+		why.NoteKeys(lacksKeys, &out)
 		why.NoteCustody(mayTake, &out)
 		why.NoteStated(stated, &out)
 		why.NoteRecordWrite(a, ap.state.Meta(), displaced, &out)

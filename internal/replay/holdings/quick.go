@@ -24,8 +24,9 @@ func (ap *applier) quickContact(c *stage.Chunk, r *stage.Routine) bool {
 	a.Op = c.Routines.Op(r, &ap.ops)
 	a.Signers = c.Routines.Signers(r)
 	ap.view.index = a.Index
+	needsRemark := rules.Irregular(ap.view, a) != rules.Regular || rules.MayTakeCustody(ap.view, a) || rules.LacksUncountedKeys(ap.view, a)
 	// Such a change has its whole effect or none.
-	return rules.Irregular(ap.view, a) == rules.Regular && !rules.MayTakeCustody(ap.view, a) && rules.ApplyUpper(ap.view, a).Effect
+	return !needsRemark && rules.ApplyUpper(ap.view, a).Effect
 }
 
 // quickTransfer applies the transfer of one whole holding, if it is sure to succeed and gets no remark.

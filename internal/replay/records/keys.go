@@ -46,8 +46,8 @@ func (u *upper) Demand(id entry.HolderID) int { return max(1, int(u.keyring.dema
 
 // mayNeedMoreKeys is false only if one editor's signature is enough for a tuple's change to the record was, and it needs no note.
 func (u *upper) mayNeedMoreKeys(t *stage.Tuple, e *editor, fields entry.Fields, was rules.Record) bool {
-	if !u.meta.CountsKeys() { // a claim in a later epoch may repeat these facts
-		return t.Kind == entry.KindHolding && u.plan.TakesNotes() && rules.MayStateFacts(t.Kind, t.Shape.Family(), t.Action, fields, was)
+	if t.Kind != entry.KindHolding && !u.meta.CountsKeys() {
+		return false
 	}
 	return t.Kind == entry.KindHolding && u.keyring.demands[e.holder] > 1 || rules.MayStateFacts(t.Kind, t.Shape.Family(), t.Action, fields, was)
 }

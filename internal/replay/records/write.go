@@ -88,6 +88,7 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	if out.Effect {
 		why.Stolen = len(a.Discounted) > 0
 		if !s.plan.IgnoreIrregular {
+			why.NoteKeys(write.LacksUncountedKeys(), &s.outcome)
 			why.NoteStated(write.Stated(), &s.outcome)
 			why.NoteRecordWrite(a, write.Meta, write.Displaced(), &s.outcome)
 		}

@@ -26,10 +26,23 @@ const (
 	endsUnseenListFlag
 )
 
+// These share the byte that was Stolen alone up to release 0.12.0.
+const (
+	stolenFlag = 1 << iota
+	lacksKeysFlag
+)
+
 // Append appends the reasons.
 func (why *Reasons) Append(b []byte) []byte {
 	b = append(b, byte(why.Irregular), byte(why.Forged))
-	b = codec.AppendBool(codec.AppendBool(b, why.Voided), why.Stolen)
+	var review byte
+	if why.Stolen {
+		review |= stolenFlag
+	}
+	if why.LacksKeys {
+		review |= lacksKeysFlag
+	}
+	b = append(codec.AppendBool(b, why.Voided), review)
 	var flags byte
 	if why.Expires {
 		flags |= expiresFlag
@@ -65,8 +78,9 @@ func (why *Reasons) Append(b []byte) []byte {
 
 // ReadReasons reads what Append appended.
 func ReadReasons(r *codec.Reader) Reasons {
-	why := Reasons{Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()), Voided: r.Bool(), Stolen: r.Bool()}
-	flags := r.Byte()
+	why := Reasons{Irregular: rules.Irregularity(r.Byte()), Forged: rules.Fault(r.Byte()), Voided: r.Bool()}
+	review, flags := r.Byte(), r.Byte()
+	why.Stolen, why.LacksKeys = review&stolenFlag != 0, review&lacksKeysFlag != 0
 	why.Expires, why.Swells, why.Rival = flags&expiresFlag != 0, flags&swellsFlag != 0, r.Hash()
 	why.FalseClaim, why.EndsUnseenList = flags&falseClaimFlag != 0, flags&endsUnseenListFlag != 0
 	if flags&statedFlag != 0 {

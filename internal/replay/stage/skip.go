@@ -43,6 +43,8 @@ type Reasons struct {
 	Rival entry.HolderID
 	// Stolen says that a key which a ruling discounts signed it, and that it is valid without.
 	Stolen bool
+	// LacksKeys is what rules.LacksUncountedKeys said.
+	LacksKeys bool
 	// Expires says that it is a transfer with an expiry, which a replay cannot check, and
 	// which Plan.SeenBy does not clear.
 	Expires bool
@@ -67,6 +69,11 @@ func (why *Reasons) NoteStated(s rules.Statement, out *rules.Outcome) {
 	if out.Effect && !out.Order && s.Claimed != 0 {
 		why.Stated = s
 	}
+}
+
+// NoteKeys takes what rules.LacksUncountedKeys said before the change was applied.
+func (why *Reasons) NoteKeys(lacks bool, out *rules.Outcome) {
+	why.LacksKeys = lacks && out.Effect && !out.Order
 }
 
 // NoteCustody takes what rules.MayTakeCustody said before the change was applied.
