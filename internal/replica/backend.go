@@ -34,7 +34,9 @@ func (r *Replica) newestCheckpoint() ([]byte, *trust.Chain) {
 	return r.archive.Stored()
 }
 
-func (r *Replica) knowsErasures() bool { return r.readiness.serving.Load() && !r.lag.lags.Load() }
+func (r *Replica) knowsErasures() bool {
+	return r.readiness.serving.Load() && !r.lag.withholdsDocuments()
+}
 
 // archiveHandler serves the archive, but no document until current says so. Only
 // the state knows which were erased while this replica was away.
@@ -59,7 +61,7 @@ func (r *Replica) mayReadDocuments(key sig.PublicKey) bool {
 
 // View implements server.Backend.
 func (r *Replica) View() *server.View {
-	if !r.readiness.serving.Load() || r.lag.behind.Load() || r.archive.Log.Unloaded() {
+	if !r.readiness.serving.Load() || r.lag.withholdsReads() || r.archive.Log.Unloaded() {
 		return nil
 	}
 	return r.view.Load()
@@ -84,7 +86,7 @@ func (r *Replica) Document(index int64, hash [32]byte) ([]byte, error) {
 	if err != nil {
 		return nil, server.NotHeld(err)
 	}
-	if r.lag.lags.Load() || r.archive.Erasures().Withholds(key, logged) {
+	if r.lag.withholdsDocuments() || r.archive.Erasures().Withholds(key, logged) {
 		return nil, server.ErrNotHeld
 	}
 	data, err := r.archive.Document(key)

@@ -102,7 +102,7 @@ func (r *Replica) newLagWatch() *lagWatch {
 // vouches reports whether a starting peer may take this replica's checkpoint for the newest.
 // One that is cut off may be behind cosigners that the peer can reach.
 func (r *readiness) vouches() bool {
-	return r.serving.Load() && !r.lag.behind.Load() && !r.unsure.Load() && !r.Stalled()
+	return r.serving.Load() && !r.lag.withholdsReads() && !r.unsure.Load() && !r.Stalled()
 }
 
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.

@@ -26,7 +26,18 @@ type lagWatch struct {
 
 	// lags withholds documents, since the entries that the replica lacks may erase them. behind withholds all reads.
 	lags, behind atomic.Bool
+
+	freezes freezeCounter
+	// checked is how many freezes lags and behind take account of.
+	checked atomic.Uint64
 }
+
+// isThawing reports whether the replica has stood still, and has yet to find out what it missed.
+func (w *lagWatch) isThawing() bool { return w.freezes.now().freezes > w.checked.Load() }
+
+func (w *lagWatch) withholdsReads() bool { return w.isThawing() || w.behind.Load() }
+
+func (w *lagWatch) withholdsDocuments() bool { return w.isThawing() || w.lags.Load() }
 
 type sighting struct {
 	size uint64
@@ -34,14 +45,24 @@ type sighting struct {
 }
 
 func (w *lagWatch) run(ctx context.Context) {
+	go w.freezes.run(ctx) // apart, since a slow peer is no freeze
 	var lacked []sighting
 	for sleep.For(ctx, time.Second) {
+		freezes := w.freezes.now().freezes
+		thawed := freezes > w.checked.Load()
 		shown, diskIsFull := uint64(0), false
 		if _, enough := w.held(); !enough {
 			shown, diskIsFull = w.current(ctx), w.diskIsFull()
+			if thawed && shown == 0 { // the peers may have dropped its connections
+				shown = w.current(ctx)
+			}
+		}
+		seen := sighting{shown, time.Now()}
+		if thawed { // they may have had that size all through the freeze
+			seen.at = seen.at.Add(-mostLag)
 		}
 		held, _ := w.held()
-		lacked = slices.DeleteFunc(append(lacked, sighting{shown, time.Now()}), func(s sighting) bool { return s.size <= held })
+		lacked = slices.DeleteFunc(append(lacked, seen), func(s sighting) bool { return s.size <= held })
 		lacked = slices.CompactFunc(lacked, func(a, b sighting) bool { return a.size == b.size })
 		// Of those that are overdue, only the latest matters.
 		for len(lacked) > 1 && time.Since(lacked[1].at) >= mostLag {
@@ -55,5 +76,6 @@ func (w *lagWatch) run(ctx context.Context) {
 		} else if was && !behind {
 			w.log.Info("answering reads again", "size", held)
 		}
+		w.checked.Store(freezes)
 	}
 }

@@ -53,6 +53,32 @@ func TestALaggingReplicaLeavesReadsOnlyToCurrentPeersInReach(t *testing.T) {
 	})
 }
 
+func TestAThawedReplicaAnswersNothingFromBeforeItsFreeze(t *testing.T) {
+	for peers, withholds := range map[uint64]bool{0: false, 100: false, 101: true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &lagWatch{
+				held:       func() (uint64, bool) { return 100, false },
+				current:    func(context.Context) uint64 { return peers },
+				diskIsFull: func() bool { return false },
+				log:        slog.New(slog.DiscardHandler),
+			}
+			go w.run(t.Context())
+			if time.Sleep(time.Millisecond); w.withholdsReads() {
+				t.Error("it withholds reads before any freeze")
+			}
+			w.freezes.last.Store(&pulse{at: time.Now().Add(-time.Minute)})
+			if !w.withholdsReads() || !w.withholdsDocuments() {
+				t.Error("it answers before it has asked its peers")
+			}
+			for range 10 {
+				if time.Sleep(time.Second); w.withholdsReads() != withholds {
+					t.Fatalf("with its peers at %d, it withholds reads: %v", peers, !withholds)
+				}
+			}
+		})
+	}
+}
+
 // Or else two replicas that both lack a third's checkpoint would each leave the reads to the other.
 func TestOnlyWhatAServingPeerItselfHasCountsAsCurrent(t *testing.T) {
 	g := newRegistry(t, 3)

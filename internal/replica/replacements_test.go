@@ -35,3 +35,39 @@ func TestReplacedKeyStaysOutThoughEveryDiskIsLost(t *testing.T) {
 	g.hold(g.save(0, g.fresh()))
 	g.eventually("Raft has the replacement again, so that it can be repeated", replace)
 }
+
+// See journal/bugs/cluster-replaced-key-in-an-old-peer-list.md.
+func TestKnownIssueAnOldPeerListRevivesAReplacedKey(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for name, restart := range map[string]func(*registry){
+		"after a recovery": func(g *registry) {
+			seed := g.recoverWithout()
+			g.startFrom(0, seed)
+			g.startFrom(1, seed)
+			g.eventually("a leader has heard the witnesses", func() bool {
+				l := g.at(g.leading()).leader.Load()
+				return l != nil && l.proven.Load()
+			})
+		},
+		"on a new disk, with nobody to ask": func(g *registry) {
+			g.stop(0)
+			g.stop(1)
+			g.wipe(0)
+			g.silence("w1", "w2", "w3", "w4")
+			g.start(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRegistry(t, 3)
+			g.hold(g.save(0, g.fresh()))
+			g.stop(2)
+			swap := operator.Replacement{Old: g.keys[2].Public(), New: peer.Member{Key: testKey("newcomer").Public(), Addr: freeAddr(t)}}
+			g.eventually("the replacement is confirmed", func() bool { return g.operator(0, operatorKey).Replace(t.Context(), swap) == nil })
+			restart(g)
+			if _, err := g.operator(0, g.keys[2]).Report(t.Context()); err == nil {
+				t.Skip("known issue: the replaced key is let in")
+			}
+		})
+	}
+}

@@ -13,3 +13,8 @@
 **Cost.** A round waits for the fourth replica's disk. With two replicas down it waits for two trips to the nearest mirror, which used to run beside the votes; if the mirrors are down too, the witnesses are not asked, and `status` has no news of them. Writes can still stop if the spare copy is out of reach too, as when every replica is restored before a mirror had the round. `TestLostRoundWithAQuorumOfVotesWaitsForItsHolderOrAnUpkeep` shows that, and the two ways out.
 
 Always waiting for a mirror was rejected on paper, since it adds two trips to every round. Releasing a vote on the mirrors' word was not tried: it would end the rule that rounds with a quorum's votes lie on one chain, on which a mirror relies when it cuts its log.
+
+## What is left
+
+No leader can end it by itself. A witness drops a vote only for an escrowed note, a mirror escrows only on a quorum's votes, and those need the lost entries. Nor will two mirrors' promise never to escrow the round do: one may lie, and have escrowed it with the third.
+A safe release needs a quorum of witnesses to promise never to cosign the round, which is what a fence does. Doing that without the trustees is possible, but needs views in votes and escrowed notes, and so a new kind of epoch. It was not tried.
