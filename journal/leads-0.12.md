@@ -10,7 +10,7 @@ Not reproduced, unless a line says so.
 2. **Reproduced, a recorded cost:** with the mirrors down, and two of three replicas restarted, every `pause` fails after 20 s (0.11.0 confirmed it). The message is "no leader finished this in time", and not the one in pause-confirmed-before-a-lost-round.md.
 3. **Seen:** the new `holder bind` fails against replicas of 0.11.0 ("no replica of release 0.11.0 can prove"). It needs an upgrade step.
 4. **Seen once in two runs:** lib-record's `wrong-filter`, at a follower just thawed after an upkeep and a recovery (`-from OLD -faults upgrade-storm,hold,upkeep,roster,shift,recovery`). It may be the recorder pairing an old filter with a later checkpoint.
-5. untold-witnesses-hide-an-upkeep remains if the mirrors too were replaced and never told. A resume or release in such a closed epoch is still confirmed, and then lost.
+5. untold-witnesses-hide-an-upkeep remains if the mirrors too were replaced and never told. A resume or release in such a closed epoch is still confirmed, and then lost. **That was shown, and is [fixed](bugs/cluster-resume-confirmed-in-a-closed-epoch.md).** In the first case, no node that the replica knows has the record.
 6. 0.11.0 takes `operators v2` for damaged, and dates bare keys afresh, so going back can revive a stolen key. A key that 0.11.0 dated wrongly keeps that date after the upgrade.
 7. A keyless leader does not scout, so if only it is cut off from the witnesses, an upkeep is refused until it restarts. It also hands on no list of an earlier epoch.
 8. `nextLostRound` may rebuild an upkeep's round from a copy of the record with other signatures.
@@ -28,8 +28,8 @@ From b-cluster (only read, but for 15):
 
 15. Lead 4 is very likely cluster-thawed-follower-serves-ended-routes.
 16. A new leader of a fenced epoch confirms no pause if the mirrors take over about 5 s. The message blames an earlier change.
-17. A thawed follower that is slow to catch up may serve old RDAP and WHOIS as healthy for 5 s. Try a thawed replica too.
-18. `Keeper.keep` waits in `offerToNext` for the next epoch's witnesses. If they are down, no pause is confirmed, even once a rival record names others.
+17. A thawed follower that is slow to catch up may serve old RDAP and WHOIS as healthy for 5 s. Try a thawed replica too. **Shown for a replica, and [fixed](bugs/cluster-thawed-replica-serves-old-answers.md).** The slow follower was not tried.
+18. `Keeper.keep` waits in `offerToNext` for the next epoch's witnesses. If they are down, no pause is confirmed, even once a rival record names others. **Read again:** a refusal in a fenced epoch, which ends when the rival is logged. Nothing confirmed is lost.
 19. `completeSurvey` gives mirrors 500 ms, so with far ones `mirrorsHeard` and `mirrorsBelow` are never true.
 
 ## Leads: storage and the operator's tools
@@ -317,8 +317,8 @@ From c-record, at 1950bdac (read, not run, unless said):
 | While an epoch is fenced, restarting five replicas in turn took about 55 s. | Seen twice; cause not found |
 | A replica without the log key that catches up fetches no documents, even from its peers, so its backup exits 4. It logs that. | Seen once |
 | `key protect` leaves a hard link to the key in the clear, and says nothing. | Seen once |
-| New witnesses whose trust file has the upkeep's record count as having stored the holds (holds/handon.go, `offerToNext`). Losing the replicas just as the epoch opens may lose a pause. | Read only |
-| f0cb9252: `othersGoOn` goes by `vouches`, which is false in any stall of 2.5 s. A supervisor that keeps restarting a refused replica gets it in at the first stall. | Read only |
+| New witnesses whose trust file has the upkeep's record count as having stored the holds (holds/handon.go, `offerToNext`). Losing the replicas just as the epoch opens may lose a pause. | Shown, and [fixed](bugs/cluster-witnesses-with-the-record-miss-the-holds.md) |
+| f0cb9252: `othersGoOn` goes by `vouches`, which is false in any stall of 2.5 s. A supervisor that keeps restarting a refused replica gets it in at the first stall. | Read twice: as leader it refuses changes with documents, and loses nothing |
 | An upkeep's trust file drops a dropped mirror's unsigned address, so nodes that start with it may not reach that mirror for documents. | Read only |
 | `backup` ignores an unread source if only excused documents are missing (backup/make.go, `fill`). | Read only. **Since shown and [fixed](bugs/backup-excuses-an-unread-source.md)** |
 
