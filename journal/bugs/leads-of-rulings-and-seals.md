@@ -9,3 +9,5 @@
 | With a tile missing, an audit found no false seal before it. | The check gave up at any hole. | It goes as far as the first. | `TestAMissingTileHidesNoFalseSealBeforeIt` |
 | A trustee's check passed a record whose void of a stripped copy also took the signed sale. | Only the drafter asked. | The check asks too, so it refuses such a draft of 0.11.0. Certificates verify as before. | `TestATrusteesCheckRefusesARulingThatVoidsOnlyAStrippedCopy` |
 | `--irregular keep` in a new directory was refused only after the trustees had signed the fence. | Only a directory that knew of an irregular change audited first. | `keep` has it audit first. | `TestKeepInANewDirectoryIsRefusedBeforeAnyTrusteeSigns` |
+
+**A failed fix.** At first `keep` audited first with the trustees' keys at hand too. A refusal that was not about the ruling then kept the fence from being sent, which `TestAnUnsignedDraftAdoptsNoListOnceTheTrueOneTurnsUp` caught.

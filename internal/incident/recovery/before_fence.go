@@ -56,7 +56,8 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 		}
 	}
 	hasRuling := r.Ruling != nil && (r.Ruling.RulesOnChanges() || !r.Ruling.AdoptQuarantine.IsZero())
-	keeps := r.intent.Ruling.Irregular == findings.Keep // which covers only what an audit here has listed
+	// Keep covers only what an audit here has listed. Trustees at hand lose nothing by hearing that from getReady.
+	keeps := r.intent.Ruling.Irregular == findings.Keep && !r.trusteesAreAtHand()
 	if r.FenceAnyway || r.live != nil || !hasRuling && !keeps && !findings.KnowsOfIrregular(r.Dir, r.Chain) {
 		return nil
 	}
