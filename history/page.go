@@ -51,6 +51,8 @@ const (
 	Unknown Standing = "unknown"
 	// LeftOut is an entry of a branch that is not in the recovered log. No page has one.
 	LeftOut Standing = "left-out"
+	// GivenUp is an entry in a range that the trustees went on without. Histories leave those out.
+	GivenUp Standing = "given-up"
 )
 
 // An Item is a log entry, proven.
@@ -126,7 +128,9 @@ func (p *Page) Check(chain *trust.Chain, at *trust.Verified, s Subject, before u
 		if !scanner.Concerns(l.Entry, s) {
 			return nil, fmt.Errorf("entry %d is not about %s", l.Index, s)
 		}
-		items = append(items, item)
+		if item.Standing != GivenUp { // a follower may still have it, and no replica has
+			items = append(items, item)
+		}
 	}
 	return items, nil
 }
@@ -141,6 +145,10 @@ func (l Logged) Check(chain *trust.Chain, epoch uint64, tree checkpoint.Tree, s 
 	if recovery := LatestRecovery(chain, epoch); recovery != nil && l.Index < recovery.Head.Size {
 		if err := item.judge(l.Quarantine, recovery.QuarantineRoot); err != nil {
 			return Item{}, fmt.Errorf("entry %d: %w", l.Index, err)
+		}
+		// A recovery gives no verdict on an entry that it never read.
+		if hole, found := chain.UpTo(recovery.Epoch).HoleFrom(l.Index); found && hole.First <= l.Index && item.Verdict == nil {
+			item.Standing = GivenUp
 		}
 	}
 	return item, nil

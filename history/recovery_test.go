@@ -174,3 +174,24 @@ func TestHistoryDoesNotTakeAForkForABadProof(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAServerThatHasAGivenUpEntryCannotShowItAsKept(t *testing.T) {
+	r := servertest.New(t)
+	alice := r.Member("ALICE", "10.1.0.0/16")
+	lost := rename(r, alice, "lost").Index
+	r.Recover(func(record *trust.Record) {
+		record.QuarantineRoot, record.Lost = verdict.List{}.Root(), []trust.Hole{{First: lost, End: lost + 1}}
+	})
+	c := clientOf(t, r, t.TempDir(), serve(t, r, verdict.List{}))
+	h, err := c.History(t.Context(), history.Subject{Holder: alice}, history.Newest, 1)
+	logtest.Must(t, err)
+	file, err := h.Marshal()
+	logtest.Must(t, err)
+	saved, err := history.Verify(r.Trust, file)
+	logtest.Must(t, err)
+	for _, items := range [][]history.Item{h.Items, saved.Items} {
+		if len(items) != 1 || items[0].Index >= lost {
+			t.Errorf("without entry %d, the history is %+v", lost, items)
+		}
+	}
+}

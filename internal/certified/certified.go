@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
@@ -21,10 +20,6 @@ type History struct {
 	Recovery *trust.Record
 	Verdicts *verdict.Store
 }
-
-// GivenUp is an entry in a range that the trustees went on without. Only a
-// certificate and a receipt together can show it.
-const GivenUp history.Standing = "given-up"
 
 // Verify verifies a certificate, with the file of its verdicts if it lists none.
 func Verify(chain *trust.Chain, path string, c *certificate.Certificate) (*certificate.Verified, error) {

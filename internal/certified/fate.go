@@ -22,7 +22,7 @@ func (h History) Standing(epoch, index uint64, id entry.ID) (history.Standing, *
 	unsure := false
 	for _, record := range h.Chain.UpTo(h.Recovery.Epoch).Records(1) {
 		if slices.ContainsFunc(record.Lost, func(lost trust.Hole) bool { return lost.First <= index && index < lost.End }) {
-			return GivenUp, nil
+			return history.GivenUp, nil
 		}
 		if record.Epoch > epoch && index >= record.Head.Size {
 			return history.LeftOut, nil
@@ -56,7 +56,7 @@ type Fate struct {
 
 // Undone reports whether it lost any of its effect.
 func (f Fate) Undone() bool {
-	return slices.Contains([]history.Standing{history.SetAside, history.Partly, history.LeftOut, GivenUp}, f.Standing)
+	return slices.Contains([]history.Standing{history.SetAside, history.Partly, history.LeftOut, history.GivenUp}, f.Standing)
 }
 
 // FateOf judges a receipt's change, or its answer.
@@ -65,7 +65,10 @@ func (h History) FateOf(p *receipt.Proven) (f Fate) {
 		return h.FateOfAnswers(p.Checkpoint.Epoch, true, p.Answer)
 	}
 	f.Standing, f.Verdict = h.Standing(p.Checkpoint.Epoch, p.Index, p.ID)
-	f.Outdated = h.IsOutdatedFor(p.Checkpoint.Epoch)
+	// A receipt shows no standing, so a recovery before its checkpoint counts too, if that judged its entry.
+	last := history.LatestRecovery(h.Chain, p.Checkpoint.Epoch)
+	judgedAgain := h.Recovery != nil && last != nil && last.Epoch > h.Recovery.Epoch && p.Index < last.Head.Size
+	f.Outdated = judgedAgain || h.IsOutdatedFor(p.Checkpoint.Epoch)
 	return f
 }
 
@@ -117,6 +120,15 @@ func partsOf(a *state.Answer) (parts []answerPart) {
 	}
 	for _, record := range a.Records {
 		parts = append(parts, answerPart{index: record.Index, numbers: record.Range})
+	}
+	for _, head := range a.Sets {
+		parts = append(parts, answerPart{index: head.Index, numbers: head.Numbers})
+	}
+	if a.Set != nil {
+		parts = append(parts, answerPart{index: a.Set.Index, numbers: a.Set.Numbers})
+		for _, list := range a.Set.Lists {
+			parts = append(parts, answerPart{index: list.Index, numbers: a.Set.Numbers})
+		}
 	}
 	if a.Holder != nil {
 		parts = append(parts, answerPart{index: a.Holder.Index})

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/explain"
 )
@@ -77,7 +76,7 @@ func historyMarks(item history.Item) (marks string) {
 		marks += "  [MAY have been set aside: a later recovery's verdict on it is not shown]"
 	case history.LeftOut:
 		marks += "  [LEFT OUT: it was on a branch that a recovery gave up]"
-	case certified.GivenUp:
+	case history.GivenUp:
 		marks += "  [GIVEN UP: the trustees went on without it]"
 	case history.Unaudited:
 	}

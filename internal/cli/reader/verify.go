@@ -87,6 +87,9 @@ func verifyReceipt(cmd *cobra.Command, known certified.History, file []byte) err
 	if err != nil {
 		return err
 	}
+	if known.Chain, err = known.Chain.Extend(r.Records...); err != nil {
+		return err
+	}
 	f := known.FateOf(proven)
 	err = output.Print(cmd, struct {
 		Valid bool `json:"valid"`

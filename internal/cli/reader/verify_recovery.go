@@ -71,7 +71,7 @@ func describeFate(h certified.History, f certified.Fate, isAnswer bool) string {
 			h.Recovery.Epoch, what, v.Index, v.Skipped, v.Grounds())
 	case history.LeftOut:
 		return fmt.Sprintf("LEFT OUT: %s is on a branch that is not in the log of epoch %d. It has no effect.\n", what, h.Recovery.Epoch)
-	case certified.GivenUp:
+	case history.GivenUp:
 		return fmt.Sprintf("GIVEN UP: %s is among the entries that the trustees went on without. It has no effect.\n", what)
 	case history.Kept:
 		return fmt.Sprintf("Kept: the certificate of epoch %d lets %s stand.\n", h.Recovery.Epoch, what)

@@ -82,3 +82,16 @@ func TestAnOutdatedCertificateDecidesNoAnswerOrHistory(t *testing.T) {
 		known.Chain = r.View().Chain
 	}
 }
+
+func TestAnOutdatedCertificateKeepsNoReceiptThatWasFetchedLater(t *testing.T) {
+	r := servertest.Sample(t)
+	r.Recover(func(*trust.Record) {})
+	known := certified.History{Recovery: r.View().Chain.Current().Record, Verdicts: verdict.List{}.Store()}
+	r.Recover(func(*trust.Record) {})
+	known.Chain = r.View().Chain
+	for index, want := range map[uint64]bool{3: true, known.Chain.Current().Record.Head.Size + 5: false} {
+		if got := known.FateOf(&receipt.Proven{Checkpoint: checkpoint.Number{Epoch: 3}, Index: index}); got.Outdated != want {
+			t.Errorf("entry %d: %+v", index, got)
+		}
+	}
+}
