@@ -74,6 +74,9 @@ func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 func (c *Client) lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	answer, err := c.readAnswer(ctx, q)
 	if err == nil {
+		err = checkSetsApart(answer)
+	}
+	if err == nil {
 		err = c.confirmCustody(ctx, answer)
 	}
 	if err != nil {
@@ -166,6 +169,9 @@ func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answ
 			return nil, err
 		}
 		answers = append(answers, some...)
+	}
+	if err := checkSetsApart(answers...); err != nil {
+		return nil, err
 	}
 	if err := c.confirmCustody(ctx, answers...); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/rules"
@@ -10,6 +11,16 @@ import (
 
 // HasSets reports whether the rules at h keep AS sets apart from records. Set and DraftSetAt need that.
 func (h *Head) HasSets() bool { return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.SetsVersion }
+
+// checkSetsApart refuses answers about sets from before the rules kept them apart. Those would prove every set absent.
+func checkSetsApart(answers ...*Answer) error {
+	for _, a := range answers {
+		if (a.Query.Kind == state.QuerySet || a.Query.Kind == state.QuerySets) && !a.Head.HasSets() {
+			return fmt.Errorf("%q needs version %d of the rules, which the registry has not adopted: look up the AS number, or run `cadastre route as-set show`", a.Query, rules.SetsVersion)
+		}
+	}
+	return nil
+}
 
 // Set returns an AS set with all its lists, as one entry left it, or nil.
 func (c *Client) Set(ctx context.Context, name string) (*state.Set, error) {

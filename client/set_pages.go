@@ -87,7 +87,8 @@ func (s *sender) sendPages(ctx context.Context, w *write) {
 	}
 	for i, result := range sendInBatches(ctx, w.change.withPages()[:len(w.change.Pages)], s.send) {
 		cause, temporary := result.Err, true
-		if cause == nil {
+		// A page that was set aside is of a past epoch, in which its list can no longer be spent.
+		if _, isSetAside := errors.AsType[*SetAsideError](cause); cause == nil || isSetAside {
 			continue
 		}
 		// The page's own outcome must not pass for that of the list.

@@ -112,6 +112,9 @@ func (d *drafting) wipeOnlySeen(op *entry.RecordOp) error {
 	for _, piece := range pieces {
 		maps.Copy(values, routes.Emptying(piece.Fields))
 	}
+	if d.client.Head().HasSets() { // the sets outlast the record, and so must the names by which others know them
+		delete(values, routes.FieldAliases)
+	}
 	if d.travels {
 		values[rules.FieldNotAnOrder] = ""
 	}
