@@ -43,6 +43,9 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 		if len(drafts) == 0 && !isSet || !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) {
 			return
 		}
+		if endsLaterWrites(r.state, index, drafts) {
+			return
+		}
 		if isSet {
 			at = cmp.Or(sets.add(ctx, drafted, at, index, change, edit), at)
 		} else if next := try(at, change, index, drafts); next != nil {
@@ -57,6 +60,30 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 		}
 	}
 	return drafted, err
+}
+
+// endsLaterWrites reports whether a transfer among the drafts would end a record or a set
+// of s that was written after the entry at index. A transfer ends those whatever their stamps.
+func endsLaterWrites(s *state.State, index uint64, drafts []*entry.Change) bool {
+	for _, draft := range drafts {
+		op, ok := draft.Op.(*entry.Transfer)
+		if !ok {
+			continue
+		}
+		for name, record := range s.Records(op.Range) {
+			for p := range record.Pieces(name) {
+				if rules.Drops(op, name.Kind) && p.Range.Overlaps(op.Range) && p.Cell.Live() && p.Cell.Open().Last.Index > index {
+					return true
+				}
+			}
+		}
+		for _, head := range s.SetHeads(op.Range) {
+			if head.HasLists() && head.Last.Index > index {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // try returns the state after the drafts, if the parties' present contacts could have

@@ -3,6 +3,7 @@ package notices
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/routes/inforce"
@@ -41,7 +42,7 @@ func (o *setOffers) notePage(c *entry.Change) {
 // add offers a change again if it can stand on s, and returns the state after its draft, or nil.
 func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.State, index uint64, c *entry.Change, edit inforce.SetEdit) *state.State {
 	isWhole := edit.Action == rules.SetReplace || edit.Action == rules.SetEnd
-	if s = o.try(s, index, c, edit); s == nil || o.broken[edit.Name] && !isWhole {
+	if s = o.try(s, index, c, edit); s == nil || o.undoesLaterList(index, c, edit.Name, isWhole) || o.broken[edit.Name] && !isWhole {
 		return nil
 	}
 	// A leader refuses a replacement that has not seen the draft before it, which it would end anyway.
@@ -57,6 +58,31 @@ func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.S
 	}
 	offers[index], o.offered[edit.Name] = offer{texts}, append(o.offered[edit.Name], index)
 	return s
+}
+
+// undoesLaterList reports whether the draft of c may undo a later addition or removal that stands.
+// Those refuse no older stamp, but the draft has a new one, and so would apply after them.
+func (o *setOffers) undoesLaterList(index uint64, c *entry.Change, name string, isWhole bool) bool {
+	id, _ := rules.SetIDOf(name)
+	if o.state.SetHead(id).Last.Index <= index {
+		return false
+	}
+	change, isDecoded := rules.SetChangeOf(rules.SetsVersion, c.Op)
+	if isWhole || !isDecoded || len(change.Pages) > 0 { // the members on pages are not at hand
+		return true
+	}
+	named := map[string]bool{}
+	for member := range strings.FieldsSeq(change.Text) {
+		named[member] = true
+	}
+	for list := range o.state.SetLists(id, c.Stamp) {
+		for member := range strings.FieldsSeq(string(list.Text)) {
+			if named[member] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // standingPages returns the texts of those of a list's pages that did not fall, and reports whether it found them all.
