@@ -29,6 +29,8 @@ type Log struct {
 	copies   *provenlog.Copies
 	proven   *provenlog.Log
 	progress *progress.Log
+	// ahead is the longest chain that was found. An upkeep in it may name other nodes than the head's.
+	ahead *trust.Chain
 	// recovered says that a recovery's record has been found, and has ended the epoch of the head.
 	recovered bool
 	// known is the longest replay so far, from which the next goes on.
@@ -41,12 +43,12 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	if err := (provenlog.Sources{Locations: copies}).Check(); err != nil {
 		return nil, err
 	}
-	l := &Log{chain: chain, progress: log}
+	l := &Log{chain: chain, ahead: chain, progress: log}
 	locations := func() []string {
 		if len(copies) > 0 {
 			return copies
 		}
-		return archive.Nodes(l.chain)
+		return l.nodes()
 	}
 	patient := len(copies) > 0
 	var unread, failures error
@@ -78,6 +80,19 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 		return nil, err
 	}
 	return l, nil
+}
+
+// nodes returns the newest epoch's nodes, and also those of the head's until the newest shows a checkpoint.
+func (l *Log) nodes() []string {
+	nodes := archive.Nodes(l.chain)
+	if l.ahead.Current().Number > l.chain.Current().Number {
+		for _, node := range archive.Nodes(l.ahead) {
+			if !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
 }
 
 // prove opens the sources, and finds the log of the head in them.
@@ -152,12 +167,12 @@ func (l *Log) survey(ctx context.Context, locations []string, patient bool) (sil
 	// Mirrors have a recovery's record before any replica has given them a checkpoint of its epoch.
 	for i := range locations {
 		longer, _ := l.chain.SalvageFiles(files[i]) // a bad record proves nothing
-		l.followRecoveries(longer)
+		l.followEpochs(longer)
 	}
 	return silent, unread, failures
 }
 
-// askCosigners looks for a recovery at the witnesses and mirrors.
+// askCosigners looks for later epochs at the witnesses and mirrors.
 func (l *Log) askCosigners(ctx context.Context) {
 	client := cosign.NewClient(nil)
 	defer client.Close()
@@ -165,11 +180,14 @@ func (l *Log) askCosigners(ctx context.Context) {
 	if unsure != nil {
 		l.progress.Printf("WARNING: %v", unsure)
 	}
-	l.followRecoveries(longer)
+	l.followEpochs(longer)
 }
 
-// followRecoveries drops the head if longer has a recovery after it. An upkeep changes no state.
-func (l *Log) followRecoveries(longer *trust.Chain) {
+// followEpochs drops the head if longer has a recovery after it. An upkeep changes no state, but may move the nodes.
+func (l *Log) followEpochs(longer *trust.Chain) {
+	if longer.Current().Number > l.ahead.Current().Number {
+		l.ahead = longer
+	}
 	for _, r := range longer.Records(l.chain.Current().Number) {
 		if r.Kind == trust.Recovery {
 			l.chain, l.head, l.recovered = longer.UpTo(r.Epoch), nil, true
