@@ -40,6 +40,8 @@ const (
 	FormatOverwritten = formatKind + "5"
 	// FormatSets is FormatOverwritten with Sets, and perhaps without Overwrites.
 	FormatSets = formatKind + "6"
+	// FormatWhole is FormatSets with Whole, and perhaps without Sets.
+	FormatWhole = formatKind + "7"
 )
 
 // A File is a notice, unchecked.
@@ -55,6 +57,8 @@ type File struct {
 	Entries []history.Logged `json:"entries"`
 	// Drafted are the indexes of those that the writer found could stand if signed again.
 	Drafted []uint64 `json:"drafted,omitempty"`
+	// Whole are those of them that fell in part, and are drafted for all their numbers. See RedraftWhole.
+	Whole []uint64 `json:"whole,omitempty"`
 	// More says that the writer left changes out of this file, since there were too many.
 	More bool `json:"more,omitempty"`
 	// Moved are numbers that the writer found to have come to the holder, or left it,
@@ -72,8 +76,10 @@ type File struct {
 
 // isAboutRouting reports whether f has one of the formats in which Index and GivenUp are optional.
 func (f *File) isAboutRouting() bool {
-	return f.Format == FormatRouted || f.Format == FormatOverwritten || f.Format == FormatSets
+	return f.Format == FormatRouted || f.Format == FormatOverwritten || f.mayHaveSets()
 }
+
+func (f *File) mayHaveSets() bool { return f.Format == FormatSets || f.Format == FormatWhole }
 
 // Marshal returns the notice's file.
 func (f *File) Marshal() ([]byte, error) {
@@ -133,7 +139,7 @@ type Undone struct {
 func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
 	var f File
 	format := Format
-	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten, FormatSets}, claimed) {
+	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten, FormatSets, FormatWhole}, claimed) {
 		format = claimed
 	}
 	if err := codec.VersionedJSON(b, format, &f); err != nil {
@@ -201,16 +207,25 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 		u := &n.Undone[i]
 		u.Causes, _ = history.FindCauses(u.Verdict, func(index uint64) (*history.Item, error) { return items[index], nil })
 	}
-	return n, n.addDrafts(v, f.Drafted)
+	if (f.Format == FormatWhole) != (len(f.Whole) > 0) {
+		return nil, fmt.Errorf("%q has whole drafts, and no other format has", FormatWhole)
+	}
+	return n, n.addDrafts(v, f.Drafted, f.Whole)
 }
 
-func (n *Notice) addDrafts(v *certificate.Verified, drafted []uint64) error {
+func (n *Notice) addDrafts(v *certificate.Verified, drafted, whole []uint64) error {
 	for i := range n.Undone {
 		u := &n.Undone[i]
 		if len(drafted) == 0 || drafted[0] != u.Index {
 			continue
 		}
-		for _, draft := range n.redraft(v, u) {
+		drafts := n.redraft(v, u)
+		if len(whole) > 0 && whole[0] == u.Index {
+			if draft := RedraftWhole(v, u.Change, u.Verdict); draft != nil {
+				drafts, whole = []Draft{{Change: draft}}, whole[1:]
+			}
+		}
+		for _, draft := range drafts {
 			u.Drafts, n.drafts = append(u.Drafts, draft.ID()), append(n.drafts, draft)
 		}
 		// Otherwise a notice could ask a victim to sign its own robbery.
@@ -221,6 +236,9 @@ func (n *Notice) addDrafts(v *certificate.Verified, drafted []uint64) error {
 	}
 	if len(drafted) > 0 {
 		return fmt.Errorf("it offers a draft of entry %d, which is not an innocent change that the holder signed", drafted[0])
+	}
+	if len(whole) > 0 {
+		return fmt.Errorf("it offers a whole draft of entry %d, which is not a drafted routing change that fell in part", whole[0])
 	}
 	return nil
 }

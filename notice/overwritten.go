@@ -26,7 +26,7 @@ type Overwritten struct {
 }
 
 func (n *Notice) addOverwritten(v *certificate.Verified, f *File) error {
-	if f.Format != FormatSets && (f.Format == FormatOverwritten) != (len(f.Overwrites) > 0) {
+	if !f.mayHaveSets() && (f.Format == FormatOverwritten) != (len(f.Overwrites) > 0) {
 		return fmt.Errorf("%q has overwrites, and no other format has but a later one", FormatOverwritten)
 	}
 	for _, o := range f.Overwrites {

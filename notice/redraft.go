@@ -37,6 +37,20 @@ func Redraft(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict
 	return drafts
 }
 
+// RedraftWhole returns one draft in place of Redraft's for a routing change that fell in part, and otherwise nil.
+// Routing is about all of a record's numbers, so no leader takes it for some of them.
+func RedraftWhole(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict) *entry.Change {
+	op, ok := c.Op.(*entry.RecordOp)
+	if !ok || !v.Partly() || op.Name.Kind != entry.KindHolding || !inforce.HasFields(op.Fields.Map()) {
+		return nil
+	}
+	parts := Redraft(recovery, c, v)
+	if len(parts) == 0 {
+		return nil
+	}
+	return &entry.Change{Context: parts[0].Context, Stamp: parts[0].Stamp, Op: op}
+}
+
 func mayRedraft(v *verdict.Verdict) bool {
 	return v.Class == verdict.Dependent || v.Class == verdict.Voided
 }

@@ -35,7 +35,7 @@ func (n *Notice) SignersAt(index uint64) []sig.PublicKey {
 }
 
 func (n *Notice) addRouting(v *certificate.Verified, f *File) error {
-	if f.Format != FormatOverwritten && f.Format != FormatSets && (f.Format == FormatRouted) != (len(f.Routed) > 0) {
+	if f.Format != FormatOverwritten && !f.mayHaveSets() && (f.Format == FormatRouted) != (len(f.Routed) > 0) {
 		return fmt.Errorf("%q has routes, and no earlier format has", FormatRouted)
 	}
 	n.epochs = v.Chain.Effects()

@@ -29,10 +29,17 @@ func (s *scene) noticeOf(holder string) string {
 	return site.Must(filepath.Glob(s.path("notices/" + holder + "-*.notice")))[0]
 }
 
-// signDrafts signs and saves each draft that a notice names, in its order.
-func (s *scene) signDrafts(told string, keys ...string) {
+// draftsOf returns the file of each draft that a notice names, in its order.
+func (s *scene) draftsOf(told string) (files []string) {
 	for _, name := range regexp.MustCompile(`\.[0-9a-f]+\.change`).FindAllString(told, -1) {
-		draft := site.Must(filepath.Glob(s.path("notices/*" + name)))[0]
+		files = append(files, site.Must(filepath.Glob(s.path("notices/*" + name)))[0])
+	}
+	return files
+}
+
+// signDrafts signs and saves those.
+func (s *scene) signDrafts(told string, keys ...string) {
+	for _, draft := range s.draftsOf(told) {
 		args := []string{draft}
 		for _, key := range keys {
 			args = append(args, "--key", key)

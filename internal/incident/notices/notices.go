@@ -254,6 +254,10 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 		// After a flood, a list's pages may be in another part.
 		if _, offered := drafted[index]; offered && bare.CanDraft(r.Verified, index) {
 			f.Drafted = append(f.Drafted, index)
+			if drafted[index].whole {
+				f.Whole = append(f.Whole, index)
+				raiseFormat(f, notice.FormatWhole)
+			}
 		}
 	}
 	r.proveRouting(f, bare, p.paged)

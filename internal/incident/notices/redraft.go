@@ -16,6 +16,8 @@ import (
 type offer struct {
 	// standingPages has the texts of those of its pages that did not fall.
 	standingPages []string
+	// whole says that its draft is that of notice.RedraftWhole.
+	whole bool
 }
 
 // redraft returns, by index, the innocent changes whose drafts can stand. Each
@@ -34,7 +36,7 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 	}
 	drafted := map[uint64]offer{}
 	sets := &setOffers{Recovery: r, fallenPages: map[pageOf]bool{}, offered: map[string][]uint64{}, replaced: map[string]bool{}, broken: map[string]bool{}}
-	at := r.state
+	at, wholes := r.state, map[entry.Name][]logged{}
 	err := r.eachChange(ctx, slices.Compact(indexes), func(index uint64, change *entry.Change) {
 		v := r.verdicts.Find(index)
 		drafts := notice.Redraft(r.Verified, change, v)
@@ -48,10 +50,19 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 		}
 		if isSet {
 			at = cmp.Or(sets.add(ctx, drafted, at, index, change, edit), at)
-		} else if next := try(at, change, index, drafts); next != nil {
-			drafted[index], at = offer{}, next
+			return
+		}
+		next, whole := try(at, change, index, drafts), notice.RedraftWhole(r.Verified, change, v)
+		// A whole draft must also apply where the original stood, which takes its new stamp.
+		if next == nil || whole != nil && try(at, whole, whole.Stamp.Seen, []*entry.Change{whole}) == nil {
+			return
+		}
+		if drafted[index], at = (offer{whole: whole != nil}), next; whole != nil {
+			name := whole.Op.(*entry.RecordOp).Name
+			wholes[name] = append(wholes[name], logged{index, change.Stamp})
 		}
 	})
+	withdrawOvertaken(r.state, drafted, wholes)
 	for _, n := range t.holders {
 		for i, set := range n.paged {
 			if sets.replaced[set.Name] { // that draft completes it
@@ -60,6 +71,33 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 		}
 	}
 	return drafted, err
+}
+
+// A logged change is known by its index and its stamp.
+type logged struct {
+	index uint64
+	stamp entry.Stamp
+}
+
+// withdrawOvertaken takes back a record's whole drafts if it has a later write that they do not repeat.
+// The original's stamp guards only the numbers at which it fell.
+func withdrawOvertaken(s *state.State, drafted map[uint64]offer, wholes map[entry.Name][]logged) {
+	for name, repeated := range wholes {
+		overtaken := false
+		for p := range s.Record(name).Pieces(name) {
+			cell := p.Cell.Open()
+			overtaken = overtaken || cell.Last.Index > repeated[len(repeated)-1].index
+			for row := range cell.Fields.Rows() {
+				isRepeated := slices.ContainsFunc(repeated, func(l logged) bool { return l.stamp == row.Stamp })
+				overtaken = overtaken || repeated[0].stamp.Less(row.Stamp) && !isRepeated
+			}
+		}
+		if overtaken {
+			for _, l := range repeated {
+				delete(drafted, l.index)
+			}
+		}
+	}
 }
 
 // endsLaterWrites reports whether a transfer among the drafts would end a record or a set

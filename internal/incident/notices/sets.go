@@ -56,7 +56,7 @@ func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.S
 	if o.broken[edit.Name] = !found; !found {
 		return nil
 	}
-	offers[index], o.offered[edit.Name] = offer{texts}, append(o.offered[edit.Name], index)
+	offers[index], o.offered[edit.Name] = offer{standingPages: texts}, append(o.offered[edit.Name], index)
 	return s
 }
 

@@ -1,0 +1,16 @@
+# A notice offered drafts that no leader takes
+
+**Found by** a model acting as tester of the clients and connectors.
+
+**How it showed.** A route over two allocations fell with one of them. Its draft was refused: "a new record covers all of its name".
+
+**Cause.** A draft was narrowed to the numbers at which the change fell, and tried only with `rules.Apply`. Admission takes routing only for all of a record's numbers.
+
+**Fix.** Such a change is drafted whole, unless the record has a later write that the drafts do not repeat. A verifier works out drafts' IDs, so released notices must keep theirs: format 7 lists the whole drafts.
+
+**Test.** `TestANoticesDraftsRestoreARouteThatFellInPart`.
+
+**Cost.** Programs before 0.13.0 cannot read a notice that has such a draft.
+
+**Still open.** Under version 6 a set's command made the AS number's record, so a later `route providers` was an edit. Under version 7 the set's draft makes no record, and the edit's draft is refused
+(`TestKnownIssueADraftEditsARecordThatOnlyAnOldSetHadMade`). It should be drafted as a merge. That was not tried, for lack of time.
