@@ -7,7 +7,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 `reserved-tombstones`, which are lost, so their figures in [signatures](signatures.md) and [replay](replay.md) cannot be reproduced.
 "The design" is the plan from which the first version was built. It is not in the repository, and an entry that departs from it says what it asked.
 
-[Bugs](bugs/README.md) has an entry for each bug that testers found in a release, or in its fixes. [Leads](leads.md) and [later leads](leads-0.12.md) have what they had no time to follow.
+[Bugs](bugs/README.md) has an entry for each bug that testers found in a release, or in its fixes. [Leads](leads.md) and those of [0.12.0](leads-0.12.md) and [0.13.0](leads-0.13.md) have what they had no time to follow.
 
 ## Rules and state
 
@@ -20,6 +20,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Version 7 of the rules against the reference model](rules-7-model.md)
 - [What would need a version 8 of the rules](rules-8.md)
 - [AS sets in the fast replay](replay-of-sets.md)
+- [What cannot be fixed under old rules, or in an epoch of the old kind](old-rules-and-old-epochs.md)
 - [What the fixes of 0.12.0 cost](cost-of-0.12.md)
 - [The checks of the promises for 0.12.0](promise-checks-0.12.md)
 - [Irregular changes](irregular.md)

@@ -7,6 +7,7 @@ An entry is named after the script that first showed its bug. The README lists t
 |---|---|
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
+| [adoption-hides-what-fell-of-pages](adoption-hides-what-fell-of-pages.md) | After an adoption of version 7, a recovery did not know which set had which page |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
@@ -17,6 +18,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
 | [backup-check-takes-an-editor-for-a-registrar](backup-check-takes-an-editor-for-a-registrar.md) | `backup check` took any contact of the pool for a registrar |
+| [backup-excuses-an-unread-source](backup-excuses-an-unread-source.md) | A backup passed with an unread source, if the log excused the absent documents |
 | [bare-copy-is-weighed-only-at-its-end](bare-copy-is-weighed-only-at-its-end.md) | A saved round before the end of a bare copy can be given up unseen |
 | [bind-restores-a-demoted-key](bind-restores-a-demoted-key.md) | Binding a list again gave a demoted key every role |
 | [bind-restores-a-removed-key](bind-restores-a-removed-key.md) | Binding a list again gave a removed key every role |
@@ -95,17 +97,25 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
+| [cluster-epoch-lowers-the-rules](cluster-epoch-lowers-the-rules.md) | An upkeep could lower the version of the rules |
+| [cluster-failed-node-waits-for-its-json](cluster-failed-node-waits-for-its-json.md) | Under `--json`, a node that had failed did not exit while its standard output was stalled |
 | [cluster-far-mirrors-fail-a-pause](cluster-far-mirrors-fail-a-pause.md) | With mirrors that took 0.7 s, a new leader of a fenced epoch confirmed no pause |
 | [cluster-flood-behind-a-proxy](cluster-flood-behind-a-proxy.md) | Behind a proxy, a flood at the mirrors had writes refused |
 | [cluster-flood-of-bundles-stops-writes](cluster-flood-of-bundles-stops-writes.md) | One address that posted the trust file to two mirrors stopped writes |
+| [cluster-late-resume-of-an-old-program](cluster-late-resume-of-an-old-program.md) | A failed resume by the program of 0.11.0 undid a confirmed pause |
 | [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
+| [cluster-replaced-key-in-an-old-peer-list](cluster-replaced-key-in-an-old-peer-list.md) | A replaced replica's key counts again if `--peer` still names it (open) |
+| [cluster-resume-confirmed-in-a-closed-epoch](cluster-resume-confirmed-in-a-closed-epoch.md) | A resume or release was confirmed in an epoch whose successor had opened |
 | [cluster-slow-mirrors-hide-an-upkeep](cluster-slow-mirrors-hide-an-upkeep.md) | Slow mirrors never told restored replicas of an upkeep |
 | [cluster-slow-witness-strands-an-upkeep](cluster-slow-witness-strands-an-upkeep.md) | With a needed witness that took 6 s, an upkeep fenced the epoch and could never finish |
 | [cluster-thawed-follower-serves-ended-routes](cluster-thawed-follower-serves-ended-routes.md) | A thawed follower gave filters from before its pause |
+| [cluster-thawed-replica-serves-old-answers](cluster-thawed-replica-serves-old-answers.md) | A thawed replica answered from before its freeze |
+| [cluster-unread-replies-at-the-private-port](cluster-unread-replies-at-the-private-port.md) | Unread replies at a replica's private port took its memory |
 | [cluster-unread-replies-stop-writes](cluster-unread-replies-stop-writes.md) | Four connections that read no reply stopped writes |
 | [cluster-untold-witnesses-hide-an-upkeep](cluster-untold-witnesses-hide-an-upkeep.md) | Restored replicas believed replaced witnesses, served an old state and lost a confirmed pause |
+| [cluster-witnesses-with-the-record-miss-the-holds](cluster-witnesses-with-the-record-miss-the-holds.md) | New witnesses that had an upkeep's record already were never given the pause |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
-| [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit did not see its memory limit |
+| [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit, or under version 1 of control groups, does not see its memory limit |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
 | [core-catch-up-capped-at-a-minute](core-catch-up-capped-at-a-minute.md) | A replica that was behind by large entries never caught up on a modest link |
 | [core-catch-up-outlasts-sigterm](core-catch-up-outlasts-sigterm.md) | A catch-up did not end when the node was told to stop |
@@ -225,6 +235,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [documents-new-mirrors-revive-erased-data](documents-new-mirrors-revive-erased-data.md) | Erased personal data came back when seeded mirrors replaced all the old ones |
 | [documents-rekeyed-mirrors-shut-out-a-replica](documents-rekeyed-mirrors-shut-out-a-replica.md) | A replica could not start after it missed the replacement of two moved mirrors |
 | [documents-retired-mirrors-are-awaited-again](documents-retired-mirrors-are-awaited-again.md) | Mirrors waited for ever for retired ones that they had already heard out |
+| [documents-retired-trustee-revives-erased-data](documents-retired-trustee-revives-erased-data.md) | A restored mirror served erased data once a signer of the erasure was replaced |
 | [documents-silent-mirror-lets-an-upgrade-stop-writes](documents-silent-mirror-lets-an-upgrade-stop-writes.md) | A document stopped all writes if a moved mirror was down while the replicas upgraded |
 | [documents-stale-addresses-stop-all-reads](documents-stale-addresses-stop-all-reads.md) | No replica started, and so all reads stopped, if two mirrors' addresses were out of date |
 | [documents-upgrade-stops-writes-at-moved-mirrors](documents-upgrade-stops-writes-at-moved-mirrors.md) | An upgraded leader stopped all writes at the first document, if most mirrors had moved |
@@ -254,8 +265,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dump-stopped-sync-hangs-all-later-ones](dump-stopped-sync-hangs-all-later-ones.md) | A stopped `record sync` hung all later ones |
 | [dump-sync-prunes-for-a-crowded-row](dump-sync-prunes-for-a-crowded-row.md) | `record sync --prune` deletes for a row that the limit of 32 records refuses (open) |
 | [dump-sync-through-a-follower-prunes-under-a-hold](dump-sync-through-a-follower-prunes-under-a-hold.md) | `record sync` pruned for a held row if it could not ask the leader |
-| [dump-transfer-ends-an-imported-set-name](dump-transfer-ends-an-imported-set-name.md) | A sale of its AS number ends an imported set's name (open) |
+| [dump-transfer-ends-an-imported-set-name](dump-transfer-ends-an-imported-set-name.md) | A sale of its AS number ended an imported set's name |
 | [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
+| [end-mark-joins-the-last-value](end-mark-joins-the-last-value.md) | A dump's end mark became part of its last value |
 | [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
 | [engine-decoy-hides-irregular-records](engine-decoy-hides-irregular-records.md) | One decoy hid any number of irregular records |
 | [engine-epoch-opens-at-two-entries](engine-epoch-opens-at-two-entries.md) | Replicas opened an upkeep's epoch one entry later than an audit did |
@@ -269,6 +281,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [engine-watch-misses-merge-under-rules-4](engine-watch-misses-merge-under-rules-4.md) | Under rules 4, one key ended a holder's routes with a merge, and `watch` gave no mark |
 | [engine-workers-certify-a-wrong-state](engine-workers-certify-a-wrong-state.md) | A recovery on workers certified a wrong state from an honest log |
 | [engine-workers-void-honest-set-edits](engine-workers-void-honest-set-edits.md) | On workers, `--irregular void` took an AS set back to an older list |
+| [entity-links-to-a-wider-record](entity-links-to-a-wider-record.md) | RDAP's entity listed networks whose self links led to another |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [escrow-draft-licenses-a-future-erasure](escrow-draft-licenses-a-future-erasure.md) | The trustees passed on an erasure that was not logged yet |
 | [escrow-failed-document-keeps-the-last-free-space](escrow-failed-document-keeps-the-last-free-space.md) | A document that did not fit kept the last free space |
@@ -300,6 +313,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [export-row-follows-records](export-row-follows-records.md) | An edit of part of a holding cut its row in the statistics |
 | [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
+| [fallen-order-restores-sets-unlisted](fallen-order-restores-sets-unlisted.md) | Sets that came back when an order fell were in no list |
 | [false-claim-hidden-by-a-sale](false-claim-hidden-by-a-sale.md) | A sale or a new fact hid a false claim from every later audit |
 | [feeding-mirrors-outlasts-recover](feeding-mirrors-outlasts-recover.md) | Feeding a flood to empty mirrors took several runs of `recover` |
 | [feeds-drafts-of-routes-refuse-each-other](feeds-drafts-of-routes-refuse-each-other.md) | A notice's drafts for one prefix refused each other |
@@ -319,12 +333,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
+| [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counts a key whose removal a replica hides |
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
 | [forgotten-omit-passes-in-new-objects](forgotten-omit-passes-in-new-objects.md) | Without the founding's `--omit`, `reconcile` published a field of new objects |
+| [forgotten-omit-passes-in-the-first-objects](forgotten-omit-passes-in-the-first-objects.md) | A forgotten `--omit` published a field of the first objects of a kind |
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
@@ -405,6 +421,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [known-withheld-silent-with-a-mirror-down](known-withheld-silent-with-a-mirror-down.md) | With one mirror down, the monitor never raised `withheld` |
 | [large-set-needs-addresses-and-no-draft](large-set-needs-addresses-and-no-draft.md) | A holder with two keys, or no addresses, could sign only a small AS set |
 | [large-tile-blocks-the-log-scan](large-tile-blocks-the-log-scan.md) | One tile over 8 MiB stopped every client's reading of the log |
+| [last-doubt-lets-trustees-sign-a-deletion-by-name](last-doubt-lets-trustees-sign-a-deletion-by-name.md) | One lost submission let trustees make an order of a deletion by name |
 | [last-late-hold-loses-a-rows-route](last-late-hold-loses-a-rows-route.md) | A hold that began during a run left a neighbouring row with no route |
 | [last-replica-two-rounds-behind-refuses-reads](last-replica-two-rounds-behind-refuses-reads.md) | A restarted replica that cannot catch up answers no read |
 | [last-resort-fails-every-check](last-resort-fails-every-check.md) | The last resort that a refusal names is WRONG at every check |
@@ -412,8 +429,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [last-seal-replay-has-no-memory-bound](last-seal-replay-has-no-memory-bound.md) | The replay without the ruling ran out of memory |
 | [last-waiting-route-keeps-a-withdrawn-origin](last-waiting-route-keeps-a-withdrawn-origin.md) | A withdrawn origin stayed authorised behind another origin's successor |
 | [late-edit-changes-a-kept-assignment](late-edit-changes-a-kept-assignment.md) | A late edit wiped the fields of an assignment that the next sync had kept |
+| [late-hold-ends-a-route](late-hold-ends-a-route.md) | A hold that began during a run cost unsold numbers their route |
 | [late-signature-says-nothing-was-fenced](late-signature-says-nothing-was-fenced.md) | After one more signature on a sent order, `upkeep` could say that nothing was fenced |
 | [late-votes-stop-writes](late-votes-stop-writes.md) | Votes that took over a second tripled a round, and stopped writes |
+| [later-erasure-past-a-million-documents](later-erasure-past-a-million-documents.md) | Past a million absent documents, an audit counted an erased one as missing |
 | [later-flood-unchecks-earlier-seals](later-flood-unchecks-earlier-seals.md) | A flood at the end of an epoch leaves unchecked the false seals before it |
 | [later-sale-lends-its-hasty-date](later-sale-lends-its-hasty-date.md) | A later sale's hasty date had an honest sale called lapsed |
 | [lead-damaged-stitch-goes-into-seed](lead-damaged-stitch-goes-into-seed.md) | A stitched chunk that was damaged after the audit went into the seed |
@@ -430,6 +449,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
 | [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
+| [leads-of-rulings-and-seals](leads-of-rulings-and-seals.md) | Five leads about rulings and seals |
+| [leads-on-members-clients](leads-on-members-clients.md) | Eight leads on members' commands |
 | [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [ledger-third-command-is-answered-by-the-first](ledger-third-command-is-answered-by-the-first.md) | After two lost replies, a removal said "Saved", and the key stayed |
@@ -463,8 +484,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [member-text-shown-as-custody](member-text-shown-as-custody.md) | A member's own text made answers call it custodial |
 | [member-trustee-out-replaces-the-trust-file](member-trustee-out-replaces-the-trust-file.md) | `trustee sign --out` replaced a change, a record or a trust file with a fence order |
 | [member-verify-passes-a-stripped-verdict](member-verify-passes-a-stripped-verdict.md) | `verify` exited 0 for a history whose verdict was taken out |
+| [member-voided-holders-data-cannot-be-erased](member-voided-holders-data-cannot-be-erased.md) | Nobody could erase the personal data of a voided enrolment |
 | [member-whois-loses-the-allocation](member-whois-loses-the-allocation.md) | WHOIS "proved" that nothing lay around a network inside an allocation |
 | [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
+| [members-left-out-object-is-an-alarm](members-left-out-object-is-an-alarm.md) | A member's object that the importer left out raised an alarm |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |
@@ -480,6 +503,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
+| [note-outlives-a-change-settled-elsewhere](note-outlives-a-change-settled-elsewhere.md) | A command reports its earlier run, which was settled from another memory |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [offered-ruling-drops-a-saved-sale](offered-ruling-drops-a-saved-sale.md) | One lying mirror got a ruling offered that dropped a saved sale |
@@ -494,6 +518,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [old-index-outlives-a-recovery](old-index-outlives-a-recovery.md) | A replica that was seeded over its old disk believed that disk's index |
 | [old-operator-key-outlives-a-recovery](old-operator-key-outlives-a-recovery.md) | The old operator's key still read personal data after a recovery |
 | [old-progress-hides-swelling](old-progress-hides-swelling.md) | Progress saved by release 0.5.0 hid swollen answers |
+| [old-rules-list-no-unapproved-name](old-rules-list-no-unapproved-name.md) | Before version 5 of the rules, no audit listed a change that lacked keys |
 | [old-ruling-adopts-a-backups-tail](old-ruling-adopts-a-backups-tail.md) | A ruling for the witnessed head adopted the end of a backup that came later |
 | [old-signer-strips-keeps](old-signer-strips-keeps.md) | A copy that 0.6.0 had signed turned `keeps` off |
 | [old-wording-proves-a-false-list](old-wording-proves-a-false-list.md) | A replica could choose wording 3, and have a false "no entries found" verified as complete |
@@ -574,11 +599,26 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-rewritten-seed-never-reaches-notices](ops-rewritten-seed-never-reaches-notices.md) | Once a seed had been written again, `notices` failed for good |
 | [ops-ruling-calls-true-seal-false](ops-ruling-calls-true-seal-false.md) | Trying a ruling made `audit` call a true seal false |
 | [ops-second-replay-undoes-a-rulings-relief](ops-second-replay-undoes-a-rulings-relief.md) | One forged sale made a recovery replay the costly changes that its ruling voids |
+| [ops-slow-agent-fails-pause-and-backup](ops-slow-agent-fails-pause-and-backup.md) | A slow `ssh-agent` failed a pause and a backup |
 | [ops-superseded-twin-outlives-a-void](ops-superseded-twin-outlives-a-void.md) | The twin of a voided theft took effect, and the recovery certified it |
 | [ops-undated-sale-is-certified](ops-undated-sale-is-certified.md) | A recovery certified a lapsed sale that the witnesses had failed to date |
 | [ops-unsigned-address-gets-documents](ops-unsigned-address-gets-documents.md) | An unsigned address in a trust file got the registry's documents |
 | [ops-upkeep-after-restore-drops-the-pause](ops-upkeep-after-restore-drops-the-pause.md) | An upkeep to new witnesses dropped a confirmed pause in silence |
 | [ops-upkeep-fences-through-sick-replica](ops-upkeep-fences-through-sick-replica.md) | An upkeep through a replica with no leader fenced the epoch, and then failed |
+| [organisation-key-proven-absent](organisation-key-proven-absent.md) | An organisation's key was denied if it came later, or before 0.8.0 |
+| [outlet-export-stays-behind-an-upkeep](outlet-export-stays-behind-an-upkeep.md) | An export stayed behind an upkeep that moved the nodes |
+| [outlet-history-proves-a-given-up-sale-kept](outlet-history-proves-a-given-up-sale-kept.md) | A history proved that a given-up sale was kept |
+| [outlet-lookup-proves-a-set-absent-before-version-7](outlet-lookup-proves-a-set-absent-before-version-7.md) | Before version 7, a lookup proved an existing set absent |
+| [outlet-notice-draft-of-a-transfer-ends-later-routes](outlet-notice-draft-of-a-transfer-ends-later-routes.md) | A notice's drafts of transfers ended later routes and sets |
+| [outlet-notice-draft-undoes-a-later-set-edit](outlet-notice-draft-undoes-a-later-set-edit.md) | A notice's draft undid a later edit of an AS set |
+| [outlet-notice-offers-drafts-that-no-leader-takes](outlet-notice-offers-drafts-that-no-leader-takes.md) | A notice offered drafts that no leader takes |
+| [outlet-old-certificate-keeps-a-refetched-receipt](outlet-old-certificate-keeps-a-refetched-receipt.md) | An outdated certificate kept a receipt that was fetched later |
+| [outlet-redrafted-allocation-has-no-date](outlet-redrafted-allocation-has-no-date.md) | An allocation made again from a notice's draft has no date (open) |
+| [outlet-replacing-an-aut-num-ends-a-sets-short-name](outlet-replacing-an-aut-num-ends-a-sets-short-name.md) | Replacing an AS number's record ended its sets' short names |
+| [outlet-set-aside-large-set-is-called-refused](outlet-set-aside-large-set-is-called-refused.md) | A large set change that was set aside came back as refused |
+| [outlet-verify-misses-an-undone-set-answer](outlet-verify-misses-an-undone-set-answer.md) | `verify` missed that an answer about a set was undone |
+| [own-copy-rests-on-one-nodes-word](own-copy-rests-on-one-nodes-word.md) | An audit took one node's word for old entries, and `recover` was slow to end |
+| [own-rpsl-export-calls-for-edits](own-rpsl-export-calls-for-edits.md) | A registry of rows differed from its own RPSL export |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
@@ -599,6 +639,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-reconciled-organisation-proven-absent](pilot-reconciled-organisation-proven-absent.md) | An organisation that `reconcile` brought in was proven not to exist |
 | [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
 | [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
+| [plain-audit-passes-an-unsealed-head](plain-audit-passes-an-unsealed-head.md) | A plain audit passed a head that ends in no seal |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [ports-full-intake-refuses-saved-changes](ports-full-intake-refuses-saved-changes.md) | A leader whose room for parcels was full called saved changes refused |
 | [ports-histories-exhaust-memory](ports-histories-exhaust-memory.md) | Searches of history over large changes took gigabytes |
@@ -608,6 +649,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
+| [q8-late-order-passes-once-the-record-is-overwritten](q8-late-order-passes-once-the-record-is-overwritten.md) | The leader saved a held-back order once the holder had written over the later one |
+| [q85-paused-coordinator-loses-its-workers](q85-paused-coordinator-loses-its-workers.md) | A coordinator that paused for over 30 s lost its workers for good |
 | [quick-witnesses-call-a-sale-lapsed](quick-witnesses-call-a-sale-lapsed.md) | Quick witnesses that missed a round had an honest sale called lapsed |
 | [quick-witnesses-still-postdate-a-theft](quick-witnesses-still-postdate-a-theft.md) | The 19 quickest witnesses could still postdate a theft |
 | [rdap-geofeed-link](rdap-geofeed-link.md) | RDAP had no geofeed link |
@@ -651,6 +694,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [record-start-order-turns-off-the-lag-check](record-start-order-turns-off-the-lag-check.md) | If the replicas had started before the witnesses, one that fell behind later never said so |
 | [record-survivors-never-catch-up](record-survivors-never-catch-up.md) | With a majority down, the other replicas never took the mirrors' checkpoint |
 | [record-upkeep-then-false-alarm-exit](record-upkeep-then-false-alarm-exit.md) | An honest replica exited with the alarm for a hostile leader |
+| [records-and-certificates-rot-until-a-restart](records-and-certificates-rot-until-a-restart.md) | A running node did not mend its epoch records or certificates |
 | [recover-again-without-log-key-fences-new-epoch](recover-again-without-log-key-fences-new-epoch.md) | The same `recover`, run without its `log.key`, fenced the recovered registry |
 | [recover-calls-an-open-epoch-no-quorum](recover-calls-an-open-epoch-no-quorum.md) | `recover` asked for more cosigners when its epoch was open already |
 | [recover-cannot-resume-with-skip-mirror](recover-cannot-resume-with-skip-mirror.md) | A recovery could not be run again with `--skip-mirror` |
@@ -752,6 +796,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [requests-at-once-exhaust-a-node](requests-at-once-exhaust-a-node.md) | Many requests at once ran a mirror or a replica out of memory |
 | [rerun-takes-its-fence-for-anothers](rerun-takes-its-fence-for-anothers.md) | A recovery that had saved no answer took its own fence for another's |
 | [rerun-takes-slow-witnesses-for-down](rerun-takes-slow-witnesses-for-down.md) | A recovery that went on from saved answers took slow witnesses for down |
+| [restore-drops-older-verdicts](restore-drops-older-verdicts.md) | A restore left the verdicts of earlier recoveries in the backup |
 | [restore-signs-a-forged-field](restore-signs-a-forged-field.md) | A sync signed a thief's field, which then survived the recovery |
 | [restore-stuck-around-a-nested-record](restore-stuck-around-a-nested-record.md) | A sync could not restore unlike parts around another record |
 | [returned-mirror-leaves-the-draft](returned-mirror-leaves-the-draft.md) | A draft that dropped a saved sale was signed though its mirror was back |
@@ -766,6 +811,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [round-redraft-forgets-escrow](round-redraft-forgets-escrow.md) | After one restart of a waiting recovery, a new draft was refused, and the only cut lost a saved change |
 | [round-rotation-needs-retired-key](round-rotation-needs-retired-key.md) | A rotation could not be finished once the replicas had restarted without the old log key |
 | [round-second-upkeep-bricks-replicas](round-second-upkeep-bricks-replicas.md) | After an upkeep replaced one that never opened, a restarted replica exited at every start |
+| [rounds-restore-just-after-new-witnesses-stays-fenced](rounds-restore-just-after-new-witnesses-stays-fenced.md) | Replicas that lost their disks just after an upkeep to new witnesses stayed in the fenced epoch |
 | [rounds-status-blames-unasked-witnesses](rounds-status-blames-unasked-witnesses.md) | Status listed every witness as not signing, with no reason, while all were well |
 | [rounds-two-down-and-far-mirrors-pass-two-seconds](rounds-two-down-and-far-mirrors-pass-two-seconds.md) | With two replicas down and far mirrors, a third of all updates took over 2 s |
 | [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
@@ -812,6 +858,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [sentry-assignments-push-the-keys-out-of-a-position](sentry-assignments-push-the-keys-out-of-a-position.md) | A few hundred assignments took the keys out of a watch's printed position |
+| [sentry-honest-drafts-page-the-member](sentry-honest-drafts-page-the-member.md) | The watch marked honest drafts, and passed an assignment that was logged again |
 | [sentry-one-replica-silences-a-new-watch](sentry-one-replica-silences-a-new-watch.md) | A hostile replica could keep a new watch from starting |
 | [sentry-short-name-has-no-mark](sentry-short-name-has-no-mark.md) | A watch left unmarked the giving of a set's short name |
 | [set-edit-is-overwritten-in-silence](set-edit-is-overwritten-in-silence.md) | A recovered AS set lacked an edit or a page, and nobody was told |
@@ -819,6 +866,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sets-advice-deletes-a-hidden-sets-pages](sets-advice-deletes-a-hidden-sets-pages.md) | A refusal told the holder to delete the pages of a list that a thief had hidden |
 | [sets-refused-appointment-takes-a-claimed-holder](sets-refused-appointment-takes-a-claimed-holder.md) | A refused appointment took a member's holder back into custody, and no audit listed it |
 | [sets-rerun-saves-a-list-without-its-pages](sets-rerun-saves-a-list-without-its-pages.md) | A rerun saved a list whose pages were gone, and so ended the whole set |
+| [seven-excepted-large-set-falls-with-its-pages](seven-excepted-large-set-falls-with-its-pages.md) | A large set change that was ruled genuine still fell, with its pages |
 | [seven-jsonl-export-drops-every-set](seven-jsonl-export-drops-every-set.md) | Under version 7 the JSON export had no AS sets |
 | [seven-set-change-in-doubt-at-the-adoption-never-settles](seven-set-change-in-doubt-at-the-adoption-never-settles.md) | A set change that was in doubt at the adoption of version 7 was never settled |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
@@ -834,7 +882,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [signing-piped-key-is-read-twice](signing-piped-key-is-read-twice.md) | A key that came through a pipe could not sign a file |
 | [signing-recovery-order-is-refused-offline](signing-recovery-order-is-refused-offline.md) | Trustees could not sign a recovery's order on members' keys offline |
 | [signing-replace-flag-blocks-an-order](signing-replace-flag-blocks-an-order.md) | Trustees could not sign routes in a bundle that was refused under `--replace` |
-| [signing-restart-hides-a-conflict](signing-restart-hides-a-conflict.md) | After a leader's restart, a key that a colleague removed unseen is added again (open) |
+| [signing-restart-hides-a-conflict](signing-restart-hides-a-conflict.md) | After a leader's restart, a key that a colleague removed unseen was added again |
 | [signing-sale-takes-a-late-assignment-along](signing-sale-takes-a-late-assignment-along.md) | A sale with neither flag gave the buyer an assignment that no signer saw |
 | [signing-saved-claim-is-called-unsent](signing-saved-claim-is-called-unsent.md) | `custodian submit` called a saved claim unsent |
 | [signing-second-deletion-order-is-outrun](signing-second-deletion-order-is-outrun.md) | A holder kept a route past a deletion order that was second in its bundle |
@@ -859,6 +907,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [small-cuts-kill-scan-and-monitor](small-cuts-kill-scan-and-monitor.md) | Voided sales that cut many small records made every scan and monitor run out of memory |
 | [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
+| [some-fresh-ids-count-as-sales](some-fresh-ids-count-as-sales.md) | Fresh ids counted as sales if any old id stayed |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
 | [sparse-tail-holds-an-audit](sparse-tail-holds-an-audit.md) | A sparse tail of 256 GB in one source held an audit for 20 s |
@@ -924,6 +973,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q54-new-keys-are-plain](suspect-q54-new-keys-are-plain.md) | `recover --new-keys` wrote people's keys in the clear |
 | [suspect-q57-bind-restores-a-removed-key](suspect-q57-bind-restores-a-removed-key.md) | One hostile replica could have `holder bind` restore a removed key |
 | [suspect-q58-post-dated-order-undoes-a-later-one](suspect-q58-post-dated-order-undoes-a-later-one.md) | Trustees with no trust file signed a post-dated order, which undid a later one |
+| [suspect-q59-deletion-stops-an-order](suspect-q59-deletion-stops-an-order.md) | A holder's key stopped an order to edit an assignment, by deleting it |
+| [suspect-q60-removed-registrar-signs-a-backup](suspect-q60-removed-registrar-signs-a-backup.md) | `backup check` passed a backup that a removed registrar signed |
 | [suspect-q61-restored-audit-reuses-nonces](suspect-q61-restored-audit-reuses-nonces.md) | A restored audit's directory showed a mirror the same nonce again |
 | [suspect-q64-swapped-member-key](suspect-q64-swapped-member-key.md) | A record with the true digest could carry another key for a member |
 | [suspect-q65-false-dispute-is-taken](suspect-q65-false-dispute-is-taken.md) | A thief's dispute went into the ruling, and the recovery removed the owner's key |
@@ -943,9 +994,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-own-export-of-a-set-is-an-alarm](sync-own-export-of-a-set-is-an-alarm.md) | `reconcile` raised an alarm at an AS set as the registry exports it |
 | [sync-piece-hides-a-lost-part](sync-piece-hides-a-lost-part.md) | Another record's piece hid a lost part from a sync |
+| [sync-prunes-for-a-row-that-is-refused](sync-prunes-for-a-row-that-is-refused.md) | `record sync --prune` deleted a record, and its replacement was then refused |
 | [sync-sale-ends-a-set-whose-successor-is-held](sync-sale-ends-a-set-whose-successor-is-held.md) | `reconcile` lost an AS set that both dumps had |
 | [sync-stops-in-an-overload](sync-stops-in-an-overload.md) | A large sync ended with status 2 in an overload |
-| [sync-stuck-on-a-full-record](sync-stuck-on-a-full-record.md) | A full record has no room for a sync's marker (open) |
+| [sync-stuck-on-a-full-record](sync-stuck-on-a-full-record.md) | A full record had no room for a sync's marker |
 | [sync-succeeds-without-a-listed-record](sync-succeeds-without-a-listed-record.md) | A sync exited 0 although a late deletion had taken a listed record |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
 | [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
@@ -992,15 +1044,15 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
 | [verdicts-copy-makes-an-honest-buyer-a-lead](verdicts-copy-makes-an-honest-buyer-a-lead.md) | A replayed copy made the buyer in an honest late sale a suspect |
-| [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (open) |
-| [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, keep certifies a theft that no audit listed (open) |
+| [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (partly open) |
+| [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, `keep` certified a theft that no audit had listed |
 | [verdicts-keep-covers-what-no-audit-listed](verdicts-keep-covers-what-no-audit-listed.md) | `--irregular keep` certified a theft that no list had shown |
 | [verdicts-keep-covers-what-rule-met](verdicts-keep-covers-what-rule-met.md) | After `cadastre rule`, `keep` certified a theft that no list had shown |
 | [verdicts-keep-excuses-a-proven-forgery](verdicts-keep-excuses-a-proven-forgery.md) | Under `keep`, a proven intruder's change was said to be perhaps honest |
 | [verdicts-late-sale-upsets-the-monitor](verdicts-late-sale-upsets-the-monitor.md) | After one honest late sale, the monitor reported failure and audited again without end |
 | [verdicts-long-round-hides-a-lapsed-sale](verdicts-long-round-hides-a-lapsed-sale.md) | One long round stopped the monitor's alarm for a lapsed sale |
 | [verdicts-monitor-forgets-a-lapsed-sale](verdicts-monitor-forgets-a-lapsed-sale.md) | The monitor kept no note of a lapsed sale, so a recovery was refused after its fence |
-| [verdicts-named-void-takes-the-signed-copy](verdicts-named-void-takes-the-signed-copy.md) | Voiding a stripped copy by its index voids the fully signed sale (open) |
+| [verdicts-named-void-takes-the-signed-copy](verdicts-named-void-takes-the-signed-copy.md) | Voiding a stripped copy by its index voided the fully signed sale |
 | [verdicts-one-liar-silences-a-lapsed-sale](verdicts-one-liar-silences-a-lapsed-sale.md) | In an outage, one lying witness stopped every alarm for a lapsed sale |
 | [verdicts-second-copy-hides-a-thief-from-leads](verdicts-second-copy-hides-a-thief-from-leads.md) | A theft that was logged twice was in no lead |
 | [verify-accepts-an-old-wording](verify-accepts-an-old-wording.md) | `verify` accepted an old wording's wrong answers in any epoch |

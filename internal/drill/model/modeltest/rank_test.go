@@ -397,8 +397,10 @@ func TestAHeldBackOrderUndoesNoLaterOneForAnotherHolder(t *testing.T) {
 
 			held := must(entry.ParseChange(order))
 			txn := agreed(t, name, model.Read(s.Entries), s.Job(s.Size, len(s.Epochs))).State.Begin()
-			if refusal := rules.Admit(txn, rules.NewAct(s.Size, held.ID(), held, func(int) bool { return true }), time.Time{}); (refusal == nil) != c.prevails {
-				t.Errorf("the leader answers %v, want admitted to be %v", refusal, c.prevails)
+			act := rules.NewAct(s.Size, held.ID(), held, func(int) bool { return true })
+			act.RanksSharedFrom = rules.RanksSharedFrom(s.Epochs)
+			if rules.Admit(txn, act, time.Time{}) == nil {
+				t.Error("the leader admits the held-back order")
 			}
 			if s.log(order); c.prevails {
 				s.superseded(t)
