@@ -42,7 +42,9 @@ func (f *explainFlags) amend(cmd *cobra.Command, c explain.Case, search keySearc
 	}
 	var before rules.Ruling // the last audit may have tried another ruling
 	for _, theft := range ruling.Stolen {
-		before.Stolen = append(before.Stolen, rules.Theft{Key: theft.Key})
+		if theft.From != nil {
+			before.Stolen = append(before.Stolen, rules.Theft{Key: theft.Key, From: *theft.From})
+		}
 	}
 	drafter := c.NewDrafter(explain.Rule(f.rule), ruling)
 	acts, err := search(drafter.Add)

@@ -140,6 +140,28 @@ func TestAnEarlierDateForATheftKeepsItsCertifiedExceptions(t *testing.T) {
 	s.wantStanding(genuine, true)
 }
 
+func TestATheftThatIsDatedBackInTwoStepsKeepsItsCertifiedExceptions(t *testing.T) {
+	s := newInquest(t)
+	missed, seen, genuine, late := s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule("--stolen", at(s.sellersKey, seen), "--except", at(s.sellersKey, genuine))
+	s.Recover(0, "--ruling", s.ruling)
+	s.Serve()
+	s.NewAttempt("second")
+	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	for _, dateBack := range []func(){
+		func() { s.rule("--stolen", at(s.sellersKey, missed)) },
+		func() {
+			s.must("explain", "--dir", s.AuditDir, fmt.Sprint("key:", s.sellersKey.Public()), "--from", missed, "--ruling", s.ruling, "--rule", "stolen")
+		},
+	} {
+		s.Check(os.Remove(s.ruling))
+		s.rule("--stolen", at(s.sellersKey, late))
+		dateBack()
+		s.wantStanding(missed, false)
+		s.wantStanding(genuine, true)
+	}
+}
+
 func TestAHandleNamesTheKeyThatItsHolderHadBeforeTheStep(t *testing.T) {
 	s, planted := newInquest(t), sig.GenerateKey()
 	added := s.do(&entry.AddContact{Holder: s.seller, Contact: entry.Contact{Key: planted.Public(), Roles: entry.AllRoles}}, s.sellersKey)

@@ -86,15 +86,18 @@ func (d *Draft) Covers(r rules.Ruling) bool {
 	return !slices.ContainsFunc(r.Stolen, addsTheft) && !slices.ContainsFunc(r.Void, func(v rules.Void) bool { return !named[v.Index] })
 }
 
-// KeepCertified gives each theft that the ruling before lacked the exceptions that earlier recoveries certified for its key.
-// Each ruling's theft counts by itself, so one with an earlier date would otherwise undo them.
+// KeepCertified gives each theft the exceptions that earlier recoveries certified for its key, among the entries that
+// the ruling before did not have stolen. Each ruling's theft counts by itself, so one with an earlier date would otherwise undo them.
 func (d *Draft) KeepCertified(epochs []rules.Epoch, before rules.Ruling) {
 	for _, epoch := range epochs {
 		for _, old := range epoch.Ruling.Stolen {
 			theft := d.TheftOf(old.Key)
-			if theft != nil && theft.From != nil && !slices.ContainsFunc(before.Stolen, func(t rules.Theft) bool { return t.Key == old.Key }) {
-				theft.AddExceptions(slices.DeleteFunc(slices.Clone(old.Except), func(index uint64) bool { return index < *theft.From })...)
+			if theft == nil || theft.From == nil {
+				continue
 			}
+			theft.AddExceptions(slices.DeleteFunc(slices.Clone(old.Except), func(index uint64) bool {
+				return index < *theft.From || slices.ContainsFunc(before.Stolen, func(t rules.Theft) bool { return t.Key == old.Key && t.From <= index })
+			})...)
 		}
 	}
 }
