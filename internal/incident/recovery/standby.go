@@ -38,10 +38,7 @@ func (r *recovery) meanwhile(ctx context.Context) {
 	var err error
 	switch {
 	case r.Record == nil:
-		// The cosigners show nothing of an epoch that they have left.
-		if err = r.follow(ctx); err != nil && r.hasEpochEnded(ctx) {
-			r.Superseded, err = true, nil
-		}
+		err = r.follow(ctx)
 	case r.body == nil && r.failure == "":
 		err = r.beginSeed(ctx)
 	}
@@ -63,10 +60,14 @@ const unsavedEntries = 1 << 20
 
 // follow brings the audit, the seed's state and the waiting replicas up to date with the running registry.
 func (r *recovery) follow(ctx context.Context) error {
-	if r.FenceAnyway || time.Since(r.followed) < followEvery {
+	if time.Since(r.followed) < followEvery {
 		return nil
 	}
 	defer func() { r.followed = time.Now() }()
+	// Following need not fail after an upkeep: a mirror that it dropped goes on serving the closed epoch.
+	if r.Superseded = r.Superseded || r.hasEpochEnded(ctx); r.Superseded || r.FenceAnyway {
+		return nil
+	}
 	if size := saved.Size(r.Dir); r.live == nil || r.live.Tree().Size > size+unsavedEntries {
 		return r.auditLive(ctx, r.live != nil || size == 0)
 	}
