@@ -14,7 +14,6 @@ import (
 
 // A lateNode does not open while it is away, which ends once a recovery says that it waits.
 type lateNode struct {
-	*standby
 	archive http.Handler
 	isAway  atomic.Bool
 }
@@ -28,26 +27,29 @@ func (n *lateNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (n *lateNode) Write(line []byte) (int, error) {
-	switch text := string(line); {
-	case strings.Contains(text, "waiting for"), strings.Contains(text, "writes stop now"):
+	if text := string(line); strings.Contains(text, "waiting for") || strings.Contains(text, "writes stop now") {
 		n.isAway.Store(false)
-	case strings.Contains(text, "hashing "+n.ownCopy()):
-		n.isAway.Store(true)
 	}
 	return len(line), nil
 }
 
-func TestWhatALateNodeHoldsIsNotPutInTheSeed(t *testing.T) {
+// The node is no mirror, and so is about to be shut down.
+func TestWhatALateNodeHoldsIsPutInTheSeedOnlyOnceWritesResume(t *testing.T) {
 	s := standBy(t)
 	a := s.auditor(from(s.node.url))
 	a.Purpose = audit.ForOperator
 	must(a.Run(t.Context()))
 	s.node.mu.Lock()
-	late := &lateNode{standby: s, archive: s.node.archive}
+	late := &lateNode{archive: s.node.archive}
 	late.isAway.Store(true)
 	s.node.archive, s.options.Log, s.options.Signatures = late, progress.New(late), s.trustees()
 	s.node.mu.Unlock()
-	if must(recovery.Run(t.Context(), s.options)); s.seedHoldsFirstChunk(workdir.SeedDir) {
-		t.Error("the seed carries a chunk that the node holds")
+	isLight := false
+	s.options.Opened = func(*recovery.Outcome) { isLight = !s.seedHoldsFirstChunk(workdir.SeedDir) }
+	if must(recovery.Run(t.Context(), s.options)); !isLight {
+		t.Error("writes waited for a chunk that the node holds")
+	}
+	if !s.seedHoldsFirstChunk(workdir.SeedDir) {
+		t.Error("the new nodes cannot get the chunk once the old one is gone")
 	}
 }

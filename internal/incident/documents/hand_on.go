@@ -16,17 +16,27 @@ const handOnBatch = 16 << 20
 
 // A Handover says which documents the nodes of a new epoch could not fetch for themselves.
 type Handover struct {
-	// Reachable reports whether they can read a directory.
-	Reachable func(dir string) bool
-	// FromNodes is set if no node will serve them any.
-	FromNodes bool
+	// Reachable reports whether they can read a source.
+	Reachable func(location string) bool
 	// Put stores documents where they can.
 	Put func([]document.Document) error
 }
 
-// HandOn stores the documents of the findings' head that are not erased, and are in no reachable directory, as far as
-// the other sources give them. Finish reports the rest.
-func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog.Log, h Handover) error {
+// Sources names the sources that the check reads.
+func (d *Check) Sources() []string { return d.names }
+
+// HandOn stores the documents of the findings' head that are not erased, and are in no reachable source, as far as
+// the other sources give them. It counts the rest.
+func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog.Log, h Handover) (left int, _ error) {
+	var reachable, others []document.Source
+	for _, src := range d.copies.Opened {
+		if !h.Reachable(src.Name()) {
+			others = append(others, src.DocumentSource())
+		} else if src.Remote {
+			reachable = append(reachable, src.DocumentSource())
+		}
+	}
+	nodes, rest := document.NewFinder(reachable), document.NewFinder(others)
 	erased := map[document.Key]bool{}
 	for _, doc := range f.Documents.Erased {
 		erased[doc.Key()] = true
@@ -34,26 +44,22 @@ func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog
 	for _, span := range segmentsOf(f.Head.Size) {
 		keys, err := d.keysOf(ctx, log, span)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		keys = slices.DeleteFunc(slices.Clone(keys), func(k document.Key) bool { return erased[k] })
-		if err := errors.Join(d.handOn(ctx, span.First/segment.Size, keys, h), ctx.Err()); err != nil {
-			return err
+		found := make([]bool, len(keys))
+		d.search.InDirectories(ctx, span.First/segment.Size, keys, found, func(source int) bool { return h.Reachable(d.names[source]) })
+		nodes.FindScattered(ctx, keys, found, func(document.Key, []byte) {})
+		if err := errors.Join(h.store(ctx, rest, keys, found), ctx.Err()); err != nil {
+			return 0, err
 		}
+		left += len(slices.DeleteFunc(found, func(isFound bool) bool { return isFound }))
 	}
-	return nil
+	return left, nil
 }
 
-func (d *Check) handOn(ctx context.Context, n uint64, keys []document.Key, h Handover) (err error) {
-	reachable := func(source int) bool { return h.Reachable(d.names[source]) }
-	found := make([]bool, len(keys))
-	d.search.InDirectories(ctx, n, keys, found, reachable)
-	var lacking []document.Key
-	for i, k := range keys {
-		if !found[i] {
-			lacking = append(lacking, k)
-		}
-	}
+// store puts the documents that are not yet found, and marks them.
+func (h Handover) store(ctx context.Context, from *document.Finder, keys []document.Key, found []bool) (err error) {
 	var batch []document.Document
 	size := 0
 	flush := func() {
@@ -62,7 +68,7 @@ func (d *Check) handOn(ctx context.Context, n uint64, keys []document.Key, h Han
 		}
 		batch, size = nil, 0
 	}
-	d.search.Fetch(ctx, lacking, reachable, h.FromNodes, func(k document.Key, data []byte) {
+	from.FindScattered(ctx, keys, found, func(k document.Key, data []byte) {
 		batch = append(batch, document.Document{Key: k, Data: slices.Clone(data)})
 		if size += document.FrameHead + len(data); size > handOnBatch {
 			flush()

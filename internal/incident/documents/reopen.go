@@ -13,7 +13,7 @@ import (
 )
 
 // Reopen takes up the documents of findings that another run wrote. It opens
-// their sources and any more. If they are pending, it also returns the log, with which Finish checks them all.
+// their sources and any more. All are then pending, and Finish checks them with the log that it returns.
 func Reopen(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources) (*Check, *provenlog.Log, error) {
 	skipped := skippedURLs(chain, more.SkipMirrors)
 	more.Locations = slices.Concat(locationsBut(f, skipped), more.Locations)
@@ -25,9 +25,7 @@ func Reopen(ctx context.Context, chain *trust.Chain, f *findings.Findings, more 
 		agreed = append(agreed, src.Agreed)
 	}
 	d := NewCheck(copies, func() []uint64 { return agreed }, f.Head.Size)
-	if !f.DocumentsPending {
-		return d, nil, nil
-	}
+	f.DocumentsPending = true
 	log := copies.Prove(f.Head, provenlog.Lost(chain.Records(0)...))
 	if log == nil {
 		return nil, nil, errors.Join(ctx.Err(), fmt.Errorf("the sources no longer hold the %d entries whose documents are to be checked: name a copy with --source", f.Head.Size))

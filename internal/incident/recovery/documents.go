@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
-	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
@@ -66,36 +63,26 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 			return err
 		}
 	}
-	result, err := r.documentsToFinish(ctx)
+	f, err := r.findingsToFinish()
 	if err != nil {
 		return err
 	}
-	f := result.Findings
 	if r.examined != nil {
 		r.Findings = f
 	}
 	// Operations wait for these words, whether or not any document is left.
 	r.Log.Printf("replicas can start from %s now", r.dir.path(workdir.SeedDir))
 	r.awaitReport()
-	if r.examined == nil && !f.DocumentsPending { // the run that opened the epoch may have ended before its report
-		r.writeReport(f)
+	result, err := r.seekDocuments(ctx, f)
+	if err != nil {
+		return err
 	}
-	if f.DocumentsPending {
-		r.Log.Printf("checking the remaining documents")
-		if result.Documents.IsHeavy() {
-			yieldToReplicas(ctx, r.Record.Config.Replicas)
-		}
-		if err := r.checkDocuments(ctx, result); err != nil {
-			return err
-		}
+	restored := result.Documents.FetchRestored(ctx, f, maxSeedDocuments, false)
+	add := r.addLate
+	if r.examined != nil { // the replicas may not serve yet, and can fetch these for themselves
+		add = r.dir.addToSeed
 	}
-	if f.DocumentsUnread > 0 {
-		if result, err = r.seekUnread(ctx, result); err != nil {
-			return err
-		}
-	}
-	restored := result.Documents.FetchRestored(ctx, result.Findings, maxSeedDocuments, false)
-	if err := errors.Join(ctx.Err(), r.addLate(restored)); err != nil {
+	if err := errors.Join(ctx.Err(), add(restored)); err != nil {
 		return err
 	}
 	if err := r.past.keepFinalFindings(r.certificate); err != nil {
@@ -106,77 +93,75 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 	}
 	if f.DocumentsUnread > 0 {
 		return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start from %s, but %d documents are in no source that could be read, so keep every old disk. The findings say which sources failed. "+
-			"Run the same command again once those answer, or with a directory that has the documents as a --source. To do without them, delete %s",
+			"Run the same command again once those answer, or with a directory that has the documents as a --source. Name a mirror that is gone for good with --skip-mirror. To do without them, delete %s",
 			r.Record.Epoch, r.dir.path(workdir.SeedDir), f.DocumentsUnread, r.dir.path(documentsOwed))}
 	}
 	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
 	return durable.Remove(r.dir.path(documentsOwed))
 }
 
-func (r *recovery) checkDocuments(ctx context.Context, result *audit.Result) error {
+// seekDocuments gives the seed each document that is out of the new nodes' reach, and publishes what is known of all.
+func (r *recovery) seekDocuments(ctx context.Context, f *findings.Findings) (*audit.Result, error) {
+	in, err := r.readReach()
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.documentsToFinish(ctx, f, in)
+	if err != nil || !f.DocumentsPending && f.DocumentsUnread == 0 {
+		return result, err
+	}
+	r.Log.Printf("checking the remaining documents")
+	if result.Documents.IsHeavy() {
+		yieldToReplicas(ctx, r.Record.Config.Replicas)
+	}
+	if err := r.checkDocuments(ctx, result, in); err != nil {
+		return nil, err
+	}
+	// The audit read only the mirrors that had answered it.
+	isUnasked := func(url string) bool { return !slices.Contains(result.Documents.Sources(), url) }
+	if f.DocumentsUnread > 0 || f.DocumentsMissing > 0 && slices.ContainsFunc(r.allMirrors(), isUnasked) {
+		r.Log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
+		sources := r.documentSources()
+		sources.Locations = append(sources.Locations, r.allMirrors()...)
+		if result, err = audit.ReopenDocuments(ctx, r.Dir, r.atNewAddresses(r.Verified.Chain), f, sources, result); err != nil {
+			return nil, err
+		}
+		if err := r.checkDocuments(ctx, result, in); err != nil {
+			return nil, err
+		}
+	}
+	return result, r.publish(f)
+}
+
+// checkDocuments is one pass over a result's sources. Handing on comes first, since old replicas are about to be shut down.
+func (r *recovery) checkDocuments(ctx context.Context, result *audit.Result, in reach) error {
+	f := result.Findings
+	left, err := r.handOnDocuments(ctx, result, in)
+	if err != nil {
+		return err
+	}
 	if err := result.FinishDocuments(ctx); err != nil {
 		return err
 	}
 	result.ExcuseLaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return r.publish(result.Findings)
-}
-
-// seekUnread checks the documents again, with this run's sources and every mirror. The audit read only those that had answered it.
-func (r *recovery) seekUnread(ctx context.Context, earlier *audit.Result) (*audit.Result, error) {
-	r.Log.Printf("looking again for %d documents that could not be read", earlier.Findings.DocumentsUnread)
-	chain, sources := r.atNewAddresses(r.Verified.Chain), r.documentSources()
-	for _, m := range chain.Current().Config.Mirrors.Members {
-		if m.URL != "" && !slices.Contains(sources.SkipMirrors, m.Name) {
-			sources.Locations = append(sources.Locations, m.URL)
-		}
-	}
-	earlier.Findings.DocumentsPending = true
-	result, err := audit.ReopenDocuments(ctx, r.Dir, chain, earlier.Findings, sources, earlier)
-	if err == nil {
-		err = r.handOnUnread(ctx, result)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return result, r.checkDocuments(ctx, result)
+	// A source may have shown the check a document that it had just failed to give the seed.
+	f.DocumentsUnread = max(f.DocumentsUnread, left-f.DocumentsMissing-len(f.Documents.ErasedLater))
+	return ctx.Err()
 }
 
 func (r *recovery) hadMirrors() bool {
 	return r.Verified.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Quorum > 0
 }
 
-// handOnUnread adds to the seed what a later run's sources have, if documents were left unread. The seed does not list those sources.
-func (r *recovery) handOnUnread(ctx context.Context, result *audit.Result) error {
-	if r.examined != nil {
-		return nil
-	}
-	seed, err := filepath.Abs(r.dir.path(workdir.SeedDir))
-	if err != nil {
-		return err
-	}
-	copies, err := archive.ReadCopies(seed)
-	if err != nil {
-		return err
-	}
-	return result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: isAmong(append(copies, seed)), Put: r.addLate})
-}
-
-// documentsToFinish returns this run's audit or an earlier one's.
-func (r *recovery) documentsToFinish(ctx context.Context) (*audit.Result, error) {
+// documentsToFinish returns this run's audit, if the new nodes can read all that it has. Otherwise it opens the sources again, with the seed.
+func (r *recovery) documentsToFinish(ctx context.Context, f *findings.Findings, in reach) (*audit.Result, error) {
 	chain, err := r.Chain.Extend(r.Record)
 	if err != nil {
 		return nil, err
 	}
 	sources := r.documentSources()
-	if r.examined != nil && sources.Key == r.Sources.Key {
+	if r.examined != nil && sources.Key == r.Sources.Key && !slices.ContainsFunc(r.examined.Documents.Sources(), in.lacks) {
 		return r.examined, nil
-	}
-	f, err := r.findingsToFinish()
-	if err != nil {
-		return nil, err
 	}
 	return audit.ReopenDocuments(ctx, r.Dir, chain, f, sources, r.examined)
 }

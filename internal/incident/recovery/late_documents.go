@@ -3,22 +3,42 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
 
-// A later run may find documents in a source that the seed does not list. A replica
+// Once the seed is written, documents may turn up in a source that is out of the new nodes' reach. A replica
 // whose seed was delivered can read neither that source nor this directory's seed.
 
 // documentsUnsent is an empty file that is there from before such documents go into the seed until a replica has them.
 const documentsUnsent = "documents.unsent"
 
+// handOnDocuments adds such documents to the seed. If any source is out of reach, it counts those that no source gave.
+func (r *recovery) handOnDocuments(ctx context.Context, result *audit.Result, in reach) (left int, err error) {
+	if !slices.ContainsFunc(result.Documents.Sources(), in.lacks) {
+		return 0, nil
+	}
+	added := 0
+	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) error {
+		added += len(docs)
+		return r.addLate(docs)
+	}})
+	if added > 0 && len(r.Deliver) == 0 {
+		r.Log.Printf("WARNING: no mirror gave %d documents, so they are added to %s. If the seed was copied already, copy those into one replica's --seed",
+			added, archive.DocumentDir(r.dir.path(workdir.SeedDir)))
+	}
+	return left, err
+}
+
 // addLate adds documents to the finished seed.
 func (r *recovery) addLate(docs []document.Document) error {
-	if len(docs) > 0 && r.examined == nil {
+	if len(docs) > 0 {
 		if err := r.dir.write(documentsUnsent, nil); err != nil {
 			return err
 		}

@@ -56,8 +56,19 @@ func (d directory) onlyKept(result *audit.Result) []uint64 {
 	return slices.DeleteFunc(noted.Chunks, func(n uint64) bool { return n >= result.Tree().Size/stitch.ChunkSize || !result.Log.Kept(n) })
 }
 
-// handOnKept adds to the finished seed what neither it nor any source holds. A seed that was delivered cannot be amended.
-func (r *recovery) handOnKept(ctx context.Context, search *settle.Search, s *settle.Standing, log *provenlog.Log) error {
+// handOnKept adds to the finished seed what no source in the new nodes' reach holds. A seed that was delivered cannot be amended.
+func (r *recovery) handOnKept(ctx context.Context) error {
+	in, err := r.readReach()
+	if err != nil {
+		return err
+	}
+	sources := r.Sources
+	sources.Locations, sources.Attached = in, nil
+	search := r.searchAfterOpening(sources)
+	s, log, err := r.pinHead(ctx, search)
+	if err != nil {
+		return err
+	}
 	chunks, err := keptSearch((*provenlog.Log).OnlyKept).inAllSources(ctx, search, *s, log)
 	if len(chunks) == 0 || err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
@@ -19,7 +20,8 @@ import (
 // An intruder who sees the fence coming can destroy a source after it was hashed. So the audit after the fence skips
 // only the chunks in the directory's own copy, which is a source of the seed. Those are hashed once writes have resumed.
 
-// copyOwed lists the chunks that were skipped, from before the seed is written until they have been hashed.
+// copyOwed lists the chunks that were skipped, if any. It is there from before the seed is written
+// until the own copy has been hashed, and what it alone holds has been handed on.
 const copyOwed = "copy.pending"
 
 // lightRehash is how many chunks are hashed too quickly to hold up any replicas that start on this machine.
@@ -40,8 +42,10 @@ func (r *recovery) copyDirectories(ctx context.Context, live *audit.Result) erro
 	return live.Log.Again().ProveUnkept(ctx)
 }
 
-func (d directory) noteSkipped(chunks []uint64) error {
-	if len(chunks) == 0 {
+func (d directory) noteCopyOwed(result *audit.Result) error {
+	chunks := result.Log.Relied()
+	// An audit that skips no chunk may still have read some from the own copy, and from nowhere else.
+	if len(chunks) == 0 && (result.Tree().Size < stitch.ChunkSize || !archive.Exists(d.path(workdir.CopyDir))) {
 		return durable.Remove(d.path(copyOwed))
 	}
 	return workdir.WriteJSON(string(d), copyOwed, chunkList{1, chunks}, 0o644)
@@ -65,12 +69,10 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 	if len(skipped.Chunks) > lightRehash {
 		yieldToReplicas(ctx, r.Record.Config.Replicas)
 	}
-	search := r.searchAfterOpening()
-	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: r.Record.Head})
+	_, log, err := r.pinHead(ctx, r.searchAfterOpening(r.Sources))
 	if err != nil {
 		return err
 	}
-	log := provenlog.NewLog(s.Head.Tree, provenlog.Lost(search.Chain.Records(0)...))
 	lost, err := log.RehashKept(ctx, skipped.Chunks...)
 	if err != nil {
 		return fmt.Errorf("the seed is ready, but %s is not checked, so run the same command again: %w", own, err)
@@ -79,25 +81,30 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 		return fmt.Errorf("epoch %d is open and its state is right, but %s are damaged in %s and are in no source, so no replica can complete its archive. "+
 			"Run the same command with a --source that has them. If there is none, recover again with new keys, and give them up", r.Record.Epoch, findings.FirstFewSpans(lost), own)
 	}
-	if err := r.handOnKept(ctx, search, s, log); err != nil {
+	if err := r.handOnKept(ctx); err != nil {
 		return err
 	}
 	return durable.Remove(r.dir.path(copyOwed))
 }
 
-// searchAfterOpening has the sources of a complete recovery.
-func (r *recovery) searchAfterOpening() *settle.Search {
+func (r *recovery) pinHead(ctx context.Context, search *settle.Search) (*settle.Standing, *provenlog.Log, error) {
+	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: r.Record.Head})
+	if err != nil {
+		return nil, nil, err
+	}
+	return s, provenlog.NewLog(s.Head.Tree, provenlog.Lost(search.Chain.Records(0)...)), nil
+}
+
+// searchAfterOpening has some sources, and the seed and the nodes of a complete recovery.
+func (r *recovery) searchAfterOpening(sources provenlog.Sources) *settle.Search {
 	search := r.Search()
+	search.Sources = sources
 	search.Sources.CopyLocal = provenlog.CopyAll // a source that is given only now is none of the seed's
 	search.Chain = r.atNewAddresses(r.Verified.Chain)
 	search.Sources.Locations = append(slices.Clip(search.Sources.Locations), r.dir.path(workdir.SeedDir))
 	if len(r.Deliver) > 0 { // those are running by now
 		search.Sources.Locations = append(search.Sources.Locations, search.Chain.Current().Config.Replicas...)
 	}
-	for _, m := range slices.Concat(search.Chain.Current().Config.Mirrors.Members, r.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Members) {
-		if m.URL != "" && !slices.Contains(r.Sources.SkipMirrors, m.Name) {
-			search.Sources.Locations = append(search.Sources.Locations, m.URL)
-		}
-	}
+	search.Sources.Locations = append(search.Sources.Locations, r.allMirrors()...)
 	return search
 }

@@ -75,7 +75,7 @@ func (w *seedWriter) begin(ctx context.Context, fenced *trust.Chain, record *tru
 		verdicts := start(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
 		seed, err = w.seedLog(ctx, fenced, result, lost, dir)
 		if err == nil {
-			err = errors.Join(w.dir.noteSkipped(result.Log.Relied()), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
+			err = errors.Join(w.dir.noteCopyOwed(result), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
 			addDocuments(ctx, seed, result)
 			seed.Documents = append(seed.Documents, w.unsavedDocuments(ctx, fenced, result, seed.Erased)...)
 		}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -38,16 +37,11 @@ func (w *seedWriter) keepAllDocuments(ctx context.Context, fenced *trust.Chain, 
 	if err != nil {
 		return err
 	}
-	return result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{
-		Reachable: isAmong(copies), FromNodes: true, Put: func(docs []document.Document) error { return store.Put(docs...) },
+	directories := reach(slices.DeleteFunc(slices.Clone(copies), archive.IsURL))
+	_, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{
+		Reachable: directories.has, Put: func(docs []document.Document) error { return store.Put(docs...) },
 	})
-}
-
-func isAmong(copies []string) func(dir string) bool {
-	return func(dir string) bool {
-		path, err := filepath.Abs(dir)
-		return err == nil && slices.Contains(copies, path)
-	}
+	return err // finishDocuments seeks any that are left
 }
 
 // unsavedDocuments fetches those of the head's last entries, if a node that was given as a source has entries which no

@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"path/filepath"
+	"slices"
+
+	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/trust"
+)
+
+// A reach is the sources from which the new epoch's nodes fetch for themselves, by URL or absolute path. The seed
+// must carry whatever only other sources hold, such as an old replica's URL, a worker's disk or a later run's backup.
+type reach []string
+
+// readReach goes by the finished seed and the record, and so gives every run the same answer.
+func (r *recovery) readReach() (reach, error) {
+	dir, err := filepath.Abs(r.Dir)
+	if err != nil {
+		return nil, err
+	}
+	seed, own := filepath.Join(dir, workdir.SeedDir), filepath.Join(dir, workdir.CopyDir)
+	listed, err := archive.ReadCopies(seed)
+	dropped := r.droppedMirrors()
+	// Any other node that the seed lists is about to be shut down, and gets no signed request for a document.
+	listed = slices.DeleteFunc(listed, func(location string) bool {
+		return location == own || archive.IsURL(location) && !slices.Contains(dropped, location)
+	})
+	return slices.Concat([]string{seed}, listed, r.newMirrors()), err
+}
+
+func (in reach) has(location string) bool {
+	if path, err := filepath.Abs(location); err == nil && !archive.IsURL(location) {
+		location = path
+	}
+	return slices.Contains(in, location)
+}
+
+func (in reach) lacks(location string) bool { return !in.has(location) }
+
+// newMirrors returns the URLs at which the new epoch's mirrors are read.
+func (r *recovery) newMirrors() []string {
+	return r.readAt(r.atNewAddresses(r.Verified.Chain).Current().Config.Mirrors.Members)
+}
+
+// droppedMirrors returns those of the closed epoch's other mirrors.
+func (r *recovery) droppedMirrors() []string {
+	stays := func(old trust.Cosigner) bool {
+		return slices.ContainsFunc(r.Verified.Chain.Current().Config.Mirrors.Members, func(m trust.Cosigner) bool { return m.Key == old.Key })
+	}
+	return r.readAt(slices.DeleteFunc(slices.Clone(r.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Members), stays))
+}
+
+func (r *recovery) allMirrors() []string { return append(r.newMirrors(), r.droppedMirrors()...) }
+
+func (r *recovery) readAt(mirrors []trust.Cosigner) (urls []string) {
+	for _, m := range mirrors {
+		if m.URL != "" && !slices.Contains(r.Sources.SkipMirrors, m.Name) {
+			urls = append(urls, m.URL)
+		}
+	}
+	return urls
+}
