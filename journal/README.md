@@ -94,6 +94,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [A state costs what changed](state-differences.md)
 - [History on a new replica](history-from-mirrors.md)
 - [A recovery that stands by](standing-by.md)
+- [What a recovery hands on](reach-of-new-nodes.md)
 - [What can bound wide changes](wide-changes.md)
 
 ## Replication and serving
