@@ -841,6 +841,13 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ruling-repeated-key-undoes-an-exception](ruling-repeated-key-undoes-an-exception.md) | A key named twice in a ruling lost its exceptions |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
+| [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
+| [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
+| [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |
+| [runbook-replaced-mirror-that-is-down-is-not-awaited](runbook-replaced-mirror-that-is-down-is-not-awaited.md) | A recovery called missing the documents of mirrors that it had replaced while they were down |
+| [runbook-scan-leaves-the-only-copy-out-of-the-seed](runbook-scan-leaves-the-only-copy-out-of-the-seed.md) | A scan left out of the seed what only the own copy held |
+| [runbook-second-step-drops-a-certified-exception](runbook-second-step-drops-a-certified-exception.md) | A theft that was dated back in two steps dropped a certified exception |
+| [runbook-waiting-recovery-misses-an-upkeep](runbook-waiting-recovery-misses-an-upkeep.md) | A waiting recovery missed an upkeep that dropped a mirror |
 | [running-watch-counts-an-undone-key](running-watch-counts-an-undone-key.md) | A running `watch` judges what follows a recovery with keys that it undid |
 | [running-watch-never-gets-past-a-recovery](running-watch-never-gets-past-a-recovery.md) | A running `watch` of a holder with many sales never gets past a recovery |
 | [running-watch-omits-a-lost-key](running-watch-omits-a-lost-key.md) | `watch` does not list a stolen key that the thief had removed |
