@@ -30,7 +30,7 @@ func BenchmarkAMillionRoutes(b *testing.B) {
 				for n := 0; n < 5000 && yield(&verdict.Verdict{Index: w.size}, &entry.Transfer{From: w.holders[1], Range: prefix(199 * n)}); {
 					n++
 				}
-			}, nil).In(w.State)
+			}, nil, nil).In(w.State)
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -33,7 +33,7 @@ func TestRoutesThatAThiefWipedAreRestoredThoughTheHolderEditedSince(t *testing.T
 				return
 			}
 		}
-	}, nil).In(w.State)
+	}, nil, nil).In(w.State)
 	if len(undone) != 1 || undone[0].ReplacedAfter != 0 ||
 		!slices.Equal(undone[0].Restored, []string{"route 10.1.0.0/16 AS64500"}) || !slices.Equal(undone[0].Withdrawn, []string{"route 10.1.0.0/16 AS64666"}) {
 		t.Errorf("got %+v", undone)

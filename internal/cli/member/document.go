@@ -41,9 +41,9 @@ func documentEraseCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use:   "erase HOLDER ENTRY [HASH]",
 		Short: "Erase a document that a log entry brought",
-		Long:  "Erase a document. A holder erases its own personal data. Evidence takes the trustees' signatures, and so do the mirrors' copies: see cadastre erasures.\n" +
+		Long: "Erase a document. A holder erases its own personal data. Evidence takes the trustees' signatures, and so do the mirrors' copies: see cadastre erasures.\n" +
 			"If a recovery set the entry aside, the trustees can name the pool as the holder.",
-		Args:  cobra.RangeArgs(2, 3),
+		Args: cobra.RangeArgs(2, 3),
 	}, func(d *drafting) entry.Op {
 		holder := d.holder(d.args[0])
 		if d.err != nil {
