@@ -87,6 +87,23 @@ func (a *Archive) GatherDocuments(ctx context.Context, keys []document.Key, visi
 	return cmp.Or(err, ctx.Err())
 }
 
+// LookUpDocuments is GatherDocuments for entries that may be few, and not worth a scan of their pack.
+func (a *Archive) LookUpDocuments(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
+	keys = document.Sorted(keys)
+	found := make([]bool, len(keys))
+	for i := 0; i < len(keys) && ctx.Err() == nil; i++ {
+		data, err := a.ownDocument(keys[i])
+		if err == nil {
+			visit(keys[i], data)
+		}
+		found[i] = err == nil || a.Documents.Erased(keys[i])
+	}
+	if ctx.Err() == nil && slices.Contains(found, false) {
+		a.findDocuments(ctx, keys, found, visit)
+	}
+	return ctx.Err()
+}
+
 // heldDocuments marks those of the Sorted keys that are here or were erased.
 func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []byte)) ([]bool, error) {
 	if len(keys) == 0 {

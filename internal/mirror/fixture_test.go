@@ -88,7 +88,8 @@ func (f *fixture) signed() *checkpoint.Signed {
 }
 
 func (f *fixture) round() Round {
-	r := Round{Log: f.leader.Log, Documents: f.leader.DocumentUntil, Records: f.chain.Files(), Checkpoint: f.signed().Bytes(), Previous: f.previous}
+	r := RoundFrom(f.leader)
+	r.Records, r.Checkpoint, r.Previous = f.chain.Files(), f.signed().Bytes(), f.previous
 	if e := f.chain.Current(); e.Escrows() {
 		r.Votes = given(trusttest.Vote(f.signed(), e.Config.Witnesses.Members[:e.Config.Witnesses.Quorum]...))
 	}

@@ -49,8 +49,8 @@ type Round struct {
 	Log logstore.Source
 	// Documents returns a document, or an error that wraps document.ErrNotHeld.
 	Documents func(context.Context, document.Key) ([]byte, error)
-	// Gather, if set, is used instead. It shows visit those of many documents that it
-	// can find, which takes fewer round trips where they are not at hand.
+	// Gather, if set, is used for saved entries, or for all if Documents is nil. It shows visit those of many
+	// documents that it can find. A silent copy then costs one wait, and not one for each document that nobody has.
 	Gather func(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error
 	// Records are the files of every epoch's record, from the founding on.
 	Records [][]byte
@@ -76,6 +76,11 @@ type Round struct {
 	// Fed, if set, is called whenever the mirror has taken more entries or verdicts than ever before,
 	// or a part on the way to them.
 	Fed func()
+}
+
+// RoundFrom returns a Round that draws on a leader's archive, for the caller to complete.
+func RoundFrom(a *archive.Archive) Round {
+	return Round{Log: a.Log, Documents: a.DocumentUntil, Gather: a.LookUpDocuments}
 }
 
 // A Pusher keeps one mirror up to date. It is for one goroutine at a time.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/document"
@@ -85,8 +86,11 @@ func (r Round) gatherStep(ctx context.Context, keys []document.Key) (docs []docu
 
 // gather leaves out what is not held. The mirror says whether it can do without.
 func (r Round) gather(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
-	if r.Gather != nil {
-		return r.Gather(ctx, keys, visit)
+	if n := r.countGathered(keys); n > 0 {
+		if err := r.Gather(ctx, keys[:n], visit); err != nil {
+			return err
+		}
+		keys = keys[n:]
 	}
 	for i := 0; i < len(keys) && r.Documents != nil && ctx.Err() == nil; i++ {
 		data, err := r.Documents(ctx, keys[i])
@@ -97,6 +101,22 @@ func (r Round) gather(ctx context.Context, keys []document.Key, visit func(docum
 		}
 	}
 	return ctx.Err()
+}
+
+// countGathered returns how many of the first keys are for Gather. It may pass over a copy that was
+// silent of late, which will not do for the documents that a mirror demands.
+func (r Round) countGathered(keys []document.Key) int {
+	switch {
+	case r.Gather == nil:
+		return 0
+	case r.Documents == nil:
+		return len(keys)
+	}
+	saved, err := checkpoint.Parse(r.Previous)
+	if err != nil {
+		return 0
+	}
+	return sort.Search(len(keys), func(i int) bool { return keys[i].Index >= saved.Size })
 }
 
 func (p *Pusher) addDocuments(ctx context.Context, docs []document.Document) error {

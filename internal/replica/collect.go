@@ -48,7 +48,8 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 	l.keepHoldsIn(chain, key)
 	records := chain.Files()
 	feed := mirror.Feed(key, l.replica.cfg.Dial, func() mirror.Round {
-		round := mirror.Round{Log: l.replica.archive.Log, Documents: l.replica.archive.DocumentUntil, Records: records, Slack: l.replica.cosigners.Slack()}
+		round := mirror.RoundFrom(l.replica.archive)
+		round.Records, round.Slack = records, l.replica.cosigners.Slack()
 		if saved := l.known.Load().note; saved != nil {
 			round.Previous = saved.Bytes()
 		}
