@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
 	"meridian.example/cadastre/internal/sleep"
@@ -50,7 +51,36 @@ func (c *catchUpLoop) keepUp(ctx context.Context) error {
 			return c.surveyor.newestAtMirrors(ctx, chain, 0)
 		})
 	})
+	var sought time.Time
+	tasks.Go(func() error { return c.takeWhileStale(ctx, func() *offer { return c.lastRound(ctx, &sought) }) })
 	return tasks.Wait()
+}
+
+// lastRound puts together the note of an open round that was cosigned before a fence, though no leader got the
+// replies. Watches and followers do likewise, and their clients then refuse any earlier checkpoint.
+func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
+	l := *c.line.Load()
+	var last *sealedState
+	for _, open := range l {
+		if open.note == nil && c.advancer.fence.of(open.epoch()) != nil {
+			last = open
+		}
+	}
+	if last == nil || time.Since(*sought) < min(c.quiet()/4, surveyEvery) { // a recovery needs the cosigners too
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestLimit)
+	defer cancel()
+	note := cosigners.LastRetained(ctx, c.surveyor.cosigners, last.chain, l.base().size()+1, last.size())
+	*sought = time.Now()
+	if note == nil || l.find(note.Tree) < 0 {
+		return nil
+	}
+	o, err := c.surveyor.verify(claim{Note: note, Records: last.chain.Records(1)}, 0)
+	if err != nil {
+		return nil
+	}
+	return o
 }
 
 func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) error {
