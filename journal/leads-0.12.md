@@ -276,7 +276,7 @@ Load: lib-history for 3 minutes, before my fixes: 62,045 operations, 0 violation
 
 1. `takeRecoveries` skips the entry at a recovery's head. No script: it needs an epoch that opens with something other than its record.
 2. A record past a limit gets no mark from the watch. No script. A replayed everyday change is suspect-q26.
-3. A fenced watch that reports an event from the last round remembers it. A surviving REPLICA that never got that note cannot answer that client until the recovery. Followers now can.
+3. A fenced watch that reports an event from the last round remembers it. A surviving REPLICA that never got that note cannot answer that client until the recovery. Followers now can. Shown, and fixed where a replica has the round open: bugs/ledger-watch-ends-lookups-in-a-fence.md.
 4. A watch that reports an event from after a forgery shuts its client out of an alarmed follower (as F3 says), so `dispute` there needs another memory or --offline.
 5. A follower that starts in a fenced epoch still serves the mirrors' older note for about 5 s, before it asks the cosigners (rest of reader lead 5).
 6. A follower with a lost directory and no feeds can go back by a round or two, or without limit if no witness answers. In an alarm it ignores its floors for lookups.
