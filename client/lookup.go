@@ -57,14 +57,14 @@ func (c *Client) Find(ctx context.Context, query string) (*Answer, error) {
 }
 
 // Lookup answers one query. That nothing matches is an answer, and is proven too. If a handle
-// is nobody's but a holder [state.Holder.WasImportedAs] that, the answer is that for the holder's id.
+// is nobody's but is the key of an imported organisation, the answer is that for the holder's id.
 func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	answer, err := c.lookup(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	for _, byIdentity := range answer.ByIdentity() {
-		if other, err := c.lookup(ctx, byIdentity); err != nil || other.Holder.WasImportedAs(q.Handle) {
+	if byKey, ok := answer.ByOrganisation(); ok {
+		if other, err := c.lookup(ctx, byKey); err != nil || other.Holder != nil {
 			return other, err
 		}
 	}

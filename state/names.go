@@ -1,9 +1,6 @@
 package state
 
 import (
-	"slices"
-	"strings"
-
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
@@ -12,41 +9,19 @@ import (
 
 // The state indexes one handle for each holder, where an old database has both an id and an organisation's key.
 
-// ByIdentity returns, if nobody has the handle that was asked for, the same query for each holder
-// that would have been imported under that name. [Holder.WasImportedAs] tells whether an answer counts.
-func (a *Answer) ByIdentity() (queries []Query) {
-	q, isAbsent := a.ByOrganisation()
-	if !isAbsent {
-		return nil
-	}
-	queries = append(queries, q)
-	for _, q.Holder = range importedIdentities(a.Query.Handle) {
-		if !slices.Contains(queries, q) {
-			queries = append(queries, q)
-		}
-	}
-	return queries
-}
-
-func importedIdentities(id string) []entry.HolderID {
-	return []entry.HolderID{entry.ImportedHolder(id), entry.ImportedHolder(strings.ToUpper(id)), entry.ImportedHolder(strings.ToLower(id))}
-}
-
-// WasImportedAs reports whether a name is the key of h's imported organisation, or the id that h had before a key became its handle. h may be nil.
-func (h *Holder) WasImportedAs(name string) bool {
-	return h != nil && (h.ID == entry.ImportedOrganisation(name) ||
-		strings.EqualFold(h.Handle, h.Fields[rpsl.FieldOrganisation]) && slices.Contains(importedIdentities(name), h.ID))
-}
-
-// OtherNames returns, folded, the names in h's fields that no editor can have written: the imported key of
-// its organisation, and the id under which a custodian enrolled it. The pool shows whether there is a custodian.
+// OtherNames returns, folded, the names in h's fields that are the registry's word: its organisation's key, if that is
+// imported or h is custodial, and the id under which a custodian enrolled it. The pool shows whether there is a custodian.
 func (h *Holder) OtherNames(pool *Holder) []string {
-	return otherNames(h.importedKey, h.Fields[fields.CustodyID], pool != nil && len(fields.Custodians(pool.Fields[fields.CustodianKeys])) > 0)
+	key := h.importedKey
+	if h.Custodial {
+		key = h.Fields[rpsl.FieldOrganisation]
+	}
+	return otherNames(key, h.Fields[fields.CustodyID], pool != nil && len(fields.Custodians(pool.Fields[fields.CustodianKeys])) > 0)
 }
 
-func otherNames(importedKey, custodyID string, hasCustodian bool) (names []string) {
-	if importedKey != "" {
-		names = append(names, rules.FoldHandle(importedKey))
+func otherNames(key, custodyID string, hasCustodian bool) (names []string) {
+	if key != "" {
+		names = append(names, rules.FoldHandle(key))
 	}
 	if custodyID != "" && hasCustodian {
 		names = append(names, rules.FoldHandle(custodyID))
@@ -65,9 +40,14 @@ func importedKey(h rules.Holder) string {
 
 // HoldersByOtherName reads every holder, to index its OtherNames.
 func (s *State) HoldersByOtherName() map[string]entry.HolderID {
-	index, hasCustodian := map[string]entry.HolderID{}, len(rules.Custodians(s)) > 0
+	index, custodians := map[string]entry.HolderID{}, rules.Custodians(s)
+	hasCustodian := len(custodians) > 0
 	for id, h := range s.Holders() {
-		for _, name := range otherNames(importedKey(h), h.Fields.Get(fields.CustodyID), hasCustodian) {
+		key := importedKey(h)
+		if later := h.Fields.Get(rpsl.FieldOrganisation); later != key && hasCustodian && rules.InCustody(s, id, h, custodians) {
+			key = later
+		}
+		for _, name := range otherNames(key, h.Fields.Get(fields.CustodyID), hasCustodian) {
 			index[name] = id
 		}
 	}

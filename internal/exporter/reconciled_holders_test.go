@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/custody"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/rules"
 )
 
 func (r *registry) holderOf(numbers string) entry.HolderID {
@@ -258,7 +259,7 @@ func TestKnownIssueOneFreshIDCountsAsASale(t *testing.T) {
 	}
 }
 
-func TestAHolderIsFoundByAnOrganisationThatItGetsLater(t *testing.T) {
+func TestAHolderKeepsItsHandleAndIsFoundByALaterOrganisation(t *testing.T) {
 	t.Parallel()
 	const set = "\nas-set: AS-B\nmembers: AS9\n"
 	dump := func(key string) string {
@@ -268,10 +269,14 @@ func TestAHolderIsFoundByAnOrganisationThatItGetsLater(t *testing.T) {
 		r := newCustodial(t, transitRows)
 		r.take(r.plan(rows).Steps)
 		id := r.holderOf("AS2")
-		for _, key := range []string{"12345", "ORG-B", "ORG-C"} { // a number cannot be a handle
+		was, _ := r.txn.Holder(id)
+		for _, key := range []string{"12345", "ORG-B", "ORG-C"} {
 			r.take(r.plan(rows, dump(key)).Steps)
-			if found := r.txn.HoldersByHandle(key); key != "12345" && (len(found) != 1 || found[0] != id) {
+			if found := r.txn.Commit().HoldersByOtherName()[rules.FoldHandle(key)]; found != id {
 				t.Errorf("%s leads to %v", key, found)
+			}
+			if now, _ := r.txn.Holder(id); now.Handle() != was.Handle() {
+				t.Errorf("%s has become %s", was.Handle(), now.Handle())
 			}
 			r.wantRows(rows)
 			r.wantNoDifference(rows, dump(key))
@@ -296,5 +301,63 @@ func TestAForgottenOmitStopsTheRowsExtensions(t *testing.T) {
 		if err := newCustodial(t, extended).plan(later).CheckPublished(nil); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+const laterOrganisations = "organisation: ORG-A\n\naut-num: AS1\norg: ORG-A\n\norganisation: ORG-B\n\naut-num: AS2\norg: ORG-B\n"
+
+func TestIDsOutlastOrganisationsThatComeUnderAHold(t *testing.T) {
+	rows := delegatedFile("asn|1|1|20200101|allocated|A", "asn|2|1|20200101|allocated|B")
+	r := newCustodial(t, rows)
+	r.reconcileUnder(holdOn("AS1-AS2"), false, rows, laterOrganisations)
+	r.take(r.plan(rows, laterOrganisations).Steps)
+	r.wantRows(rows)
+}
+
+func TestARenamedMemberIsNotEnrolledAgain(t *testing.T) {
+	r, id := newCustodial(t, transitRows), entry.ImportedHolder("B")
+	r.take(r.plan(transitRows, laterOrganisations).Steps)
+	r.claim(id)
+	r.do(&entry.SetFields{Holder: id, Fields: entry.Fields{}.With(entry.FieldHandle, "MINE")}, "alice", "registrar")
+	r.wantNoDifference(transitRows, laterOrganisations)
+}
+
+func TestOnlyTheRegistryGivesAHolderAnotherName(t *testing.T) {
+	r, id := newCustodial(t, transitRows), entry.ImportedHolder("A")
+	r.take(r.plan(strings.ReplaceAll(transitRows, "|B\n", "|NEW\n"), laterOrganisations).Steps)
+	r.claim(id) // which leaves the mark
+	r.do(&entry.SetFields{Holder: id, Fields: entry.Fields{}.With("organisation", "ORG-BANK")}, "alice")
+	index := r.txn.Commit().HoldersByOtherName()
+	if index[rules.FoldHandle("ORG-BANK")] == id || index[rules.FoldHandle("NEW")] != r.holderOf("AS2") {
+		t.Errorf("the other names are %v", index)
+	}
+}
+
+// See journal/bugs/organisation-key-proven-absent.md.
+func TestKnownIssueAClaimEndsALaterOrganisationsKey(t *testing.T) {
+	r, id := newCustodial(t, transitRows), entry.ImportedHolder("B")
+	r.take(r.plan(transitRows, laterOrganisations).Steps)
+	if r.claim(id); r.txn.Commit().HoldersByOtherName()[rules.FoldHandle("ORG-B")] != id {
+		t.Skip("known issue: the state does not show that the custodian wrote the key")
+	}
+}
+
+func TestAForgottenOmitStopsThoughNoObjectHasASource(t *testing.T) {
+	const object = "inetnum: 10.0.0.0/22\ndescr: Jane Doe\nstatus: ALLOCATED PA\n"
+	r := foundRegistry(t, importer.Options{Custodian: key("custodian"), Omit: []string{"descr"}}, saved(t, transitRows, object)...)
+	for _, order := range must(custody.Appoint(r.txn, key("custodian"))) {
+		r.do(order, "trustee-0", "trustee-1", "trustee-2")
+	}
+	if r.plan(transitRows, object).CheckPublished(nil) == nil {
+		t.Error("the field is published")
+	}
+}
+
+func TestAFieldOfTheFoundingIsNotNewOnceAllHoldersAreClaimed(t *testing.T) {
+	const row = "asn|1|1|20200101|allocated|A"
+	r := newCustodial(t, delegatedFile(row))
+	r.claim(entry.ImportedHolder("A"))
+	if err := r.plan(delegatedFile(row, "asn|2|1|20200101|allocated|B")).CheckPublished(nil); err != nil {
+		t.Error(err)
 	}
 }

@@ -98,9 +98,11 @@ func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 }
 
 func TestAnEndMarkIsNeverPartOfTheLastValue(t *testing.T) {
-	_, err := importer.Options{}.Load(saved(t, transitRows, "inetnum: 10.0.0.0/24\nsource: EXAMPLE% end of dump\n")...)
-	if err == nil || !strings.Contains(err.Error(), "line of its own") {
-		t.Errorf("got %v", err)
+	for _, mark := range []string{"% end of dump\n", "% end of dump\n\n", "# EOF\n"} {
+		_, err := importer.Options{}.Load(saved(t, transitRows, "inetnum: 10.0.0.0/24\nsource: EXAMPLE"+mark)...)
+		if err == nil || !strings.Contains(err.Error(), "line of its own") {
+			t.Errorf("%q: got %v", mark, err)
+		}
 	}
 }
 

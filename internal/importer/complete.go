@@ -20,12 +20,15 @@ func (l *loader) readComment(in *lines) {
 		in.endPromised = true
 	case string(in.text) == rpsl.EndMark:
 		in.endPromised, in.atEnd = false, true
-	case string(in.text) == "# EOF":
+	case string(in.text) == otherEndMark:
 		in.atEnd = true
 	case producerError.Match(in.text):
 		l.lose(LossIncomplete, in.at, Note, "the program that wrote this file reported %.80q, so it may be incomplete", in.text)
 	}
 }
+
+// otherEndMark ends the dumps of some other programs.
+const otherEndMark = "# EOF"
 
 // fullDump is how many held rows a dump must speak of to be taken for a dump of the
 // whole registry. Fewer are a handful of objects that were added by hand.

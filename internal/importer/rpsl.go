@@ -163,10 +163,12 @@ func (l *loader) readRPSL(in *lines) error {
 	if in.endPromised {
 		return fmt.Errorf("%s: the dump lacks the last line that its head announces, %q, so it is truncated; download it again", in.at, rpsl.EndMark)
 	}
-	if bytes.HasSuffix(p.text, []byte(rpsl.EndMark)) {
-		return fmt.Errorf("%s: %q is joined to the last value; have the job write it on a line of its own", in.at, rpsl.EndMark)
-	}
 	end()
+	for _, mark := range []string{rpsl.EndMark, otherEndMark} {
+		if !in.atEnd && bytes.HasSuffix(previous.text, []byte(mark)) {
+			return fmt.Errorf("%s: %q is joined to the last value; have the job write it on a line of its own", in.at, mark)
+		}
+	}
 	if suspect {
 		return fmt.Errorf("%s: the last object does not end as the others do, with its source, so the file is truncated; download it again, or add an empty line if it is whole", previous.at)
 	}

@@ -96,12 +96,20 @@ func followsObjects(s *state.State) bool {
 	}
 	for _, family := range number.Families {
 		for name, rec := range s.Records(family.All()) {
-			if name.Kind == entry.KindAssignment || describesAnObject(name, rec) {
+			if name.Kind == entry.KindAssignment || describesAnObject(name, rec) || differsFromItsRow(name, rec) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// differsFromItsRow finds an object that kept no field of its own. A held row that had no object repeats its status.
+func differsFromItsRow(name entry.Name, rec rules.Record) bool {
+	cell, _ := wholeOf(name, rec)
+	status := cell.Fields.Get(rpsl.FieldStatus)
+	isHeld := strings.EqualFold(status, "allocated") || strings.EqualFold(status, "assigned")
+	return isHeld && cell.Fields.Get("status") != status
 }
 
 // CheckPublished refuses to publish such a field unless it is named, since the log is permanent.

@@ -27,8 +27,6 @@ type holders struct {
 	labels map[entry.HolderID]string
 	// independent are the holders that sign for themselves, and abroad those that stand for other registries.
 	independent, abroad map[entry.HolderID]bool
-	// takingKeys are the holders whose organisations' keys are to become their handles.
-	takingKeys map[entry.HolderID]bool
 	// unknown is the holder for fields.UnknownRegistry, once there is one.
 	unknown entry.HolderID
 }
@@ -37,7 +35,7 @@ type holders struct {
 func matchHolders(t *trial, d *dump) *holders {
 	h := &holders{
 		t: t, custodians: rules.Custodians(t), matched: map[entry.HolderID]entry.HolderID{entry.Pool: entry.Pool},
-		labels: map[entry.HolderID]string{}, independent: map[entry.HolderID]bool{}, abroad: map[entry.HolderID]bool{}, takingKeys: map[entry.HolderID]bool{},
+		labels: map[entry.HolderID]string{}, independent: map[entry.HolderID]bool{}, abroad: map[entry.HolderID]bool{},
 	}
 	inDump := h.match(d)
 	for id, holder := range t.Holders() {
@@ -109,6 +107,10 @@ func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 	})
 	pairByField(rpsl.FieldOrganisation, byHandle)
 	pairByField(rpsl.FieldOrganisation, byKey)
+	// A member may have got its organisation after the import, and changed its handle since.
+	pairBy(func(item entry.Imported) entry.HolderID {
+		return entry.ImportedHolder(item.Fields.Map()[entry.FieldHandle])
+	})
 	return taken
 }
 
@@ -149,16 +151,6 @@ func isFoundOnlyByHandle(id entry.HolderID, holder rules.Holder, key string) boo
 	return strings.EqualFold(holder.Handle(), key) && id != entry.ImportedOrganisation(key)
 }
 
-// shouldGoBy reports whether a custodial holder has got an organisation whose key leads to nobody, and can be its handle.
-func (h *holders) shouldGoBy(id entry.HolderID, key string) bool {
-	if key == "" || h.independent[id] || id == entry.ImportedOrganisation(key) || len(h.t.HoldersByHandle(key)) > 0 {
-		return false
-	}
-	rename := h.t.plan.drafter.Draft(&entry.SetFields{Holder: id, Fields: entry.Fields{}.With(entry.FieldHandle, key)})[0]
-	refusal, isRefused := errors.AsType[*rules.Refusal](rules.Admit(h.t.Txn, h.t.actOf(rename.Change, len(h.t.keys)), h.t.now))
-	return !isRefused || refusal.Code == rules.RefusedApproval
-}
-
 // stateIDs has the dump's rows state their id, if neither the custody-id nor the handle of their holder can. An export then takes it from there.
 func (h *holders) stateIDs(d *dump) {
 	unplaced := map[entry.HolderID]string{}
@@ -166,11 +158,8 @@ func (h *holders) stateIDs(d *dump) {
 		id, wanted := h.matched[item.Holder], item.Fields.Map()
 		holder, _ := h.t.Holder(id)
 		fixed := holder.Fields.Get(fields.CustodyID)
-		key := wanted[rpsl.FieldOrganisation]
-		if h.takingKeys[id] = id != entry.Pool && h.shouldGoBy(id, key); h.takingKeys[id] {
-			fixed = cmp.Or(fixed, key)
-		} else if isFoundOnlyByHandle(id, holder, key) {
-			fixed = cmp.Or(fixed, holder.Handle())
+		if fixed == "" && isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation]) {
+			fixed = holder.Handle()
 		}
 		if fixed != "" && fixed != wanted[entry.FieldHandle] {
 			unplaced[item.Holder] = wanted[entry.FieldHandle]
@@ -258,9 +247,7 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			h.t.plan.Losses.noteMissing("holder "+h.name(id), last)
 		}
 		handles := []string{wanted[entry.FieldHandle]}
-		if h.takingKeys[id] {
-			handles = []string{wanted[rpsl.FieldOrganisation]}
-		} else if stored[fields.CustodyID] != "" {
+		if stored[fields.CustodyID] != "" {
 			handles = handlesFor(wanted)
 		}
 		if !slices.Contains(handles, holder.Handle()) && !isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation]) {

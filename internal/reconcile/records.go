@@ -81,11 +81,17 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[entry.Name]entry.Fields, rows []holding) {
 	want := wanted[name]
 	for p := range rec.Pieces(name) {
-		if !p.Cell.Live() || w.isDisputed(p.Range) {
+		if !p.Cell.Live() {
 			continue
 		}
 		cell := p.Cell.Open()
 		stored := cell.Fields
+		if w.isDisputed(p.Range) {
+			if isImport(cell.Last) { // a member's record then still shows what the founding published
+				w.plan.ofRecords.note(stored, cell.Last, nil)
+			}
+			continue
+		}
 		var edits map[string]string
 		if !sameFields(stored, want) {
 			edits = difference(stored.Map(), want.Map())

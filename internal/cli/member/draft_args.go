@@ -47,8 +47,6 @@ func (d *drafting) findHolder(name string) *state.Holder {
 	// Only the name that an identity was made from can be checked offline.
 	if key := answer.Fields[rpsl.FieldOrganisation]; entry.ImportedOrganisation(key) == answer.ID {
 		d.handles = append(d.handles, key)
-	} else if entry.ImportedHolder(name) == answer.ID {
-		d.handles = append(d.handles, name)
 	} else {
 		d.handles = append(d.handles, answer.Handle)
 	}

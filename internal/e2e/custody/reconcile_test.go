@@ -48,8 +48,8 @@ func TestAHolderThatGetsAnOrganisationIsFoundByBothNames(t *testing.T) {
 	s.dump()
 	s.write("db", "organisation: ORG-A1\norg-name: Alpha Ltd\n\ninetnum: 10.1.0.0/22\norg: ORG-A1\n\n% end of dump\n")
 	s.run(0, "reconcile later db"+custodian+registrar)
+	s.run(0, "lookup alpha", "Alpha Ltd")
 	for _, name := range []string{"org-a1", "alpha"} {
-		s.run(0, "lookup "+name, "Alpha Ltd")
 		s.rdap("/entity/"+name, http.StatusOK, "Alpha Ltd")
 		s.whois(name, "Alpha Ltd")
 	}

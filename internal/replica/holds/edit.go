@@ -154,14 +154,9 @@ func holderScope(name string, s *state.State) (api.Hold, error) {
 	if err != nil {
 		return api.Hold{}, err
 	}
-	for _, byIdentity := range a.ByIdentity() {
-		other, err := s.Lookup(byIdentity)
-		if err != nil {
+	if byKey, ok := a.ByOrganisation(); ok {
+		if a, err = s.Lookup(byKey); err != nil {
 			return api.Hold{}, err
-		}
-		if other.Holder.WasImportedAs(q.Handle) {
-			a = other
-			break
 		}
 	}
 	switch {

@@ -11,23 +11,18 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// namesVersion is the first wording that finds a holder by its [state.Holder.OtherNames] and its imported id.
+// namesVersion is the first wording that finds a holder by its [state.Holder.OtherNames].
 const namesVersion = 11
 
 // AskHolder is Ask for a query that names a holder, perhaps as the old database did.
 func (r *Reading) AskHolder(q state.Query) *state.Answer {
 	a := r.Ask(q)
 	byKey, isAbsent := a.ByOrganisation()
-	switch {
-	case !isAbsent || r.Version < CheckedVersion:
+	if !isAbsent || r.Version < CheckedVersion {
 		return a
-	case r.Version < namesVersion:
-		return r.Ask(byKey)
 	}
-	for _, byIdentity := range a.ByIdentity() {
-		if other := r.Ask(byIdentity); other.Holder.WasImportedAs(q.Handle) {
-			return other
-		}
+	if a = r.Ask(byKey); a.Holder != nil || r.Version < namesVersion {
+		return a
 	}
 	name := rules.FoldHandle(q.Handle)
 	id := r.suggestHolder(name)

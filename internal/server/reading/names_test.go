@@ -23,10 +23,9 @@ func importedHolder(id, handle, key string) entry.Imported {
 	return entry.Imported{What: entry.ImportHolder, Holder: entry.ImportedHolder(id), Fields: entry.NewFields(described)}
 }
 
-// withOtherNames has a holder as release 0.7.0 imported it, two that go by their organisations, and one that chose another handle.
+// withOtherNames has a holder as release 0.7.0 imported it, and one that chose another handle.
 func withOtherNames(t *testing.T) (*servertest.Registry, func(name string) bool) {
-	r := servertest.Import(t, importedHolder("F1", "F1", "ORG-EARLY"), importedHolder("F2", "ORG-LATER", "ORG-LATER"),
-		importedHolder("f3", "ORG-LOWER", "ORG-LOWER"), importedHolder("F4", "CHOSEN", "ORG-RENAMED"))
+	r := servertest.Import(t, importedHolder("F1", "F1", "ORG-EARLY"), importedHolder("F4", "CHOSEN", "ORG-RENAMED"))
 	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}})
 	logtest.Must(t, err)
 	return r, func(name string) bool {
@@ -41,7 +40,7 @@ func TestAHolderIsNotDeniedUnderItsOtherName(t *testing.T) {
 	squat := r.Change(&entry.SetFields{Holder: r.Member("THIEF", "10.1.0.0/16"), Fields: entry.Fields{}.With(rpsl.FieldOrganisation, "ORG-BANK")}, "THIEF")
 	r.Forge(squat, squat)
 	web, text := protocols(t, r)
-	for name, key := range map[string]string{"org-early": "ORG-EARLY", "f2": "ORG-LATER", "F3": "ORG-LOWER", "ORG-RENAMED": "ORG-RENAMED"} {
+	for name, key := range map[string]string{"org-early": "ORG-EARLY", "ORG-RENAMED": "ORG-RENAMED"} {
 		for _, answer := range []string{web.proven(t, r, "/entity/"+name), text.proven(t, r, name)} {
 			if !strings.Contains(answer, "Name of "+key) {
 				t.Errorf("%s gives %.300s", name, answer)
@@ -52,9 +51,6 @@ func TestAHolderIsNotDeniedUnderItsOtherName(t *testing.T) {
 		if answer := web.proven(t, r, "/entity/"+name); !strings.Contains(answer, "No holder is named") || clientFinds(name) {
 			t.Errorf("%s gives %.300s", name, answer)
 		}
-	}
-	if !clientFinds("f2") {
-		t.Error("a client denies the id of a holder that goes by its organisation")
 	}
 }
 
