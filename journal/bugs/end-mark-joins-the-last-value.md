@@ -9,3 +9,5 @@
 **Fix.** The file is refused, with the cause. The mark is not cut off, since the value before it may be cut too.
 
 **Test.** `TestAnEndMarkIsNeverPartOfTheLastValue`, seen failing.
+
+**Later.** A model acting as tester of this fix showed that `# EOF`, or a mark before a blank line, still passed. Both are refused now, unless a true end mark follows.

@@ -11,3 +11,5 @@
 **Test.** `TestAForgottenOmitStopsAFieldThatNoStoredObjectShows` and `TestAForgottenOmitStopsAFieldThatOnlyNewObjectsHave`, seen failing. One case of the latter had asserted the bug.
 
 **Cost.** The first objects of the second kind stop one run. A first fix exempted nothing, and so stopped a registry of rows for no gain.
+
+**Later.** A model acting as tester of this fix showed two faults. Objects with no `source` could leave a registry looking like one of rows, so the field was still published. A `status` that is not the row's now shows an object too. And once every holder was claimed, `country` counted as new, which stopped an honest run. Members' records that are still as imported now count. `TestAForgottenOmitStopsThoughNoObjectHasASource` and `TestAFieldOfTheFoundingIsNotNewOnceAllHoldersAreClaimed` were seen failing.

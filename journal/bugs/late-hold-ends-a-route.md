@@ -18,3 +18,5 @@ This is about what remains: a successor that cannot be written first. A transfer
 Take two runs that are alike until the first step is saved. In one no hold ever begins, so the step must be sent. In the other a hold on those numbers begins at that moment, and must refuse every change there, the successor and any undoing alike. The run reports the refusal, and the first after the hold writes the record (`TestKnownIssueAHoldJustAfterASaleKeepsTheBuyersRouteOut`).
 
 The proof does not cover a hold that begins between the plan and the sale, beside the sold numbers, where the buyer's route reaches into the held ones. Asking for the holds again would narrow that gap, and not close it.
+
+A model acting as tester of this fix found that the proof binds only `reconcile`. It assumes that the leader reads the holds anew for each change, as `admitter.heldBack` does. A leader that judged a sale and its successors under one reading, and confirmed a hold only after them, would need no new rules. That was not tried.
