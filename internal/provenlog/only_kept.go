@@ -31,6 +31,13 @@ func (l *Log) SomeOnlyKept(ctx context.Context) ([]uint64, error) {
 // hurriedSearch is needed because the nodes take minutes to check a long log.
 const hurriedSearch = 20 * time.Second
 
+// The slowest node is asked for a second opinion only while its probes have taken no more
+// than secondOpinionTime, and secondOpinionFactor times those of the node that it would confirm.
+const (
+	secondOpinionTime   = 5 * time.Second
+	secondOpinionFactor = 10
+)
+
 // A keptSearch looks in the sources for the chunks of the own copy.
 type keptSearch struct {
 	log       *Log
@@ -43,6 +50,8 @@ type keptSearch struct {
 	alone []uint64
 	// left counts the chunks that a hurried search leaves out.
 	left int
+	// unconfirmed counts those for which the only second opinion was too slow.
+	unconfirmed int
 }
 
 func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
@@ -79,6 +88,9 @@ func (k *keptSearch) run(ctx context.Context) ([]uint64, error) {
 	_ = group.Wait() // a source that fails only holds nothing
 	if k.left > 0 {
 		l.Progress.Printf("there was no time to ask whether the sources still hold %d entries of this directory's copy: recover does that at its end", k.left*stitch.ChunkSize)
+	}
+	if k.unconfirmed > 0 {
+		l.Progress.Printf("only one node said that it still holds %d entries, since the other that answers is slow: audit --scan reads them", k.unconfirmed*stitch.ChunkSize)
 	}
 	slices.Sort(k.alone)
 	return k.alone, ctx.Err()
@@ -124,12 +136,31 @@ func (k *keptSearch) askNodes(claiming []int, n uint64) (vouching []int, isVouch
 		isDenied = isDenied || tiles.IsNotHeld(err)
 		return len(vouching) > 1 || len(vouching) > 0 && k.isHurried
 	}
-	promptly := func(i int) bool { return ask(i, k.source(i).sourceView) }
+	// With a third node that answers, the slowest is not needed. Without one, it would set the pace, and it may be the liar.
+	isExcused := false
+	excuse := func(i int) bool {
+		excused := i == claiming[len(claiming)-1] && len(vouching) > 0 && k.drags(i, vouching[0])
+		isExcused = isExcused || excused
+		return excused
+	}
+	promptly := func(i int) bool { return !excuse(i) && ask(i, k.source(i).sourceView) }
 	patiently := func(i int) bool {
-		return k.source(i).slow.Load() && !slices.Contains(vouching, i) && ask(i, k.source(i).view(false, tiles.RequestTimeout))
+		return k.source(i).slow.Load() && !slices.Contains(vouching, i) && !excuse(i) && ask(i, k.source(i).view(false, tiles.RequestTimeout))
 	}
 	isEnough := slices.ContainsFunc(claiming, promptly) || !k.isHurried && slices.ContainsFunc(claiming, patiently)
+	if isExcused && !isEnough && !isDenied {
+		k.mu.Lock()
+		k.unconfirmed++
+		k.mu.Unlock()
+	}
 	return vouching, isEnough || len(vouching) > 0 && !isDenied
+}
+
+// drags reports whether source i has used up its time for second opinions on the word of source first.
+func (k *keptSearch) drags(i, first int) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.spent[i] > secondOpinionTime+secondOpinionFactor*k.spent[first]
 }
 
 // claiming returns the open sources that claim the nth chunk, in the order in which to ask them.

@@ -34,6 +34,8 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 		least, most int64
 	}{
 		"one is far":              {[]time.Duration{far, near, near}, false, 0, 1},
+		"one of two is far":       {[]time.Duration{far, near}, false, 0, 1},
+		"two of three are far":    {[]time.Duration{far, far, near}, false, chunks / 2, chunks - 1},
 		"all are far":             {[]time.Duration{far}, false, chunks, chunks},
 		"far, before a fence":     {[]time.Duration{far}, true, 1, chunks - 1},
 		"past the cap":            {[]time.Duration{farther}, false, chunks, chunks + 1},
