@@ -57,6 +57,7 @@ func (k *erasureKeeper) load() {
 		}
 		k.enforce(s)
 	}
+	k.loadAlleged()
 }
 
 func checkErasures(chain *trust.Chain, s *trust.Erasures) error {

@@ -104,7 +104,7 @@ func (k *erasureKeeper) learnFrom(ctx context.Context, peer *archive.Remote, vou
 		switch chain := k.chain(); {
 		case err != nil || s.Digest() != digest || checkErasures(chain, s) != nil: // Its file is damaged, or of an epoch still to come.
 		case chain.Current().Config.Approved(s) != nil && !vouched(digest):
-			k.archive.Erasures().Allege(s)
+			k.allege(s)
 		default:
 			if err := k.take(s); err != nil && gate.StatusOf(err) == 0 { // One that is refused is ahead of the log, and comes again.
 				return err

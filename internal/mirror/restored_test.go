@@ -100,6 +100,12 @@ func TestRetiredTrusteesStatementWithholdsOnOnePeersWordAndErasesOnAQuorums(t *t
 		waiting, err := AskErasures(t.Context(), f.url, nil)
 		return err == nil && slices.Equal(waiting.List, statement.List) && f.copiesOnDisk(data) > 0 && f.mirror.archive.Complete()
 	})
+	showing.Store(0)
+	f.restart(func() {})
+	f.eventually("it has read its log", f.mirror.archive.Complete)
+	if f.keeps(key) {
+		t.Error("it serves the data again after a restart, while no peer shows the statement")
+	}
 	showing.Store(2)
 	f.restart(func() {})
 	f.eventually("it erases the data", func() bool { return f.copiesOnDisk(data) == 0 })

@@ -22,15 +22,18 @@ type passed struct {
 	epochs map[trust.Erasure]uint64
 }
 
-func (p *passed) add(s *trust.Erasures) {
+func (p *passed) add(s *trust.Erasures) (news []trust.Erasure) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.epochs == nil {
 		p.epochs = map[trust.Erasure]uint64{}
 	}
 	for _, e := range s.List {
-		p.epochs[e] = max(p.epochs[e], s.Epoch)
+		if p.epochs[e] < s.Epoch {
+			p.epochs[e], news = s.Epoch, append(news, e)
+		}
 	}
+	return news
 }
 
 // has reports whether the trustees passed on r itself. A statement names only its
@@ -54,15 +57,23 @@ func (r *Reconciler) PassOn(s *trust.Erasures) {
 
 // Allege is PassOn for a statement whose signers may have been retired when they signed. Its documents are withheld and kept,
 // and still count as Waiting. Such keys can sign any number, so only erasures that were read are remembered: call it again and again.
-func (r *Reconciler) Allege(s *trust.Erasures) {
+// It returns those that are new, which the caller gives to RecallAlleged after each start.
+func (r *Reconciler) Allege(s *trust.Erasures) (news []trust.Erasure) {
 	g, _ := r.begin()
 	g.ledger.mu.Lock()
 	read := slices.DeleteFunc(slices.Clone(s.List), func(e trust.Erasure) bool {
 		return !slices.ContainsFunc(g.ledger.requests[document.Key{Index: e.Index, Hash: e.Document}], func(r request) bool { return r.index == e.By })
 	})
 	g.ledger.mu.Unlock()
-	r.alleged.add(&trust.Erasures{Epoch: s.Epoch, List: read})
+	news = r.alleged.add(&trust.Erasures{Epoch: s.Epoch, List: read})
 	r.askAbout(read)
+	return news
+}
+
+// RecallAlleged takes what Allege returned before the start, without waiting for the log to be read.
+func (r *Reconciler) RecallAlleged(s *trust.Erasures) {
+	r.alleged.add(s)
+	r.askAbout(s.List)
 }
 
 func (r *Reconciler) askAbout(list []trust.Erasure) {
