@@ -3,6 +3,7 @@ package operator
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -91,17 +92,21 @@ func backupCheckCommand() *cobra.Command {
 func confirmSigner(cmd *cobra.Command, registry *flagset.Client, s *backup.Summary) error {
 	pool, err := poolSince(cmd, registry, s.Checkpoint)
 	switch {
+	case pool != nil && !backup.IsRegistrar(pool.Contacts, s.Signer):
+		return fmt.Errorf("the backup is signed by %s, which has since been removed as a registrar key; "+
+			"if you know that the backup is from before that, name the key with --signer", s.Signer)
 	case err != nil:
 		s.SignerUnconfirmed = true
 		fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the registry did not say whether the signer was removed after checkpoint %v: %v\n", s.Checkpoint, err)
-	case !backup.IsRegistrar(pool.Contacts, s.Signer):
-		return fmt.Errorf("the backup is signed by %s, which has since been removed as a registrar key; "+
-			"if you know that the backup is from before that, name the key with --signer", s.Signer)
 	}
 	return cmd.Context().Err()
 }
 
+// oldestAnswer is the age past which a replica may be cut off, and not know of a removal.
+const oldestAnswer = 15 * time.Second
+
 // poolSince returns the pool as it is now, which must be no earlier than a checkpoint.
+// An old answer can still show a removal, so it comes with the error.
 func poolSince(cmd *cobra.Command, registry *flagset.Client, since checkpoint.Number) (*state.Holder, error) {
 	c, err := registry.Open(cmd)
 	if err != nil {
@@ -109,10 +114,17 @@ func poolSince(cmd *cobra.Command, registry *flagset.Client, since checkpoint.Nu
 	}
 	defer c.Close()
 	pool, err := c.Holder(cmd.Context(), entry.Pool.String())
-	if err == nil && c.Head().Number.Less(since) {
-		return nil, fmt.Errorf("its answer is of checkpoint %v", c.Head().Number)
+	if err != nil {
+		return nil, err
 	}
-	return pool, err
+	head := c.Head()
+	if head.Number.Less(since) {
+		return nil, fmt.Errorf("its answer is of checkpoint %v", head.Number)
+	}
+	if age := head.Age(time.Now()); age > oldestAnswer {
+		return pool, fmt.Errorf("its answer is %v old", age.Round(time.Second))
+	}
+	return pool, nil
 }
 
 func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error {

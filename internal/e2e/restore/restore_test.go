@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
@@ -132,5 +133,21 @@ func TestCheckRefusesARemovedRegistrarsBackupOfAnEarlierCopy(t *testing.T) {
 	var checked backup.Summary
 	if s.Check(json.Unmarshal(s.JSON(0, append(check, "--timeout", "1s")...).All, &checked)); !checked.SignerUnconfirmed {
 		t.Error("the check does not say that it could not ask the registry")
+	}
+}
+
+// A replica that was cut off may not know of a removal.
+func TestAnOldAnswerDoesNotConfirmABackupsSigner(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundSmall(t)
+	_, _, doc := s.Person(s.Client())
+	dir := filepath.Join(t.TempDir(), "backup")
+	s.JSON(0, "backup", "--trust", s.Trust, "--key", s.Keys.Registrars[0], "--from", backUp(s, s.Disk, doc.Index), "--to", dir)
+	s.Check(s.Stop(s.Witnesses...))
+	time.Sleep(16 * time.Second) // so that every answer is older than a check allows
+	var checked backup.Summary
+	if s.Check(json.Unmarshal(s.JSON(0, "backup", "check", dir, "--trust", s.Trust).All, &checked)); !checked.SignerUnconfirmed {
+		t.Error("the check does not say that the registry's answer is old")
 	}
 }
