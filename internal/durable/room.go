@@ -26,3 +26,8 @@ func Free(dir string) (uint64, error) {
 	err := syscall.Statfs(dir, &stat)
 	return stat.Bavail * uint64(stat.Bsize), err
 }
+
+// IsFull reports whether a write failed for lack of room.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}

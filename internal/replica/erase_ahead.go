@@ -50,9 +50,13 @@ func (r *Replica) newAheadEraser() *aheadEraser {
 
 func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 	disk := &roomProbe{write: func() error { return durable.CheckRoom(e.archive.Dir, 64<<10) }}
-	for sleep.For(ctx, 2*time.Second) {
-		if isStuck := e.stale() || node.Status().Role == "joining"; !isStuck || !disk.isFull() {
-			e.state, e.brought, e.asked = nil, nil, nil
+	for hadRoom := time.Now(); sleep.For(ctx, 2*time.Second); {
+		isStuck := e.stale() || node.Status().Role == "joining"
+		if isFull := isStuck && disk.isFull() || node.LacksRoom(); !isFull {
+			e.state, e.brought, e.asked, hadRoom = nil, nil, nil, time.Now()
+			continue
+		}
+		if time.Since(hadRoom) < 2*quietAfter { // Peers whose disks filled at the same moment may not yet say that they have stalled.
 			continue
 		}
 		// Only while the others save without this replica can they spare its Raft log.

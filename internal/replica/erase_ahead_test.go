@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
@@ -50,4 +53,36 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	if inPack, inRaftLog = followTo(g.save(0, g.sign(erase(erased), testKey("ACME")))); inPack || inRaftLog {
 		t.Errorf("the erased document is in its pack: %t, and in the Raft log: %t", inPack, inRaftLog)
 	}
+}
+
+func TestErasedDataLeavesARaftLogThatHasNoRoomToBeRewritten(t *testing.T) {
+	testenv.Slow(t)
+	disk := t.TempDir()
+	testenv.MountSmallDisk(t, disk, "4m")
+	g := newRegistry(t, 3)
+	g.stop(2)
+	dir := filepath.Join(g.data(2), "raft")
+	check(t, os.RemoveAll(dir))
+	check(t, os.Symlink(disk, dir))
+	g.compactEvery = time.Hour
+	g.start(2)
+	details := entry.NewDocument(bytes.Repeat([]byte("a home address"), 3000))
+	isInRaftLog := func() bool {
+		file, _ := os.ReadFile(filepath.Join(dir, "wal"))
+		return bytes.Contains(file, details)
+	}
+	g.eventually("it has joined", func() bool { return g.at(2).node.Load() != nil && g.at(2).node.Load().Status().Applied > 0 })
+	acme := g.save(0, g.enrol("ACME", details))
+	g.eventually("its Raft log has the document", isInRaftLog)
+	g.stop(2)
+	free, err := durable.Free(disk)
+	check(t, err)
+	filler := filepath.Join(disk, "filler")
+	check(t, os.WriteFile(filler, make([]byte, free-20<<10), 0o600))
+	g.start(2)
+
+	g.save(0, g.sign(&entry.Erase{Holder: acme.Change.ID(), Index: uint64(acme.index), Document: details.Hash()}, testKey("ACME")))
+	g.eventually("the Raft log is deleted", func() bool { return !isInRaftLog() })
+	check(t, os.Remove(filler))
+	g.eventually("it rejoins", func() bool { return g.at(2).node.Load().Status().Role != "joining" })
 }

@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"meridian.example/cadastre/internal/durable"
 )
 
 // A roomProbe tells a full disk from one that fails in another way, and never waits for one that hangs.
@@ -19,7 +19,7 @@ func (p *roomProbe) isFull() bool {
 	if !p.writing.Swap(true) {
 		go func() {
 			defer p.writing.Store(false)
-			if err := p.write(); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+			if durable.IsFull(p.write()) {
 				p.fullAt.Store(new(time.Now()))
 			} else {
 				p.fullAt.Store(nil)

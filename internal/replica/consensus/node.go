@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/sig"
@@ -83,6 +84,11 @@ type Node struct {
 	disk    DiskTimer
 	vain    vainWaits
 
+	// endedFull is set if the last incarnation ended for lack of room.
+	endedFull atomic.Bool
+	// discarded is the length of a log file that was deleted for an erasure, until Run has seen to that.
+	discarded atomic.Uint64
+
 	recalling sync.Mutex
 	recalled  []replacement
 
@@ -130,11 +136,12 @@ func (n *Node) Run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
+		n.endedFull.Store(durable.IsFull(err))
 		n.cfg.Logger.Warn("rejoining the other replicas", "cause", err)
 		if time.Since(began) > lastRestart {
 			pauses.Reset()
 		}
-		if !pauses.Wait(ctx) {
+		if !pauses.Wait(ctx) || !n.stayOutAfterDiscard(ctx) {
 			return nil
 		}
 	}
