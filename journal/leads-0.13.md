@@ -10,3 +10,11 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 4. By reading: anyone can cut the suggested holder from an answer of wording 11, and `verify` then gives status 0 for the denial.
 5. By reading: a key that a later dump moves to another holder still leads to the one that was imported with it.
 6. Not tried on the real programs: a hold that begins in mid-run; stored data of 0.11.0; a ruling that voids a successor which was written first.
+
+## Leads from testing the fixes to erasures, backups and audits
+
+- Seen: a replica that rejoins within a minute of a document's entry is sent it from the leader's memory, even if it was erased. It is in `raft/wal` until the next compaction.
+- Read only: a daily pass on a full replica may release what it erased ahead of its state, and fetch it from a mirror. A lone replica, or all when full at once, keep erased data in the Raft log.
+- Read only: a peer that lists many false statements now has a mirror download them all, each minute.
+- Not tried: the daily mending on real programs, a million absent documents, a log key or auditor's key in a slow agent.
+- Two early scripts are outdated. `operator-slow-link-backup-lacks-documents` uses a URL that the node does not know as its own, and passes once the node's trust file has it. `known-k18-resumed-recovery-misses-damage` wants a refusal, but the seed alone now completes a replica, and `verify --log` passes. No Go test has either scene from end to end.
