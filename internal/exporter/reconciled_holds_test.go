@@ -180,3 +180,10 @@ func TestKnownIssueAHoldJustAfterASaleKeepsTheBuyersRouteOut(t *testing.T) {
 		t.Skip("known issue: the sale has ended the seller's route, and the buyer's is held")
 	}
 }
+
+func TestARecordGainsAndLosesRoutesInOneRunBeforeVersion7(t *testing.T) {
+	r := newCustodialUnder(t, 6, transitRows, routeObjects("10.0.0.0/23 AS1 10.0.0.0/24 AS2"))
+	later := routeObjects("10.0.0.0/24 AS1")
+	r.take(r.plan(transitRows, later).Steps)
+	r.wantNoDifference(transitRows, later)
+}

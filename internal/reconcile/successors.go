@@ -50,10 +50,23 @@ func (w *recordWriter) writeSuccessors(d *dump, moving []holding) {
 		maps.DeleteFunc(gained, func(field, value string) bool {
 			return !routes.IsField(field) || routes.IsPageField(field) || cell.Fields.Get(field) == value
 		})
+		// Before version 7 a leader refuses a run's second change to a record's routing.
+		if !w.Meta().HasSets() && countRouting(difference(cell.Fields.Map(), wanted[name].Map())) > len(gained) {
+			continue
+		}
 		if len(gained) > 0 && w.endsAny(gained, name.Range, wanted) {
 			w.addRouting(name, gained)
 		}
 	}
+}
+
+func countRouting(edits map[string]string) (count int) {
+	for field := range edits {
+		if routes.IsField(field) {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *recordWriter) isSettled(numbers number.Range, moving []holding) bool {

@@ -12,6 +12,8 @@
 
 **Cost.** One more round of writes, a rehearsal of the transfers, and one more change for a new row that takes a route over.
 
+**A bug of this fix.** A model acting as its tester showed that a registry of version 6 kept a withdrawn route until the next run, if its record also took another over. A leader there refuses a run's second change to one record's routing. Such a record is again written in one step, so its successor does not go first (`TestARecordGainsAndLosesRoutesInOneRunBeforeVersion7`, seen failing).
+
 ## Why no fix exists
 
 This is about what remains: a successor that cannot be written first. A transfer drops every holding's record in its numbers, so the buyer's must follow it. A row or assignment may not be created while one that crosses it is there. No entry does both steps.
