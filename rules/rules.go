@@ -37,7 +37,7 @@ func Outdated(version uint64) string {
 		risk = "members of an AS set that a forgery hid"
 	}
 	if version < MergeVersion {
-		risk = "fields that a forgery hid, and no audit lists a fact that lacks the registrar's key or a route that lacks a second key"
+		risk = "fields that a forgery hid, and no alarm is raised for a fact that lacks the registrar's key or a route that lacks a second key"
 	}
 	return fmt.Sprintf("version %d, under which a recovery can lose %s; adopt version %d with `cadastre operator upkeep --newest-rules`", version, risk, Version)
 }

@@ -184,8 +184,8 @@ type Result struct {
 	exposed claims.Exposure
 	// review is as in Review.
 	review reviewList
-	// outdated is as in Outdated.
-	outdated bool
+	// outdated is as in Outdated, and judgedAlike as in ForVerdicts.
+	outdated, judgedAlike bool
 	// digest is as in run.digest.
 	digest entry.Hash
 	// given is the root of the earlier quarantine that digest covers. It is not saved.
@@ -206,6 +206,14 @@ type Result struct {
 
 // Outdated reports whether r was saved under another Logic. Any of it may be wrong, so no replay builds on r.
 func (r *Result) Outdated() bool { return r.outdated }
+
+// ForVerdicts returns r for a replay that is neither saved nor asked what to review.
+// That may go on from an outdated result, if its Logic judged every change as this one does.
+func (r *Result) ForVerdicts() *Result {
+	same := *r
+	same.outdated = r.outdated && !r.judgedAlike
+	return &same
+}
 
 // maxBad is the most bad signatures that a result remembers.
 const maxBad = 1 << 22

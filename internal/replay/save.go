@@ -28,7 +28,7 @@ import (
 // Version 4 had only the newest changes to review, in its summary,
 // and no remarks on swollen answers.
 // Version 3 had no gaps, and version 2 no remarks. Version 1 had no lists, and held the
-// other lists in its summary. A result of another Logic is read only to explain old findings.
+// other lists in its summary. A result of another Logic is read only to explain old findings, and by ForVerdicts.
 const (
 	sharingHeader = "cadastre replay 7\n"
 	indexedHeader = "cadastre replay 6\n"
@@ -84,6 +84,9 @@ const Logic = 3
 
 // logicMark stands for Logic in a summary. Releases up to 0.11.0 had flags there, none above 1<<62.
 const logicMark = 1<<62 + Logic
+
+// sameVerdictsMark is that of the first Logic which differs from this one only in the changes that it lists for review.
+const sameVerdictsMark = 1<<62 + 2
 
 func (b buckets) appendTo(summary []byte) []byte {
 	summary = binary.AppendUvarint(codec.AppendBool(summary, b != nil), uint64(len(b)))
@@ -158,7 +161,9 @@ func load(from io.Reader, scratch string, withState bool) (*Result, error) {
 	root := r.Hash()
 	result := &Result{digest: r.Hash(), Size: r.Uint(), Changes: r.Uint()}
 	result.Reviewable = r.Uint()
-	result.outdated = r.Uint() != logicMark || header < savedHeader
+	mark := r.Uint()
+	result.outdated = mark != logicMark || header < savedHeader
+	result.judgedAlike = sameVerdictsMark <= mark && mark <= logicMark
 	result.Opened = int(r.Uint())
 	for range r.Count(2) {
 		result.bad = append(result.bad, BadSignature{Index: r.Uint(), N: int(r.Byte())})

@@ -3,6 +3,7 @@ package routes
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -134,4 +135,59 @@ func TestALaterDateForATheftLeavesNoDisownedChangeStanding(t *testing.T) {
 	s.run(fmt.Sprintf("rule --dir audit --ruling ruled.json --accept answer --stolen %s@%d", key, later))
 	report, _ := s.try("audit --dir audit --ruling ruled.json")
 	s.Expect(report, "WITHDRAWS as-set "+customers+", AS666 AS667")
+}
+
+func TestAnExceptedSetChangeOfVersion6StandsWithItsPages(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	key, members := s.path("victim.key"), manyMembers(100_000)
+	theft := site.Must(s.Client().Refresh(t.Context())).Tree.Size
+	s.run("route as-set replace --key victim.key AS64496:AS-FORGED", manyMembers(200_000)...)
+	genuine := s.save("route as-set replace "+customers, append(members, "--key", key)...)
+	s.run("audit --dir audit")
+	s.run(fmt.Sprintf("rule --dir audit --ruling ruled.json --stolen %s@%d --except %[1]s@%[3]d", site.Must(sig.ReadKeyFile(key)).Public(), theft, genuine))
+	var ruled rules.Ruling
+	s.Check(json.Unmarshal(site.Must(os.ReadFile(s.path("ruled.json"))), &ruled))
+	if except := ruled.Stolen[0].Except; len(except) != 2 {
+		t.Errorf("want the change and its one page excepted, got %v", except)
+	}
+	s.Recover(0, "--source", s.Disk, "--ruling", s.path("ruled.json"))
+	s.Serve()
+	s.expectMembers(customers, members...)
+}
+
+func TestNoPagesAreAskedForAChangeThatARecoveryHasSetAside(t *testing.T) {
+	s := newScene(t)
+	var members []string
+	for n := range 20 {
+		members = append(members, manyMembers(1_000_000+400*n)...)
+	}
+	theft := site.Must(s.Client().Refresh(t.Context())).Tree.Size
+	change := s.save("route as-set replace "+customers, append(members, "--key", s.path("victim.key"))...)
+	stolen := fmt.Sprintf(`"key": %q, "from": %d`, site.Must(sig.ReadKeyFile(s.path("victim.key"))).Public(), theft)
+	s.Recover(0, "--source", s.Disk, "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{%s}]}`, stolen)))
+	s.run("audit --dir audit --ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{%s, "except": [%d]}]}`, stolen, change)))
+}
+
+func TestASetThatARecordsDeletionEndedBeforeAnAdoptionIsListed(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	s.run("route as-set add --key victim.key "+customers, "AS1")
+	ruling := s.saveAndVoid("record delete AS64496 --holding --key", s.path("victim.key"))
+	s.run("route as-set add --key victim.key AS64496:AS-LATER AS2")
+	s.adoptNewestRules()
+	report, _ := s.try("audit --dir audit --ruling", ruling)
+	if s.Expect(report, "RESTORES as-set "+customers+", AS1"); strings.Contains(report, "AS-LATER") {
+		t.Error(report)
+	}
+}
+
+func TestTheReplayUpToAnAdoptionComesBeforeTheFence(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	s.run("route as-set add --key victim.key "+customers, "AS1")
+	ruling := s.saveAndVoid("route as-set add "+customers+" AS666 --key", s.path("victim.key"))
+	s.adoptNewestRules()
+	before, after, _ := strings.Cut(s.run("", s.RecoverArgs("--source", s.Disk, "--ruling", ruling)...), "writes stop now")
+	const replays = "replaying up to entry"
+	if !strings.Contains(before, replays) || after == "" || strings.Contains(after, replays) {
+		t.Errorf("before the fence:\n%s\nafter it:\n%s", before, after)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/rules"
 )
 
 // adoptedPages is the content of workdir.AdoptedPagesFile. The entries before the adoption, and their verdicts, fix Sets.
@@ -17,6 +18,19 @@ type adoptedPages struct {
 	Gaps     replay.Gaps        `json:"gaps,omitempty"`
 	Verdicts entry.Hash         `json:"verdicts"`
 	Sets     []inforce.PagedSet `json:"sets"`
+}
+
+// KeepAdoptedPages does the replay that DateCauses may need, so that a recovery can do it before its fence.
+func (r *Result) KeepAdoptedPages(ctx context.Context) {
+	if r.job.Epochs[0].Version < rules.SetsVersion && r.Replay.State.Meta().HasSets() {
+		r.addRouting(ctx)
+	}
+}
+
+func (r *Result) addRouting(ctx context.Context) {
+	r.Findings.AddRouting(r.Replay, r.certified, r.job.Epochs, func(u *inforce.Undoing, index uint64) ([]inforce.PagedSet, bool) {
+		return r.pagedAtAdoption(ctx, u, index)
+	})
 }
 
 // pagedAtAdoption is Undoing.PagedAtAdoption, and reports whether it could tell. That takes a replay up to the

@@ -11,7 +11,6 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/routes/inforce"
 )
 
 // seenBy returns, for each chunk of the head, a Unix time by which an honest witness had cosigned it, or 0.
@@ -47,10 +46,7 @@ func (a *Auditor) FixDates(ctx context.Context, draft *ruling.Draft) error {
 func (r *Result) DateCauses(ctx context.Context) {
 	var beside sync.WaitGroup
 	if r.Replay != nil {
-		atAdoption := func(u *inforce.Undoing, index uint64) ([]inforce.PagedSet, bool) {
-			return r.pagedAtAdoption(ctx, u, index)
-		}
-		beside.Go(func() { r.Findings.AddRouting(r.Replay, r.certified, r.job.Epochs, atAdoption) })
+		beside.Go(func() { r.addRouting(ctx) })
 	}
 	r.AddAccount(ctx)
 	beside.Wait()

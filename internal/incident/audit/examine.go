@@ -177,7 +177,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	}
 	r.keepHearing(hearing, earlier)
 	a.sealsOf(r).CompareLast(hearing)
-	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay)
+	f.UnexceptedPages = ruling.UnexceptedPages(f.Ruling, r.Replay, certified, tree.EntriesAt)
 	if f.Refusal == nil {
 		// A decision on irregular changes comes last, since more evidence could change them.
 		f.Refusal = cmp.Or(a.refuseReplayed(r, drafted), undecided)

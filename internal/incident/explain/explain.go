@@ -73,7 +73,7 @@ func (c Case) Why(change *findings.Change) string {
 			return "it stands, but a key that is ruled stolen approved it"
 		}
 		if change.LacksKeys {
-			return "it stands, but lacks keys that every leader since release 0.9.0 asks for"
+			return "it stands, but lacks keys that every leader since release 0.9.0 asks for, unless it sets the country of a holder with no numbers yet"
 		}
 		return "it stands"
 	case verdict.Unwitnessed:

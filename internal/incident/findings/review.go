@@ -152,7 +152,7 @@ func (f *Findings) writeLackingKeys(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "REVIEW:      %d changes from before version 5 of the rules STAND without the registrar's key, or those that their holder demands. "+
-		"Only leaders up to 0.8.0 admitted such; a ruling can undo one\n", f.LackingKeys)
+		"Only leaders up to 0.8.0 admitted such, but for the country of a holder with no numbers yet; a ruling can undo one\n", f.LackingKeys)
 	const most = 5
 	shown := 0
 	for i := range slices.Backward(f.Review) {

@@ -149,6 +149,9 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 		if _, _, err := r.checkNewKeys(result.Replay); err != nil {
 			return fmt.Errorf("%w: %w", errNewKeys, err)
 		}
+		if !keep {
+			result.KeepAdoptedPages(ctx)
+		}
 		r.hasRead = true
 		return nil
 	}

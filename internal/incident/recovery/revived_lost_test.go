@@ -1,6 +1,9 @@
 package recovery_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/merkle"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"
@@ -211,4 +215,26 @@ func TestAMissingTileHidesNoFalseSealBeforeIt(t *testing.T) {
 	if f := must(l.audit(t.Context())).Findings; f.Seals.Checked != f.Head || !f.WrongSeal {
 		t.Errorf("with the tile back, the seals are %+v", f.Seals)
 	}
+}
+
+// markAsOfLogic2 makes the progress in dir what release 0.12.0 would have saved.
+func (l lostRemoval) markAsOfLogic2(dir string) {
+	path := filepath.Join(dir, workdir.ProgressFile)
+	file := must(os.ReadFile(path))
+	_, saved, _ := bytes.Cut(file, []byte("cadastre replay "))
+	_, saved, _ = bytes.Cut(saved, []byte("\n"))
+	summary := saved[8+sha256.Size:][:binary.BigEndian.Uint64(saved)]
+	binary.PutUvarint(summary[bytes.Index(summary, binary.AppendUvarint(nil, 1<<62+replay.Logic)):], 1<<62+2)
+	sum := sha256.Sum256(summary)
+	copy(saved[8:], sum[:])
+	l.check(os.WriteFile(path, file, 0o644))
+}
+
+func TestAnUpgradeKeepsWhatProgressFromBeforeALossProves(t *testing.T) {
+	l := plantLostRemoval(t)
+	must(l.audit(t.Context()))
+	l.markAsOfLogic2(l.options.Dir)
+	l.lose()
+	l.options.Ruling.ReviveUntried = true
+	l.wantRevived(l.forged)
 }

@@ -8,42 +8,77 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 // A large change to an AS set is logged as pages and then a list, but its holder knows only the list's entry.
 
 // IsPageOf reports whether page is the very change that list needs as one of its pages. Whoever signed the list has then vouched for it.
 func IsPageOf(page, list *entry.Change) bool {
-	if page.Stamp != list.Stamp || page.Context != list.Context || !slices.Equal(page.Parties(), list.Parties()) {
+	if page.Context != list.Context || !slices.Equal(page.Parties(), list.Parties()) {
 		return false
 	}
-	p, _ := rules.SetChangeOf(rules.SetsVersion, page.Op)
+	p, inLayer := rules.SetChangeOf(rules.SetsVersion, page.Op)
+	if !inLayer {
+		return isStoredPageOf(page.Op, list.Op)
+	}
 	l, _ := rules.SetChangeOf(rules.SetsVersion, list.Op)
-	return p.Action == rules.SetPage && p.Name == l.Name && p.For == list.ID() && slices.Contains(l.Pages, rules.PageHash(p.Text))
+	return page.Stamp == list.Stamp && p.Action == rules.SetPage && p.Name == l.Name && p.For == list.ID() && slices.Contains(l.Pages, rules.PageHash(p.Text))
+}
+
+// isStoredPageOf is for a list from before version 7, which names a page's address and hash. The page's change must alter nothing else.
+func isStoredPageOf(pageOp, listOp entry.Op) bool {
+	name, hash, _ := inforce.PageIn(pageOp)
+	page, _ := pageOp.(*entry.RecordOp)
+	list, _ := listOp.(*entry.RecordOp)
+	if name == "" || list == nil || !page.IsMerge() {
+		return false
+	}
+	_, _, merged := page.Fields.Cut()
+	for field := range merged.All() {
+		if !routes.IsPageField(field) {
+			return false
+		}
+	}
+	written := routes.Data{Numbers: list.Name.Range}
+	for field, value := range list.Fields.All() {
+		_ = written.Read(field, value) // a bad value names no page
+	}
+	set, _ := written.Set(name)
+	return slices.Contains(set.AllPages(), routes.Page{At: page.Name.Range, Hash: hash})
 }
 
 // UnexceptedPages returns, by stolen key, the pages that a theft takes although it excepts their list.
-func UnexceptedPages(ruling rules.Ruling, r *replay.Result) map[sig.PublicKey][]uint64 {
-	lists := fallenExceptions(ruling, r)
-	if len(lists) == 0 {
+// certified is the earlier quarantine, or nil: no exception brings back what is in that. read gives entries of the log.
+func UnexceptedPages(ruling rules.Ruling, r *replay.Result, certified *verdict.Store, read func([]uint64) [][]byte) map[sig.PublicKey][]uint64 {
+	if !slices.ContainsFunc(ruling.Stolen, func(theft rules.Theft) bool { return len(theft.Except) > 0 }) {
+		return nil
+	}
+	fallen, anyStored := fallenPages(r, certified)
+	if len(fallen) == 0 {
 		return nil
 	}
 	pages := map[sig.PublicKey][]uint64{}
-	var decoder entry.Decoder
-	var change entry.Change
-	for line := range r.Ledger.Lines(0) {
-		if !line.Decode(&decoder, &change) {
-			continue
-		}
-		page, _ := rules.SetChangeOf(rules.SetsVersion, change.Op)
-		for _, list := range lists[page.For] {
-			theft := list.theft
-			isNeeded := line.Index < list.Index && IsPageOf(&change, list.Change) && list.needs(line)
-			if isNeeded && line.Index >= theft.From && !slices.Contains(theft.Except, line.Index) {
-				pages[theft.Key] = append(pages[theft.Key], line.Index)
+	for _, theft := range ruling.Stolen {
+		// From version 7 on, a list that lacks a page falls.
+		lists := slices.DeleteFunc(slices.Clone(theft.Except), func(index uint64) bool {
+			return certified.Finder().Find(index) != nil || !anyStored && r.Ledger.Finder().Find(index) == nil
+		})
+		var needed []uint64
+		for i, logged := range read(lists) {
+			if list, err := entry.ParseChange(logged); err == nil {
+				needed = append(needed, fallen.neededBy(replay.Action{Index: lists[i], Change: list, Signers: signers.Of(list)}, theft.Key, r)...)
 			}
+		}
+		slices.Sort(needed)
+		counts := func(index uint64) bool { return index < theft.From || slices.Contains(theft.Except, index) }
+		if needed = slices.DeleteFunc(slices.Compact(needed), counts); len(needed) > 0 {
+			pages[theft.Key] = needed
 		}
 	}
 	return pages
@@ -67,38 +102,41 @@ func RefuseUnexceptedPages(f *findings.Findings) *findings.Refusal {
 	return nil
 }
 
-// An exceptedList is a change with pages, and the theft that excepts it.
-type exceptedList struct {
-	replay.Action
-	theft rules.Theft
-	// signed has, for each page so far, the most signers of the list that one copy of it had.
-	signed map[entry.ID]int
-}
+// pageCopies has the indexes of the entries that write each page, in order, by its hash.
+type pageCopies map[string][]uint64
 
-// needs is given the copies of its pages in order. An intruder can log any number, so only one with more signers than before counts.
-func (l exceptedList) needs(page *replay.Line) bool {
-	signers := slices.DeleteFunc(page.Action().Signers, func(key sig.PublicKey) bool { return !slices.Contains(l.Signers, key) })
-	if !slices.Contains(signers, l.theft.Key) || len(signers) <= l.signed[page.ID] {
-		return false
+// fallenPages returns those with a new verdict, and whether any is from before version 7.
+func fallenPages(r *replay.Result, certified *verdict.Store) (_ pageCopies, anyStored bool) {
+	copies, earlier := pageCopies{}, certified.Finder()
+	var decoder entry.Decoder
+	var change entry.Change
+	for line := range r.Ledger.Lines(0) {
+		if !line.Decode(&decoder, &change) {
+			continue
+		}
+		if set, hash, _ := inforce.PageIn(change.Op); set != "" && earlier.Find(line.Index) == nil {
+			_, inLayer := rules.SetChangeOf(rules.SetsVersion, change.Op)
+			copies[hash], anyStored = append(copies[hash], line.Index), anyStored || !inLayer
+		}
 	}
-	l.signed[page.ID] = len(signers)
-	return true
+	return copies, anyStored
 }
 
-// fallenExceptions returns, by ID, those that fall all the same.
-func fallenExceptions(ruling rules.Ruling, r *replay.Result) map[entry.ID][]exceptedList {
-	lists := map[entry.ID][]exceptedList{}
-	for _, theft := range ruling.Stolen {
-		for _, index := range theft.Except {
-			fallen := findings.FallenAt(r, index)
-			if fallen.Change == nil {
-				continue
-			}
-			if set, _ := rules.SetChangeOf(rules.SetsVersion, fallen.Change.Op); len(set.Pages) > 0 {
-				id := fallen.Change.ID()
-				lists[id] = append(lists[id], exceptedList{fallen, theft, map[entry.ID]int{}})
+// neededBy returns the pages of a list that a stolen key signed. An intruder can log
+// any number of copies, so only one with more of the list's signers than those before counts.
+func (fallen pageCopies) neededBy(list replay.Action, stolen sig.PublicKey, r *replay.Result) (needed []uint64) {
+	for _, edit := range inforce.SetEditsIn(list.Change.Op) {
+		for _, hash := range edit.Pages {
+			most := 0
+			before, _ := slices.BinarySearch(fallen[hash], list.Index)
+			for _, index := range fallen[hash][:before] {
+				page := findings.FallenAt(r, index)
+				shared := slices.DeleteFunc(page.Signers, func(key sig.PublicKey) bool { return !slices.Contains(list.Signers, key) })
+				if len(shared) > most && slices.Contains(shared, stolen) && IsPageOf(page.Change, list.Change) {
+					needed, most = append(needed, index), len(shared)
+				}
 			}
 		}
 	}
-	return lists
+	return needed
 }

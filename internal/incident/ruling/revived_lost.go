@@ -67,6 +67,7 @@ func (h *Hearing) findWholeLog(ctx context.Context) (whole *wholeLog) {
 	for _, dir := range []string{workdir.ProgressBeforeLoss(h.Dir, f.Audited), h.Dir} {
 		earlier, err := saved.Read(dir, workdir.ProgressFile)
 		if err == nil {
+			earlier.Replay = earlier.Replay.ForVerdicts() // an upgrade cannot work it out again
 			err = earlier.Fits(h.Chain.ID(), h.Entries.Tree)
 		}
 		if errors.Is(err, fs.ErrNotExist) || err == nil && wholeUntil(earlier.Replay, f) <= lost {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -101,6 +102,9 @@ func (u *Undoing) applyToSets(c *comparison, index uint64, op *entry.RecordOp) {
 	if op.Replaces() && index < u.adoption || len(c.sets) > 0 && rules.MayDropSets(op) && u.isByTrustees(index) {
 		c.setsCleared = index
 	}
+	if index < u.adoption && len(c.sets) > 0 {
+		c.endBlankedSets(index, op.Fields.Map())
+	}
 	for _, edit := range SetEditsIn(op) {
 		size := len(edit.members)
 		for _, hash := range edit.Pages {
@@ -111,6 +115,15 @@ func (u *Undoing) applyToSets(c *comparison, index uint64, op *entry.RecordOp) {
 			if set.apply(index, edit.Action, members); !complete {
 				set.unread = index
 			}
+		}
+	}
+}
+
+// endBlankedSets takes a change from when sets were fields. A record's deletion then blanked each set's own, with its edits.
+func (c *comparison) endBlankedSets(index uint64, written map[string]string) {
+	for name, set := range c.sets {
+		if value, named := written[routes.Set{Name: name}.Field()]; named && value == "" {
+			set.apply(index, rules.SetEnd, nil)
 		}
 	}
 }
