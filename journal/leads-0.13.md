@@ -18,3 +18,13 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 - Read only: a peer that lists many false statements now has a mirror download them all, each minute.
 - Not tried: the daily mending on real programs, a million absent documents, a log key or auditor's key in a slow agent.
 - Two early scripts are outdated. `operator-slow-link-backup-lacks-documents` uses a URL that the node does not know as its own, and passes once the node's trust file has it. `known-k18-resumed-recovery-misses-damage` wants a refusal, but the seed alone now completes a replica, and `verify --log` passes. No Go test has either scene from end to end.
+
+## Rulings, recoveries and workers
+
+- Seen: if the trustees pass on an erasure that a later ruling voids, every audit and backup then exits 4 for that document. Once, in such a run, `recover` kept exiting 6 for 7 unread documents and three replicas stayed at 503; its data was not kept.
+- Read: progress of 0.11.0 from before a loss still stands in for nothing.
+- Read: a false seal that 0.12.0 had found beyond entries since lost is forgotten on the upgrade.
+- Read: a hand-made forgery of version 6 that blanks only a set's edit is not listed after an adoption.
+- Read: `rule --stolen KEY@LATER` voids a disowned change only if the dispute is given again.
+- Read: the replay up to an adoption uses no workers, runs even if no set ever had a page, and follows the fence under `--fence-anyway`. It was not timed at full size.
+- Read: with trustees who sign apart, `--irregular keep` still lets a refusal that is not about the ruling hold up the fence.

@@ -9,7 +9,7 @@
 **Fix.** If a transfer or a holding's record falls from before the adoption, and a converted set is left, the audit replays up to the adoption and compares the pages there, as for a state of version 6.
 The draft leaves out members that were added or removed since. The set stays incomplete until its holder signs that draft: the page's verdict is fixed by version 6.
 
-**Cost.** That replay, without workers, from the last waypoint and with no signature checks. `adopted-pages.json` keeps its outcome, so a recovery repeats it only if no audit in its directory had the same verdicts before the adoption. It then does so while writes are stopped. It was not timed at full size.
+**Cost.** That replay, without workers, from the last waypoint and with no signature checks. `adopted-pages.json` keeps its outcome, so a recovery repeats it only if no audit in its directory had the same verdicts before the adoption. It does so before its fence, unless the ruling comes later or `--fence-anyway` is given. It was not timed at full size.
 
 **Test.** `TestANoticeCompletesASetWhoseOldPageFellAfterAnAdoption`, `TestASetWhosePageComesBackAfterAnAdoptionIsListed`, and for the converse `TestNoSetIsListedThatAFallenChangeHadLeftAlone`.
 

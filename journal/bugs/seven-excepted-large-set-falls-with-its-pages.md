@@ -14,4 +14,5 @@
 **Test.** `TestALargeSetChangeThatIsRuledGenuineStandsWithItsPages`.
 
 **Not done.** Adding the pages in every audit would replay twice, also while writes are stopped, and the file would no longer be the ruling that trustees sign.
-Pages of version 6 are not added, since their list does not fix the rest of the change that writes one. They fall, and the notice drafts the set's completion.
+
+**Wrong guess.** Pages of version 6 were left to the notice's draft. There is none for a stolen key's pages, so [they are added too](rulings-and-an-incident-across-the-upgrade.md).

@@ -18,3 +18,5 @@
 
 Take a false root, a valid change, and a second root. In one history the second is that of the false state after the change, and in the other the intruder has altered more. `--past-alarms` must pass the first and stop at the second.
 Both are hashes of states that only the intruder's replicas hold, so nothing that the witnesses and mirrors have tells them apart. To stop at both is what the monitor does without the flag.
+
+A second model notes that this needs the intruder to withhold the first false state, which it always can. A monitor that was given that state could apply the change and compare. That was not built.
