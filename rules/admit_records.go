@@ -35,18 +35,13 @@ func checkEffort(d Directory, a *Act) error {
 // drafter saw. As an order it would leave whatever the holder had written since, so admission refuses that.
 const FieldNotAnOrder = "not-an-order"
 
-func isBarredAsOrder(op *entry.RecordOp) bool {
-	value, named := op.Fields.Map()[FieldNotAnOrder]
-	return named && value == ""
-}
-
 // record checks a change that would leave the record as is.
 func (m admission) record(op *entry.RecordOp, is Record) error {
 	was := m.d.Record(op.Name)
 	if err := m.asSeen(op, was); err != nil {
 		return err
 	}
-	exists := isLive(op, was)
+	exists := isLive(op, was) || m.outlastsDeletion(op, was)
 	for p := range was.Pieces(op.Name) {
 		// A tombstone counts only against bringing the record back.
 		if p.Range.Overlaps(op.Addresses) && (p.Cell.Live() || op.Action == entry.CodeCreateRecord) {
@@ -61,7 +56,7 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 		return refuse(NoRecord.String(), "there is no %s to delete at %s", op.Name, op.Addresses)
 	case !exists && op.Addresses != op.Name.Range:
 		return refuse(RefusedOverlap, "a new record covers all of its name: create it as %s", op.Addresses)
-	case m.order && isBarredAsOrder(op):
+	case m.order && hasFlag(op, FieldNotAnOrder):
 		return refuse(RefusedHalfOrder, "it would leave the fields that were written after its drafting, so it is unfit for an order: have it drafted again with --whole")
 	case m.order:
 		return m.lateOrder(op)

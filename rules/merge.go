@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 )
 
 // A signer sees the replicas' state, in which a forgery may have deleted, created or dropped a record.
@@ -65,10 +66,37 @@ func (e *Editor) editedHolding(old Cell, edits entry.Fields, stamp entry.Stamp, 
 	return e.cells[start:], true
 }
 
+// FieldOnlyAnEdit is emptied by a merge that stands for an edit of an assignment. Only as an order may it bring the record back.
+const FieldOnlyAnEdit = "only-an-edit"
+
+func isEdit(op *entry.RecordOp) bool {
+	return op.Action == entry.CodeEditRecord || op.IsMerge() && hasFlag(op, FieldOnlyAnEdit)
+}
+
+func hasFlag(op *entry.RecordOp, name string) bool {
+	value, named := fieldIn(op.Fields, name)
+	return named && len(value) == 0
+}
+
+// outlastsDeletion reports whether op is an order to edit a record that is live or deleted at each
+// of its numbers. The holder's keys may have deleted it to stop the order. A mistyped name has no tombstone.
+func (m admission) outlastsDeletion(op *entry.RecordOp, was Record) bool {
+	if !m.order || !isEdit(op) {
+		return false
+	}
+	var written []number.Range
+	for p := range was.Pieces(op.Name) {
+		if len(p.Cell) > 0 {
+			written = number.Extend(written, p.Range)
+		}
+	}
+	return len(op.Addresses.Without(written)) == 0
+}
+
 // asSeen refuses what is valid only so that it can outlast a replay. In the state that its signer
 // saw, an edit has a record to edit, and a merge comes after every write to the record, as any creation does.
 func (m admission) asSeen(op *entry.RecordOp, was Record) error {
-	if op.Action == entry.CodeEditRecord && !was.whole().Live() {
+	if isEdit(op) && !was.whole().Live() && !m.outlastsDeletion(op, was) {
 		if gaps := op.Addresses.Without(liveRuns(op.Name, was)); len(gaps) > 0 {
 			return Miss{gaps[0], NoRecord}.err()
 		}

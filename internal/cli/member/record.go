@@ -86,7 +86,9 @@ func (d *drafting) outlastDeletion(op *entry.RecordOp) error {
 	}
 	_, live, err := d.piecesOf(op)
 	if err == nil && slices.Contains(live, op.Addresses) { // a mistyped range must create nothing
-		op.Action, op.Fields, d.replaces = entry.CodeCreateRecord, op.Fields.WithMergeFlag(), true
+		values := op.Fields.Map()
+		values[rules.FieldOnlyAnEdit] = ""
+		op.Action, op.Fields, d.replaces = entry.CodeCreateRecord, entry.NewFields(values).WithMergeFlag(), true
 	}
 	return err
 }
