@@ -28,3 +28,14 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 - Read: `rule --stolen KEY@LATER` voids a disowned change only if the dispute is given again.
 - Read: the replay up to an adoption uses no workers, runs even if no set ever had a page, and follows the fence under `--fence-anyway`. It was not timed at full size.
 - Read: with trustees who sign apart, `--irregular keep` still lets a refusal that is not about the ruling hold up the fence.
+
+## Orders on records, syncs, bundles and the watch
+
+These were not tried, unless they say so.
+
+- `record sync --prune` could cut a record down to its part inside the row that crosses it, create the row, and delete the rest last. The row's numbers would then never lose their record. That fails only where one record crosses two rows.
+- A row that crosses two records: if the leader refuses one deletion as a conflict, the other may be saved and the row refused.
+- A sync restores a record with the lowest stamps of its head. Beside another sync, the watch may now mark those honest steps.
+- How long the watch's rereading of 2²² entries delays an alarm is unmeasured. A stolen key can cause it with one old stamp.
+- A bundle whose first run is killed has its submitter's signature in the file, and may keep it when a second run is refused.
+- `change sign` of 0.12.0 warns that a keyless draft of an edit would take the record's other fields. That was seen, and is false; what trustees' tools of 0.12.0 do with it was not tried.
