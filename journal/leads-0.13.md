@@ -9,7 +9,8 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 3. By reading: a forgotten `--omit` still passes if every founding object had no `source` and only repeated its row, or if a run without RPSL files has removed all objects since.
 4. By reading: anyone can cut the suggested holder from an answer of wording 11, and `verify` then gives status 0 for the denial.
 5. By reading: a key that a later dump moves to another holder still leads to the one that was imported with it.
-6. Not tried on the real programs: a hold that begins in mid-run; stored data of 0.11.0; a ruling that voids a successor which was written first.
+6. Not tried: a ruling that voids a successor which was written first.
+7. By reading: before version 7, a record that both gains and loses routes is not written first, so a hold that begins in mid-run can still keep its route out.
 
 ## Leads from testing the fixes to erasures, backups and audits
 
