@@ -88,18 +88,31 @@ func (a *Archive) GatherDocuments(ctx context.Context, keys []document.Key, visi
 }
 
 // LookUpDocuments is GatherDocuments for entries that may be few, and not worth a scan of their pack.
+// Each copy sends all that it has of a stretch, however slow its link, so only the stretches that are lacking are asked for.
 func (a *Archive) LookUpDocuments(ctx context.Context, keys []document.Key, visit func(document.Key, []byte)) error {
+	const widestGap = 8 << 10 // more bytes between two stretches cost more than another request
+	type stretch struct{ first, end int }
+	var lacking []stretch
 	keys = document.Sorted(keys)
 	found := make([]bool, len(keys))
-	for i := 0; i < len(keys) && ctx.Err() == nil; i++ {
+	for i, gap := 0, 0; i < len(keys) && ctx.Err() == nil; i++ {
 		data, err := a.ownDocument(keys[i])
 		if err == nil {
 			visit(keys[i], data)
 		}
-		found[i] = err == nil || a.Documents.Erased(keys[i])
+		if found[i] = err == nil || a.Documents.Erased(keys[i]); found[i] {
+			gap += document.FrameHead + len(data)
+			continue
+		}
+		if len(lacking) == 0 || gap > widestGap {
+			lacking = append(lacking, stretch{first: i})
+		}
+		lacking[len(lacking)-1].end, gap = i+1, 0
 	}
-	if ctx.Err() == nil && slices.Contains(found, false) {
-		a.findDocuments(ctx, keys, found, visit)
+	for _, s := range lacking {
+		if ctx.Err() == nil {
+			a.findDocuments(ctx, keys[s.first:s.end], found[s.first:s.end], visit)
+		}
 	}
 	return ctx.Err()
 }
