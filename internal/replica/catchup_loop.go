@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
@@ -60,27 +61,35 @@ func (c *catchUpLoop) keepUp(ctx context.Context) error {
 // replies. Watches and followers do likewise, and their clients then refuse any earlier checkpoint.
 func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
 	l := *c.line.Load()
-	var last *sealedState
-	for _, open := range l {
-		if open.note == nil && c.advancer.fence.of(open.epoch()) != nil {
-			last = open
-		}
-	}
-	if last == nil || time.Since(*sought) < min(c.quiet()/4, surveyEvery) { // a recovery needs the cosigners too
+	base, held := l.base(), c.advancer.archive.Log.Size()
+	if c.advancer.fence.of(base.epoch()) == nil || held <= base.size() ||
+		time.Since(*sought) < min(c.quiet()/4, surveyEvery) { // a recovery needs the cosigners too
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestLimit)
 	defer cancel()
-	note := cosigners.LastRetained(ctx, c.surveyor.cosigners, last.chain, l.base().size()+1, last.size())
+	note := cosigners.LastRetained(ctx, c.surveyor.cosigners, base.chain, base.size()+1, held)
 	*sought = time.Now()
-	if note == nil || l.find(note.Tree) < 0 {
+	if note == nil || l.find(note.Tree) < 0 && !c.advancer.leadsTo(base, note.Tree) {
 		return nil
 	}
-	o, err := c.surveyor.verify(claim{Note: note, Records: last.chain.Records(1)}, 0)
+	o, err := c.surveyor.verify(claim{Note: note, Records: base.chain.Records(1)}, 0)
 	if err != nil {
 		return nil
 	}
 	return o
+}
+
+// leadsTo reports whether the archive has valid rounds from p to tree. After a start with no leader, only the
+// archive has the open rounds. But a seed may have brought an intruder's, and taking those would stop the replica.
+func (a *advancer) leadsTo(p *sealedState, tree checkpoint.Tree) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !startsWith(a.archive.Log, tree) {
+		return false
+	}
+	_, err := replay(a.archive.Log, p.chain, p.state, p.size(), tree.Size)
+	return err == nil
 }
 
 func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) error {

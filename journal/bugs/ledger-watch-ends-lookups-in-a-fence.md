@@ -15,6 +15,6 @@ cannot stop it. Peers that lack the round get it from that replica.
 **Cost.** Lookups can still fail until the replica asks: 4 to 5 s after its last checkpoint, and then at pauses that grow to 10 s.
 While an open round has no such note, those questions go on until the next epoch.
 
-**Not covered.** A last round that is in no running replica's line, as when a lone replica restarts with no leader. That was not run.
+**Not covered.** A replica that restarts with no leader. That [showed, and was fixed](fenced-restarted-minority-lacks-the-last-round.md).
 
 **Test.** `TestFencedReplicasServeARoundWhoseCosignaturesNoLeaderGot`.
