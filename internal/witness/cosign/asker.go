@@ -158,6 +158,7 @@ func (a *asker) watched(ctx context.Context, r *Round, l lane) error {
 		if err != nil && !errors.Is(err, errAwaitsVotes) {
 			s.Signing, s.failed, s.Error = false, r, err.Error()
 		}
+		s.unexplained = !s.Signing
 	})
 	return err
 }

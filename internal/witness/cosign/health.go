@@ -20,6 +20,8 @@ type Signer struct {
 	tries [lanes]openTry
 	// failed is the round that its last finished try failed on.
 	failed *Round
+	// unexplained means that its last try failed, and no health check has since. Then a good one proves nothing.
+	unexplained bool
 	// timestamp is from its last cosignature.
 	timestamp timestamp
 }
@@ -92,8 +94,10 @@ func (a *asker) checkHealthUntil(ctx context.Context, r *Round, turn <-chan stru
 
 func (a *asker) noteHealth(err error) {
 	a.collector.health.update(a.index, func(s *Signer) {
-		if s.Signing, s.Error = err == nil, ""; err != nil {
-			s.Error = err.Error()
+		if err != nil {
+			s.Signing, s.Error, s.unexplained = false, err.Error(), false
+		} else if !s.unexplained {
+			s.Signing, s.Error = true, ""
 		}
 	})
 }
