@@ -96,7 +96,13 @@ func (r *Replica) newLagWatch() *lagWatch {
 		}
 		return 0
 	}
-	return &lagWatch{held: held, current: current, diskIsFull: disk.isFull, log: r.log}
+	newest := func(ctx context.Context) uint64 {
+		if o := r.surveyor.newest(ctx, nil); o != nil {
+			return o.note.Size
+		}
+		return 0
+	}
+	return &lagWatch{held: held, current: current, newest: newest, diskIsFull: disk.isFull, log: r.log}
 }
 
 // vouches reports whether a starting peer may take this replica's checkpoint for the newest.

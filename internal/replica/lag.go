@@ -20,6 +20,8 @@ type lagWatch struct {
 	held func() (size uint64, enough bool)
 	// current returns the saved size of the peers, if one of them is current, or else 0.
 	current func(context.Context) uint64
+	// newest is current for any peer. While writes are stopped none is current, but each may have what a freeze hid.
+	newest func(context.Context) uint64
 	// diskIsFull excuses a lag: such a replica is not catching up, and the manual promises its reads.
 	diskIsFull func() bool
 	log        *slog.Logger
@@ -47,19 +49,24 @@ type sighting struct {
 func (w *lagWatch) run(ctx context.Context) {
 	go w.freezes.run(ctx) // apart, since a slow peer is no freeze
 	var lacked []sighting
+	var missed uint64 // the size that was shown at the last thaw
 	for sleep.For(ctx, time.Second) {
 		freezes := w.freezes.now().freezes
 		thawed := freezes > w.checked.Load()
 		shown, diskIsFull := uint64(0), false
-		if _, enough := w.held(); !enough {
-			shown, diskIsFull = w.current(ctx), w.diskIsFull()
+		if size, enough := w.held(); !enough {
+			ask := w.current
+			if thawed || size < missed {
+				ask = w.newest
+			}
+			shown, diskIsFull = ask(ctx), w.diskIsFull()
 			if thawed && shown == 0 { // the peers may have dropped its connections
-				shown = w.current(ctx)
+				shown = ask(ctx)
 			}
 		}
 		seen := sighting{shown, time.Now()}
 		if thawed { // they may have had that size all through the freeze
-			seen.at = seen.at.Add(-mostLag)
+			seen.at, missed = seen.at.Add(-mostLag), shown
 		}
 		held, _ := w.held()
 		lacked = slices.DeleteFunc(append(lacked, seen), func(s sighting) bool { return s.size <= held })

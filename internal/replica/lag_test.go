@@ -58,7 +58,8 @@ func TestAThawedReplicaAnswersNothingFromBeforeItsFreeze(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := &lagWatch{
 				held:       func() (uint64, bool) { return 100, false },
-				current:    func(context.Context) uint64 { return peers },
+				current:    func(context.Context) uint64 { return 0 }, // writes have stopped
+				newest:     func(context.Context) uint64 { return peers },
 				diskIsFull: func() bool { return false },
 				log:        slog.New(slog.DiscardHandler),
 			}
