@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"meridian.example/cadastre/entry"
@@ -60,8 +61,8 @@ func (o *outlook) ofTransfer(ctx context.Context, i int, op *entry.Transfer) (lo
 
 func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (loss Loss, err error) {
 	given := op.Fields.Map()
-	// A merge keeps the fields that it does not name, but only one from a routing command is meant for a record that has any.
-	whole := !op.IsMerge() || o.bundle[i].Keeps || op.Name.Kind != entry.KindHolding || !inforce.HasFields(given)
+	// A merge keeps the fields that it does not name, but only one from a routing command, or that Replaces, is meant for a record that has any.
+	whole := !op.IsMerge() || o.bundle[i].Keeps || op.Name.Kind != entry.KindHolding || !inforce.HasFields(given) && !o.bundle[i].Replaces
 	stays := func(name string) bool { value, named := given[name]; return value != "" || !named && !whole }
 	var pieces []state.Record
 	switch {
@@ -96,10 +97,26 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 	if err == nil {
 		loss.Routing, err = o.routing(ctx, i, op.Addresses, pieces)
 	}
-	if loss.Routing = append(loss.Routing, ofSets...); err == nil && !o.client.Head().HasSets() { // the leader then refuses such a list
+	if loss.Routing = slices.Concat(loss.Routing, ofSets, endedShortNames(op, pieces)); err == nil && !o.client.Head().HasSets() { // the leader then refuses such a list
 		loss.MissingPage, err = o.missingPage(ctx, i, op)
 	}
 	return loss, err
+}
+
+// endedShortNames says which sets op takes out of the aliases that its record has.
+func endedShortNames(op *entry.RecordOp, pieces []state.Record) (harms []string) {
+	left, isNamed := op.Fields.Map()[routes.FieldAliases]
+	for _, p := range pieces {
+		if p.Name != op.Name || !isNamed && !op.Replaces() {
+			continue
+		}
+		for set := range strings.FieldsSeq(p.Fields[routes.FieldAliases]) {
+			if !slices.Contains(strings.Fields(left), set) {
+				harms = append(harms, fmt.Sprintf("it ends the short name %q, by which others may know a set", routes.ShortName(set)))
+			}
+		}
+	}
+	return harms
 }
 
 // missingPage checks the pages that change i lists. They were saved before it, and may have been deleted or sold since.

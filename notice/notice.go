@@ -40,7 +40,7 @@ const (
 	FormatOverwritten = formatKind + "5"
 	// FormatSets is FormatOverwritten with Sets, and perhaps without Overwrites.
 	FormatSets = formatKind + "6"
-	// FormatWhole is FormatSets with Whole, and perhaps without Sets.
+	// FormatWhole is FormatSets with Whole or Merged, and perhaps without Sets.
 	FormatWhole = formatKind + "7"
 )
 
@@ -57,8 +57,9 @@ type File struct {
 	Entries []history.Logged `json:"entries"`
 	// Drafted are the indexes of those that the writer found could stand if signed again.
 	Drafted []uint64 `json:"drafted,omitempty"`
-	// Whole are those of them that fell in part, and are drafted for all their numbers. See RedraftWhole.
-	Whole []uint64 `json:"whole,omitempty"`
+	// Whole and Merged are those of them whose drafts have that Form.
+	Whole  []uint64 `json:"whole,omitempty"`
+	Merged []uint64 `json:"merged,omitempty"`
 	// More says that the writer left changes out of this file, since there were too many.
 	More bool `json:"more,omitempty"`
 	// Moved are numbers that the writer found to have come to the holder, or left it,
@@ -207,25 +208,22 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 		u := &n.Undone[i]
 		u.Causes, _ = history.FindCauses(u.Verdict, func(index uint64) (*history.Item, error) { return items[index], nil })
 	}
-	if (f.Format == FormatWhole) != (len(f.Whole) > 0) {
-		return nil, fmt.Errorf("%q has whole drafts, and no other format has", FormatWhole)
+	if (f.Format == FormatWhole) != (len(f.Whole)+len(f.Merged) > 0) {
+		return nil, fmt.Errorf("%q has whole or merged drafts, and no other format has", FormatWhole)
 	}
-	return n, n.addDrafts(v, f.Drafted, f.Whole)
+	return n, n.addDrafts(v, f.Drafted, f.Whole, f.Merged)
 }
 
-func (n *Notice) addDrafts(v *certificate.Verified, drafted, whole []uint64) error {
+func (n *Notice) addDrafts(v *certificate.Verified, drafted, whole, merged []uint64) error {
 	for i := range n.Undone {
 		u := &n.Undone[i]
 		if len(drafted) == 0 || drafted[0] != u.Index {
 			continue
 		}
-		drafts := n.redraft(v, u)
-		if len(whole) > 0 && whole[0] == u.Index {
-			if draft := RedraftWhole(v, u.Change, u.Verdict); draft != nil {
-				drafts, whole = []Draft{{Change: draft}}, whole[1:]
-			}
-		}
-		for _, draft := range drafts {
+		var form Form
+		whole, form.Whole = cutFirst(whole, u.Index)
+		merged, form.Merged = cutFirst(merged, u.Index)
+		for _, draft := range n.redraft(v, u, form) {
 			u.Drafts, n.drafts = append(u.Drafts, draft.ID()), append(n.drafts, draft)
 		}
 		// Otherwise a notice could ask a victim to sign its own robbery.
@@ -237,10 +235,18 @@ func (n *Notice) addDrafts(v *certificate.Verified, drafted, whole []uint64) err
 	if len(drafted) > 0 {
 		return fmt.Errorf("it offers a draft of entry %d, which is not an innocent change that the holder signed", drafted[0])
 	}
-	if len(whole) > 0 {
-		return fmt.Errorf("it offers a whole draft of entry %d, which is not a drafted routing change that fell in part", whole[0])
+	if left := slices.Concat(whole, merged); len(left) > 0 {
+		return fmt.Errorf("it gives a form for the draft of entry %d, and offers none", left[0])
 	}
 	return nil
+}
+
+// cutFirst takes index from the head of a list, and reports whether it was there.
+func cutFirst(list []uint64, index uint64) (rest []uint64, found bool) {
+	if len(list) == 0 || list[0] != index {
+		return list, false
+	}
+	return list[1:], true
 }
 
 func lostKeys(recoveries []*trust.Record, roster *state.Roster) []sig.PublicKey {

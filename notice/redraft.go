@@ -37,18 +37,41 @@ func Redraft(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict
 	return drafts
 }
 
-// RedraftWhole returns one draft in place of Redraft's for a routing change that fell in part, and otherwise nil.
-// Routing is about all of a record's numbers, so no leader takes it for some of them.
-func RedraftWhole(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict) *entry.Change {
-	op, ok := c.Op.(*entry.RecordOp)
-	if !ok || !v.Partly() || op.Name.Kind != entry.KindHolding || !inforce.HasFields(op.Fields.Map()) {
+// A Form says how a record change's draft differs from those of Redraft, which a leader may not take.
+type Form struct {
+	// Whole is for a change that fell in part. No leader takes a new record, or routing, for only some of its numbers.
+	Whole bool
+	// Merged is for an edit of a holding's record. No leader takes one if the record is gone, so the draft is a merge.
+	Merged bool
+}
+
+// Redraft is the function of that name, in this form. It returns none if the form does not fit c.
+func (f Form) Redraft(recovery *certificate.Verified, c *entry.Change, v *verdict.Verdict) []*entry.Change {
+	drafts := Redraft(recovery, c, v)
+	if f == (Form{}) || len(drafts) == 0 {
+		return drafts
+	}
+	original, isRecord := c.Op.(*entry.RecordOp)
+	if !isRecord || f.Whole && !v.Partly() || f.Merged && !mayMerge(recovery, original) {
 		return nil
 	}
-	parts := Redraft(recovery, c, v)
-	if len(parts) == 0 {
-		return nil
+	if f.Whole {
+		drafts = drafts[:1]
+		drafts[0].Op = again(original, original.Addresses)
 	}
-	return &entry.Change{Context: parts[0].Context, Stamp: parts[0].Stamp, Op: op}
+	for _, draft := range drafts {
+		if op := draft.Op.(*entry.RecordOp); f.Merged {
+			op.Action, op.Fields = entry.CodeCreateRecord, op.Fields.WithMergeFlag()
+		}
+	}
+	return drafts
+}
+
+func mayMerge(recovery *certificate.Verified, op *entry.RecordOp) bool {
+	flag, _, _ := op.Fields.WithMergeFlag().Cut()
+	first, _, _ := op.Fields.Cut()
+	return recovery.Record.Effect().Version >= rules.MergeVersion &&
+		op.Action == entry.CodeEditRecord && op.Name.Kind == entry.KindHolding && string(flag) < string(first) // names must ascend
 }
 
 func mayRedraft(v *verdict.Verdict) bool {
@@ -76,12 +99,12 @@ type Draft struct {
 }
 
 // redraft is Redraft for any of the notice's changes.
-func (n *Notice) redraft(recovery *certificate.Verified, u *Undone) (drafts []Draft) {
-	for _, change := range Redraft(recovery, u.Change, u.Verdict) {
+func (n *Notice) redraft(recovery *certificate.Verified, u *Undone, form Form) (drafts []Draft) {
+	for _, change := range form.Redraft(recovery, u.Change, u.Verdict) {
 		drafts = append(drafts, Draft{Change: change})
 	}
 	edit, isSet := SetEditOf(recovery, u.Change, u.Verdict)
-	if members, complete := edit.Members(n.pages); isSet && complete {
+	if members, complete := edit.Members(n.pages); isSet && complete && form == (Form{}) {
 		stamp := entry.Stamp{Seen: recovery.Opening.Tree.Size, Seq: u.Index}
 		if list, pages, err := rules.DraftSet(recovery.Record.Context(), stamp, n.Holder, edit.Action, edit.Name, members); err == nil {
 			drafts = append(drafts, Draft{list, pages})
@@ -93,7 +116,7 @@ func (n *Notice) redraft(recovery *certificate.Verified, u *Undone) (drafts []Dr
 // CanDraft reports whether the notice has all that it takes to draft the change at an index again.
 func (n *Notice) CanDraft(recovery *certificate.Verified, index uint64) bool {
 	at, listed := slices.BinarySearchFunc(n.Undone, index, func(u Undone, index uint64) int { return cmp.Compare(u.Index, index) })
-	return listed && len(n.redraft(recovery, &n.Undone[at])) > 0
+	return listed && len(n.redraft(recovery, &n.Undone[at], Form{})) > 0
 }
 
 // again returns op for the numbers r, if it has any.

@@ -11,3 +11,5 @@
 **Test.** `TestANoticesDraftsEndNothingThatTheRecoveryKept`.
 
 **Cost.** Such a transfer must be made by hand. Drafts that were already written are not withdrawn.
+
+**This fix fell short:** see [the next](letter-drafts-return-numbers-and-do-not-give-them-back.md).

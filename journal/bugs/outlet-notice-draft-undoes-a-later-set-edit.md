@@ -11,3 +11,5 @@
 **Test.** `TestANoticesDraftsUndoNoLaterEditOfASet`.
 
 **Cost.** An edit with pages gets no draft after any later edit that stands, even of other members.
+
+**This fix fell short:** see [the next](letter-large-set-edit-loses-its-draft.md).

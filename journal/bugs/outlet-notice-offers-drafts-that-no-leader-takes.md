@@ -10,7 +10,6 @@
 
 **Test.** `TestANoticesDraftsRestoreARouteThatFellInPart`.
 
-**Cost.** Programs before 0.13.0 cannot read a notice that has such a draft.
+**Still open.** Programs before 0.13.0 cannot read a notice that has such a draft (`TestKnownIssueEarlierProgramsCannotReadANoticeWithAWholeDraft`).
 
-**Still open.** Under version 6 a set's command made the AS number's record, so a later `route providers` was an edit. Under version 7 the set's draft makes no record, and the edit's draft is refused
-(`TestKnownIssueADraftEditsARecordThatOnlyAnOldSetHadMade`). It should be drafted as a merge. That was not tried, for lack of time.
+**This fix fell short:** see [the next](letter-drafts-of-a-record-that-fell-in-part-are-refused.md).

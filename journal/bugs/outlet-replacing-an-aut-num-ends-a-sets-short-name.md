@@ -11,3 +11,5 @@
 **Test.** `TestReplacingARecordLeavesItsSetsShortName`.
 
 **Cost.** None.
+
+**This fix fell short:** see [the next](letter-whole-replacement-ends-a-short-name-unsaid.md).

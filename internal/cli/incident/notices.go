@@ -144,7 +144,10 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 		if _, err := os.Stat(path); err == nil { // it may have been signed since the last run
 			continue
 		}
-		if err := outfile.Write(path, (&client.Change{Change: draft.Change, Pages: draft.Pages}).Marshal(), 0o644); err != nil {
+		// A merge's record may exist by now, with what the recovery kept of later changes.
+		record, isRecord := draft.Op.(*entry.RecordOp)
+		change := &client.Change{Change: draft.Change, Pages: draft.Pages, Replaces: isRecord && record.IsMerge()}
+		if err := outfile.Write(path, change.Marshal(), 0o644); err != nil {
 			return written, err
 		}
 	}

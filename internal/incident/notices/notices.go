@@ -254,11 +254,16 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 		// After a flood, a list's pages may be in another part.
 		if _, offered := drafted[index]; offered && bare.CanDraft(r.Verified, index) {
 			f.Drafted = append(f.Drafted, index)
-			if drafted[index].whole {
+			if drafted[index].form.Whole {
 				f.Whole = append(f.Whole, index)
-				raiseFormat(f, notice.FormatWhole)
+			}
+			if drafted[index].form.Merged {
+				f.Merged = append(f.Merged, index)
 			}
 		}
+	}
+	if len(f.Whole)+len(f.Merged) > 0 {
+		raiseFormat(f, notice.FormatWhole)
 	}
 	r.proveRouting(f, bare, p.paged)
 	if letter.Notice = bare; len(f.Drafted)+len(f.Routed)+len(p.paged) > 0 {

@@ -10,14 +10,14 @@ import (
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/verdict"
 )
 
 // An offer is a change that is drafted again.
 type offer struct {
 	// standingPages has the texts of those of its pages that did not fall.
 	standingPages []string
-	// whole says that its draft is that of notice.RedraftWhole.
-	whole bool
+	form          notice.Form
 }
 
 // redraft returns, by index, the innocent changes whose drafts can stand. Each
@@ -34,94 +34,79 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 	for _, record := range r.Chain.Records(1) {
 		innocence.Rulings = append(innocence.Rulings, record.Ruling)
 	}
-	drafted := map[uint64]offer{}
-	sets := &setOffers{Recovery: r, fallenPages: map[pageOf]bool{}, offered: map[string][]uint64{}, replaced: map[string]bool{}, broken: map[string]bool{}}
-	at, wholes := r.state, map[entry.Name][]logged{}
-	err := r.eachChange(ctx, slices.Compact(indexes), func(index uint64, change *entry.Change) {
-		v := r.verdicts.Find(index)
-		drafts := notice.Redraft(r.Verified, change, v)
-		sets.notePage(change)
-		edit, isSet := notice.SetEditOf(r.Verified, change, v)
-		if len(drafts) == 0 && !isSet || !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) {
-			return
-		}
-		if endsLaterWrites(r.state, index, drafts) {
-			return
-		}
-		if isSet {
-			at = cmp.Or(sets.add(ctx, drafted, at, index, change, edit), at)
-			return
-		}
-		next, whole := try(at, change, index, drafts), notice.RedraftWhole(r.Verified, change, v)
-		// A whole draft must also apply where the original stood, which takes its new stamp.
-		if next == nil || whole != nil && try(at, whole, whole.Stamp.Seen, []*entry.Change{whole}) == nil {
-			return
-		}
-		if drafted[index], at = (offer{whole: whole != nil}), next; whole != nil {
-			name := whole.Op.(*entry.RecordOp).Name
-			wholes[name] = append(wholes[name], logged{index, change.Stamp})
-		}
-	})
-	withdrawOvertaken(r.state, drafted, wholes)
+	indexes = slices.Compact(indexes)
+	held := new(withheld)
+	first, err := r.tryAll(ctx, indexes, innocence, held)
+	last := first
+	// A transfer that is withheld can strand others. Each pass reads every change, so a long chain of them is not followed to its end.
+	const mostPasses = 8
+	for pass := 1; err == nil && pass < mostPasses && held.add(r.state, first.transfers, last.offers); pass++ {
+		last, err = r.tryAll(ctx, indexes, innocence, held)
+	}
 	for _, n := range t.holders {
 		for i, set := range n.paged {
-			if sets.replaced[set.Name] { // that draft completes it
+			if last.sets.replaced[set.Name] { // that draft completes it
 				n.paged[i].Lacks = nil
 			}
 		}
 	}
-	return drafted, err
+	return last.offers, err
 }
 
-// A logged change is known by its index and its stamp.
-type logged struct {
-	index uint64
-	stamp entry.Stamp
+// A pass tries the drafts of the fallen changes in turn.
+type pass struct {
+	*Recovery
+	// at is the recovered state after the drafts so far.
+	at     *state.State
+	offers map[uint64]offer
+	sets   *setOffers
+	// wholes has each record's changes that are drafted for more numbers than fell.
+	wholes    map[entry.Name][]logged
+	transfers []draftedTransfer
 }
 
-// withdrawOvertaken takes back a record's whole drafts if it has a later write that they do not repeat.
-// The original's stamp guards only the numbers at which it fell.
-func withdrawOvertaken(s *state.State, drafted map[uint64]offer, wholes map[entry.Name][]logged) {
-	for name, repeated := range wholes {
-		overtaken := false
-		for p := range s.Record(name).Pieces(name) {
-			cell := p.Cell.Open()
-			overtaken = overtaken || cell.Last.Index > repeated[len(repeated)-1].index
-			for row := range cell.Fields.Rows() {
-				isRepeated := slices.ContainsFunc(repeated, func(l logged) bool { return l.stamp == row.Stamp })
-				overtaken = overtaken || repeated[0].stamp.Less(row.Stamp) && !isRepeated
-			}
+func (r *Recovery) tryAll(ctx context.Context, indexes []uint64, innocence *Innocence, held *withheld) (*pass, error) {
+	p := &pass{Recovery: r, at: r.state, offers: map[uint64]offer{}, sets: newSetOffers(r), wholes: map[entry.Name][]logged{}}
+	err := r.eachChange(ctx, indexes, func(index uint64, change *entry.Change) {
+		v := r.verdicts.Find(index)
+		p.sets.notePage(index, change)
+		edit, isSet := notice.SetEditOf(r.Verified, change, v)
+		switch {
+		case len(notice.Redraft(r.Verified, change, v)) == 0 && !isSet:
+		case !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) || held.overtakes(index, change.Op):
+		case !isSet:
+			p.add(change, v)
+		case !wasSoldAfter(r.state, index, change.Op):
+			p.at = cmp.Or(p.sets.add(ctx, p.offers, p.at, index, change, edit), p.at)
 		}
-		if overtaken {
-			for _, l := range repeated {
-				delete(drafted, l.index)
-			}
+	})
+	withdrawOvertaken(r.state, p.offers, p.wholes)
+	return p, err
+}
+
+// add offers a change again if its drafts can stand.
+func (p *pass) add(change *entry.Change, v *verdict.Verdict) {
+	parts := notice.Redraft(p.Verified, change, v)
+	next := try(p.at, change, v.Index, parts)
+	if next == nil {
+		return
+	}
+	var form notice.Form
+	switch op := change.Op.(type) {
+	case *entry.Transfer:
+		for _, part := range parts {
+			p.transfers = append(p.transfers, draftedTransfer{v.Index, part.Op.(*entry.Transfer)})
+		}
+	case *entry.RecordOp:
+		var fits bool
+		if form, fits = p.formOf(change, op, v); !fits {
+			return
+		}
+		if form.Whole {
+			p.wholes[op.Name] = append(p.wholes[op.Name], logged{v.Index, change.Stamp})
 		}
 	}
-}
-
-// endsLaterWrites reports whether a transfer among the drafts would end a record or a set
-// of s that was written after the entry at index. A transfer ends those whatever their stamps.
-func endsLaterWrites(s *state.State, index uint64, drafts []*entry.Change) bool {
-	for _, draft := range drafts {
-		op, ok := draft.Op.(*entry.Transfer)
-		if !ok {
-			continue
-		}
-		for name, record := range s.Records(op.Range) {
-			for p := range record.Pieces(name) {
-				if rules.Drops(op, name.Kind) && p.Range.Overlaps(op.Range) && p.Cell.Live() && p.Cell.Open().Last.Index > index {
-					return true
-				}
-			}
-		}
-		for _, head := range s.SetHeads(op.Range) {
-			if head.HasLists() && head.Last.Index > index {
-				return true
-			}
-		}
-	}
-	return false
+	p.offers[v.Index], p.at = offer{form: form}, next
 }
 
 // try returns the state after the drafts, if the parties' present contacts could have

@@ -15,10 +15,10 @@ import (
 // setOffers decides which fallen changes to AS sets are drafted again, under version 7 of the rules.
 type setOffers struct {
 	*Recovery
-	// fallenPages has each holder's so far.
-	fallenPages map[pageOf]bool
-	// offered has the indexes of each set's changes that are drafted.
-	offered map[string][]uint64
+	// fallenPages has the index of each holder's so far.
+	fallenPages map[pageOf]uint64
+	// offered has each set's changes that are drafted.
+	offered map[string][]fallenEdit
 	// replaced has the sets of which one of those is a replacement or an end.
 	replaced map[string]bool
 	// broken has those of which a list is not drafted for want of its pages. Later edits alone would make a part of the set.
@@ -27,67 +27,131 @@ type setOffers struct {
 	searches int
 }
 
+func newSetOffers(r *Recovery) *setOffers {
+	return &setOffers{Recovery: r, fallenPages: map[pageOf]uint64{}, offered: map[string][]fallenEdit{}, replaced: map[string]bool{}, broken: map[string]bool{}}
+}
+
+// A fallenEdit is a holder's change to a set, with the texts of those of its pages that did not fall.
+type fallenEdit struct {
+	inforce.SetEdit
+	index         uint64
+	holder        entry.HolderID
+	standingPages []string
+}
+
 type pageOf struct {
 	holder entry.HolderID
 	hash   string
 }
 
 // notePage is given each fallen change in turn.
-func (o *setOffers) notePage(c *entry.Change) {
+func (o *setOffers) notePage(index uint64, c *entry.Change) {
 	if set, hash, _ := inforce.PageIn(c.Op); set != "" {
-		o.fallenPages[pageOf{c.Parties()[0], hash}] = true
+		o.fallenPages[pageOf{c.Parties()[0], hash}] = index
 	}
 }
 
 // add offers a change again if it can stand on s, and returns the state after its draft, or nil.
 func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.State, index uint64, c *entry.Change, edit inforce.SetEdit) *state.State {
 	isWhole := edit.Action == rules.SetReplace || edit.Action == rules.SetEnd
-	if s = o.try(s, index, c, edit); s == nil || o.undoesLaterList(index, c, edit.Name, isWhole) || o.broken[edit.Name] && !isWhole {
+	id, _ := rules.SetIDOf(edit.Name)
+	isIdle := edit.Action == rules.SetRemove && !s.SetHead(id).HasLists() || edit.Action == rules.SetEnd && !o.hasRecoveredList(s, id, c.Op)
+	if s = o.try(s, index, c, edit); s == nil || o.broken[edit.Name] && !isWhole {
 		return nil
 	}
-	// A leader refuses a replacement that has not seen the draft before it, which it would end anyway.
+	// Later additions and removals refuse no older stamp. But the draft has a new one, and so would apply after them.
+	hasLater := o.state.SetHead(id).Last.Index > index
 	if isWhole {
-		for _, earlier := range o.offered[edit.Name] {
-			delete(offers, earlier)
+		// It ended what the drafts before it do, and a leader refuses a replacement that has not seen them.
+		o.withdraw(offers, edit.Name, func(fallenEdit) bool { return true })
+		if hasLater {
+			return nil
 		}
-		o.offered[edit.Name], o.replaced[edit.Name] = nil, true
+		o.replaced[edit.Name] = true
 	}
 	texts, found := o.standingPages(ctx, index, c, edit)
 	if o.broken[edit.Name] = !found; !found {
 		return nil
 	}
-	offers[index], o.offered[edit.Name] = offer{standingPages: texts}, append(o.offered[edit.Name], index)
+	if isIdle { // a leader refuses it, and there is nothing to do
+		return s
+	}
+	fallen := fallenEdit{edit, index, c.Parties()[0], texts}
+	if hasLater {
+		if named := o.membersOf(ctx, fallen); len(named) == 0 || o.laterListNames(id, c.Stamp, named) {
+			o.withdraw(offers, edit.Name, func(earlier fallenEdit) bool {
+				return earlier.Action != edit.Action && hasAny(named, o.membersOf(ctx, earlier))
+			})
+			return nil
+		}
+	}
+	offers[index], o.offered[edit.Name] = offer{standingPages: texts}, append(o.offered[edit.Name], fallen)
 	return s
 }
 
-// undoesLaterList reports whether the draft of c may undo a later addition or removal that stands.
-// Those refuse no older stamp, but the draft has a new one, and so would apply after them.
-func (o *setOffers) undoesLaterList(index uint64, c *entry.Change, name string, isWhole bool) bool {
-	id, _ := rules.SetIDOf(name)
-	if o.state.SetHead(id).Last.Index <= index {
-		return false
+// hasRecoveredList reports whether a set has a list in the recovered state which no transfer among the drafts that led to s has ended.
+func (o *setOffers) hasRecoveredList(s *state.State, id rules.SetID, op entry.Op) bool {
+	asn, _ := entry.Addresses(op)
+	isSame := func(a, b rules.Holding) bool { return a.Since == b.Since }
+	return o.state.SetHead(id).HasLists() && slices.EqualFunc(s.Holdings(asn, nil), o.state.Holdings(asn, nil), isSame)
+}
+
+// withdraw takes back those drafts of a set that a later change undid.
+func (o *setOffers) withdraw(offers map[uint64]offer, name string, isUndone func(fallenEdit) bool) {
+	var kept []fallenEdit
+	for _, earlier := range o.offered[name] {
+		if isUndone(earlier) {
+			delete(offers, earlier.index)
+		} else {
+			kept = append(kept, earlier)
+		}
 	}
-	change, isDecoded := rules.SetChangeOf(rules.SetsVersion, c.Op)
-	if isWhole || !isDecoded || len(change.Pages) > 0 { // the members on pages are not at hand
-		return true
+	o.offered[name] = kept
+}
+
+// membersOf returns, sorted, those that e names, or none if a page cannot be read.
+func (o *setOffers) membersOf(ctx context.Context, e fallenEdit) []string {
+	pages := inforce.Pages{}
+	for _, text := range e.standingPages {
+		pages.Add(text)
 	}
-	named := map[string]bool{}
-	for member := range strings.FieldsSeq(change.Text) {
-		named[member] = true
+	var fallen []uint64
+	for _, hash := range e.Pages {
+		if index, fell := o.fallenPages[pageOf{e.holder, hash}]; fell {
+			fallen = append(fallen, index)
+		}
 	}
-	for list := range o.state.SetLists(id, c.Stamp) {
-		for member := range strings.FieldsSeq(string(list.Text)) {
-			if named[member] {
-				return true
-			}
+	slices.Sort(fallen)
+	err := o.eachChange(ctx, fallen, func(_ uint64, page *entry.Change) {
+		_, _, text := inforce.PageIn(page.Op)
+		pages.Add(text)
+	})
+	if members, complete := e.Members(pages); err == nil && complete {
+		return members
+	}
+	return nil
+}
+
+// laterListNames reports whether a list that stands, with a later stamp, has any of some sorted members.
+func (o *setOffers) laterListNames(id rules.SetID, stamp entry.Stamp, members []string) bool {
+	for list := range o.state.SetLists(id, stamp) {
+		if hasAny(members, strings.Fields(string(list.Text))) {
+			return true
 		}
 	}
 	return false
 }
 
+func hasAny(sorted, sought []string) bool {
+	return slices.ContainsFunc(sought, func(member string) bool {
+		_, found := slices.BinarySearch(sorted, member)
+		return found
+	})
+}
+
 // standingPages returns the texts of those of a list's pages that did not fall, and reports whether it found them all.
 func (o *setOffers) standingPages(ctx context.Context, index uint64, list *entry.Change, edit inforce.SetEdit) (texts []string, found bool) {
-	lacking := slices.DeleteFunc(slices.Clone(edit.Pages), func(hash string) bool { return o.fallenPages[pageOf{list.Parties()[0], hash}] })
+	lacking := slices.DeleteFunc(slices.Clone(edit.Pages), func(hash string) bool { return o.fallenPages[pageOf{list.Parties()[0], hash}] > 0 })
 	take := func(hash, text string) {
 		if slices.Contains(lacking, hash) {
 			texts, lacking = append(texts, text), slices.DeleteFunc(lacking, func(other string) bool { return other == hash })
