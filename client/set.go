@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/rules"
@@ -12,11 +11,11 @@ import (
 // HasSets reports whether the rules at h keep AS sets apart from records. Set and DraftSetAt need that.
 func (h *Head) HasSets() bool { return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.SetsVersion }
 
-// checkSetsApart refuses answers about sets from before the rules kept them apart. Those would prove every set absent.
+// checkSetsApart refuses answers about sets from before the rules kept them apart. Replicas of 0.12.0 give them.
 func checkSetsApart(answers ...*Answer) error {
 	for _, a := range answers {
-		if (a.Query.Kind == state.QuerySet || a.Query.Kind == state.QuerySets) && !a.Head.HasSets() {
-			return fmt.Errorf("%q needs version %d of the rules, which the registry has not adopted: look up the AS number, or run `cadastre route as-set show`", a.Query, rules.SetsVersion)
+		if err := a.Query.CheckVersion(a.Head.chain.Epoch(a.Head.Number.Epoch).Config.Rules); err != nil {
+			return err
 		}
 	}
 	return nil

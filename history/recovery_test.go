@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -182,8 +183,23 @@ func TestAServerThatHasAGivenUpEntryCannotShowItAsKept(t *testing.T) {
 	r.Recover(func(record *trust.Record) {
 		record.QuarantineRoot, record.Lost = verdict.List{}.Root(), []trust.Hole{{First: lost, End: lost + 1}}
 	})
-	c := clientOf(t, r, t.TempDir(), serve(t, r, verdict.List{}))
-	h, err := c.History(t.Context(), history.Subject{Holder: alice}, history.Newest, 1)
+	index := logindex.New(t.TempDir(), log{r})
+	logtest.Must(t, index.PutVerdicts(verdict.List{}.Store()))
+	replica := servertest.Serve(t, r, server.Config{Index: index})
+	withEntry := relay(t, func(request *http.Request, get func(string) []byte) []byte {
+		if request.URL.Path != api.PathHistory {
+			return get(replica)
+		}
+		var served history.Page
+		if err := json.Unmarshal(get(replica), &served); err != nil || len(served.Entries) > 0 && served.Entries[0].Index == lost {
+			t.Errorf("the server sends it, and earlier clients would call it kept: %v", err)
+		}
+		before, _ := strconv.ParseUint(request.URL.Query().Get("before"), 10, 64)
+		page, _, _ := index.Search(r.View().Chain, served.Checkpoint, logindex.Request{Subject: history.Subject{Holder: alice}, Before: before, Limit: 1})
+		body, _ := json.Marshal(page)
+		return body
+	})
+	h, err := clientOf(t, r, t.TempDir(), withEntry).History(t.Context(), history.Subject{Holder: alice}, history.Newest, 1)
 	logtest.Must(t, err)
 	file, err := h.Marshal()
 	logtest.Must(t, err)

@@ -274,3 +274,11 @@ func (q *Query) UnmarshalText(text []byte) (err error) {
 	*q, err = ParseQuery(string(text))
 	return err
 }
+
+// CheckVersion refuses a query about sets under rules that do not keep them apart. Its answer would prove every set absent.
+func (q Query) CheckVersion(version uint32) error {
+	if (q.Kind == QuerySet || q.Kind == QuerySets) && version < rules.SetsVersion {
+		return fmt.Errorf("%q needs version %d of the rules, and the checkpoint has version %d: look up the AS number, or run `cadastre route as-set show`", q.String(), rules.SetsVersion, version)
+	}
+	return nil
+}

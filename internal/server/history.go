@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -73,6 +74,11 @@ func (s *Server) history(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
+	// A follower may still have entries that were given up, which clients before 0.13.0 would call kept.
+	page.Entries = slices.DeleteFunc(page.Entries, func(l history.Logged) bool {
+		hole, found := v.Chain.UpTo(v.Number.Epoch).HoleFrom(l.Index)
+		return found && hole.First <= l.Index
+	})
 	return OnCore(ctx.Conn(), func() error {
 		if !Spend(ctx.Conn(), historyCost(page, read)) {
 			return errRate

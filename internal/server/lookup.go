@@ -46,6 +46,9 @@ func (s *Server) lookup(ctx *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
+	if err := q.CheckVersion(uint32(v.State.Meta().Version)); err != nil {
+		return badRequest(err)
+	}
 	ctx.Response.Header.Set(fasthttp.HeaderCacheControl, caching)
 	if format := ctx.QueryArgs().Peek("format"); len(format) > 0 {
 		return OnCore(ctx.Conn(), func() error { return s.lookupAs(ctx, string(format), v, q) })
@@ -119,6 +122,9 @@ func (s *Server) lookups(ctx *fasthttp.RequestCtx) error {
 			b := append(make([]byte, 0, 2048*len(queries)), v.header...)
 			answered := 0
 			for ; answered < len(queries) && len(b) < bulkReply; answered++ {
+				if err := queries[answered].CheckVersion(uint32(v.State.Meta().Version)); err != nil {
+					return badRequest(err)
+				}
 				b = v.appendProof(b, queries[answered])
 			}
 			if !Spend(ctx.Conn(), max(answered, costOfProofs(b))) {

@@ -11,3 +11,5 @@
 **Test.** `TestAServerThatHasAGivenUpEntryCannotShowItAsKept`.
 
 **Cost.** Such a follower still sends the entry, and earlier clients still misjudge it.
+
+**This fix fell short:** see [the next](letter-earlier-client-calls-a-given-up-sale-kept.md).

@@ -11,3 +11,5 @@
 **Test.** `TestNoSetIsProvenAbsentBeforeVersion7`.
 
 **Cost.** `Client.Set` gives an error there, not nil.
+
+**This fix fell short:** see [the next](letter-verify-proves-a-set-absent-before-version-7.md).

@@ -105,8 +105,18 @@ func verifyReceipt(cmd *cobra.Command, known certified.History, file []byte) err
 	if err != nil {
 		return err
 	}
+	if proven.Answer != nil {
+		if err := proven.Answer.Query.CheckVersion(known.Chain.Epoch(proven.Checkpoint.Epoch).Config.Rules); err != nil {
+			return meaninglessError{fmt.Errorf("the proof is genuine, but shows nothing about any set, since %w", err)}
+		}
+	}
 	return errorOfFates(known, f)
 }
+
+// meaninglessError ends the verification of an answer to a query that its checkpoint could not answer.
+type meaninglessError struct{ error }
+
+func (meaninglessError) ExitCode() int { return statusUndecided }
 
 func verifyFork(cmd *cobra.Command, known certified.History, file []byte) error {
 	f, err := receipt.ParseFork(file)

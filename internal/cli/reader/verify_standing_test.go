@@ -3,10 +3,12 @@ package reader
 import (
 	"errors"
 	"io"
+	"net/http"
 	"testing"
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
@@ -14,6 +16,8 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/receipt"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
@@ -92,6 +96,36 @@ func TestAnOutdatedCertificateKeepsNoReceiptThatWasFetchedLater(t *testing.T) {
 	for index, want := range map[uint64]bool{3: true, known.Chain.Current().Record.Head.Size + 5: false} {
 		if got := known.FateOf(&receipt.Proven{Checkpoint: checkpoint.Number{Epoch: 3}, Index: index}); got.Outdated != want {
 			t.Errorf("entry %d: %+v", index, got)
+		}
+	}
+}
+
+func TestNeitherServerNorVerifyShowsASetAbsentBeforeVersion7(t *testing.T) {
+	for version, isAnswered := range map[uint32]bool{rules.SetsVersion - 1: false, rules.SetsVersion: true} {
+		r := servertest.SampleUnder(t, version)
+		q := state.Query{Kind: state.QuerySet, Set: "AS64496:AS-X"}
+		get := func(query string) (status int, body []byte) {
+			reply, err := http.Get(r.URL() + api.PathLookup + "?format=receipt&q=" + query) //nolint:noctx // the test's own server
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer reply.Body.Close()
+			body, _ = io.ReadAll(reply.Body)
+			return reply.StatusCode, body
+		}
+		if status, _ := get(q.String()); (status == http.StatusOK) != isAnswered {
+			t.Errorf("under version %d, the server says %d", version, status)
+		}
+		_, other := get("AS64496")
+		saved, err := receipt.Parse(other)
+		if err != nil {
+			t.Fatal(err)
+		}
+		saved.Query, saved.StateProof = q.String(), r.View().State.AppendProof(nil, q)
+		cmd := new(cobra.Command)
+		cmd.SetOut(io.Discard)
+		if err := verifyReceipt(cmd, certified.History{Chain: r.View().Chain}, saved.Marshal()); isAnswered && err != nil || !isAnswered && !errors.As(err, new(meaninglessError)) {
+			t.Errorf("under version %d, verify ends with: %v", version, err)
 		}
 	}
 }
