@@ -40,3 +40,16 @@ These were not tried, unless they say so.
 - How long the watch's rereading of 2²² entries delays an alarm is unmeasured. A stolen key can cause it with one old stamp.
 - A bundle whose first run is killed has its submitter's signature in the file, and may keep it when a second run is refused.
 - `change sign` of 0.12.0 warns that a keyless draft of an edit would take the record's other fields. That was seen, and is false; what trustees' tools of 0.12.0 do with it was not tried.
+
+## Notices, histories and exports, after their fixes
+
+Seen:
+- With the newest epoch's replicas and mirrors all down, `export` with an old trust file writes a dropped mirror's state. It exits 0 and warns that a newer checkpoint *may* exist, though it has the upkeep's record. It does not ask the mirrors of an epoch in between.
+- `verify` prints a saved answer's content only with `--json`.
+- "A new record covers all of its name: create it as" names the part, which is another record.
+
+Read only:
+- A record's tombstone, or an ended set's head, expires after 2²² entries. A fallen creation may then be drafted although a later deletion stands.
+- `withdrawOvertaken` runs after the trial, so a later draft that needed a withdrawn one is refused.
+- An innocent sale is drafted although the later sale back is not innocent, and so is not.
+- A set's edit that gets no draft reads the pages of each earlier opposite edit again: n × n at worst.
