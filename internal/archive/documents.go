@@ -100,7 +100,7 @@ func (a *Archive) LookUpDocuments(ctx context.Context, keys []document.Key, visi
 		if err == nil {
 			visit(keys[i], data)
 		}
-		if found[i] = err == nil || a.Documents.Erased(keys[i]); found[i] {
+		if found[i] = err == nil || a.Documents.Erased(keys[i]) || a.soughtInVain(keys[i]); found[i] {
 			gap += document.FrameHead + len(data)
 			continue
 		}
@@ -116,6 +116,9 @@ func (a *Archive) LookUpDocuments(ctx context.Context, keys []document.Key, visi
 	}
 	return ctx.Err()
 }
+
+// soughtInVain reports whether Maintain has asked the copies for a document that is not here, and does without it.
+func (a *Archive) soughtInVain(k document.Key) bool { return a.Complete() && a.excused(k) }
 
 // heldDocuments marks those of the Sorted keys that are here or were erased.
 func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []byte)) ([]bool, error) {
