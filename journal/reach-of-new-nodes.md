@@ -2,12 +2,12 @@
 
 Five bugs had one cause. A recovery took "this run read it somewhere" for "the new nodes can get it", and made exceptions in three places: with no mirrors, after documents were unread, and after chunks were skipped.
 
-The missing fact is which sources the new nodes read for themselves. `readReach`, in internal/incident/recovery/reach.go, decides that from the seed and the record, so it is the same in every run.
+The missing fact is which sources the new nodes read for themselves. `readReach`, in internal/incident/recovery/reach.go, decides that from the seed and the record, whatever sources a run has.
 
 | In reach | Out of reach |
 |---|---|
 | The seed, and the directories that it lists | The own copy, a worker's disk, and a directory that only a later run gives |
-| The new epoch's mirrors, and dropped ones that the seed lists | Any other URL, such as an old replica's |
+| The new epoch's mirrors, and dropped ones that the seed lists and that took the record | Any other URL, such as an old replica's |
 
 Documents and whole chunks that are only out of reach go into the seed once writes have resumed. A document that the check saw, but that the seed failed to get, counts as unread.
 

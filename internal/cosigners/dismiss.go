@@ -28,10 +28,10 @@ func Tell(ctx context.Context, client *cosign.Client, chain *trust.Chain, whom [
 
 // Dismiss gives chain's newest record to every witness and mirror that it drops, whom no
 // leader will call again. Without it they point nobody to the new epoch, and a mirror
-// gives that epoch's nodes no document. It calls warn for each mirror that did not take it.
+// gives that epoch's nodes no document. It returns the mirrors that took it, and calls warn for the others.
 //
 // The epoch must be open, since they answer no further fence of the one before.
-func Dismiss(ctx context.Context, client *cosign.Client, chain *trust.Chain, warn func(format string, args ...any)) {
+func Dismiss(ctx context.Context, client *cosign.Client, chain *trust.Chain, warn func(format string, args ...any)) []trust.Cosigner {
 	closed := chain.Epoch(chain.Current().Number - 1).Config
 	Tell(ctx, client, chain, Dropped(chain, closed.Witnesses.Members))
 	mirrors := Dropped(chain, closed.Mirrors.Members)
@@ -41,4 +41,5 @@ func Dismiss(ctx context.Context, client *cosign.Client, chain *trust.Chain, war
 			warn("the replaced mirror %s has not taken the new record, so the new nodes cannot fetch its documents: if they lack any, run the same command again once it is up", m.Name)
 		}
 	}
+	return told
 }

@@ -22,8 +22,13 @@ type Handover struct {
 	Put func([]document.Document) error
 }
 
-// Sources names the sources that the check reads.
-func (d *Check) Sources() []string { return d.names }
+// Sources returns the locations that the check reads.
+func (d *Check) Sources() (locations []string) {
+	for _, src := range d.copies.Opened {
+		locations = append(locations, src.Name())
+	}
+	return locations
+}
 
 // HandOn stores the documents of the findings' head that are not erased, and are in no reachable source, as far as
 // the other sources give them. It counts the rest.
@@ -48,7 +53,7 @@ func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog
 		}
 		keys = slices.DeleteFunc(slices.Clone(keys), func(k document.Key) bool { return erased[k] })
 		found := make([]bool, len(keys))
-		d.search.InDirectories(ctx, span.First/segment.Size, keys, found, func(source int) bool { return h.Reachable(d.names[source]) })
+		d.search.InDirectories(ctx, span.First/segment.Size, keys, found, func(source int) bool { return h.Reachable(d.copies.Opened[source].Name()) })
 		nodes.FindScattered(ctx, keys, found, func(document.Key, []byte) {})
 		if err := errors.Join(h.store(ctx, rest, keys, found), ctx.Err()); err != nil {
 			return 0, err
@@ -63,7 +68,7 @@ func (h Handover) store(ctx context.Context, from *document.Finder, keys []docum
 	var batch []document.Document
 	size := 0
 	flush := func() {
-		if err == nil {
+		if err == nil && len(batch) > 0 {
 			err = h.Put(batch)
 		}
 		batch, size = nil, 0

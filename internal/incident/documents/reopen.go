@@ -25,6 +25,9 @@ func Reopen(ctx context.Context, chain *trust.Chain, f *findings.Findings, more 
 		agreed = append(agreed, src.Agreed)
 	}
 	d := NewCheck(copies, func() []uint64 { return agreed }, f.Head.Size)
+	for i, src := range sources { // the findings have a directory as it was typed
+		d.names[i] = src.Name
+	}
 	f.DocumentsPending = true
 	log := copies.Prove(f.Head, provenlog.Lost(chain.Records(0)...))
 	if log == nil {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,16 +25,35 @@ func (r *recovery) handOnDocuments(ctx context.Context, result *audit.Result, in
 	if !slices.ContainsFunc(result.Documents.Sources(), in.lacks) {
 		return 0, nil
 	}
+	// The seed is opened and summed once, since either reads all that it holds.
+	var store *document.Store
 	added := 0
-	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) error {
+	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) (err error) {
+		if store == nil {
+			if store, err = r.dir.openForLate(); err != nil {
+				return err
+			}
+		}
 		added += len(docs)
-		return r.addLate(docs)
+		return store.Put(docs...)
 	}})
-	if added > 0 && len(r.Deliver) == 0 {
+	if added == 0 {
+		return left, err
+	}
+	if len(r.Deliver) == 0 {
 		r.Log.Printf("WARNING: no mirror gave %d documents, so they are added to %s. If the seed was copied already, copy those into one replica's --seed",
 			added, archive.DocumentDir(r.dir.path(workdir.SeedDir)))
 	}
-	return left, err
+	return left, errors.Join(err, r.dir.amendSeed(archive.DocumentDir(""), func() error { return nil }))
+}
+
+// openForLate opens the finished seed's documents. Its packs then have no sums until amendSeed.
+func (d directory) openForLate() (*document.Store, error) {
+	_, err := d.unlist(archive.DocumentDir(""))
+	if err := errors.Join(err, d.write(documentsUnsent, nil)); err != nil {
+		return nil, err
+	}
+	return document.Open(archive.DocumentDir(d.path(workdir.SeedDir)))
 }
 
 // addLate adds documents to the finished seed.

@@ -97,7 +97,7 @@ func (r *recovery) dismiss(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cosigners.Dismiss(ctx, r.Client, chain.UpTo(r.Record.Epoch), r.Log.Printf)
+	r.dismissed = cosigners.Dismiss(ctx, r.Client, chain.UpTo(r.Record.Epoch), r.Log.Printf)
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 // must carry whatever only other sources hold, such as an old replica's URL, a worker's disk or a later run's backup.
 type reach []string
 
-// readReach goes by the finished seed and the record, and so gives every run the same answer.
+// readReach goes by the finished seed and the record, and not by the sources of this run.
 func (r *recovery) readReach() (reach, error) {
 	dir, err := filepath.Abs(r.Dir)
 	if err != nil {
@@ -21,7 +21,7 @@ func (r *recovery) readReach() (reach, error) {
 	}
 	seed, own := filepath.Join(dir, workdir.SeedDir), filepath.Join(dir, workdir.CopyDir)
 	listed, err := archive.ReadCopies(seed)
-	dropped := r.droppedMirrors()
+	dropped := r.readAt(r.dismissed)
 	// Any other node that the seed lists is about to be shut down, and gets no signed request for a document.
 	listed = slices.DeleteFunc(listed, func(location string) bool {
 		return location == own || archive.IsURL(location) && !slices.Contains(dropped, location)

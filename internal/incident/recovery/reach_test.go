@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -116,6 +117,44 @@ func TestWhatALateMirrorHoldsIsNotPutInTheSeed(t *testing.T) {
 	})
 	if s.recover(); !wasAwaited.Load() {
 		t.Error("it did not wait for the mirrors")
+	}
+}
+
+func TestTheSeedGetsTheDocumentsOfADroppedMirrorThatMissedTheRecord(t *testing.T) {
+	s := start(t, history.Standard)
+	for i, m := range s.mirrors { // only the first gives documents, and only the others take the record
+		honest := *m.handler.Load()
+		m.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			fails := strings.HasPrefix(r.URL.Path, archive.DocumentsPath)
+			if i == 0 {
+				body, _ := io.ReadAll(r.Body)
+				r.Body, fails = io.NopCloser(bytes.NewReader(body)), bytes.Contains(body, []byte("kind recovery"))
+			}
+			if fails {
+				w.WriteHeader(http.StatusForbidden)
+				return
+			}
+			honest.ServeHTTP(w, r)
+		}))
+	}
+	config := s.chain.Current().Record.Config.Clone()
+	config.Mirrors.Members = config.Mirrors.Members[1:]
+	s.options.Config, s.options.Sources.Locations, s.options.Sources.Key = &config, nil, s.options.Signatures.AtHand[0].Key
+	named, held := s.recover().Findings.Documents.Checked, uint64(0)
+	s.check(document.NewDir(archive.DocumentDir(s.seed())).Scan(0, s.Head.Size, func(document.Key, []byte) { held++ }))
+	if named == 0 || held == 0 {
+		t.Errorf("the seed has %d of %d documents", held, named)
+	}
+}
+
+func TestADirectoryThatLostDocumentsIsStillBlamedOnceItIsOpenedAgain(t *testing.T) {
+	s := start(t, history.Standard)
+	backup := must(filepath.Rel(must(os.Getwd()), s.TempDir()))
+	s.check(os.CopyFS(backup, os.DirFS(s.history.Copy("mirror0"))))
+	s.check(os.RemoveAll(archive.DocumentDir(backup)))
+	s.options.Sources.Locations, s.options.Sources.Key = []string{backup}, nil
+	if src := s.recover().Findings.Sources[0]; src.Name != backup || src.BadDocuments == 0 {
+		t.Errorf("%s has %d bad documents", src.Name, src.BadDocuments)
 	}
 }
 

@@ -122,6 +122,8 @@ type recovery struct {
 	failure string
 	// certificate is set once the recovery is complete.
 	certificate *certificate.Certificate
+	// dismissed are the dropped mirrors that have taken its record. No other gives the new nodes a document.
+	dismissed []trust.Cosigner
 	// accepted is the record that follows the fenced epoch, if the cosigners have one.
 	accepted *trust.Record
 	// outdated is the draft that dropOutdated has dropped, or nil.

@@ -195,15 +195,8 @@ func (d directory) addToSeed(docs []document.Document) error {
 // They are unlisted meanwhile, so that a crash leaves no seed that passes for damaged.
 func (d directory) amendSeed(folder string, write func() error) error {
 	dir := d.path(workdir.SeedDir)
-	sums, err := os.ReadFile(d.path(sumsFile))
+	lines, err := d.unlist(folder)
 	if err != nil {
-		return err
-	}
-	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(sums))), func(line string) bool {
-		_, name, _ := strings.Cut(line, "  ")
-		return path.Dir(name) == folder && isNumbered(path.Base(name))
-	})
-	if err := d.write(sumsFile, []byte(strings.Join(lines, ""))); err != nil {
 		return err
 	}
 	if err := write(); err != nil {
@@ -224,6 +217,19 @@ func (d directory) amendSeed(folder string, write func() error) error {
 		lines = append(lines, line)
 	}
 	return d.write(sumsFile, []byte(strings.Join(lines, "")))
+}
+
+// unlist drops the sums of the packs or segments in one folder of the seed, and returns the lines that stay.
+func (d directory) unlist(folder string) ([]string, error) {
+	sums, err := os.ReadFile(d.path(sumsFile))
+	if err != nil {
+		return nil, err
+	}
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(string(sums))), func(line string) bool {
+		_, name, _ := strings.Cut(line, "  ")
+		return path.Dir(name) == folder && isNumbered(path.Base(name))
+	})
+	return lines, d.write(sumsFile, []byte(strings.Join(lines, "")))
 }
 
 // isNumbered reports whether a file is named after a segment.
