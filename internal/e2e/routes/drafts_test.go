@@ -282,3 +282,23 @@ func TestKnownIssueEarlierProgramsCannotReadANoticeWithAWholeDraft(t *testing.T)
 	}
 	t.Skip("known issue: the holder has no notice in a format that 0.12.0 reads")
 }
+
+func TestKnownIssueASellersDraftGetsTheBuyersRefused(t *testing.T) {
+	s := newScene(t)
+	s.run("pool add AS64500 --key", s.Keys.Registrars[0])
+	ruling := s.stolenFromNow(s.Registrar().Public())
+	s.move("VICTIM", "AS64500")
+	s.run("route as-set add AS64500:AS-X AS1 --key victim.key")
+	s.move("OTHER --key other.key", "AS64500")
+	s.run("route as-set add AS64500:AS-X AS2 --key other.key")
+	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
+	s.Serve()
+	sellers, buyers := s.draftsOf(s.victimsNotice()), s.draftsOf(s.run("verify", s.noticeOf("OTHER")))
+	s.run("change submit --key victim.key --key", s.NewPoolKey, sellers[0])
+	s.run("change submit --key victim.key", sellers[1])
+	s.run("change submit --drop-assignments --key victim.key --key other.key --key", s.NewPoolKey, sellers[2])
+	if out, _ := s.try("change submit --key other.key", buyers[1]); strings.Contains(out, "after this change was drafted") {
+		t.Skip("known issue: the buyer's draft has not seen the seller's")
+	}
+	s.expectMembers("AS64500:AS-X", "AS2")
+}
