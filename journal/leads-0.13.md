@@ -53,3 +53,55 @@ Read only:
 - `withdrawOvertaken` runs after the trial, so a later draft that needed a withdrawn one is refused.
 - An innocent sale is drafted although the later sale back is not innocent, and so is not.
 - A set's edit that gets no draft reads the pages of each earlier opposite edit again: n × n at worst.
+
+## Leads from testing 0.12.0: the core under faults
+
+1. Seen 9 times or more: while writes are stopped and one upstream hangs, a follower that restarts answers nothing for about 15 s (`heardEnough` waits out `callLimit`).
+2. Seen 5 times: with the witnesses' quorum lost by hanging, a replica that restarts answers nothing for 25 s, though peers are up. The manual gives 20 s to one that "reaches nobody". Probably `surveyPatiently`.
+3. Seen once: two old disks and two damaged epoch records, after a change of mirrors, left one replica without reads for 24 s.
+4. Seen once, on starved cores: with full disks, 34 writes took over the API's limit, up to at least 18 s (C20). Probably `RoundTimes.ToSave` taking an earlier outage for a slow round.
+5. Read: `Replica.Document` has the wait of ledger-hung-node-starves-a-new-mirror, with the archive's context and not the request's.
+6. Read: a leader that was just restored lacks its documents and its list of erasures, so that find may need no recovery on a long log.
+7. Read: `Pusher.push` calls `Uploaded` also when a mirror on a dead branch wants votes *before* it stores the round. Votes then go out with no spare copy.
+8. Read: the last replica left after a crash may lack the last note, and never builds it from the cosigners, so clients with that receipt cannot read.
+9. Not run: stock witnesses, wrong clocks, loss of power, no mirrors or one, irregular changes, cuts and holes, custody, upgrades, a true overload.
+
+## Leads from testing 0.12.0: the tools of an incident
+
+Seen, with no script:
+1. A recovery soon after an upkeep that replaced all mirrors says "final: 1 missing" of a document that only the dropped mirrors held (they gave 503 for documents then). It seems never to ask them. The replicas fetched it later. Once.
+2. An upkeep to all-new mirrors is signed and never opens, and the replicas are lost. `recover` fences, and is then refused (`missing-entries`), also with the upkeep's directory as it advises. It never names the old mirrors, whose URLs as `--source` do work.
+3. A killed `rule` can leave "holds no state for its findings", so the same command fails until an audit. Three times.
+4. After an audit between two runs of `recover --member-key`, the next exits 1, and advises `trustee check` in that `--dir`. The manual says that a check refuses such a directory. Seen once; the advice was not tried.
+5. Adding a second `--member-key` after the trustees signed drops their signatures on the first member's unchanged order. The guide asks for them again. Once.
+6. `trustee check --wait` calls the last saved round "unwitnessed entries".
+
+By reading:
+7. `addLate` marks documents unsent only in later runs, so what the first run restores after the delivery (over 4 MiB, or from a URL) goes to no `--deliver` replica.
+8. A rerun without `--deliver` removes `documents.unsent` having sent nothing.
+9. `rule --stolen KEY@LATER` deletes earlier exceptions, and correcting the start does not bring them back (R43).
+10. `--member-key` is not tried before the fence, is not in intent.json, and is checked only against this record's stolen keys.
+
+Not tried: `takes-custody` and `RefuseVoidedCopies` (only read), holes and cuts in sequences, TLS, 40 witnesses.
+
+lib-runbook/sequences SEED SECONDS runs random upkeeps, recoveries, backups and restores against a model. SICK=1 injects failing system calls, and LONG=1 adds bulk writes.
+
+## Leads from testing 0.12.0: clients and connectors
+
+Seen, with no script:
+1. Without a witness quorum (connections refused), a follower gives 503 for 15 s after a restart, and for 26 s after a pause of 6 s (2 of 2 runs). By reading, `upstreams.survey` waits out `callLimit`. B19 says that reads continue.
+2. With the only replica killed just after a write, `export` lacks that saved round, and exits 0 with a warning. The mirrors' note is a round old, and it does not take the last round from the cosigners.
+3. `export` writes an irregular set change (one key of two) with no word, while every follower keeps it out.
+4. `route as-set show --json` gives `"members": null` for an empty set. WHOIS's error for a bad `-T` omits route, domain and as-set.
+
+Read only:
+5. `Client.LookupMany` lacks `Lookup`'s fallback to an imported organisation's key, so it proves that holder absent.
+6. `irr.hasEnded` takes a half-closed connection (`nc -N`) for a closed one, once its query has missed a turn.
+7. (Refuted by a run: version 6 set edits that a later edit overtook get no draft.)
+8. A recovery's lists and notices do not mention a short name (`as-set-aliases`) that it withdraws or restores.
+9. A first `watch` that asks a follower which holds given-up entries would count a given-up key (see outlet-history-proves-a-given-up-sale-kept).
+10. `export` also stops at a recovery's own nodes if a later upkeep moved them.
+
+Not tried: 7af1dccf under a real overload; 7eedab0a; f8197714 on sealed segments or with concurrent searches; TLS; caches; a follower's full disk; full scale; a Go program of my own.
+
+Scripts: lib-outlet/faults (load, faults and checker; SEED, DURATION, OLD=1), and lib-outlet/drafts (SEED=n; does signing every draft give back the served state?).

@@ -282,6 +282,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [engine-workers-certify-a-wrong-state](engine-workers-certify-a-wrong-state.md) | A recovery on workers certified a wrong state from an honest log |
 | [engine-workers-void-honest-set-edits](engine-workers-void-honest-set-edits.md) | On workers, `--irregular void` took an AS set back to an older list |
 | [entity-links-to-a-wider-record](entity-links-to-a-wider-record.md) | RDAP's entity listed networks whose self links led to another |
+| [entity-renamed-member-is-enrolled-again](entity-renamed-member-is-enrolled-again.md) | A member that changed its handle was enrolled again |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [escrow-draft-licenses-a-future-erasure](escrow-draft-licenses-a-future-erasure.md) | The trustees passed on an erasure that was not logged yet |
 | [escrow-failed-document-keeps-the-last-free-space](escrow-failed-document-keeps-the-last-free-space.md) | A document that did not fit kept the last free space |
@@ -329,6 +330,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [feeds-stuck-file-freezes-filters](feeds-stuck-file-freezes-filters.md) | One feed file that hung froze a follower's filters and other files |
 | [feeds-whole-prefix-cannot-be-routed-again](feeds-whole-prefix-cannot-be-routed-again.md) | A holder that had bought part of a block back could not route the block |
 | [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
+| [fenced-restarted-minority-lacks-the-last-round](fenced-restarted-minority-lacks-the-last-round.md) | Replicas that restarted with no leader did not serve a fenced epoch's last round |
+| [fenced-slow-peer-starves-a-new-mirror](fenced-slow-peer-starves-a-new-mirror.md) | One slow peer kept a new mirror from being fed |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
@@ -453,7 +456,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [leads-on-members-clients](leads-on-members-clients.md) | Eight leads on members' commands |
 | [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
+| [ledger-hung-node-starves-a-new-mirror](ledger-hung-node-starves-a-new-mirror.md) | One hung node kept a new mirror from being fed |
 | [ledger-third-command-is-answered-by-the-first](ledger-third-command-is-answered-by-the-first.md) | After two lost replies, a removal said "Saved", and the key stayed |
+| [ledger-watch-ends-lookups-in-a-fence](ledger-watch-ends-lookups-in-a-fence.md) | In a fenced epoch, one watch made every later lookup fail |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
@@ -489,6 +494,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [members-erasure-never-reaches-the-mirrors](members-erasure-never-reaches-the-mirrors.md) | A member's erasure never reached the mirrors |
 | [members-left-out-object-is-an-alarm](members-left-out-object-is-an-alarm.md) | A member's object that the importer left out raised an alarm |
 | [mender-ignores-other-headers-and-tables](mender-ignores-other-headers-and-tables.md) | A lost header or block table lost entries that the file still held |
+| [merge-drafted-edit-revives-an-assignment](merge-drafted-edit-revives-an-assignment.md) | A drafted edit revived an assignment, and a deletion still stopped other orders |
 | [mirror-disk-holds-the-sale-given-up](mirror-disk-holds-the-sale-given-up.md) | A ruling gave up a saved sale that a mirror's disk held |
 | [mirror-keeps-documents-that-no-entry-names](mirror-keeps-documents-that-no-entry-names.md) | A mirror keeps any amount of documents that no entry names |
 | [mirror-origin-size](mirror-origin-size.md) | The mirror could not read an upload in tlog-mirror v0.1.0 |
@@ -841,6 +847,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ruling-repeated-key-undoes-an-exception](ruling-repeated-key-undoes-an-exception.md) | A key named twice in a ruling lost its exceptions |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
+| [rulings-and-an-incident-across-the-upgrade](rulings-and-an-incident-across-the-upgrade.md) | Rulings on sets, and an incident that spans the upgrade |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |
@@ -910,6 +917,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [slow-rounds-leave-changes-unknown](slow-rounds-leave-changes-unknown.md) | In an overload with slow rounds, thousands of changes ended as unknown |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
 | [slow-witnesses-leave-sales-undated](slow-witnesses-leave-sales-undated.md) | A recovery was refused for undated sales that slower witnesses could date |
+| [slow-witnesses-refuse-a-second-round](slow-witnesses-refuse-a-second-round.md) | Witnesses that turn slow get writes refused for two rounds (open) |
 | [slowest-peer-holds-a-huge-repair](slowest-peer-holds-a-huge-repair.md) | The slowest peer held up the repair of a huge chunk |
 | [small-cuts-kill-scan-and-monitor](small-cuts-kill-scan-and-monitor.md) | Voided sales that cut many small records made every scan and monitor run out of memory |
 | [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
@@ -987,6 +995,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q65-false-dispute-is-taken](suspect-q65-false-dispute-is-taken.md) | A thief's dispute went into the ruling, and the recovery removed the owner's key |
 | [suspect-q66-past-alarms-miss-a-second-false-state](suspect-q66-past-alarms-miss-a-second-false-state.md) | `--past-alarms` missed a second false state (partly open) |
 | [suspect-q67-mistyped-key-locks-out](suspect-q67-mistyped-key-locks-out.md) | One mistyped digit in a key's rotation locked a holder out for good |
+| [suspect-q72-audit-passes-its-memory-limit](suspect-q72-audit-passes-its-memory-limit.md) | An audit takes more memory than its limit (open) |
 | [suspect-q73-killed-audit-ignores-its-waypoint](suspect-q73-killed-audit-ignores-its-waypoint.md) | An audit that was killed after a waypoint started from entry 0 again |
 | [suspect-q99-ended-sets-fill-an-as-number](suspect-q99-ended-sets-fill-an-as-number.md) | Ended AS sets filled their AS number for good |
 | [suspect-seller-signs-away-a-route-unwarned](suspect-seller-signs-away-a-route-unwarned.md) | A seller who signed the buyer's draft was not told that its route ends |
@@ -1050,6 +1059,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
+| [vault-full-replica-takes-erased-data-back](vault-full-replica-takes-erased-data-back.md) | A full replica wrote erased data to its Raft log again and again |
+| [vault-nearly-full-disk-keeps-erased-data](vault-nearly-full-disk-keeps-erased-data.md) | A nearly full replica kept erased data in its Raft log |
+| [vault-one-slow-mirror-drags-out-an-audit](vault-one-slow-mirror-drags-out-an-audit.md) | With one mirror down, a slow one set the pace of an audit |
+| [vault-restart-ends-a-mirrors-withholding](vault-restart-ends-a-mirrors-withholding.md) | A restart made a mirror serve erased data that it had withheld |
+| [vault-stale-replica-confirms-a-removed-signer](vault-stale-replica-confirms-a-removed-signer.md) | `backup check` took a cut-off replica's word for the signer |
 | [verdicts-copy-makes-an-honest-buyer-a-lead](verdicts-copy-makes-an-honest-buyer-a-lead.md) | A replayed copy made the buyer in an honest late sale a suspect |
 | [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (partly open) |
 | [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, `keep` certified a theft that no audit had listed |

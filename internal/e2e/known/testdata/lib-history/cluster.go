@@ -28,6 +28,7 @@ type node struct {
 	key                     *sig.PrivateKey
 	tls                     bool
 	keyName                 string
+	listed                  string       // its line in the roster, if it has moved
 	program                 string       // the release that it runs
 	flags                   []string     // a follower's own
 	disk                    atomic.Int64 // counts the times that its disk was lost, or that it lied
@@ -55,7 +56,7 @@ type cluster struct {
 	port                         int
 	quorum                       int
 	replicas, mirrors, witnesses []*node
-	followers                    []*node
+	followers, retired           []*node
 	program                      string        // the release of the operators' commands
 	far, farMirrors, apart       time.Duration // the usual round trips to witnesses, to mirrors, and between replicas
 	trustees                     []*sig.PrivateKey
@@ -170,8 +171,8 @@ func found(dir string, witnesses int, o options) *cluster {
 			}
 		}
 	}
-	add(&c.replicas, "replica", 5)
-	add(&c.mirrors, "mirror", 3)
+	add(&c.replicas, "replica", *replicaCount)
+	add(&c.mirrors, "mirror", *mirrorCount)
 	add(&c.witnesses, "witness", witnesses)
 	must(os.WriteFile(c.path("roster"), roster.Bytes(), 0o644))
 	if rc, out := c.command(append([]string{"init", c.path("roster"), "--dir", c.path("founding")}, c.trusteeFlags()...)...); rc != 0 {
@@ -195,7 +196,7 @@ func found(dir string, witnesses int, o options) *cluster {
 	for i := range o.followers {
 		n := &node{name: fmt.Sprint("follower", i+1), role: "follow", addr: c.address(), rdap: c.address(), whois: c.address(), program: c.program}
 		if c.followers = append(c.followers, n); i%3 > 0 {
-			feed := []*node{c.followers[0], c.replicas[i%5]}[i%3-1]
+			feed := []*node{c.followers[0], c.replicas[i%len(c.replicas)]}[i%3-1]
 			c.links[[2]*node{n, feed}] = newLink(c.address(), feed.addr)
 			n.flags = []string{"--from", feed.scheme() + c.links[[2]*node{n, feed}].addr}
 		}
@@ -505,8 +506,10 @@ func (c *cluster) from(a, b []*node, mode int32) {
 func (c *cluster) heal() {
 	c.mend()
 	c.resetDelays()
-	for _, l := range c.links {
-		l.set(open)
+	for ends, l := range c.links {
+		if !ends[0].asleep && !ends[1].asleep {
+			l.set(open)
+		}
 	}
 	for _, n := range c.all() {
 		if n.lying {
@@ -514,7 +517,7 @@ func (c *cluster) heal() {
 		}
 	}
 	c.thaw(c.every()...)
-	c.fill(false, c.every()...)
+	c.fill(false, awake(c.every())...)
 	c.start(c.every()...)
 }
 

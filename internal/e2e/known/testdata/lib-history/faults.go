@@ -167,7 +167,7 @@ func (l *load) stormy(do func()) {
 }
 
 func (l *load) pause(verb string) bool {
-	rc, out := l.c.command(append([]string{"operator", verb}, l.c.asOperator(pick(l.c.replicas))...)...)
+	rc, out := l.c.command(append([]string{"operator", verb}, l.c.asOperator(awake(l.c.replicas)[0])...)...)
 	if rc != 0 {
 		say("%s: %s", verb, out)
 	}

@@ -44,7 +44,7 @@ func (l *load) operating(do, after func()) {
 				want = rand.IntN(2) == 0
 				args := map[bool][]string{true: {"hold", h.What, "--reason", fmt.Sprint("ticket-", h.Asked)}, false: {"release", h.What}}[want]
 				j := &job{Kind: "operator " + args[0], From: h.What, Start: now()}
-				j.Status, j.Out = l.c.commandFor(pick([]time.Duration{15e7, 1e9, 25e9}), slices.Concat([]string{"operator"}, args, l.c.asOperator(pick(l.c.replicas)))...)
+				j.Status, j.Out = l.c.commandFor(pick([]time.Duration{15e7, 1e9, 25e9}), slices.Concat([]string{"operator"}, args, l.c.asOperator(awake(l.c.replicas)[0]))...)
 				j.End, sure = now(), j.Status == 0
 				add(l.record, &l.Jobs, j)
 				for n := rand.IntN(4); sure && n > 0 && !done.Load(); n-- {

@@ -492,7 +492,7 @@ func (l *load) race(a, b *change) {
 	order := shuffled(l.c.replicas)
 	var both sync.WaitGroup
 	both.Go(func() { l.send(l.anyRaw(), order[0], a, false) })
-	both.Go(func() { l.send(l.anySession(), order[1], b, a == b) })
+	both.Go(func() { l.send(l.anySession(), order[len(order)-1], b, a == b) })
 	both.Wait()
 }
 

@@ -69,7 +69,7 @@ func (e *epochChange) run(limit time.Duration, more ...string) int {
 	if !e.recovery {
 		at := pick(c.replicas)
 		for _, r := range shuffled(c.replicas) {
-			if r.cmd != nil && !r.frozen {
+			if r.cmd != nil && !r.frozen && !r.asleep {
 				at = r
 			}
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,7 +13,7 @@ import (
 // newRoster runs an upkeep that replaces some witnesses and mirrors. It returns those that it dropped, which still run.
 func (l *load) newRoster(witnesses, mirrors int, around func(func())) (dropped []*node) {
 	c := l.c
-	must(os.WriteFile(c.path("now.trust"), l.first().Chain().Marshal(), 0o644))
+	must(os.WriteFile(c.path("now.trust"), l.chainNow(), 0o644))
 	rc, roster := c.command("trust", "roster", c.path("now.trust"))
 	if rc != 0 {
 		giveUp("trust roster: %s", roster)
@@ -27,9 +28,7 @@ func (l *load) newRoster(witnesses, mirrors int, around func(func())) (dropped [
 		n := &node{role: old.role, addr: c.address(), program: c.program, tls: old.tls}
 		n.name = fmt.Sprint(n.role, c.port)
 		n.keyName, n.key = n.name, c.newKey(n.name)
-		for _, swap := range [][2]string{{" " + old.name + " ", " " + n.name + " "}, {old.key.Public().String(), n.key.Public().String()}, {old.url(), n.url()}} {
-			roster = strings.Replace(roster, swap[0], swap[1], 1)
-		}
+		roster = strings.Replace(roster, cmp.Or(old.listed, rosterLine(old)), rosterLine(n), 1)
 		if c.power && n.role == "mirror" {
 			c.mount(diskOf(n))
 		}
@@ -69,6 +68,7 @@ func (l *load) retire(dropped []*node) {
 	}
 	wait(5)
 	l.c.kill(dropped...)
+	l.c.retired = append(l.c.retired, dropped...)
 }
 
 func init() {
