@@ -105,3 +105,11 @@ Read only:
 Not tried: 7af1dccf under a real overload; 7eedab0a; f8197714 on sealed segments or with concurrent searches; TLS; caches; a follower's full disk; full scale; a Go program of my own.
 
 Scripts: lib-outlet/faults (load, faults and checker; SEED, DURATION, OLD=1), and lib-outlet/drafts (SEED=n; does signing every draft give back the served state?).
+
+## Feeding a new mirror, and replicas in a fenced epoch
+
+1. Seen once: with a mirror and a replica hung, absent documents, and the other replicas just restarted, an empty mirror was fed only after 34 s. Probably a leader whose archive is not yet complete.
+2. Read: that search also waits for a replaced mirror that is silent. 0.12.0's feed did not ask those.
+3. Read: a recovery feeds with `GatherDocuments`, which has each copy send a whole step if one document is absent. A slow mirror may hold up the opening.
+4. Read: if the only running replicas never stored a fenced epoch's last round, they do not fetch it, and a watch's client refuses them.
+5. Read: replicas seek only the fence of the epoch that they serve. So they miss an upkeep's first round, if its replies are lost and its epoch is fenced too.
