@@ -78,15 +78,15 @@ func hasFlag(op *entry.RecordOp, name string) bool {
 	return named && len(value) == 0
 }
 
-// outlastsDeletion reports whether op is an order to edit a record that is live or deleted at each
-// of its numbers. The holder's keys may have deleted it to stop the order. A mistyped name has no tombstone.
+// outlastsDeletion reports whether op is an order to edit a record that is live, or deleted since the drafting, at each
+// of its numbers. The holder's keys may have deleted it to stop the order. A mistyped or outdated name has no such tombstone.
 func (m admission) outlastsDeletion(op *entry.RecordOp, was Record) bool {
 	if !m.order || !isEdit(op) {
 		return false
 	}
 	var written []number.Range
 	for p := range was.Pieces(op.Name) {
-		if len(p.Cell) > 0 {
+		if p.Cell.Live() || len(p.Cell) > 0 && p.Cell.Open().Last.Index >= m.a.Stamp.Seen {
 			written = number.Extend(written, p.Range)
 		}
 	}

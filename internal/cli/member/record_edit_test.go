@@ -51,3 +51,11 @@ func TestKnownIssueDraftedEditsOfAnAssignmentMustKeepTheirOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOrderToEditRevivesNoRecordThatWasDeletedBeforeItsDrafting(t *testing.T) {
+	d := newDesk(t)
+	d.must("record create 10.1.8.0/23 netname=OLD --holding --key ALICE.key")
+	d.must("record delete 10.1.8.0/23 --holding --key ALICE.key")
+	d.must("record create 10.1.8.0/24 netname=NEW --holding --key ALICE.key")
+	d.refuses("record edit 10.1.8.0/23 descr=stale --holding"+byTrustees, "does not exist")
+}
