@@ -113,3 +113,15 @@ Scripts: lib-outlet/faults (load, faults and checker; SEED, DURATION, OLD=1), an
 3. Read: a recovery feeds with `GatherDocuments`, which has each copy send a whole step if one document is absent. A slow mirror may hold up the opening.
 4. Read: if the only running replicas never stored a fenced epoch's last round, they do not fetch it, and a watch's client refuses them.
 5. Read: replicas seek only the fence of the epoch that they serve. So they miss an upkeep's first round, if its replies are lost and its epoch is fenced too.
+
+
+## What a recovery hands on
+
+Seen:
+- A later run copies into the seed a document that an order of the new epoch has erased, if an old replica's URL still serves it. 0.12.0 did not. No node kept or served it, and the manual says that no erasure reaches a seed.
+- Once the epoch is open, no request is signed for a dropped mirror behind a proxy, and an old replica serves only a trustee's `--document-key`. Their documents count as unread: exit 6.
+- A later run without `--deliver` adds documents to the seed, warns and exits 0. The replica that got the seed earlier stays incomplete.
+- A theft that is dated back by editing the ruling's file still drops a certified exception. The audit lists the change as voided.
+- With no quorum of witnesses answering, a waiting `--fence-anyway` came to say so 30 s later than in 0.12.0.
+
+By reading: documents that only the mirrors of an earlier upkeep hold are still called missing.

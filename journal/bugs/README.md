@@ -330,6 +330,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [feeds-stuck-file-freezes-filters](feeds-stuck-file-freezes-filters.md) | One feed file that hung froze a follower's filters and other files |
 | [feeds-whole-prefix-cannot-be-routed-again](feeds-whole-prefix-cannot-be-routed-again.md) | A holder that had bought part of a block back could not route the block |
 | [fence-signed-just-after-an-upkeep](fence-signed-just-after-an-upkeep.md) | A fence that was signed just after an upkeep ended `recover --wait` |
+| [fenced-hung-site-starves-a-new-mirror](fenced-hung-site-starves-a-new-mirror.md) | A hung site kept a new mirror from being fed |
 | [fenced-restarted-minority-lacks-the-last-round](fenced-restarted-minority-lacks-the-last-round.md) | Replicas that restarted with no leader did not serve a fenced epoch's last round |
 | [fenced-slow-peer-starves-a-new-mirror](fenced-slow-peer-starves-a-new-mirror.md) | One slow peer kept a new mirror from being fed |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
@@ -459,6 +460,15 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ledger-hung-node-starves-a-new-mirror](ledger-hung-node-starves-a-new-mirror.md) | One hung node kept a new mirror from being fed |
 | [ledger-third-command-is-answered-by-the-first](ledger-third-command-is-answered-by-the-first.md) | After two lost replies, a removal said "Saved", and the key stayed |
 | [ledger-watch-ends-lookups-in-a-fence](ledger-watch-ends-lookups-in-a-fence.md) | In a fenced epoch, one watch made every later lookup fail |
+| [letter-draft-of-a-transfer-ends-later-evidence](letter-draft-of-a-transfer-ends-later-evidence.md) | A notice's draft of a transfer ended later evidence |
+| [letter-draft-revives-what-a-later-sale-ended](letter-draft-revives-what-a-later-sale-ended.md) | A notice's draft revived what a later change had ended |
+| [letter-drafts-of-a-record-that-fell-in-part-are-refused](letter-drafts-of-a-record-that-fell-in-part-are-refused.md) | Drafts of records were refused |
+| [letter-drafts-return-numbers-and-do-not-give-them-back](letter-drafts-return-numbers-and-do-not-give-them-back.md) | A notice's drafts returned numbers, and did not give them back |
+| [letter-earlier-client-calls-a-given-up-sale-kept](letter-earlier-client-calls-a-given-up-sale-kept.md) | An earlier client still called a given-up sale kept |
+| [letter-large-set-edit-loses-its-draft](letter-large-set-edit-loses-its-draft.md) | A large edit of a set lost its draft |
+| [letter-sellers-draft-gets-the-buyers-refused](letter-sellers-draft-gets-the-buyers-refused.md) | A seller's draft gets the buyer's refused (open) |
+| [letter-verify-proves-a-set-absent-before-version-7](letter-verify-proves-a-set-absent-before-version-7.md) | Replicas and `verify` still proved a set absent before version 7 |
+| [letter-whole-replacement-ends-a-short-name-unsaid](letter-whole-replacement-ends-a-short-name-unsaid.md) | `--whole` ended a set's short name with no warning |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
@@ -663,6 +673,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [rdap-stale-last-changed](rdap-stale-last-changed.md) | RDAP gave a "last changed" from before the last edit |
 | [rdap-under-a-path](rdap-under-a-path.md) | RDAP could not be published under a path |
+| [reach-final-report-clears-a-tampered-directory](reach-final-report-clears-a-tampered-directory.md) | The final findings counted no bad documents in a directory that had lost some |
+| [reach-handing-on-reads-the-seed-for-each-batch](reach-handing-on-reads-the-seed-for-each-batch.md) | Handing on documents read the whole seed again for every 16 MiB |
+| [reach-mirror-that-missed-the-record-counts-as-in-reach](reach-mirror-that-missed-the-record-counts-as-in-reach.md) | A dropped mirror that missed the new record was relied on for documents |
 | [reader-bundle-skips-its-own-checks](reader-bundle-skips-its-own-checks.md) | A bundle's later change destroyed what its earlier one had made, with no flag |
 | [reader-fenced-watch-misses-the-last-round](reader-fenced-watch-misses-the-last-round.md) | In a fenced epoch, `watch --once` exited 0 and left out a saved sale |
 | [reader-lookalike-id-stops-all-notices](reader-lookalike-id-stops-all-notices.md) | One junk entry stopped every notice |
@@ -870,6 +883,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [scan-stuck-on-large-tiles](scan-stuck-on-large-tiles.md) | On a slow link, a scan of the log gained nothing over large tiles |
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
+| [second-order-revives-a-long-deleted-record](second-order-revives-a-long-deleted-record.md) | An order to edit revived a record that was deleted long before |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [sentry-assignments-push-the-keys-out-of-a-position](sentry-assignments-push-the-keys-out-of-a-position.md) | A few hundred assignments took the keys out of a watch's printed position |
 | [sentry-honest-drafts-page-the-member](sentry-honest-drafts-page-the-member.md) | The watch marked honest drafts, and passed an assignment that was logged again |
@@ -1025,6 +1039,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [test-offer-ends-before-it-is-sealed](test-offer-ends-before-it-is-sealed.md) | A test's two seconds for a round ran while it was being sealed |
 | [test-rounds-reach-a-chance-quorum](test-rounds-reach-a-chance-quorum.md) | A test's round reached only a quorum that chance picked |
 | [test-witness-left-in-the-old-epoch](test-witness-left-in-the-old-epoch.md) | A monitor's test failed under load, since a witness lacked the new epoch |
+| [thaw-old-answers-while-writes-are-stopped](thaw-old-answers-while-writes-are-stopped.md) | While writes were stopped, a thawed replica still answered from before its freeze |
+| [thaw-refusing-witness-counts-as-signing](thaw-refusing-witness-counts-as-signing.md) | While the mirrors were down, a witness that refused every round counted as signing |
 | [trader-buyers-confirmation-voids-an-excepted-sale](trader-buyers-confirmation-voids-an-excepted-sale.md) | A buyer's confirmation undid a sale that the trustees had excepted |
 | [trader-corrected-answer-still-keeps-a-theft](trader-corrected-answer-still-keeps-a-theft.md) | An earlier confirmation outweighed a dispute that gave only `--stolen` |
 | [trader-disowned-order-is-not-voided](trader-disowned-order-is-not-voided.md) | An accepted dispute left an order standing that the stolen key had signed too |
