@@ -125,3 +125,11 @@ Seen:
 - With no quorum of witnesses answering, a waiting `--fence-anyway` came to say so 30 s later than in 0.12.0.
 
 By reading: documents that only the mirrors of an earlier upkeep hold are still called missing.
+
+
+## Holds, status and thawed replicas
+
+- Seen: `recover` of 0.11.0 fences a registry under version 7 before it says that it cannot replay it. The new program then finishes in the same directory.
+- Read only: new witnesses of 0.12.0 or earlier that already have an upkeep's record still count as keeping the holds. If the old witnesses and every replica's disk go just as the epoch opens, a pause may be lost.
+- Read only: a thawed replica whose network returns over 2 s after it serves old answers until it has caught up, or for 5 s. Its `/log/checkpoint` may step back to the stored one while it thaws.
+- Read only: an unconfirmed resume or release blames "a change that was admitted earlier".
