@@ -352,6 +352,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [full-disk-offers-give-up](full-disk-offers-give-up.md) | A full disk became a refusal that offered to give entries up |
 | [full-newcomers-pass-the-roll-call](full-newcomers-pass-the-roll-call.md) | An upkeep's roll call counted new cosigners whose disks took no write |
 | [full-witness-passes-the-fence-check](full-witness-passes-the-fence-check.md) | A witness with a full disk passed the check before a fence |
+| [gavel-certified-exception-refuses-the-next-recovery](gavel-certified-exception-refuses-the-next-recovery.md) | A certified exception got the next recovery refused |
+| [gavel-excepted-set-of-version-6-loses-its-pages](gavel-excepted-set-of-version-6-loses-its-pages.md) | An excepted set of version 6 lost its pages |
+| [gavel-old-worker-hides-a-change-that-lacks-keys](gavel-old-worker-hides-a-change-that-lacks-keys.md) | A worker of 0.12.0 hid a change that lacks keys |
+| [gavel-recovery-replays-again-after-its-fence](gavel-recovery-replays-again-after-its-fence.md) | A recovery replayed again after its fence |
+| [gavel-sets-of-a-deleted-record-are-not-listed-after-an-adoption](gavel-sets-of-a-deleted-record-are-not-listed-after-an-adoption.md) | The sets of a deleted record were not listed after an adoption |
+| [gavel-upgrade-drops-the-progress-from-before-a-loss](gavel-upgrade-drops-the-progress-from-before-a-loss.md) | An upgrade dropped the progress from before a loss |
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
@@ -860,7 +866,6 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ruling-repeated-key-undoes-an-exception](ruling-repeated-key-undoes-an-exception.md) | A key named twice in a ruling lost its exceptions |
 | [ruling-revives-a-proven-forgery](ruling-revives-a-proven-forgery.md) | A ruling made a proven forgery valid, and the recovery certified it |
 | [ruling-void-of-a-forgery-takes-the-honest-copy](ruling-void-of-a-forgery-takes-the-honest-copy.md) | Voiding a forged copy took the change that its parties had signed |
-| [rulings-and-an-incident-across-the-upgrade](rulings-and-an-incident-across-the-upgrade.md) | Rulings on sets, and an incident that spans the upgrade |
 | [runbook-documents-at-an-old-replicas-url-are-not-handed-on](runbook-documents-at-an-old-replicas-url-are-not-handed-on.md) | Documents that only an old replica served reached no new node |
 | [runbook-interrupted-recovery-drops-late-documents](runbook-interrupted-recovery-drops-late-documents.md) | An interrupted recovery counted a late backup's documents, and handed none on |
 | [runbook-late-source-hides-entries-that-no-node-has](runbook-late-source-hides-entries-that-no-node-has.md) | A late backup hid that no node had some entries |

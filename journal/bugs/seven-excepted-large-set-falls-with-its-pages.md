@@ -15,4 +15,4 @@
 
 **Not done.** Adding the pages in every audit would replay twice, also while writes are stopped, and the file would no longer be the ruling that trustees sign.
 
-**Wrong guess.** Pages of version 6 were left to the notice's draft. There is none for a stolen key's pages, so [they are added too](rulings-and-an-incident-across-the-upgrade.md).
+**Wrong guess.** Pages of version 6 were left to the notice's draft. There is none for a stolen key's pages, so [they are added too](gavel-excepted-set-of-version-6-loses-its-pages.md).
