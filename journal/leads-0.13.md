@@ -133,3 +133,8 @@ By reading: documents that only the mirrors of an earlier upkeep hold are still 
 - Read only: new witnesses of 0.12.0 or earlier that already have an upkeep's record still count as keeping the holds. If the old witnesses and every replica's disk go just as the epoch opens, a pause may be lost.
 - Read only: a thawed replica whose network returns over 2 s after it serves old answers until it has caught up, or for 5 s. Its `/log/checkpoint` may step back to the stored one while it thaws.
 - Read only: an unconfirmed resume or release blames "a change that was admitted earlier".
+## Holders' names and orders, after their second fixes
+
+- Seen, also in 0.12.0: once a holder is claimed, the RPSL export names it by its id, and not by the organisation's key that a later dump gave it.
+- Seen once: the registrar can enrol a newcomer under such a later key. WHOIS then answers with the newcomer.
+- Seen once: an order to edit part of a deleted assignment can leave two `inetnum` objects of one range in the export.
