@@ -890,6 +890,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-order-revives-a-long-deleted-record](second-order-revives-a-long-deleted-record.md) | An order to edit revived a record that was deleted long before |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
+| [second-two-full-replicas-keep-erased-data](second-two-full-replicas-keep-erased-data.md) | A majority of full replicas keeps erased data in its Raft logs |
 | [sentry-assignments-push-the-keys-out-of-a-position](sentry-assignments-push-the-keys-out-of-a-position.md) | A few hundred assignments took the keys out of a watch's printed position |
 | [sentry-honest-drafts-page-the-member](sentry-honest-drafts-page-the-member.md) | The watch marked honest drafts, and passed an assignment that was logged again |
 | [sentry-one-replica-silences-a-new-watch](sentry-one-replica-silences-a-new-watch.md) | A hostile replica could keep a new watch from starting |
