@@ -408,6 +408,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
+| [killed-follower-raises-a-settled-alarm](killed-follower-raises-a-settled-alarm.md) | A follower that is killed just after a recovery raises the old alarm again (open) |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
 | [known-k10-contact-blocks-an-order](known-k10-contact-blocks-an-order.md) | A stolen key blocked its own removal, if a later order arrived first |
 | [known-k12-lapsed-sale-escapes-the-audit](known-k12-lapsed-sale-escapes-the-audit.md) | A sale that was logged after its expiry was certified, and never listed |
