@@ -175,7 +175,8 @@ func (b *backend) keepCurrent(ctx context.Context) {
 		b.near.Store(is)
 		is = is && !b.feeds.IsAhead()
 		if s.alarm != nil && !best.recoveredSince(s.legitimate.cosigned) {
-			is = was || !b.seeking.Load() // no newer checkpoint would change its answers
+			// No newer checkpoint would change its answers. A floor past the alarm was never served, and the last true seal was stored before it.
+			is = (was || !b.seeking.Load()) && (s.alarm.Index < b.floor.Size || !s.sealed.number.Less(b.floor))
 		}
 		b.answering.Store(is)
 		if is && !was {

@@ -88,3 +88,23 @@ func TestAThawedFollowerAnswersOnlyOnceItHasHeardItsUpstreamsAgain(t *testing.T)
 		}
 	})
 }
+
+func TestAnAlarmDoesNotLetAFollowerAnswerBelowWhatItServed(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
+	synctest.Test(t, func(t *testing.T) {
+		at := func(size uint64) cosigned {
+			return cosigned{new(checkpoint.Signed), checkpoint.Number{Epoch: 1, Size: size}, time.Now(), chain}
+		}
+		b := &backend{upstreams: newUpstreams(Config{Trust: chain}, chain, nil, nil), floor: at(20).number, log: slog.New(slog.DiscardHandler)}
+		b.upstreams.best.cosigned = at(1000)
+		b.view.Store(&server.View{Chain: chain})
+		go b.keepCurrent(t.Context())
+		for _, size := range []uint64{10, 20} { // it was killed once it had stored the alarm, and not yet the state
+			p := position{at(size), state.Empty()}
+			b.standing.Store(&standing{legitimate: p, sealed: p, alarm: findings.WrongSealAlarm(20)})
+			if time.Sleep(2 * pollEvery); (b.View() != nil) != (size == 20) {
+				t.Errorf("at entry %d, after it served 20, it answers: %v", size, b.View() != nil)
+			}
+		}
+	})
+}

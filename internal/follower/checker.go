@@ -61,7 +61,10 @@ func (c *checker) resume(ctx context.Context) {
 	if c.legitimate = c.sealed; c.sealed.note == nil {
 		return
 	}
-	c.raise(c.disk.storedAlarm(c.sealed.chain))
+	// The stored state may be older than a recovery that was served. It is then only where the replay begins, and reach raises any later alarm.
+	if !c.shown.recoveredSince(c.sealed.cosigned) {
+		c.raise(c.disk.storedAlarm(c.sealed.chain))
+	}
 	if note, err := checkpoint.Parse(c.archive.Checkpoint()); err == nil {
 		if stored, err := verified(c.archive.Chain(), note); err == nil && stored.newer(c.sealed.cosigned) && c.holds(note.Tree) {
 			_ = c.take(ctx, &offer{cosigned: stored}) // the next offer leads over the same entries
@@ -126,9 +129,9 @@ func (c *checker) replayTo(ctx context.Context, to cosigned, last [][]byte) (*st
 	return s, alarm, err
 }
 
-// showIfSealed makes p the sealed position, if it is one.
+// showIfSealed makes p the sealed position, if it is one. The replay may trail one that seekTrueSeal found.
 func (c *checker) showIfSealed(p position) bool {
-	if c.alarm != nil && c.alarm.Index < p.number.Size {
+	if c.alarm != nil && c.alarm.Index < p.number.Size || p.number.Less(c.sealed.number) {
 		return false
 	}
 	last, _ := c.archive.Log.Entry(p.number.Size - 1) // what cannot be read seals nothing

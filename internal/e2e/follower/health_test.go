@@ -17,27 +17,35 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-func TestAFollowerFeedsNoRouteThatLacksADemandedKeyAndGoesOnFeedingOthers(t *testing.T) {
-	testenv.Slow(t)
-	s := newScene(t)
-	c, second, feeds := s.Client(), sig.GenerateKey(), s.first.Dir+"-feeds"
+const irregularRoute = "198.18.1.0/24"
+
+// demandTwoKeys enrols a holder whose routes need two keys. It returns an intruder's batch, with one route that has only one, and one that has both.
+func (s *scene) demandTwoKeys() func(*intruder.Intruder) {
+	c, second := s.Client(), sig.GenerateKey()
 	id, key := s.Enrol(c, "ALPHA")
-	site.Must(c.Do(t.Context(), &entry.AddNumbers{Range: site.Block("198.18.0.0/16")}, site.Keys{s.Registrar()}))
+	site.Must(c.Do(s.Context(), &entry.AddNumbers{Range: site.Block("198.18.0.0/16")}, site.Keys{s.Registrar()}))
 	s.Allocate(c, id, key, "198.18.0.0/16")
-	site.Must(c.Do(t.Context(), &entry.AddContact{Holder: id, Contact: entry.Contact{Key: second.Public(), Roles: entry.RoleEdit}}, site.Keys{key}))
-	site.Must(c.Do(t.Context(), &entry.SetFields{Holder: id, Fields: entry.Fields{}.With("routing-threshold", "2")}, site.Keys{key, second}))
-	s.flags = []string{"--feeds", feeds}
-	s.restart(s.first, unharmed)
-	lastTrue := s.retainNewest()
+	site.Must(c.Do(s.Context(), &entry.AddContact{Holder: id, Contact: entry.Contact{Key: second.Public(), Roles: entry.RoleEdit}}, site.Keys{key}))
+	site.Must(c.Do(s.Context(), &entry.SetFields{Holder: id, Fields: entry.Fields{}.With("routing-threshold", "2")}, site.Keys{key, second}))
 	route := func(prefix, field string) entry.Op {
 		name := entry.Name{Kind: entry.KindHolding, Range: site.Block(prefix)}
 		return &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: id, Name: name, Addresses: name.Range, Fields: entry.Fields{}.With(field, "max-length 24")}
 	}
-	s.StopReplicas()
-	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
-		site.Must(in.Log(route("198.18.1.0/24", "route-as64666"), site.Keys{second}))
+	return func(in *intruder.Intruder) {
+		site.Must(in.Log(route(irregularRoute, "route-as64666"), site.Keys{second}))
 		site.Must(in.Log(route("198.18.2.0/24", "route-as64500"), site.Keys{key, second}))
-	})
+	}
+}
+
+func TestAFollowerFeedsNoRouteThatLacksADemandedKeyAndGoesOnFeedingOthers(t *testing.T) {
+	testenv.Slow(t)
+	s := newScene(t)
+	logRoutes, feeds := s.demandTwoKeys(), s.first.Dir+"-feeds"
+	s.flags = []string{"--feeds", feeds}
+	s.restart(s.first, unharmed)
+	lastTrue := s.retainNewest()
+	s.StopReplicas()
+	s.Forge(s.Disk, true, logRoutes)
 	s.StartReplicas()
 	for _, harm := range []func(string) error{nil, unharmed, os.RemoveAll} {
 		if harm != nil {
@@ -45,7 +53,7 @@ func TestAFollowerFeedsNoRouteThatLacksADemandedKeyAndGoesOnFeedingOthers(t *tes
 		}
 		s.await(s.first, "feeding the honest route", func(api.Status) bool {
 			fed, _ := os.ReadFile(filepath.Join(feeds, "vrp.json"))
-			if bytes.Contains(fed, []byte("198.18.1.0/24")) {
+			if bytes.Contains(fed, []byte(irregularRoute)) {
 				t.Fatalf("it feeds the route that one key of two signed:\n%s", fed)
 			}
 			return bytes.Contains(fed, []byte("198.18.2.0/24"))

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -74,6 +75,45 @@ func TestAFollowerThatIsKilledInAnAlarmKeepsItsLastTrueSeal(t *testing.T) {
 	if st := s.await(s.first, "serving", func(st api.Status) bool { return st.Serving }); st.Checkpoint != lastTrue {
 		t.Errorf("it serves %s, after %s", st.Checkpoint, lastTrue)
 	}
+}
+
+func TestAFollowerThatIsKilledAfterARecoveryDoesNotServeWhatWasVoided(t *testing.T) {
+	testenv.Slow(t)
+	s := newScene(t)
+	c := s.Client()
+	holder, key := s.Enrol(c, "THIEF")
+	theft := s.Allocate(c, holder, key, "10.200.0.0/24")
+	lastTrue := s.retainNewest()
+	s.StopReplicas()
+	s.Forge(s.Disk, true, func(in *intruder.Intruder) { s.Check(in.Raw(entry.Seal(entry.Hash{1}))) })
+	s.StartReplicas()
+	s.awaitHeld(s.first, lastTrue, lastTrue.Size)
+	oldDisk := s.keepDisk(s.first)
+	s.Recover(0, "--ruling", s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, theft.Index)))
+	s.Serve()
+	s.awaitCurrent()
+
+	s.Check(s.Kill(slices.Concat(s.Followers, s.Replicas, s.Mirrors)...))
+	// A loss of power spares only what is synced at once: the records, and the last checkpoint that was served.
+	shownPath := filepath.Join(s.first.Dir, "shown")
+	records, shown := archive.ReadRecords(s.first.Dir), site.Must(os.ReadFile(shownPath))
+	s.Check(oldDisk(s.first.Dir))
+	s.Check(archive.PutRecord(s.first.Dir, 2, records[1]))
+	s.Check(os.WriteFile(shownPath, shown, 0o644))
+	s.Check(s.Start(t.Context(), s.first))
+	looks := 0
+	s.await(s.first, "past its start", func(st api.Status) bool {
+		if st.Serving {
+			t.Fatalf("it serves %s, where the holder is %s", st.Checkpoint, s.HolderOf(s.clientOf(s.first), "10.200.0.1"))
+		}
+		if st.Checked != nil {
+			looks++
+		}
+		return looks == 100
+	})
+	s.startUpstreams()
+	s.Check(s.Start(t.Context(), s.second))
+	s.awaitCurrent()
 }
 
 // saveUnpublished kills the followers, saves a round, and kills the replica before the mirrors are likely to have its note.
