@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -45,12 +46,20 @@ func (h Hold) What() string {
 	return "nothing"
 }
 
+// These begin the words for a Hold and for a Pause.
+const saysHold, saysPause = "the operators hold ", "the operators paused transfers at "
+
+// SaysHeld reports whether the reason of a refusal is a hold or a pause.
+func SaysHeld(reason string) bool {
+	return strings.HasPrefix(reason, saysHold) || strings.HasPrefix(reason, saysPause)
+}
+
 func (h Hold) String() string {
 	what := h.What()
 	if h.Handle != "" {
 		what = fmt.Sprintf("%.64q, %s,", h.Handle, what)
 	}
-	return fmt.Sprintf("the operators hold %s from %s until %s (%.200q)", what, h.Since.UTC().Format(time.RFC3339), h.Until.UTC().Format(time.RFC3339), h.Reason)
+	return saysHold + fmt.Sprintf("%s from %s until %s (%.200q)", what, h.Since.UTC().Format(time.RFC3339), h.Until.UTC().Format(time.RFC3339), h.Reason)
 }
 
 // HoldsOn returns the holds on what an answer was asked for or shows: its numbers, their holders, and a holder's keys.

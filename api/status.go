@@ -25,6 +25,8 @@ type Status struct {
 	Paused *Pause `json:"paused,omitempty"`
 	// Holds are those in force.
 	Holds []Hold `json:"holds,omitempty"`
+	// Groups says that the replica heeds Submission.Group.
+	Groups bool `json:"groups,omitempty"`
 
 	// Serving tells whether the replica answers reads. If so, it answers at
 	// Checkpoint, which a quorum had cosigned by Cosigned.
@@ -61,7 +63,7 @@ type Pause struct {
 }
 
 func (p *Pause) String() string {
-	text := "the operators paused transfers at " + p.Since.UTC().Format(time.RFC3339)
+	text := saysPause + p.Since.UTC().Format(time.RFC3339)
 	if p.Reason != "" {
 		text += fmt.Sprintf(" (%.200q)", p.Reason)
 	}

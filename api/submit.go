@@ -31,7 +31,13 @@ type Submission struct {
 	AsSeen bool `json:"as_seen,omitempty"`
 	// NoAssignments has the leader refuse a transfer whose numbers have an assignment.
 	NoAssignments bool `json:"no_assignments,omitempty"`
+	// Group joins neighbours that have the same, unless it is 0. If a pause or hold covers one, all are refused, and
+	// one that begins later refuses none. Once one is refused, so are the rest. Leaders before release 0.14.0 ignore it.
+	Group uint32 `json:"group,omitempty"`
 }
+
+// ReasonGroup is the Reason of a change that is refused only for another of its Group.
+const ReasonGroup = "another change of its group is refused"
 
 // A SubmitReply has one result for each change. Their proofs all lead to
 // Checkpoint. The reply to an enquiry has none if a leader would take the changes.

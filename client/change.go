@@ -37,6 +37,8 @@ type Change struct {
 	// AsSeen has the leader refuse a transfer that would drop an assignment or routing which was
 	// written after its stamp, unless it is an order. It is the submitter's choice, and no file has it.
 	AsSeen bool
+	// Group is as in api.Submission, for neighbours in one call of SubmitMany that fit in one request. No file has it.
+	Group uint32
 	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists, and
 	// Replaces that it may. Neither is signed, and a program that signs a file may drop them: see MayReplace.
 	// On a transfer, Keeps says that the drafter saw no assignments, and so chose nothing for any. The leader then refuses it over one.

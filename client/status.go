@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ type Status struct {
 	Paused *api.Pause `json:"paused,omitempty"`
 	// Holds are those that the leader says are in force, or if none answers, the replica that is furthest on.
 	Holds []api.Hold `json:"holds,omitempty"`
+	// Groups says that every replica which answered heeds Change.Group.
+	Groups bool `json:"-"`
 	// Problem says why the registry cannot be read or written, if it cannot.
 	Problem string `json:"problem,omitempty"`
 }
@@ -91,8 +94,10 @@ func (c *Client) Status(ctx context.Context) *Status {
 	wg.Wait()
 
 	var leader, newest *api.Status
+	s.Groups = slices.ContainsFunc(reports, func(r api.Status) bool { return r.Groups })
 	for i := range reports {
 		report := &reports[i]
+		s.Groups = s.Groups && (report.Groups || failures[i] != nil || report.Role == api.RoleReadOnly)
 		node := Node{Kind: "replica", Name: report.Name, URL: replicas[i].URL, Up: true, State: report.Role, Note: report.Problem}
 		if failures[i] != nil {
 			node.Up = false

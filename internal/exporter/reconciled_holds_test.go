@@ -9,10 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/reconcile"
 	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 )
 
 // routeObjects takes prefixes and origins in turn.
@@ -166,18 +170,137 @@ func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
 	}
 }
 
-// See journal/bugs/late-hold-ends-a-route.md.
-func TestKnownIssueAHoldJustAfterASaleKeepsTheBuyersRouteOut(t *testing.T) {
-	route := routeObjects("10.0.0.0/24 AS1")
-	r := newCustodial(t, transitRows, route)
-	plan := r.plan(soldRows, route)
-	must(plan.Send(t.Context(), &lateLeader{heldLeader{r, holdOn("10.0.0.0/25")}, plan.Moves}, reconcilers))
-	underTheHold := r.routing()
-	if r.reconcileUnder(holds.List{}, false, soldRows, route); len(r.routing()) != 1 {
-		t.Fatal("a run after the hold does not write the route")
+// A groupLeader is a lateLeader that reads the holds once for each group.
+type groupLeader struct{ lateLeader }
+
+func (l *groupLeader) SubmitPatiently(ctx context.Context, changes []*client.Change) (results []client.Result) {
+	for len(changes) > 0 {
+		size, list := 1, l.list
+		for size < len(changes) && changes[0].Group != 0 && changes[size].Group == changes[0].Group {
+			size++
+		}
+		if l.unheld > 0 {
+			list = holds.List{}
+		}
+		isHeld := func(c *client.Change) bool { return list.Refusal(c.Change, time.Time{}) != nil }
+		isRefused := slices.ContainsFunc(changes[:size], isHeld)
+		for _, c := range changes[:size] {
+			result := client.Result{Err: &client.RefusedError{Reason: api.ReasonGroup}}
+			if !isRefused || isHeld(c) {
+				result = heldLeader{l.registry, list}.SubmitPatiently(ctx, []*client.Change{c})[0]
+			}
+			results, isRefused = append(results, result), isRefused || result.Err != nil
+		}
+		changes, l.unheld = changes[size:], l.unheld-size
 	}
-	if len(underTheHold) == 0 {
-		t.Skip("known issue: the sale has ended the seller's route, and the buyer's is held")
+	return results
+}
+
+func (r *registry) sendInGroups(plan *reconcile.Plan, list holds.List, unheld int) reconcile.Sent {
+	plan.Groups = true
+	return must(plan.Send(r.t.Context(), &groupLeader{lateLeader{heldLeader{r, list}, unheld}}, reconcilers))
+}
+
+// wheneverAHoldBegins begins it after each change of a run in turn, and calls check under it. The next run must finish the work.
+func wheneverAHoldBegins(t *testing.T, version uint64, first, later []string, held string, check func(r *registry, unheld int)) {
+	want := newCustodialUnder(t, version, later...).objects()
+	for unheld, steps := 0, 1; unheld < steps; unheld++ {
+		r := newCustodialUnder(t, version, first...)
+		plan := r.plan(later...)
+		steps = len(plan.Steps)
+		r.sendInGroups(plan, holdOn(held), unheld)
+		check(r, unheld)
+		r.sendInGroups(r.plan(later...), holds.List{}, 0)
+		if got := r.objects(); got != want {
+			t.Errorf("after the hold, got objects\n%s\nwant\n%s", got, want)
+		}
+	}
+}
+
+func TestGroupsChangeNoOutcomeOfARun(t *testing.T) {
+	eachLaterDump(t, func(*registry) {}, func(r *registry, files []string, _ *rand.Rand) {
+		plan := r.plan(files...)
+		if sent := r.sendInGroups(plan, holds.List{}, 0); sent.Saved != len(plan.Steps) {
+			r.t.Errorf("%d of %d changes are saved: %q", sent.Saved, len(plan.Steps), sent.Refused)
+		}
+		r.wantNoDifference(files...)
+	})
+}
+
+func TestALatePauseEndsNothingOfAGroup(t *testing.T) {
+	r := newCustodial(t, transitRows, "inetnum: 10.0.0.0/23\nnetname: CUSTOMER\n")
+	before := r.objects()
+	if sent := r.sendInGroups(r.plan(soldRows), holds.List{Pause: &api.Pause{}}, 0); r.objects() != before || len(sent.Refused) == 0 {
+		t.Errorf("refused: %q; the registry had\n%s\nand has\n%s", sent.Refused, before, r.objects())
+	}
+}
+
+// See journal/bugs/late-hold-ends-a-route.md.
+func TestKnownIssueAHoldPartsAGroupThatOverfillsARequest(t *testing.T) {
+	testenv.Slow(t)
+	var objects strings.Builder
+	for i := range 1010 {
+		fmt.Fprintf(&objects, "route: 10.%d.%d.0/24\norigin: AS9\n\n", i/256, i%256)
+	}
+	const row = "ipv4|10.0.0.0|262144|20200101|allocated|"
+	first, later := delegatedFile(row+"A", "asn|1|1|20200101|allocated|B"), delegatedFile(row+"B", "asn|1|1|20200101|allocated|B")
+	r := newCustodial(t, first, objects.String())
+	r.sendInGroups(r.plan(later, objects.String()), holdOn("10.0.0.0/14"), 1)
+	if routes := len(r.routing()); routes < 990 {
+		t.Errorf("%d routes are left", routes)
+	} else if routes < 1010 {
+		t.Skip("known issue: what does not fit in the sale's request is held")
+	}
+}
+
+func TestNoHoldPartsASuccessorFromWhatMadeWayForIt(t *testing.T) {
+	t.Parallel()
+	route := routeObjects("10.0.0.0/24 AS9")
+	buyerBeside := delegatedFile("ipv4|10.0.0.0|256|20200101|allocated|A", "ipv4|10.0.1.0|256|20200101|allocated|B")
+	const assignment = "inetnum: %s\nnetname: CAFE\n"
+	for name, c := range map[string]struct {
+		version      uint64
+		first, later []string
+		held, stays  string
+	}{
+		"the buyer's route": {rules.Version, []string{transitRows, route}, []string{soldRows, route}, "10.0.0.0/25", "AS9"},
+		"a buyer's route that reaches beside the sale": {
+			rules.Version, []string{buyerBeside, route}, []string{strings.Replace(buyerBeside, "|A\n", "|B\n", 1), routeObjects("10.0.0.0/23 AS9")}, "10.0.1.0/25", "AS9",
+		},
+		"an assignment that crosses the old one": {
+			rules.Version, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.0 - 10.0.1.99")}, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.50 - 10.0.1.150")}, "10.0.1.64/27", "CAFE",
+		},
+		"a record that gains and loses routes": {
+			6, []string{transitRows, routeObjects("10.0.0.0/23 AS9 10.0.1.0/24 AS2")}, []string{transitRows, routeObjects("10.0.1.0/24 AS9")}, "10.0.1.0/25", "AS9",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wheneverAHoldBegins(t, c.version, c.first, c.later, c.held, func(r *registry, unheld int) {
+				if !strings.Contains(r.objects(), c.stays) {
+					t.Errorf("it is lost if the hold begins after %d changes", unheld)
+				}
+			})
+		})
+	}
+}
+
+func TestNoLateHoldMakesReconcilingLoseARouteOrARow(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for seed := range uint64(15) {
+		dice := rand.New(rand.NewPCG(seed, 3))
+		first, later := randomRoutes(dice), randomRoutes(dice)
+		had, wanted := newCustodial(t, first...).routedBy("AS1"), newCustodial(t, later...).routedBy("AS1")
+		wheneverAHoldBegins(t, rules.Version, first, later, fmt.Sprintf("10.0.%d.0/25", dice.IntN(4)), func(r *registry, unheld int) {
+			for _, want := range wanted {
+				if missing := want.Without(r.routedBy("AS1")); slices.ContainsFunc(missing, func(m number.Range) bool { return slices.ContainsFunc(had, m.Overlaps) }) {
+					t.Errorf("seed %d, after %d changes: %s lost its route", seed, unheld, missing)
+				}
+			}
+			if missing := parse("10.0.0.0/22").Without(r.described(entry.KindHolding)); len(missing) > 0 {
+				t.Errorf("seed %d, after %d changes: %s lost its row", seed, unheld, missing)
+			}
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -137,7 +138,7 @@ func TestADumpThatIsCutBetweenAnyTwoObjectsDeletesNothing(t *testing.T) {
 	}
 }
 
-// A heldLeader admits changes as a leader does whose operators hold some back.
+// A heldLeader admits changes as a leader does whose operators hold some back, and that knows no groups.
 type heldLeader struct {
 	*registry
 	list holds.List
@@ -147,8 +148,8 @@ func (l heldLeader) SubmitPatiently(_ context.Context, changes []*client.Change)
 	var entries [][]byte
 	for _, c := range changes {
 		act := rules.NewAct(l.tree.Size+uint64(len(entries)), c.ID(), c.Change, func(int) bool { return true })
-		if l.list.Refusal(c.Change, time.Time{}) != nil || rules.Admit(l.txn, act, time.Time{}) != nil {
-			results = append(results, client.Result{Err: &client.RefusedError{Reason: "held, or against the rules"}})
+		if err := cmp.Or(l.list.Refusal(c.Change, time.Time{}), rules.Admit(l.txn, act, time.Time{})); err != nil {
+			results = append(results, client.Result{Err: &client.RefusedError{Reason: err.Error()}})
 			continue
 		}
 		rules.Apply(l.txn, act)

@@ -36,6 +36,8 @@ type Plan struct {
 	// Waiting counts the changes that are left out only because they belong with one that is refused.
 	Waiting int
 	Losses  Losses
+	// Groups says that the replicas heed groups. One that does not would take what follows a refused sale.
+	Groups bool
 
 	// preparations is how many of the first steps must be judged before any transfer is sent.
 	preparations         int

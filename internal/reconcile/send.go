@@ -30,8 +30,11 @@ type Sent struct {
 
 // Send goes on past a refusal that the plan did not foresee, as under a hold that has just begun, so that one holder does not stop all others.
 func (p *Plan) Send(ctx context.Context, c Submitter, keys []*sig.PrivateKey) (Sent, error) {
-	s := &sender{to: c, keys: keys, plan: p, steps: p.Steps, saved: make([]bool, len(p.Steps))}
+	s := &sender{to: c, keys: keys, plan: p, steps: p.Steps, outcomes: make([]api.Outcome, len(p.Steps))}
 	err := s.send(ctx, 0, p.preparations)
+	if err == nil && p.Groups {
+		err = s.sendGroups(ctx)
+	}
 	if err == nil {
 		err = s.send(ctx, p.preparations, p.Moves)
 	}
@@ -46,36 +49,45 @@ func (p *Plan) Send(ctx context.Context, c Submitter, keys []*sig.PrivateKey) (S
 
 type sender struct {
 	Sent
-	to      Submitter
-	keys    []*sig.PrivateKey
-	plan    *Plan
-	steps   []Step
-	saved   []bool
-	refused []tie
+	to    Submitter
+	keys  []*sig.PrivateKey
+	plan  *Plan
+	steps []Step
+	// outcomes has "" for a step that is still to be sent.
+	outcomes []api.Outcome
+	refused  []tie
 }
 
 const batchSteps = 1000
 
-// send leaves out the steps that are tied to a refused one. Creations still go, since what they replace may be gone already.
+// isDue leaves out the steps that are tied to a refused one. Creations still go, since what they replace may be gone already.
+func (s *sender) isDue(i int, tied []bool) bool {
+	return s.outcomes[i] == "" && (!tied[i] || s.steps[i].creates())
+}
+
+func (s *sender) note(i int, result client.Result) {
+	if result.Err == nil {
+		s.outcomes[i] = api.Saved
+		s.Saved++
+	} else if client.OutcomeOf(result.Err) == api.Refused {
+		s.outcomes[i], s.refused = api.Refused, append(s.refused, s.steps[i].ties...)
+		s.Refused = append(s.Refused, describeRefusal(s.steps[i].Op, result.Err))
+	}
+}
+
 func (s *sender) send(ctx context.Context, first, end int) error {
 	for ; first < end; first += batchSteps {
 		tied := tiedTo(s.refused, s.steps)
 		var batch []Step
 		var indexes []int
 		for i := first; i < min(end, first+batchSteps); i++ {
-			if !tied[i] || s.steps[i].creates() {
+			if s.isDue(i, tied) {
 				batch, indexes = append(batch, s.steps[i]), append(indexes, i)
 			}
 		}
 		results, err := s.submit(ctx, batch)
 		for i, result := range results {
-			if result.Err == nil {
-				s.saved[indexes[i]] = true
-				s.Saved++
-			} else if client.OutcomeOf(result.Err) == api.Refused {
-				s.refused = append(s.refused, batch[i].ties...)
-				s.Refused = append(s.Refused, describeRefusal(batch[i].Op, result.Err))
-			}
+			s.note(indexes[i], result)
 		}
 		if err != nil {
 			return err
@@ -96,7 +108,7 @@ func (s *sender) restore(ctx context.Context) error {
 		if !tied[i] {
 			continue
 		}
-		if s.saved[i] {
+		if s.outcomes[i] == api.Saved {
 			whole, onlyRoutes := step.undo(isStuck)
 			undo = append(undo, [3]entry.Op{whole, whole, onlyRoutes})
 		} else if part, ok := s.plan.withdrawal(step, isStuck); ok {

@@ -112,6 +112,7 @@ func (r *Replica) Status() api.Status {
 func (r *Replica) briefStatus() api.Status {
 	raft := r.raftStatus()
 	s := api.Status{
+		Groups:  true,
 		Name:    name(r.group.Self()),
 		Leader:  name(raft.Leader),
 		Role:    raft.Role,

@@ -62,6 +62,7 @@ type submission struct {
 	size      int
 	fault     error
 	target    erasureTarget
+	group     *group // or nil
 
 	asSeen, noAssignments bool
 }
@@ -179,6 +180,7 @@ type pendingBatch struct {
 	prepared   []submission
 	admissions []admission
 	decisions  []decision // those with an outcome need no admission
+	groups     []*group
 	// plain means that admission needs nothing from the log, and checks no new key.
 	plain bool
 
@@ -207,6 +209,7 @@ func (m *admitter) newPendingBatch(a attempt, batch []server.Submission, changes
 		b.prepared[i] = prepare(batch[i])
 		b.plain = b.plain && c.Op.Code() != entry.CodeErase && !m.finder.mayRepeat(c) && len(rules.NewKeys(c.Op)) == 0
 	}
+	b.formGroups(batch)
 	return b
 }
 
@@ -240,6 +243,7 @@ func (m *admitter) admitPlain(ctx context.Context, batches []*pendingBatch) {
 // decide takes a batch's changes, in order, through to their outcomes. It calls
 // stepAside once they are admitted, and before it waits for anything but the lock.
 func (m *admitter) decide(ctx context.Context, b *pendingBatch, stepAside func()) {
+	defer m.endGroups(b.groups)
 	if !b.plain {
 		stepAside()
 		m.consultLog(ctx, b)
@@ -324,6 +328,11 @@ func (m *admitter) admitRun(ctx context.Context, b *pendingBatch, end, limit int
 		if errors.Is(result.refusal, rules.ErrTooWide) {
 			return
 		}
+		why := result.refusal
+		if outcome := b.decisions[b.next].Outcome; outcome != "" && outcome != api.Saved {
+			why = errWithGroup
+		}
+		b.prepared[b.next].group.refuseRest(why)
 		if errors.Is(result.refusal, errOverloaded) { // or the next draft would take the rest before this one
 			b.denied = result.refusal
 		}

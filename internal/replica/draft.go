@@ -116,6 +116,11 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	if allowed.denied != nil {
 		return place{}, allowed.denied
 	}
+	if s.group != nil {
+		if err := m.refusalInGroup(c, s.group); err != nil {
+			return place{}, err
+		}
+	}
 	if s.fault != nil {
 		return place{}, &fault{s.fault, m.run, 1}
 	}
@@ -144,7 +149,7 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	if err != nil {
 		return place{}, m.blame(act, err)
 	}
-	if err := m.heldBack(c.Change, act); err != nil {
+	if err := m.heldBack(c.Change, act); err != nil && s.group == nil {
 		return place{}, &fault{err, m.run, 1}
 	}
 	if err := m.checkErasure(act, s.target); err != nil {

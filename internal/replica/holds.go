@@ -227,7 +227,7 @@ func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	return nil
 }
 
-// unsaved returns the entries of the draft and of the open rounds.
+// unsaved returns the entries of the draft, of the open rounds, and of the groups that no new hold stops.
 func (m *admitter) unsaved() [][]byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -235,6 +235,11 @@ func (m *admitter) unsaved() [][]byte {
 	for _, p := range m.openRounds() {
 		if p.round != nil {
 			entries = append(entries, p.round.entries...)
+		}
+	}
+	for g := range m.cleared {
+		for _, c := range g.changes {
+			entries = append(entries, c.Bytes())
 		}
 	}
 	return entries

@@ -113,20 +113,23 @@ func readParcel(from io.Reader, most int) (p parcel, _ error) {
 	return p, in.Finish()
 }
 
-// asSeenArgument has a digit for each of a parcel's submissions: 1 for AsSeen, plus 2 for NoAssignments. It is
-// in the URL because a leader of release 0.11.0 would refuse a body that had anything more.
+// asSeenArgument has a digit for each of a parcel's submissions: 1 for AsSeen, plus 2 for NoAssignments, plus 4 if it
+// continues a group. It is in the URL because a leader of release 0.11.0 would refuse a body that had anything more.
 const asSeenArgument = "as-seen"
 
 func asSeenQuery(requests []*request) string {
 	var digits []byte
 	for _, q := range requests {
-		for _, s := range q.batch {
+		for i, s := range q.batch {
 			digit := byte('0')
 			if s.AsSeen {
 				digit |= 1
 			}
 			if s.NoAssignments {
 				digit |= 2
+			}
+			if i > 0 && s.Continues(q.batch[i-1]) {
+				digit |= 4
 			}
 			digits = append(digits, digit)
 		}
@@ -143,6 +146,9 @@ func (p parcel) markAsSeen(digits string) {
 		for i := range batch {
 			if n < len(digits) {
 				batch[i].AsSeen, batch[i].NoAssignments = digits[n]&1 != 0, digits[n]&2 != 0
+				if batch[i].Group = uint32(i + 1); i > 0 && digits[n]&4 != 0 {
+					batch[i].Group = batch[i-1].Group
+				}
 			}
 			n++
 		}

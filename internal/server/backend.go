@@ -44,8 +44,14 @@ type Submission struct {
 	Documents [][]byte
 	// From is the address that sent it, by which an overload is shared out.
 	From netip.Prefix
-	// AsSeen and NoAssignments are as in api.Submission.
+	// AsSeen, NoAssignments and Group are as in api.Submission.
 	AsSeen, NoAssignments bool
+	Group                 uint32
+}
+
+// Continues reports whether s is in a group with the submission before it.
+func (s Submission) Continues(previous Submission) bool {
+	return s.Group != 0 && s.Group == previous.Group
 }
 
 // A Result is how one submission ended.

@@ -78,7 +78,7 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api
 			reply.Results[i] = api.Result{Outcome: api.Refused, Reason: err.Error()}
 			continue
 		}
-		batch, positions = append(batch, Submission{change, sent.Documents, addressOf(ctx.RemoteAddr()), sent.AsSeen, sent.NoAssignments}), append(positions, i)
+		batch, positions = append(batch, Submission{change, sent.Documents, addressOf(ctx.RemoteAddr()), sent.AsSeen, sent.NoAssignments, sent.Group}), append(positions, i)
 	}
 	if len(batch) > 0 {
 		if why := s.writer.Shed(batch); why != nil { // here, since a goroutine and its timers would double a refusal's cost

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"errors"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/rules"
+)
+
+// A sale ends what only a later change can write again, and a hold that began between the two would
+// refuse that change. So a sender may put them in a group, which is held whole or not at all.
+
+var errWithGroup = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
+
+// A group is a run of one batch's changes with the same api.Submission.Group. It is guarded by the leader's mu.
+type group struct {
+	// changes and decisions are its part of the batch's.
+	changes   []logged
+	decisions []decision
+	// held has the refusals of those that a hold covers. It is nil until the holds are read.
+	held map[entry.ID]error
+	// refusal is that of the changes which are yet to come, once one is refused.
+	refusal error
+}
+
+// formGroups gives each of a batch's grouped submissions its group.
+func (b *pendingBatch) formGroups(batch []server.Submission) {
+	for first, end := 0, 0; first < len(batch); first = end {
+		for end = first + 1; end < len(batch) && batch[end].Continues(batch[end-1]); {
+			end++
+		}
+		if end-first == 1 {
+			continue
+		}
+		g := &group{changes: b.changes[first:end], decisions: b.decisions[first:end]}
+		b.groups = append(b.groups, g)
+		for i := first; i < end; i++ {
+			b.prepared[i].group = g
+		}
+	}
+}
+
+// refuseRest turns away what follows a refused change. That stands when the first refusal does, and is as temporary.
+func (g *group) refuseRest(why error) {
+	if g == nil || g.refusal != nil || why == nil {
+		return
+	}
+	g.refusal = why
+	if f, ok := errors.AsType[*fault](why); ok {
+		g.refusal = &fault{errWithGroup, f.run, f.size}
+	} else if _, ok := errors.AsType[*rules.Refusal](why); ok {
+		g.refusal = errWithGroup
+	}
+}
+
+// refusalInGroup takes the place of heldBack. It reads the holds for all of g, before any of it is admitted. The caller holds m.mu.
+func (m *admitter) refusalInGroup(c logged, g *group) error {
+	if g.held == nil && g.refusal == nil {
+		g.held = map[entry.ID]error{}
+		for i, member := range g.changes {
+			if _, placed := m.placeOf(member); placed || g.decisions[i].Outcome != "" {
+				continue
+			}
+			if err := m.heldBack(member.Change, member.act()); err != nil {
+				g.held[member.id] = &fault{err, m.run, 1}
+				g.refuseRest(g.held[member.id])
+			}
+		}
+		if g.refusal == nil {
+			m.cleared[g] = true
+		}
+	}
+	if err := g.held[c.id]; err != nil {
+		return err
+	}
+	return g.refusal
+}
+
+// endGroups lets a hold be confirmed, once no more of these groups can be admitted.
+func (m *admitter) endGroups(groups []*group) {
+	if len(groups) == 0 {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, g := range groups {
+		delete(m.cleared, g)
+	}
+}

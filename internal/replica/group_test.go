@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/rules"
+)
+
+func inGroup(group uint32, members ...server.Submission) []server.Submission {
+	for i := range members {
+		members[i].Group = group
+	}
+	return members
+}
+
+func TestAGroupIsHeldWholeAndEndsAtARefusal(t *testing.T) {
+	g := newRegistry(t, 3)
+	sale := g.sale("20.0.0.0/24")
+	g.pause(0, true)
+	added := g.fresh()
+	batch := slices.Concat(inGroup(1, g.fresh(), sale, g.fresh()), inGroup(2, added, g.sign(added.Change.Op), g.fresh()), inGroup(0, g.fresh()))
+	var results []server.Result
+	g.eventually("the batch is judged", func() bool {
+		results = g.at(g.follower()).Submit(t.Context(), batch)
+		return !slices.ContainsFunc(results, func(r server.Result) bool { return r.Outcome == api.Unknown || r.Retry })
+	})
+	for i, want := range []string{"group", "held", "group", "saved", "refused", "group", "saved"} {
+		got := string(results[i].Outcome)
+		if results[i].Reason == api.ReasonGroup {
+			got = "group"
+		} else if api.SaysHeld(results[i].Reason) {
+			got = "held"
+		}
+		if got != want {
+			t.Errorf("change %d is %s (%s), want %s", i, got, results[i].Reason, want)
+		}
+	}
+}
+
+func TestAPauseWaitsForAGroupThatIsPartlyAdmitted(t *testing.T) {
+	g := newRegistry(t, 1)
+	sale := g.sale("20.0.0.0/24")
+	batch, l := inGroup(1, g.fresh(), sale), g.at(0).leader.Load()
+	b := l.newPendingBatch(attempt{}, batch, []logged{l.finder.submitted(batch[0].Change), l.finder.submitted(sale.Change)}, make([]bool, 2))
+	l.mu.Lock()
+	l.admitRun(t.Context(), b, 1, rules.FewReads)
+	l.mu.Unlock()
+	c, ended := g.operator(0, operatorKey), make(chan struct{})
+	go func() {
+		defer close(ended)
+		for t.Context().Err() == nil {
+			if _, err := c.Pause(t.Context(), operator.Pausing{Paused: true}); err == nil {
+				return
+			}
+		}
+	}()
+	g.eventually("the pause has begun", func() bool { return g.at(0).paused(1) != nil })
+	if !slices.ContainsFunc(l.unsaved(), func(e []byte) bool { return bytes.Equal(e, sale.Change.Bytes()) }) {
+		t.Error("the pause can be confirmed before the sale is saved")
+	}
+	l.decide(t.Context(), b, func() {})
+	if refusal := b.admissions[1].refusal; api.SaysHeld(b.decisions[1].Reason) {
+		t.Errorf("the pause parts the group: %v", refusal)
+	}
+	<-ended
+}
