@@ -10,7 +10,7 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 4. By reading: anyone can cut the suggested holder from an answer of wording 11, and `verify` then gives status 0 for the denial.
 5. By reading: a key that a later dump moves to another holder still leads to the one that was imported with it.
 6. Not tried: a ruling that voids a successor which was written first.
-7. By reading: before version 7, a record that both gains and loses routes is not written first, so a hold that begins in mid-run can still keep its route out.
+7. Shown, and [fixed](bugs/late-hold-ends-a-route.md): before version 7, a hold that began in mid-run kept a route out, if its record both gained and lost some.
 
 ## Leads from testing the fixes to erasures, backups and audits
 

@@ -27,18 +27,17 @@ type group struct {
 
 // formGroups gives each of a batch's grouped submissions its group.
 func (b *pendingBatch) formGroups(batch []server.Submission) {
-	for first, end := 0, 0; first < len(batch); first = end {
-		for end = first + 1; end < len(batch) && batch[end].Continues(batch[end-1]); {
-			end++
-		}
-		if end-first == 1 {
+	for i, first := 1, 0; i < len(batch); i++ {
+		if !batch[i].Continues(batch[i-1]) {
+			first = i
 			continue
 		}
-		g := &group{changes: b.changes[first:end], decisions: b.decisions[first:end]}
-		b.groups = append(b.groups, g)
-		for i := first; i < end; i++ {
-			b.prepared[i].group = g
+		if i == first+1 {
+			b.prepared[first].group = new(group)
+			b.groups = append(b.groups, b.prepared[first].group)
 		}
+		g := b.prepared[first].group
+		g.changes, g.decisions, b.prepared[i].group = b.changes[first:i+1], b.decisions[first:i+1], g
 	}
 }
 

@@ -14,11 +14,16 @@
 
 **A bug of this fix.** A model acting as its tester showed that a registry of version 6 kept a withdrawn route until the next run, if its record also took another over. A leader there refuses a run's second change to one record's routing. Such a record is again written in one step, so its successor does not go first (`TestARecordGainsAndLosesRoutesInOneRunBeforeVersion7`, seen failing).
 
-## Why no fix exists
+## Successors that cannot go first
 
-This is about what remains: a successor that cannot be written first. A transfer drops every holding's record in its numbers, so the buyer's must follow it. A row or assignment may not be created while one that crosses it is there. No entry does both steps.
-Take two runs that are alike until the first step is saved. In one no hold ever begins, so the step must be sent. In the other a hold on those numbers begins at that moment, and must refuse every change there, the successor and any undoing alike. The run reports the refusal, and the first after the hold writes the record (`TestKnownIssueAHoldJustAfterASaleKeepsTheBuyersRouteOut`).
+A transfer drops every holding's record in its numbers, so the buyer's must follow it, and a row cannot be created while one crosses it. An earlier note here "proved" that no fix exists. A model acting as tester saw that the proof assumed a leader which reads the holds anew for each change.
 
-The proof does not cover a hold that begins between the plan and the sale, beside the sold numbers, where the buyer's route reaches into the held ones. Asking for the holds again would narrow that gap, and not close it.
+**Fix.** A request may put changes in a group (`internal/replica/group.go`). The leader reads the holds once for all of them, before it admits the first, and a new hold is confirmed only after the groups that were cleared. Once one change is refused, so are the rest, or what follows a refused sale would be ended in vain. `reconcile` sends the steps on overlapping numbers as groups, ahead of the others (`internal/reconcile/groups.go`). That also covers the record before version 7 that gains and loses routes, and a hold beside the sold numbers that begins after the plan.
 
-A model acting as tester of this fix found that the proof binds only `reconcile`. It assumes that the leader reads the holds anew for each change, as `admitter.heldBack` does. A leader that judged a sale and its successors under one reading, and confirmed a hold only after them, would need no new rules. That was not tried.
+**Wrong guesses.** One reading for a whole request is not enough: a hold that covers only the buyer's route lets the sale through. And groups were first sent to any leader. `TestARefusalThatNoPlanForesawLosesNoRecord` showed that one which ignores them recuts the seller's row after a refused sale, so `reconcile` asks the replicas first.
+
+**Test.** `TestNoHoldPartsASuccessorFromWhatMadeWayForIt`, whose four scenes fail without groups; `TestNoLateHoldMakesReconcilingLoseARouteOrARow`; `TestAGroupIsHeldWholeAndEndsAtARefusal` and `TestAPauseWaitsForAGroupThatIsPartlyAdmitted` for the leader.
+
+**Cost.** One more round of writes in a run. A hold's confirmation can wait for a request that is under way, and the rest of that request's group is saved although it is covered.
+
+**Left, and untried.** A group is one request's. Changes past its first 1,000, or from an AS set with pages on, follow in later ones, which a hold can refuse (`TestKnownIssueAHoldPartsAGroupThatOverfillsARequest`). To close that, a hold would have to wait for requests that have not come, and so for whoever sends them, perhaps a thief. A group is also judged anew if its leader is lost or full partway.
