@@ -41,8 +41,8 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 		return slices.Repeat([]client.Result{{Err: err}}, len(p.Steps)), nil
 	}
 	results, tried := make([]client.Result, len(p.Steps)), p.tryReplacements(ctx, c, changes)
-	outcomes := map[*entry.RecordOp]error{} // of the special steps
-	var parts errgroup.Group                // whose first error is kept for the last Wait
+	outcomes, ended := map[*entry.RecordOp]error{}, 0 // of so many steps
+	var parts errgroup.Group                          // whose first error is kept for the last Wait
 	parts.SetLimit(inFlight)
 	send := func(steps []int, noted note) (err error) {
 		var part []*client.Change
@@ -71,7 +71,9 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 	for _, request := range requests {
 		first, end, alone := request.first, request.end, request.alone
 		if alone {
-			_ = parts.Wait()
+			for _ = parts.Wait(); ended < first; ended++ {
+				outcomes[p.Steps[ended].Op] = results[ended].Err
+			}
 		}
 		var sending []int
 		for i := first; i < end; i++ {
@@ -101,7 +103,6 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 				if changes[i] != nil && isTurnedDown(results[i].Err) && p.leavesUnguarded(ctx, c, p.Steps[i].Op, changes[i].Change) {
 					results[i].Err = &client.RefusedError{Reason: "it keeps nothing out, since it was " + results[i].Err.Error(), Temporary: true}
 				}
-				outcomes[p.Steps[i].Op] = results[i].Err
 			}
 		}
 	}
@@ -115,7 +116,7 @@ func (p *Plan) ApplyAndKeep(ctx context.Context, c *client.Client, keep func([]*
 	return results, err
 }
 
-// due returns the change for a step whose turn has come, or why it must not be sent. settled has the errors of the special steps so far.
+// due returns the change for a step whose turn has come, or why it must not be sent. settled has the errors of the steps so far.
 func (p *Plan) due(ctx context.Context, c *client.Client, step Step, change *client.Change, settled map[*entry.RecordOp]error) (*client.Change, error) {
 	if step.Refusal != nil {
 		return nil, step.Refusal

@@ -132,7 +132,8 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 		t.Error("an empty export would delete everything")
 	}
 	sync("range,b\n10.1.0.0/16,\n10.1.0.128-10.1.1.3,5\n", true,
-		"delete assignment 10.1.0.0/24", "delete assignment 10.1.1.0/24", `create assignment 10.1.0.128-10.1.1.3: b="5"`+keeps)
+		"delete assignment 10.1.0.0/24", "delete assignment 10.1.1.0/24", `create assignment 10.1.0.128-10.1.1.3: b="5"`+keeps,
+		`create assignment 10.1.0.128/25: b="5"`+keeps, `create assignment 10.1.1.0/30: b="5"`+keeps, "delete assignment 10.1.0.128/25", "delete assignment 10.1.1.0/30")
 
 	// A colleague's edit between the plan and its application is not overwritten.
 	p := must(plan("range,b\n10.1.0.0/16,mine\n", false))

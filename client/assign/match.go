@@ -71,7 +71,9 @@ func (m *matching) takeListedRuns(pieces []state.Record, lines map[number.Range]
 	})
 }
 
-func (r Row) name() entry.Name { return entry.Name{Kind: entry.KindAssignment, Range: r.Range} }
+func (r Row) name() entry.Name { return assignment(r.Range) }
+
+func assignment(r number.Range) entry.Name { return entry.Name{Kind: entry.KindAssignment, Range: r} }
 
 // split returns the pieces of the record with the row's name, and those of other records that the row lists too.
 func (m matching) split(row Row) (named, others []state.Record) {

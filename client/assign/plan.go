@@ -17,7 +17,7 @@ import (
 
 // A Plan is the changes that make the registry match a file.
 type Plan struct {
-	// Steps has the deletions first, since they may make room for the rest. But a row that replaces one is tried before it.
+	// Steps has the deletions first, since they may make room for the rest. But a row that replaces one is tried before it, and so are its stand-ins.
 	Steps []Step
 	// Unchanged counts the rows that already match.
 	Unchanged int
@@ -41,10 +41,15 @@ type Plan struct {
 	// restored are the records that the steps make whole.
 	restored map[entry.Name]bool
 	special  map[*entry.RecordOp]special
+	// crossing are the creations of the rows that must wait for a deletion.
+	crossing map[*entry.RecordOp]Step
+	// standsFor has the row's creation for each step of a stand-in.
+	standsFor map[*entry.RecordOp]*entry.RecordOp
 }
 
-// A special step is signed with a stamp of the plan's choosing, and is settled before the steps after it.
+// A special step is settled after the steps before it, and before those after it.
 type special struct {
+	// stamp, unless it is zero, is the one to sign.
 	stamp entry.Stamp
 	// isMarker means that the step changes nothing. It is drafted at the latest head, and not with stamp.
 	isMarker bool
@@ -65,8 +70,14 @@ type Step struct {
 	// Precaution means that the file does not ask for the step. It only
 	// keeps out a change whose outcome an earlier run left unknown.
 	Precaution bool
+	// StandIn means that the step creates or deletes a record which covers some of its row's numbers until the row is saved.
+	StandIn bool
 	// Refusal is set if it is known already that the step cannot be made. Apply does not send it, and returns this.
 	Refusal error
+}
+
+func (s Step) createsRow() bool {
+	return s.Op.Action == entry.CodeCreateRecord && s.Line > 0 && !s.StandIn
 }
 
 // Failed reports whether a step's result leaves work for another run.
@@ -117,7 +128,10 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}, restored: map[entry.Name]bool{}, special: map[*entry.RecordOp]special{}}
+	plan := &Plan{
+		head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}, restored: map[entry.Name]bool{},
+		special: map[*entry.RecordOp]special{}, standsFor: map[*entry.RecordOp]*entry.RecordOp{},
+	}
 	sent, err := plan.readUnsettled(c)
 	if err != nil {
 		return nil, err
@@ -150,10 +164,15 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	plan.pruning = len(plan.Steps)
 	plan.restoreAll(found, rows, options)
 	edits := plan.edits(found, rows, sent, options)
+	var standIns []standIn
 	if options.Prune {
-		plan.overtakeCreations(sent, sent.unwanted(held, existing, rows, found), found)
+		runs := runsOf(existing)
+		plan.crossing = crossingRows(slices.Concat(plan.Steps, edits), runs)
+		standIns = plan.findStandIns(rows, runs, sent)
+		plan.overtakeCreations(sent, sent.unwanted(held, existing, rows, standIns, found), found)
 	}
 	plan.Steps = append(plan.Steps, edits...)
+	plan.addStandIns(standIns)
 	plan.guard(sent, found.kept(rows), edits)
 	if err := checkAdmissible(plan.Steps, existing); err != nil {
 		return nil, err

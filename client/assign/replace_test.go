@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
 )
 
 // via returns a client of the syncer's memory that talks to another backend.
@@ -208,14 +210,80 @@ func TestANewRowDoesNotKeepARecordFromBeingCutDown(t *testing.T) {
 	s.match(Options{Prune: true}, "10.1.0.80/28", "10.1.0.64/26")
 }
 
-func TestKnownIssueAHoldPartsADeletionFromTheRowThatCrossesIt(t *testing.T) {
-	t.Parallel()
-	for changes := range int32(4) {
-		s := newSyncer(t)
-		if s.create(upper); !s.keepsARecord("10.1.0.64-10.1.0.191", changes) {
-			t.Skip("known issue: the assignment is deleted, and its replacement is refused")
+// covered returns which of whole's blocks of 16 numbers have a record.
+func (s *syncer) covered() map[string]bool {
+	blocks := map[string]bool{}
+	for cell := range s.cells() {
+		_, at, _ := strings.Cut(cell, " at ")
+		blocks[at] = true
+	}
+	return blocks
+}
+
+// nestingRanges returns some that are made of those blocks.
+func nestingRanges(random *rand.Rand) (ranges []number.Range, names []string) {
+	for range 6 {
+		first := random.IntN(16)
+		name := fmt.Sprintf("10.1.0.%d-10.1.0.%d", 16*first, 16*min(first+1+random.IntN(8), 16)-1)
+		r := servertest.Range(name)
+		if !slices.ContainsFunc(ranges, func(other number.Range) bool { return other.Overlaps(r) && other.Contains(r) == r.Contains(other) }) {
+			ranges, names = append(ranges, r), append(names, name)
 		}
 	}
+	return ranges, names
+}
+
+func TestAHoldLeavesNoNumberOfACrossingRowWithoutARecord(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSyncer(t), rand.New(rand.NewPCG(seed, 1))
+			_, old := nestingRanges(random)
+			wanted, rows := nestingRanges(random)
+			s.match(Options{}, old...)
+			before := s.covered()
+			for run, done := 0, false; !done; run++ { // each run takes a few changes, and the next goes on from there
+				leader := &tiringLeader{Registry: s.r}
+				leader.left.Store(int32(run + random.IntN(12)))
+				s.plan(rowsOf(rows...), Options{Prune: true}).Apply(t.Context(), s.via(leader), trusttest.Key("ALICE"))
+				now := s.covered()
+				for at := range before {
+					if !now[at] && slices.ContainsFunc(wanted, servertest.Range(at).Overlaps) {
+						t.Fatalf("on the way from %s to %s, %s has no record", old, rows, at)
+					}
+				}
+				done = leader.left.Load() >= 0
+			}
+			if steps := s.plan(rowsOf(rows...), Options{Prune: true}).Steps; len(steps) > 0 {
+				t.Errorf("from %s to %s, a run that nothing held up leaves: %s", old, rows, steps[0].Op)
+			}
+		})
+	}
+}
+
+func TestAHoldDoesNotPartADeletionFromTheRowThatCrossesIt(t *testing.T) {
+	t.Parallel()
+	for changes := range int32(6) {
+		s := newSyncer(t)
+		if s.create(upper); !s.keepsARecord(across, changes) {
+			t.Errorf("a hold after %d changes leaves no record", changes)
+		}
+	}
+}
+
+func TestAConflictOnOneDeletionLeavesTheOthersNumbersARecord(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.match(Options{}, lower, upper)
+	plan := s.plan(rowsOf(across), Options{Prune: true})
+	s.r.Do(&entry.AddContact{Holder: s.holder, Contact: entry.Contact{Key: trusttest.Key("colleague").Public(), Roles: entry.RoleEdit}}, "ALICE")
+	name := assignment(servertest.Range(upper))
+	s.r.Do(&entry.RecordOp{Action: entry.CodeEditRecord, Holder: s.holder, Name: name, Addresses: name.Range, Fields: entry.Fields{}.With("descr", "b")}, "colleague")
+	plan.Apply(t.Context(), s.c, trusttest.Key("ALICE"))
+	if !s.covered()[servertest.Range("10.1.0.64/32").String()] {
+		t.Errorf("the row's first half has no record: %q", s.records())
+	}
+	s.match(Options{Prune: true}, across)
 }
 
 // lateDeletion returns the deletion of whole, which is drafted now and has yet to arrive.

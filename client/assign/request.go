@@ -48,8 +48,8 @@ func (p *Plan) prepare(c *client.Client, keys []*sig.PrivateKey) (changes []*cli
 
 func (p *Plan) draft(c *client.Client, op *entry.RecordOp) *client.Change {
 	change := c.DraftAt(p.head, op)
-	if how, isSpecial := p.special[op]; isSpecial {
-		change.Stamp = how.stamp
+	if stamp := p.special[op].stamp; stamp != (entry.Stamp{}) {
+		change.Stamp = stamp
 	}
 	return change
 }

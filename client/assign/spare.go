@@ -14,8 +14,9 @@ import (
 // A customer must not be left with no record because the old one was pruned and the new one refused.
 // Only the leader knows all its grounds, so a row goes to it before the deletions that it overlaps.
 // Those follow if the row is saved, or if all that the leader has against it is that it does not nest yet.
+// In that case its stand-ins go before them too.
 
-// replacements returns the places of the steps that prune, and of the rows' creations that overlap one.
+// replacements returns the places of the steps that prune, and of the creations of rows and stand-ins that overlap one.
 func (p *Plan) replacements() (deletions, creations []int) {
 	for i := range p.pruning {
 		deletions = append(deletions, i)
@@ -80,6 +81,9 @@ func (p *Plan) tryReplacements(ctx context.Context, c *client.Client, changes []
 		var due []int
 		var part []*client.Change
 		for _, i := range steps {
+			if _, done := settled[i]; done {
+				continue
+			}
 			if _, err := p.due(ctx, c, p.Steps[i], changes[i], outcomes); err != nil {
 				settled[i] = client.Result{Err: err}
 				continue
@@ -91,14 +95,17 @@ func (p *Plan) tryReplacements(ctx context.Context, c *client.Client, changes []
 		}
 		for n, result := range c.SubmitPatiently(ctx, part) {
 			op := p.Steps[due[n]].Op
-			if !isTurnedDown(result.Err) || !rules.SaysOverlaps(result.Err.Error(), op.Name) {
+			if _, crosses := p.crossing[op]; !crosses || !isTurnedDown(result.Err) || !rules.SaysOverlaps(result.Err.Error(), op.Name) {
 				settled[due[n]], outcomes[op] = result, result.Err
 			}
 		}
 	}
 	_, creations := p.replacements()
-	send(p.neededBy(creations))
-	send(creations)
+	rows := slices.DeleteFunc(slices.Clone(creations), func(i int) bool { return p.Steps[i].StandIn })
+	send(p.neededBy(rows))
+	send(rows)
+	p.spare(settled)
+	send(creations[len(rows):])
 	p.spare(settled)
 	return settled
 }
@@ -120,6 +127,7 @@ func (p *Plan) neededBy(steps []int) (needed []int) {
 }
 
 // spare settles as refused each deletion that makes way for a row which has failed, each row that a record which stays would cross, and so on.
+// The stand-ins of those rows are not needed.
 func (p *Plan) spare(settled map[int]client.Result) {
 	deletions, creations := p.replacements()
 	failedOf := func(steps []int) []int {
@@ -138,6 +146,15 @@ func (p *Plan) spare(settled map[int]client.Result) {
 		failed = refuse(creations, func(row int) bool {
 			return slices.ContainsFunc(staying, func(i int) bool { return blocks(p.Steps[i].Op, p.Steps[row].Op.Addresses) })
 		}, "a deletion that cannot be made")
+	}
+	failed := map[*entry.RecordOp]bool{}
+	for i, step := range p.Steps { // a row comes before its stand-ins
+		if failed[p.standsFor[step.Op]] {
+			refuse([]int{i}, func(int) bool { return true }, "a row that is not saved")
+		}
+		if settled[i].Err != nil {
+			failed[step.Op] = true
+		}
 	}
 }
 

@@ -172,10 +172,13 @@ func (u unsettled) overtake(piece state.Record, want map[string]string) map[stri
 
 // unwanted returns the records that an unsettled step would create, and that the registry
 // lacks and the plan does not create. One that the leader would refuse even after pruning is left out.
-func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, found matching) (names []entry.Name) {
+func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, standIns []standIn, found matching) (names []entry.Name) {
 	known := map[entry.Name]bool{}
 	for _, piece := range existing {
 		known[piece.Name] = true
+	}
+	for _, s := range standIns {
+		known[s.name] = true
 	}
 	staying := found.leftovers()
 	for _, row := range rows {

@@ -12,4 +12,4 @@
 
 **Cost.** Those rows take a round for each thousand. Old and new records are both there for a moment. A row that needs the bytes of the record which it replaces, at the limit on a proof, is refused until that is deleted. A refusal has no code on the wire, so `rules.SaysOverlaps` reads its words; other words spare the record.
 
-**Left** (`TestKnownIssueAHoldPartsADeletionFromTheRowThatCrossesIt`). A row and a record that partly overlap cannot both be live, and a change writes one record. So every order of changes passes a state that has neither whole, and a hold or an outage can begin there. Creating the old record again would be held too, and would sign values that were only read. A temporary record over the common numbers would soften that, and was not tried: it may itself cross other records.
+A row that partly overlaps its record was [fixed later](sync-parts-a-deletion-from-a-crossing-row.md).

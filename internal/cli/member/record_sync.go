@@ -36,6 +36,7 @@ type syncStep struct {
 	Line       int         `json:"line,omitempty"`
 	Says       string      `json:"says"`
 	Precaution bool        `json:"precaution,omitempty"`
+	StandIn    bool        `json:"stand_in,omitempty"`
 	Outcome    api.Outcome `json:"outcome,omitempty"`
 	Error      string      `json:"error,omitempty"`
 }
@@ -116,7 +117,7 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	plan.Noted = endTurn
 	result := syncResult{Steps: []syncStep{}, Unchanged: plan.Unchanged, Unlisted: plan.Unlisted, Public: plan.Public}
 	for _, step := range plan.Steps {
-		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Precaution: step.Precaution})
+		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Precaution: step.Precaution, StandIn: step.StandIn})
 	}
 	if s.dryRun {
 		err = foreseeRefusals(plan, &result)
@@ -204,6 +205,9 @@ func (s *recordSync) print(w io.Writer, result syncResult) {
 		fmt.Fprintln(w, step.Says)
 		if step.Precaution {
 			fmt.Fprintln(w, "  (only to keep out a change whose outcome an earlier run left unknown)")
+		}
+		if step.StandIn {
+			fmt.Fprintf(w, "  (a stand-in, which covers these numbers until line %d is saved)\n", step.Line)
 		}
 		if step.Error != "" {
 			fmt.Fprintf(w, "  %s\n", step.Error)
