@@ -30,7 +30,7 @@ func withAndWithoutHistory(t *testing.T, test func(s *scene)) {
 		c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{servertest.Serve(t, s.Registry, server.Config{Index: s.Index()})}})
 		logtest.Must(t, err)
 		defer c.Close()
-		s.client = c
+		s.client, s.options.BelieveHistory = c, true
 		test(s)
 	})
 }
@@ -162,7 +162,7 @@ func TestAHistoryThatNeverEndsLeavesTheWatchToTheLog(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	s.options.Trouble, s.options.Believes = func(error) {}, func(*state.Holder) {}
+	s.options.Trouble, s.options.Believes, s.options.BelieveHistory = func(error) {}, func(*state.Holder) {}, true
 	start := starter{client: c, options: &s.options, historyPatience: time.Millisecond}
 	m, err := start.start(ctx, Target{Holder: "ALICE"})
 	logtest.Must(t, err)

@@ -40,24 +40,33 @@ func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
 // Any of a holder's fields can supersede a change to its demand.
 func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == entry.CodeSetFields }
 
-// readPasts asks for each listed holder's history. For those that have none, it reads the whole log once.
+// longLog is the size from which the member is told why the watch is slow to start.
+const longLog = 1 << 22
+
+// readPasts reads the whole log once, for all the listed holders. Nothing less shows that no removal of a key is left out.
 func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, error) {
 	pasts, unread := map[entry.HolderID]*past{}, map[entry.HolderID]*past{}
 	for _, l := range s.listings {
 		id := l.member.filter.Holder
-		p, err := s.readHistory(ctx, id)
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		if err != nil {
+		if s.options.BelieveHistory {
+			p, err := s.readHistory(ctx, id)
+			if err == nil {
+				pasts[id] = p
+				continue
+			}
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
 			s.options.Trouble(fmt.Errorf("the whole log is read once to check the contacts of holder %s, for want of its history: %w", id.Short(), err))
-			p = new(past)
-			unread[id] = p
 		}
-		pasts[id] = p
+		pasts[id] = new(past)
+		unread[id] = pasts[id]
 	}
 	if len(unread) == 0 {
 		return pasts, nil
+	}
+	if size := s.size(); size > longLog && !s.options.BelieveHistory {
+		s.options.Trouble(fmt.Errorf("the log's %d entries are read to check the contacts, and events are reported after that: --believe-history is quicker, and takes the replicas' word", size))
 	}
 	return pasts, s.readLog(ctx, unread)
 }

@@ -54,6 +54,10 @@ type Options struct {
 	// Relist takes the registry's word again as the watch starts. Its contacts and
 	// thresholds replace the position's, and its numbers are added.
 	Relist bool
+	// BelieveHistory checks listed contacts against the holder's history, and not the whole log. That is far
+	// less to read. It is off because replicas that leave a removal out of the history can then pass off the key.
+	// Turn it on if a monitor vouches for them (journal/bugs/first-watch-believes-a-history.md).
+	BelieveHistory bool
 	// Drop are numbers to watch no longer. Those that the registry lists as the holder's stay.
 	Drop []number.Range
 	// Once stops the watch when it reaches the present. It fails if it cannot

@@ -1,9 +1,16 @@
-# A first watch counts a key whose removal a replica hides
+# A first watch counted a key whose removal a replica hides
 
-**Found by** the model that made [the first fix](suspect-q25-first-watch-counts-a-planted-key.md). It is open: `TestKnownIssueAFirstWatchCountsAKeyWhoseRemovalIsHidden`.
+**Found by** the model that made [the first fix](suspect-q25-first-watch-counts-a-planted-key.md).
 
 **How it shows.** The replicas serve a false state that still lists a removed key, and leave the removal out of the holder's history. A watch that begins then does not flag that key's changes.
 
 **Cause.** Nothing short of the log proves that a history is complete. Mirrors search only for signed requests.
 
-**Not tried.** A fix exists: read the whole log, as `--from 0` does, and as a first watch does when it gets no history. At full size that is 600 million entries for each of 30,000 members, during which their watch reports nothing. The other way is to open the mirrors' search to members, and to ask a quorum. That puts a costly public call on the nodes that writes wait for.
+**Fix.** Whenever the watch takes the registry's list of contacts, it checks that against the whole log, from the mirrors. `--believe-history` asks for the old way.
+
+**Test.** `TestAFirstWatchCountsNoKeyWhoseRemovalIsHidden`.
+
+**Cost.** It is large. A first run, `--relist`, and `--from` a bare index each read the log once, for all their holders, before they report. At the 107 bytes an entry of the drill's log, 600 million entries are 64 GB; that was not timed. No event is lost by the wait, but a run that is stopped starts over. A run from a position reads nothing more than before.
+The drill's member starts from a bare index, where a real one has a position, so it gives `--believe-history`.
+
+**Rejected.** Opening the mirrors' search to members, and asking a quorum, puts a costly public call on the nodes that writes wait for. Reading only from the oldest listed key's addition saves little, since most holders keep their first key.

@@ -14,4 +14,4 @@
 
 **Rejected.** Reading only the entry that last wrote each contact. A key can hide its addition behind its own details, and an honest signer may have been removed since.
 
-**Left.** A replica that also leaves a removal or a threshold out of the history can pass off a key that was once true, or one that such a key added. Numbers stolen before the start are not watched. `--from 0` believes neither.
+**Left.** Numbers stolen before the start are not watched, except with `--from 0`. A history that leaves out a removal was [fixed later](first-watch-believes-a-history.md).

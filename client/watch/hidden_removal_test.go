@@ -18,7 +18,7 @@ import (
 	"meridian.example/cadastre/internal/server/servertest"
 )
 
-func TestKnownIssueAFirstWatchCountsAKeyWhoseRemovalIsHidden(t *testing.T) {
+func TestAFirstWatchCountsNoKeyWhoseRemovalIsHidden(t *testing.T) {
 	s := newScene(t)
 	s.Do(s.add("old", entry.AllRoles), "ALICE")
 	removal := s.Change(s.remove("old"), "ALICE")
@@ -48,6 +48,6 @@ func TestKnownIssueAFirstWatchCountsAKeyWhoseRemovalIsHidden(t *testing.T) {
 
 	s.startAfresh()
 	if s.editBy("old"); !slices.ContainsFunc(s.events(), Event.Flagged) {
-		t.Skip("known issue: a change by the removed key has no mark")
+		t.Error("a change by the removed key has no mark")
 	}
 }
