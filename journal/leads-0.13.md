@@ -34,8 +34,8 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 
 These were not tried, unless they say so.
 
-- `record sync --prune` could cut a record down to its part inside the row that crosses it, create the row, and delete the rest last. The row's numbers would then never lose their record. That fails only where one record crosses two rows.
-- A row that crosses two records: if the leader refuses one deletion as a conflict, the other may be saved and the row refused.
+- (Fixed another way, with the next: [stand-ins](bugs/sync-parts-a-deletion-from-a-crossing-row.md).) `record sync --prune` could cut a record down to its part inside the row that crosses it, create the row, and delete the rest last. The row's numbers would then never lose their record. That fails only where one record crosses two rows.
+- (Shown, and fixed.) A row that crosses two records: if the leader refuses one deletion as a conflict, the other may be saved and the row refused.
 - A sync restores a record with the lowest stamps of its head. Beside another sync, the watch may now mark those honest steps.
 - How long the watch's rereading of 2²² entries delays an alarm is unmeasured. A stolen key can cause it with one old stamp.
 - A bundle whose first run is killed has its submitter's signature in the file, and may keep it when a second run is refused.
