@@ -2,11 +2,13 @@ package follower
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
@@ -34,13 +36,12 @@ func (u *upstreams) mayBeOld() bool {
 }
 
 func (u *upstreams) survey(ctx context.Context) {
-	asked := time.Now()
+	ctx, present, cancel := u.untilStartOver(ctx)
+	defer cancel()
 	u.mu.Lock()
 	chain, best, heard := u.lead, u.best.number, gate.Survey{}
 	u.mu.Unlock()
-	asking, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	found, err := u.cosigners.Survey(asking, chain, heard)
+	found, err := u.askWitnesses(ctx, chain, heard)
 	askingMirrors, cancel := context.WithTimeout(ctx, mirrorsPatience)
 	defer cancel()
 	size := cosigners.Saved(askingMirrors, u.cosigners, found.Chain, heard, best.Size)
@@ -53,7 +54,13 @@ func (u *upstreams) survey(ctx context.Context) {
 	} else if u.saved == (checkpoint.Number{Epoch: epoch.Number, Size: heard.Saved(epoch)}) {
 		u.saved = saved // the mirrors were silent when that round was taken for saved
 	}
-	u.surveyed = !asked.Before(u.started)
+	// The witnesses that refused are not those of a later epoch, who are asked next.
+	if present.Err() == nil && (!errors.Is(err, errRefused) || found.Chain.Current().Number == chain.Current().Number) {
+		u.surveyed, u.openEpoch = true, 0
+		if err == nil && found.Fence == nil {
+			u.openEpoch = found.Chain.Current().Number
+		}
+	}
 	u.mu.Unlock()
 	if err != nil || found.Fence != nil {
 		found.Chain, _ = cosigners.Learn(ctx, u.cosigners, chain) // what it learned stands, and the next survey asks again
@@ -63,6 +70,30 @@ func (u *upstreams) survey(ctx context.Context) {
 	if found.Chain.Current().Number > u.lead.Current().Number {
 		u.lead = found.Chain
 	}
+}
+
+var errRefused = errors.New("too many witnesses refuse for a quorum to answer")
+
+// askWitnesses waits for a quorum of witnesses that hang, since they may only be slow, but not for one that is down.
+func (u *upstreams) askWitnesses(ctx context.Context, chain *trust.Chain, heard gate.Survey) (cosign.Surveyed, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		if !sleep.For(ctx, pollEvery) { // most surveys have ended by then
+			return
+		}
+		witnesses := chain.Current().Config.Witnesses
+		poll := cosigners.Ask(ctx, witnesses.Members, func(ctx context.Context, w trust.Cosigner) (gate.Status, error) {
+			return u.cosigners.Status(ctx, w, chain)
+		})
+		refused := func() bool { return len(poll.Errors) > len(witnesses.Members)-witnesses.Quorum }
+		if poll.Wait(refused, mirrorsPatience); refused() {
+			giveUp(errRefused)
+		}
+	}()
+	return u.cosigners.Survey(ctx, chain, heard)
 }
 
 // longestSeekPause bounds the pause between two searches for a last round, which doubles since a recovery needs the cosigners too.

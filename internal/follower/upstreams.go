@@ -84,6 +84,9 @@ type upstreams struct {
 	mu sync.Mutex
 	// started is when the process started, or last thawed. Answers to earlier questions do not show the present.
 	started time.Time
+	// present ends when started changes.
+	present    context.Context
+	endPresent context.CancelFunc
 	// opened ends with the newest epoch that is known to have opened. lead may have later records, which never may.
 	opened, lead *trust.Chain
 	fence        *trust.Fence
@@ -91,6 +94,8 @@ type upstreams struct {
 	// saved is a checkpoint that the witnesses prove saved. surveyed says that they have been asked.
 	saved    checkpoint.Number
 	surveyed bool
+	// openEpoch, unless zero, is the epoch that a quorum of witnesses has since shown to be the newest, with no fence.
+	openEpoch uint64
 	// improved is closed when best changes.
 	improved   chan struct{}
 	improvedAt time.Time
@@ -106,6 +111,7 @@ func newUpstreams(cfg Config, opened *trust.Chain, web *http.Client, cosigners *
 		from: cfg.From, web: web, cosigners: cosigners, log: cfg.Logger, opened: opened, lead: cfg.Trust, turn: rand.N(1 << 16),
 		started: time.Now(), improved: make(chan struct{}), polled: map[string]bool{}, polling: map[string]bool{}, shunned: map[string]time.Time{},
 	}
+	u.present, u.endPresent = context.WithCancel(context.Background())
 	if opened.Current().Number > cfg.Trust.Current().Number {
 		u.lead = opened
 	}
@@ -158,8 +164,19 @@ func (u *upstreams) quiet() bool {
 func (u *upstreams) startOver() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.started, u.surveyed = time.Now(), false
+	u.endPresent()
+	u.present, u.endPresent = context.WithCancel(context.Background())
+	u.started, u.surveyed, u.openEpoch = time.Now(), false, 0
 	clear(u.polled)
+}
+
+// untilStartOver returns a context for a question, and the present in which it is asked. A question that hung since before a pause would hold up the next.
+func (u *upstreams) untilStartOver(ctx context.Context) (asking, present context.Context, _ context.CancelFunc) {
+	asking, cancel := context.WithCancel(ctx)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	stop := context.AfterFunc(u.present, cancel)
+	return asking, u.present, func() { stop(); cancel() }
 }
 
 // heardEnough reports whether waiting is unlikely to bring a much newer checkpoint.
@@ -167,7 +184,10 @@ func (u *upstreams) heardEnough() bool {
 	urls := u.urls()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.best.isFresh() && time.Since(u.started) > pollEvery || !slices.ContainsFunc(urls, func(url string) bool { return !u.polled[url] })
+	waited := time.Since(u.started)
+	confirmed := u.best.note != nil && u.best.number.Epoch == u.openEpoch && !u.best.number.Less(u.saved)
+	return u.best.isFresh() && waited > pollEvery || confirmed && waited > mirrorsPatience ||
+		!slices.ContainsFunc(urls, func(url string) bool { return !u.polled[url] })
 }
 
 // keepPolling asks all upstreams for their checkpoints at once, and then each in turn.
@@ -189,13 +209,14 @@ func (u *upstreams) keepPolling(ctx context.Context) {
 }
 
 func (u *upstreams) poll(ctx context.Context, url string) {
-	asked := time.Now()
+	ctx, present, cancel := u.untilStartOver(ctx)
+	defer cancel()
 	if note, err := u.get(ctx, url, "/log/checkpoint", checkpoint.MaxNoteBytes); err == nil {
 		u.consider(ctx, url, note)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.polled[url], u.polling[url] = !asked.Before(u.started), false
+	u.polled[url], u.polling[url] = present.Err() == nil, false
 }
 
 func (u *upstreams) get(ctx context.Context, url, path string, limit int64) ([]byte, error) {
