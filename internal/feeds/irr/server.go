@@ -3,6 +3,7 @@ package irr
 import (
 	"bufio"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -68,13 +69,13 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 	}
 }
 
-// hasEnded reports whether either side has closed c, as far as in can read ahead.
+// hasEnded reports whether c is closed here or broken, as far as in can read ahead. A client that has only stopped sending may still read.
 func hasEnded(c net.Conn, in *bufio.Reader) bool {
 	if c.SetReadDeadline(time.Now().Add(100*time.Millisecond)) != nil {
 		return true
 	}
 	_, err := in.Peek(in.Size())
-	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+	return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func send(c net.Conn, text string, limits server.Limits) (sent bool) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,4 +46,30 @@ func TestAQueryWaitsForItsAddressWhileBothEndsStay(t *testing.T) {
 			time.Sleep(2 * time.Hour)
 		})
 	}
+}
+
+// A halfClosed is the server's end of a connection whose client has sent all that it will, as `nc -N` does.
+type halfClosed struct {
+	net.Conn
+	sent io.Reader
+}
+
+func (c halfClosed) Read(b []byte) (int, error) { return c.sent.Read(b) }
+
+func TestAQueryThatMissesATurnIsAnsweredOnAHalfClosedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := server.New(nil, server.Config{Limits: server.Limits{CoresPerAddress: 1}})
+		near, far := net.Pipe()
+		c, _ := s.Limit(readyListener{conn: halfClosed{far, strings.NewReader("!v\n")}}).Accept()
+		go func() { _ = server.OnCore(c, func() error { time.Sleep(time.Minute); return nil }) }() // the address's one turn
+		synctest.Wait()
+		go func() {
+			defer c.Close()
+			Dialect("T", func() *feeds.Feed { return new(feeds.Feed) }, func(err error) { t.Error(err) })(c, bufio.NewReader(c), s.Limits())
+		}()
+		if reply, _ := io.ReadAll(near); len(reply) == 0 {
+			t.Error("there is no reply")
+		}
+		time.Sleep(time.Hour)
+	})
 }
