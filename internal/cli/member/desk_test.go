@@ -83,6 +83,7 @@ func (d *desk) try(line string) (said string, _ error) {
 	}
 	var out bytes.Buffer
 	root := &cobra.Command{Use: "cadastre", SilenceUsage: true}
+	root.PersistentFlags().Bool("json", false, "")
 	root.AddCommand(Commands()...)
 	root.SetArgs(args)
 	root.SetOut(&out)

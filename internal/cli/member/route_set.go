@@ -111,7 +111,7 @@ func showSetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return output.Print(cmd, map[string]any{"name": name, "members": members}, func(w io.Writer) { fmt.Fprintln(w, strings.Join(members, "\n")) })
+		return output.Print(cmd, map[string]any{"name": name, "members": append([]string{}, members...)}, func(w io.Writer) { fmt.Fprintln(w, strings.Join(members, "\n")) })
 	}
 	return cmd
 }

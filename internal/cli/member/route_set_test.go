@@ -55,6 +55,17 @@ func (d *desk) expectMembers(want []string) {
 	}
 }
 
+func TestAnEmptySetIsShownAsAnEmptyList(t *testing.T) {
+	d := newDeskForSets(t, rules.SetsVersion)
+	d.must("route as-set add " + customers + " AS1 --key ALICE.key")
+	d.must("route as-set remove " + customers + " AS1 --key ALICE.key")
+	var shown struct{ Members []string }
+	said, err := d.try("route as-set show --json " + customers)
+	if err != nil || json.Unmarshal([]byte(said), &shown) != nil || shown.Members == nil {
+		t.Errorf("got %s, %v", said, err)
+	}
+}
+
 // beforeEach shows see each record change that a command is about to submit.
 func (d *desk) beforeEach(see func(*entry.RecordOp)) {
 	d.behind(func(req *http.Request) {
