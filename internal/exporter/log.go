@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
@@ -33,6 +34,10 @@ type Log struct {
 	ahead *trust.Chain
 	// recovered says that a recovery's record has been found, and has ended the epoch of the head.
 	recovered bool
+	// quorumReplied says that the witnesses were in reach when they were asked for later epochs.
+	quorumReplied bool
+	// epochShown has the newest epoch of which each copy has shown a checkpoint.
+	epochShown map[string]uint64
 	// known is the longest replay so far, from which the next goes on.
 	known *replay.Result
 }
@@ -43,7 +48,7 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	if err := (provenlog.Sources{Locations: copies}).Check(); err != nil {
 		return nil, err
 	}
-	l := &Log{chain: chain, ahead: chain, progress: log}
+	l := &Log{chain: chain, ahead: chain, progress: log, epochShown: map[string]uint64{}}
 	locations := func() []string {
 		if len(copies) > 0 {
 			return copies
@@ -65,12 +70,21 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 			l.askCosigners(ctx)
 		}
 	}
+	var saved checkpoint.Number
+	if len(copies) == 0 && l.head != nil && !l.heardAReplica() {
+		if saved = l.seekLastRound(ctx); l.head.Number.Less(saved) { // it may have been saved since the nodes were asked
+			_, unread, failures = l.survey(ctx, locations(), patient)
+		}
+	}
 	switch {
 	case l.head == nil && l.recovered:
 		return nil, errors.Join(fmt.Errorf("nothing was exported, since a recovery has replaced the state that the copies show, and none shows a checkpoint of epoch %d; "+
 			"try again once the new replicas serve, or give the recovery's seed with --source", l.chain.Current().Number), unread)
 	case l.head == nil:
 		return nil, errors.Join(errors.New("no copy shows a fully cosigned checkpoint of this registry; name one with --source"), unread, failures)
+	case l.head.Number.Less(saved):
+		return nil, errors.Join(fmt.Errorf("nothing was exported, since the witnesses show that checkpoint %s was saved, and the nodes that answer have only %s; "+
+			"try again, or name a copy with --source to export it as it is", saved, l.head.Number), unread)
 	case unread != nil && len(copies) > 0:
 		return nil, errors.Join(errors.New("nothing was exported, since a source that could not be read may hold a newer checkpoint; try again, or leave it out"), unread)
 	case unread != nil:
@@ -156,11 +170,10 @@ func (l *Log) survey(ctx context.Context, locations []string, patient bool) (sil
 			if err != nil {
 				continue
 			}
-			chain, head, err := l.chain.Follow(signed, records...)
-			if err != nil {
+			if err := l.consider(signed, records); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", locations[i], err))
-			} else if l.head == nil || l.head.Number.Less(head.Number) || l.head.Number == head.Number && head.Time.After(l.head.Time) {
-				l.chain, l.head = chain, head
+			} else {
+				l.epochShown[locations[i]] = max(l.epochShown[locations[i]], trust.NumberOf(signed.Checkpoint).Epoch)
 			}
 		}
 	}
@@ -172,12 +185,21 @@ func (l *Log) survey(ctx context.Context, locations []string, patient bool) (sil
 	return silent, unread, failures
 }
 
+// consider makes a checkpoint the head, if it is fully cosigned and the newest so far. The records may lead to its epoch.
+func (l *Log) consider(signed *checkpoint.Signed, records []*trust.Record) error {
+	chain, head, err := l.chain.Follow(signed, records...)
+	if err == nil && (l.head == nil || l.head.Number.Less(head.Number) || l.head.Number == head.Number && head.Time.After(l.head.Time)) {
+		l.chain, l.head = chain, head
+	}
+	return err
+}
+
 // askCosigners looks for later epochs at the witnesses and mirrors.
 func (l *Log) askCosigners(ctx context.Context) {
 	client := cosign.NewClient(nil)
 	defer client.Close()
 	longer, unsure := cosigners.Learn(ctx, client, l.chain)
-	if unsure != nil {
+	if l.quorumReplied = unsure == nil; unsure != nil {
 		l.progress.Printf("WARNING: %v", unsure)
 	}
 	l.followEpochs(longer)
@@ -231,6 +253,15 @@ func (l *Log) Export(ctx context.Context, since checkpoint.Number) (Past, View, 
 	}
 	sales := func() ([]sale, error) { return l.readSales(ctx, now) }
 	return past, View{State: now.State, Checkpoint: l.head.Number, Time: l.head.Time, Registry: l.chain.Name(), founding: founded, orders: orders, sales: sales}, nil
+}
+
+// CheckRegular fails if the state of the last Export holds an irregular change that no recovery has ruled on.
+// The rules apply such a change, so the seal is true, but only an intruder logs one.
+func (l *Log) CheckRegular() error {
+	if alarm := findings.FirstIrregular(l.known, l.chain, findings.LatestRecoverySize(l.chain)); alarm != nil {
+		return fmt.Errorf("nothing was exported: %s. No honest replica logs one; run cadastre audit", alarm.Reason)
+	}
+	return nil
 }
 
 // seal returns the state root of a checkpoint that the head continues.

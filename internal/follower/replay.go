@@ -15,7 +15,6 @@ import (
 	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
@@ -83,13 +82,6 @@ func (r replayer) extend(ctx context.Context, start replay.Start, to cosigned, l
 	return result.State, cmp.Or(earlier(alarm, sealAlarm(result.FalseSeals)), findings.UnsealedAlarm(end, job.Size, to.chain.Current())), err
 }
 
-// isIrregular reports whether no honest leader can have logged a change, whatever a member sent. Before the rules counted keys, leaders of
-// early releases had fewer limits. The kinds that rest on the witnesses' clocks, or on a second pass, are in no remark's Irregular.
-func isIrregular(remark *replay.Remark, chain *trust.Chain) bool {
-	meta := rules.Meta{Version: signers.EpochAt(chain, remark.Index).Effect().Version}
-	return remark.Irregular == rules.Unapproved || remark.Irregular != rules.Regular && meta.CountsKeys()
-}
-
 // withoutIrregular runs a job, and returns the alarm for its first forged or irregular change from index first on. The
 // rules apply an irregular change, so it then runs the job as a recovery that voids such changes would, to keep them out of the feeds.
 func withoutIrregular(job replay.Job, chain *trust.Chain, first uint64, run func(replay.Job) (*replay.Result, error)) (*replay.Result, *findings.Alarm, error) {
@@ -98,13 +90,10 @@ func withoutIrregular(job replay.Job, chain *trust.Chain, first uint64, run func
 		return nil, nil, err
 	}
 	alarm := monitor.FirstForgery(result, first)
-	for remark := range result.Remarks(first) {
-		if isIrregular(remark, chain) {
-			change := findings.DescribeRemark(remark)
-			change.Irregular, job.Pending.VoidIrregular = remark.Irregular, &rules.Stretch{First: remark.Index, End: job.Size}
-			result, err = run(job)
-			return result, earlier(alarm, findings.IrregularAlarm(change)), err
-		}
+	if irregular := findings.FirstIrregular(result, chain, first); irregular != nil {
+		job.Pending.VoidIrregular = &rules.Stretch{First: irregular.Index, End: job.Size}
+		result, err = run(job)
+		return result, earlier(alarm, irregular), err
 	}
 	return result, alarm, nil
 }

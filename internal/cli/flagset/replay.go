@@ -36,6 +36,9 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 		return past, view, err
 	}
 	if past, view, err = log.Export(cmd.Context(), since); err == nil {
+		err = log.CheckRegular()
+	}
+	if err == nil {
 		err = use(past, view)
 	}
 	if err == nil && flags.Dir != "" {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/api"
@@ -59,6 +60,9 @@ func TestAFollowerFeedsNoRouteThatLacksADemandedKeyAndGoesOnFeedingOthers(t *tes
 			return bytes.Contains(fed, []byte("198.18.2.0/24"))
 		})
 		s.awaitHeld(s.first, lastTrue, lastTrue.Size)
+	}
+	if text, status := s.Text("export", "--trust", s.Trust, "--format", "vrp"); status == 0 || !strings.Contains(text, "irregular change") {
+		t.Errorf("an export exits with %d:\n%s", status, text)
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/found"
@@ -15,16 +17,21 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-func TestAnExportFollowsAnUpkeepThatMovedEveryCopy(t *testing.T) {
-	r := small(t)
+// renameEveryNode runs an upkeep that gives each node another URL.
+func (r *rehearsal) renameEveryNode() {
 	roster := strings.ReplaceAll(found.PresentRoster(r.Founding), "127.0.0.1", "localhost")
 	r.Check(os.WriteFile(r.path("roster"), []byte(roster), 0o644))
 	replica := site.Must(sig.ReadKeyFile(r.Replicas[0].Key)).Public().String() + "@" + r.Replicas[0].Peer
-	args := []string{"operator", "upkeep", "--trust", r.Trust, "--dir", t.TempDir(), "--roster", r.path("roster"), "--key", r.Keys.Operator, "--replica", replica}
+	args := []string{"operator", "upkeep", "--trust", r.Trust, "--dir", r.TempDir(), "--roster", r.path("roster"), "--key", r.Keys.Operator, "--replica", replica}
 	for _, key := range r.Keys.Trustees[:3] {
 		args = append(args, "--trustee-key", key)
 	}
 	r.says(0, "is open", args...)
+}
+
+func TestAnExportFollowsAnUpkeepThatMovedEveryCopy(t *testing.T) {
+	r := small(t)
+	r.renameEveryNode()
 
 	// Of the nodes that the reader knows, only the witnesses are left.
 	r.Enrol(r.Client(), "MEMBER")
@@ -41,5 +48,41 @@ func TestAnExportFollowsAnUpkeepThatMovedEveryCopy(t *testing.T) {
 	r.Check(err)
 	if _, view, err := log.Export(t.Context(), checkpoint.Number{}); err != nil || view.Checkpoint.Epoch != 2 {
 		t.Errorf("the export is at %s: %v", view.Checkpoint, err)
+	}
+}
+
+func TestADroppedCopyIsNotExportedOnceTheWitnessesHavePassedIt(t *testing.T) {
+	r := small(t)
+	r.Enrol(r.Client(), "EARLIER")
+	r.StopReplicas()
+	dropped := r.Clone(r.Disk)
+	r.StartReplicas()
+	r.renameEveryNode()
+	r.Enrol(r.Client(), "MEMBER")
+	r.Enrol(r.Client(), "OTHER")
+	r.Check(r.Stop(slices.Concat(r.Replicas, r.Mirrors)...))
+
+	a := site.Must(archive.Open(dropped, archive.Options{Trust: r.Founding}))
+	defer a.Close()
+	stale := httptest.NewServer(a.Handler(func(sig.PublicKey) bool { return false }))
+	defer stale.Close()
+	_, err := exporter.Open(t.Context(), r.Founding.WithAddresses(trust.Addresses{Replicas: []string{stale.URL}}), nil, nil)
+	if err == nil || !strings.Contains(err.Error(), "the witnesses") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := exporter.Open(t.Context(), r.Founding, []string{stale.URL}, nil); err != nil {
+		t.Errorf("it is refused as a source too: %v", err)
+	}
+}
+
+func TestAnExportHasTheRoundThatTheOnlyReplicaSavedLast(t *testing.T) {
+	r := small(t)
+	c := r.Client()
+	r.Enrol(c, "EARLIER")
+	r.Enrol(c, "LAST")
+	r.Check(r.Kill(r.Replicas...)) // before the mirrors are likely to have its note
+	log := site.Must(exporter.Open(t.Context(), r.Founding, nil, nil))
+	if _, view, err := log.Export(t.Context(), checkpoint.Number{}); err != nil || view.Checkpoint != c.Head().Number {
+		t.Errorf("the export is at %s, and %s is saved: %v", view.Checkpoint, c.Head().Number, err)
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -136,6 +139,20 @@ func IrregularAlarm(c Change) *Alarm {
 	alarm := NewAlarm(AlarmIrregular, c.Index, "the witnessed log holds an irregular change, "+c.describeIrregular())
 	alarm.Change = &c
 	return alarm
+}
+
+// FirstIrregular returns the alarm for the first change from index first on that no honest leader can have logged, whatever a member sent, or nil.
+// Before the rules counted keys, leaders of early releases had fewer limits. The kinds that rest on the witnesses' clocks, or on a second pass, are in no remark's Irregular.
+func FirstIrregular(result *replay.Result, chain *trust.Chain, first uint64) *Alarm {
+	for remark := range result.Remarks(first) {
+		meta := rules.Meta{Version: signers.EpochAt(chain, remark.Index).Effect().Version}
+		if remark.Irregular == rules.Unapproved || remark.Irregular != rules.Regular && meta.CountsKeys() {
+			change := DescribeRemark(remark)
+			change.Irregular = remark.Irregular
+			return IrregularAlarm(change)
+		}
+	}
+	return nil
 }
 
 // WrongSealAlarm is for a seal of a false state.
