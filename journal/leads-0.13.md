@@ -44,7 +44,7 @@ These were not tried, unless they say so.
 ## Notices, histories and exports, after their fixes
 
 Seen:
-- With the newest epoch's replicas and mirrors all down, `export` with an old trust file writes a dropped mirror's state. It exits 0 and warns that a newer checkpoint *may* exist, though it has the upkeep's record. It does not ask the mirrors of an epoch in between.
+- With the newest epoch's replicas and mirrors all down, `export` with an old trust file writes a dropped mirror's state. It exits 0 and warns that a newer checkpoint *may* exist, though it has the upkeep's record. It does not ask the mirrors of an epoch in between. ([Fixed](bugs/export-trails-the-witnesses.md).)
 - `verify` prints a saved answer's content only with `--json`.
 - "A new record covers all of its name: create it as" names the part, which is another record.
 
@@ -56,7 +56,7 @@ Read only:
 
 ## Leads from testing 0.12.0: the core under faults
 
-1. Seen 9 times or more: while writes are stopped and one upstream hangs, a follower that restarts answers nothing for about 15 s (`heardEnough` waits out `callLimit`).
+1. Seen 9 times or more: while writes are stopped and one upstream hangs, a follower that restarts answers nothing for about 15 s (`heardEnough` waits out `callLimit`). ([Fixed](bugs/follower-is-silent-in-an-outage.md), if the witnesses answer.)
 2. Seen 5 times: with the witnesses' quorum lost by hanging, a replica that restarts answers nothing for 25 s, though peers are up. The manual gives 20 s to one that "reaches nobody". Probably `surveyPatiently`.
 3. Seen once: two old disks and two damaged epoch records, after a change of mirrors, left one replica without reads for 24 s.
 4. Seen once, on starved cores: with full disks, 34 writes took over the API's limit, up to at least 18 s (C20). Probably `RoundTimes.ToSave` taking an earlier outage for a slow round.
@@ -89,14 +89,14 @@ lib-runbook/sequences SEED SECONDS runs random upkeeps, recoveries, backups and 
 ## Leads from testing 0.12.0: clients and connectors
 
 Seen, with no script:
-1. Without a witness quorum (connections refused), a follower gives 503 for 15 s after a restart, and for 26 s after a pause of 6 s (2 of 2 runs). By reading, `upstreams.survey` waits out `callLimit`. B19 says that reads continue.
-2. With the only replica killed just after a write, `export` lacks that saved round, and exits 0 with a warning. The mirrors' note is a round old, and it does not take the last round from the cosigners.
-3. `export` writes an irregular set change (one key of two) with no word, while every follower keeps it out.
-4. `route as-set show --json` gives `"members": null` for an empty set. WHOIS's error for a bad `-T` omits route, domain and as-set.
+1. Without a witness quorum (connections refused), a follower gives 503 for 15 s after a restart, and for 26 s after a pause of 6 s (2 of 2 runs). By reading, `upstreams.survey` waits out `callLimit`. B19 says that reads continue. ([Fixed](bugs/follower-is-silent-in-an-outage.md).)
+2. With the only replica killed just after a write, `export` lacks that saved round, and exits 0 with a warning. The mirrors' note is a round old, and it does not take the last round from the cosigners. ([Fixed](bugs/export-trails-the-witnesses.md).)
+3. `export` writes an irregular set change (one key of two) with no word, while every follower keeps it out. ([Fixed](bugs/export-writes-an-irregular-change.md).)
+4. `route as-set show --json` gives `"members": null` for an empty set ([fixed](bugs/empty-set-has-null-members.md)). WHOIS's error for a bad `-T` omits route, domain and as-set.
 
 Read only:
 5. `Client.LookupMany` lacks `Lookup`'s fallback to an imported organisation's key, so it proves that holder absent.
-6. `irr.hasEnded` takes a half-closed connection (`nc -N`) for a closed one, once its query has missed a turn.
+6. `irr.hasEnded` takes a half-closed connection (`nc -N`) for a closed one, once its query has missed a turn. ([Fixed](bugs/half-closed-filter-query-is-dropped.md).)
 7. (Refuted by a run: version 6 set edits that a later edit overtook get no draft.)
 8. A recovery's lists and notices do not mention a short name (`as-set-aliases`) that it withdraws or restores.
 9. A first `watch` that asks a follower which holds given-up entries would count a given-up key (see outlet-history-proves-a-given-up-sale-kept).

@@ -16,7 +16,7 @@ Of the submissions, 90 and 56 ended as unknown. No check of P1 to P5 failed.
 
 A follower saves its position a second after it starts, and then every 30 s, even if it has passed a recovery (`keep` in `internal/follower/store.go`). `resume` judges the stored alarms by that position's trust chain, which lacks the recovery. Both were killed about a second before their next save was due. The third had started earlier, and raised no alarm.
 
-It is not fixed. Neither function has changed since 0.12.0, which was not tried.
+It was [fixed later](bugs/killed-follower-raises-a-settled-alarm.md). Neither function has changed since 0.12.0, which was not tried.
 
 The record has no wrong answer, and neither follower logged that it was current until it had reached the new epoch. By the code, one whose upstreams stay away would keep the alarm, and might answer from before the forgery, although it has served later checkpoints: in an alarm, `keepCurrent` ignores its floor. That was not tried.
 
