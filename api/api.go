@@ -13,6 +13,7 @@ import "time"
 const (
 	PathLookup      = "/v1/lookup"      // GET ?q=&min=&step=: an Answer
 	PathLookups     = "/v1/lookups"     // POST ?min=, a query a line: an Answer with many proofs
+	PathNames       = "/v1/names"       // POST ?min=, a name a line: the ids of the holders that have some as other names, unproven
 	PathHead        = "/v1/head"        // GET ?at=: a Head
 	PathConsistency = "/v1/consistency" // GET ?from=&to=: a Consistency
 	PathEpochs      = "/v1/epochs"      // GET ?after=: a trust.Bundle

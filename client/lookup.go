@@ -56,19 +56,18 @@ func (c *Client) Find(ctx context.Context, query string) (*Answer, error) {
 	return c.Lookup(ctx, q)
 }
 
-// Lookup answers one query. That nothing matches is an answer, and is proven too. If a handle
-// is nobody's but is the key of an imported organisation, the answer is that for the holder's id.
+// Lookup answers one query. That nothing matches is an answer, and is proven too. If a handle is nobody's but is one of
+// a holder's [state.Holder.OtherNames], the answer is that for the holder's id. That nobody has such a name is not proven.
 func (c *Client) Lookup(ctx context.Context, q state.Query) (*Answer, error) {
 	answer, err := c.lookup(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	if byKey, ok := answer.ByOrganisation(); ok {
-		if other, err := c.lookup(ctx, byKey); err != nil || other.Holder != nil {
-			return other, err
-		}
+	answers := []*Answer{answer}
+	if err := c.findByOtherNames(ctx, answers); err != nil {
+		return nil, err
 	}
-	return answer, nil
+	return answers[0], nil
 }
 
 func (c *Client) lookup(ctx context.Context, q state.Query) (*Answer, error) {
@@ -134,9 +133,32 @@ func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error)
 	})
 }
 
-// LookupMany answers queries in order, many to a request. A long list may span
-// several checkpoints, each no older than the one before.
+// LookupMany is Lookup for queries in order, many to a request. A long list may span several
+// checkpoints, each no older than the one before, except that a holder which is found by another name is asked for last.
 func (c *Client) LookupMany(ctx context.Context, queries []state.Query) ([]*Answer, error) {
+	answers, err := c.lookupInBulk(ctx, queries)
+	if err == nil {
+		err = c.findByOtherNames(ctx, answers)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+// lookupEach takes each name only as a handle. One query goes by itself, so that a cache can answer it.
+func (c *Client) lookupEach(ctx context.Context, queries []state.Query) ([]*Answer, error) {
+	if len(queries) != 1 {
+		return c.lookupInBulk(ctx, queries)
+	}
+	answer, err := c.lookup(ctx, queries[0])
+	if err != nil {
+		return nil, err
+	}
+	return []*Answer{answer}, nil
+}
+
+func (c *Client) lookupInBulk(ctx context.Context, queries []state.Query) ([]*Answer, error) {
 	answers := make([]*Answer, 0, len(queries))
 	for done := 0; done < len(queries); done = len(answers) {
 		batch := slices.Clone(queries[done:min(len(queries), done+api.MaxBulkLookups)]) // a late attempt outlasts the call

@@ -5,10 +5,10 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 ## Reconcile, RDAP and WHOIS
 
 1. Seen once: 11 of 40 holders under new ids with unchanged dates give "0 changes" and status 0, where 0.12.0 stopped. Nothing says that ids were taken for fresh, and no flag says that they are sales. If one of the 11 then leaves, the other ten become sales.
-2. Seen once: a hold lets a registry of rows get its first organisations, but not its first `inetnum`s. The next run then asks for `--publish`.
-3. By reading: a forgotten `--omit` still passes if every founding object had no `source` and only repeated its row, or if a run without RPSL files has removed all objects since.
-4. By reading: anyone can cut the suggested holder from an answer of wording 11, and `verify` then gives status 0 for the denial.
-5. By reading: a key that a later dump moves to another holder still leads to the one that was imported with it.
+2. Seen once: a hold lets a registry of rows get its first organisations, but not its first `inetnum`s. The next run then asks for `--publish`. (Left: it is a stop that loses nothing.)
+3. By reading: a forgotten `--omit` still passes if every founding object had no `source` and only repeated its row. Not tried: such a registry looks like one of rows. After a run that removed all objects it was shown, and is [fixed](bugs/forgotten-omit-passes-once-objects-are-gone.md).
+4. [Fixed](bugs/organisation-key-proven-absent.md): `verify` gave status 0 to a denial from which the suggested holder was cut.
+5. Shown to be worse, and [fixed](bugs/moved-organisation-swaps-holders.md): a key that a later dump moves to another holder.
 6. Not tried: a ruling that voids a successor which was written first.
 7. Shown, and [fixed](bugs/late-hold-ends-a-route.md): before version 7, a hold that began in mid-run kept a route out, if its record both gained and lost some.
 
@@ -95,7 +95,7 @@ Seen, with no script:
 4. `route as-set show --json` gives `"members": null` for an empty set ([fixed](bugs/empty-set-has-null-members.md)). WHOIS's error for a bad `-T` omits route, domain and as-set.
 
 Read only:
-5. `Client.LookupMany` lacks `Lookup`'s fallback to an imported organisation's key, so it proves that holder absent.
+5. [Fixed](bugs/organisation-key-proven-absent.md): `Client.LookupMany` lacked `Lookup`'s fallback to an imported organisation's key.
 6. `irr.hasEnded` takes a half-closed connection (`nc -N`) for a closed one, once its query has missed a turn. ([Fixed](bugs/half-closed-filter-query-is-dropped.md).)
 7. (Refuted by a run: version 6 set edits that a later edit overtook get no draft.)
 8. A recovery's lists and notices do not mention a short name (`as-set-aliases`) that it withdraws or restores.
@@ -135,6 +135,6 @@ By reading: documents that only the mirrors of an earlier upkeep hold are still 
 - Read only: an unconfirmed resume or release blames "a change that was admitted earlier".
 ## Holders' names and orders, after their second fixes
 
-- Seen, also in 0.12.0: once a holder is claimed, the RPSL export names it by its id, and not by the organisation's key that a later dump gave it.
-- Seen once: the registrar can enrol a newcomer under such a later key. WHOIS then answers with the newcomer.
-- Seen once: an order to edit part of a deleted assignment can leave two `inetnum` objects of one range in the export.
+- Seen, also in 0.12.0: once a holder is claimed, the RPSL export names it by its id, and not by the organisation's key that a later dump gave it. (As documented: the state [cannot show](bugs/organisation-key-proven-absent.md) who wrote that key.)
+- Seen once: the registrar can enrol a newcomer under such a later key. WHOIS then answers with the newcomer. (Left: that is then its handle, by the registrar's signature.)
+- Seen once: an order to edit part of a deleted assignment can leave two `inetnum` objects of one range in the export. (Not tried again. By reading, the state then has two live records there, and the export writes each.)

@@ -9,6 +9,10 @@ import (
 
 // The state indexes one handle for each holder, where an old database has both an id and an organisation's key.
 
+// OnlyHandleDenied ends the denial of a name. The state indexes only handles, and does not show who wrote a claimed holder's key.
+// Saved RDAP and WHOIS answers have these words, so they cannot change.
+const OnlyHandleDenied = "A holder may still have that as its organisation's key, or its old id: ask for one of its numbers."
+
 // OtherNames returns, folded, the names in h's fields that are the registry's word: its organisation's key, if that is
 // imported or h is custodial, and the id under which a custodian enrolled it. The pool shows whether there is a custodian.
 func (h *Holder) OtherNames(pool *Holder) []string {
@@ -17,6 +21,11 @@ func (h *Holder) OtherNames(pool *Holder) []string {
 		key = h.Fields[rpsl.FieldOrganisation]
 	}
 	return otherNames(key, h.Fields[fields.CustodyID], pool != nil && len(fields.Custodians(pool.Fields[fields.CustodianKeys])) > 0)
+}
+
+// KeepsKey reports whether h, which was imported under an organisation's key, still has it. If not, it may have gone to another holder.
+func (h *Holder) KeepsKey(key string) bool {
+	return h != nil && rules.FoldHandle(h.Fields[rpsl.FieldOrganisation]) == rules.FoldHandle(key)
 }
 
 func otherNames(key, custodyID string, hasCustodian bool) (names []string) {

@@ -37,7 +37,7 @@ type View struct {
 	Feeds    feeds.Options
 	Zone     number.Range
 	founding founding
-	// orders has the stamps of the orders that gave holders their numbers, by index.
+	// orders has the stamps that date the transfers by orders and by notices' drafts, by index.
 	orders map[uint64]entry.Stamp
 	// sales reads the log again, which only the transfer log needs.
 	sales func() ([]sale, error)

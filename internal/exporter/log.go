@@ -247,7 +247,7 @@ func (l *Log) Export(ctx context.Context, since checkpoint.Number) (Past, View, 
 		return Past{}, View{}, err
 	}
 	slices.SortFunc(founded.rows, func(a, b span) int { return a.Compare(b.Range) })
-	orders, err := l.stampsOfOrders(now.State)
+	orders, err := l.datingStamps(now.State)
 	if err != nil {
 		return Past{}, View{}, err
 	}

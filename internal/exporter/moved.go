@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -52,25 +53,40 @@ func (v View) DayMoved(h rules.Holding) string {
 	return v.moveOf(h).day
 }
 
-// stampsOfOrders reads the orders that gave holders their numbers, since such a holding does not keep the order's own stamp.
-func (l *Log) stampsOfOrders(s *state.State) (map[uint64]entry.Stamp, error) {
-	stamps := map[uint64]entry.Stamp{}
+// datingStamps reads the stamps that date transfers, where a holding has another: those of orders, and of the originals of notices' drafts.
+func (l *Log) datingStamps(s *state.State) (map[uint64]entry.Stamp, error) {
+	moves := map[uint64]rules.Holding{}
 	for _, f := range number.Families {
 		for h := range s.EachHolding(f.All()) {
-			if h.Since.Order && h.Holder != entry.Pool {
-				stamps[h.Since.Index] = entry.Stamp{}
+			if h.Holder != entry.Pool && !h.Imported && (h.Since.Order || notice.IsDraft(l.chain, h.Stamp)) {
+				moves[h.Since.Index] = h
 			}
 		}
 	}
-	reader := l.proven.Tree.NewReader()
-	for _, index := range slices.Sorted(maps.Keys(stamps)) {
-		order, err := entry.ParseChange(reader.Entry(index))
-		if err != nil {
-			return nil, fmt.Errorf("no copy gives entry %d, which dates a transfer; add another with --source", index)
+	stamps, reader, originalOf := map[uint64]entry.Stamp{}, l.proven.Tree.NewReader(), l.originals()
+	for _, index := range slices.Sorted(maps.Keys(moves)) {
+		h := moves[index]
+		if h.Since.Order {
+			order, err := entry.ParseChange(reader.Entry(index))
+			if err != nil {
+				return nil, fmt.Errorf("no copy gives entry %d, which dates a transfer; add another with --source", index)
+			}
+			h.Stamp = order.Stamp
 		}
-		stamps[index] = order.Stamp
+		stamps[index] = notice.OriginalStamp(h.Stamp, h.Holder, h.Range, originalOf)
 	}
 	return stamps, nil
+}
+
+// originals returns a reader of the entries that notices' drafts name. One that was set aside may be in no copy, and then dates nothing.
+func (l *Log) originals() func(entry.Stamp) []byte {
+	reader := l.proven.Tree.NewReader()
+	return func(stamp entry.Stamp) []byte {
+		if !notice.IsDraft(l.chain, stamp) {
+			return nil
+		}
+		return reader.Entry(stamp.Seq)
+	}
 }
 
 func (t *table) hasMoved(r row) bool { return len(spans.Overlapping(t.moved, r.Range)) > 0 }

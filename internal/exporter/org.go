@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,6 +33,8 @@ type founding struct {
 	names map[string]entry.HolderID
 	// rows are the ranges of the holdings, in order.
 	rows []span
+	// fields are the names of those that holders and holdings had.
+	fields map[string]bool
 }
 
 type span struct {
@@ -47,9 +50,12 @@ func (v View) ImportedRows() (rows []number.Range) {
 	return rows
 }
 
+// ImportedFields returns the names of the fields that holders and holdings had in the founding import.
+func (v View) ImportedFields() []string { return slices.Sorted(maps.Keys(v.founding.fields)) }
+
 // readFounding reads the manifest's holders, holdings and their own records, which come before its assignments.
 func (l *Log) readFounding() (founding, error) {
-	f := founding{names: map[string]entry.HolderID{}}
+	f := founding{names: map[string]entry.HolderID{}, fields: map[string]bool{}}
 	reader := l.proven.Tree.NewReader()
 	for index := range l.head.Tree.Size {
 		b := reader.Entry(index)
@@ -67,6 +73,9 @@ func (l *Log) readFounding() (founding, error) {
 			return f, fmt.Errorf("entry %d: %w", index, err)
 		}
 		for _, item := range items {
+			for name := range item.Fields.All() {
+				f.fields[name] = true
+			}
 			if item.What == entry.ImportRecord {
 				if item.Name.Kind != entry.KindHolding {
 					return f, nil

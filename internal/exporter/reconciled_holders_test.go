@@ -333,12 +333,38 @@ func TestOnlyTheRegistryGivesAHolderAnotherName(t *testing.T) {
 	}
 }
 
-// See journal/bugs/organisation-key-proven-absent.md.
-func TestKnownIssueAClaimEndsALaterOrganisationsKey(t *testing.T) {
-	r, id := newCustodial(t, transitRows), entry.ImportedHolder("B")
-	r.take(r.plan(transitRows, laterOrganisations).Steps)
-	if r.claim(id); r.txn.Commit().HoldersByOtherName()[rules.FoldHandle("ORG-B")] != id {
-		t.Skip("known issue: the state does not show that the custodian wrote the key")
+func TestAnOrganisationThatMovesToAnotherIDMovesNoNumbers(t *testing.T) {
+	const organisation = "organisation: ORG-X\n\naut-num: %s\norg: ORG-X\n"
+	merged := strings.ReplaceAll(transitRows, "|A\n", "|B\n")
+	for _, rows := range []string{transitRows, merged} {
+		r := newCustodial(t, transitRows, fmt.Sprintf(organisation, "AS1"))
+		id, later := r.holderOf("AS2"), []string{rows, fmt.Sprintf(organisation, "AS2")}
+		plan := r.plan(later...)
+		if r.take(plan.Steps); len(plan.Refused) > 0 || r.holderOf("AS2") != id {
+			t.Errorf("AS2 has the holder %s, and these are refused: %q", r.holderOf("AS2"), plan.Refused)
+		}
+		r.wantRows(rows)
+		r.wantNoDifference(later...)
+		if former, _ := r.txn.Holder(entry.ImportedOrganisation("ORG-X")); former.Fields.Get("organisation") != "" {
+			t.Error("two holders have the key")
+		}
+		if got := r.txn.Commit().HoldersByOtherName()[rules.FoldHandle("ORG-X")]; got != id {
+			t.Errorf("the key leads to %s", got)
+		}
+	}
+}
+
+func TestAForgottenOmitStopsThoughARunHasRemovedAllObjects(t *testing.T) {
+	for _, object := range []string{"inetnum: 10.0.0.0/22\nnetname: NET\n", "inetnum: 10.0.0.0/24\nnetname: NET\n", "organisation: A\norg-name: Town\n"} {
+		object += "descr: Jane Doe\n"
+		r := foundRegistry(t, importer.Options{Custodian: key("custodian"), Omit: []string{"descr"}}, saved(t, transitRows, object)...)
+		for _, order := range must(custody.Appoint(r.txn, key("custodian"))) {
+			r.do(order, "trustee-0", "trustee-1", "trustee-2")
+		}
+		r.take(r.plan(transitRows).Steps)
+		if err := r.plan(transitRows, object).CheckPublished([]string{"netname", "org-name"}); err == nil {
+			t.Errorf("the field is published from\n%s", object)
+		}
 	}
 }
 

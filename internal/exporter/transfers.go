@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 )
 
@@ -28,6 +29,7 @@ type sale struct {
 // readSales reads the whole log, since the state keeps only the last transfer of each number.
 func (l *Log) readSales(ctx context.Context, replayed *replay.Result) (sales []sale, err error) {
 	reader, verdicts := l.proven.Tree.NewReader(), replayed.Ledger.Finder()
+	originalOf := l.originals()
 	lost := provenlog.Lost(l.chain.Records(0)...)
 	for index := range replayed.Size {
 		if _, givenUp := lost.Covering(index); givenUp {
@@ -51,7 +53,7 @@ func (l *Log) readSales(ctx context.Context, replayed *replay.Result) (sales []s
 			return nil, fmt.Errorf("entry %d: %w", index, err)
 		}
 		if op, ok := change.Op.(*entry.Transfer); ok && op.From != entry.Pool && op.To != entry.Pool {
-			sales = append(sales, sale{op.From, op.To, op.Range.Without(skipped), change.Stamp})
+			sales = append(sales, sale{op.From, op.To, op.Range.Without(skipped), notice.OriginalStamp(change.Stamp, op.To, op.Range, originalOf)})
 		}
 	}
 	return sales, nil

@@ -88,7 +88,13 @@ func canBeOmitted(field string) bool {
 func (d disclosure) has(field string) bool { return d.imported[field] || d.stored[field] > 0 }
 
 // followsObjects is false if a registry has nothing but rows. An import refuses to omit a field that no file has, so it can then have omitted only their country or extensions.
-func followsObjects(s *state.State) bool {
+func followsObjects(s *state.State, past Past) bool {
+	// A run may have removed every object since.
+	if slices.ContainsFunc(past.ImportedFields(), func(field string) bool {
+		return field == rpsl.FieldOrganisation || isFromAnObject(field) && canBeOmitted(field)
+	}) {
+		return true
+	}
 	for _, holder := range s.Holders() {
 		if holder.Fields.Get(rpsl.FieldOrganisation) != "" {
 			return true

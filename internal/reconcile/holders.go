@@ -63,8 +63,8 @@ func matchHolders(t *trial, d *dump) *holders {
 	return h
 }
 
-// match pairs the dump's holders with the registry's, one to one, and returns those of the registry that it has paired. It goes by identity first, since
-// a member may have changed its handle, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
+// match pairs the dump's holders with the registry's, one to one, and returns those of the registry that it has paired. A holder that keeps its id and
+// some of its numbers is the same, whatever its organisation. Next it goes by identity, since a member may have changed its handle, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
 func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 	taken = map[entry.HolderID]bool{entry.Pool: true}
 	pairBy := func(candidate func(entry.Imported) entry.HolderID) {
@@ -95,6 +95,8 @@ func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 			byKey[rules.FoldHandle(holder.Fields.Get(rpsl.FieldOrganisation))] = id
 		}
 	}
+	staying := h.keepingIDs(d)
+	pairBy(func(item entry.Imported) entry.HolderID { return staying[item.Holder] })
 	pairBy(func(item entry.Imported) entry.HolderID { return item.Holder })
 	pairByField(entry.FieldHandle, byRowID)
 	pairByField(entry.FieldHandle, byOldID)
@@ -112,6 +114,22 @@ func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 		return entry.ImportedHolder(item.Fields.Map()[entry.FieldHandle])
 	})
 	return taken
+}
+
+// keepingIDs gives the registry's holder for each of the dump's that has one of its rows, under the same id.
+func (h *holders) keepingIDs(d *dump) map[entry.HolderID]entry.HolderID {
+	ids, staying := map[entry.HolderID]string{}, map[entry.HolderID]entry.HolderID{}
+	for _, item := range d.holders {
+		ids[item.Holder] = item.Fields.Map()[entry.FieldHandle]
+	}
+	for _, row := range h.t.exported {
+		for _, held := range spans.Overlapping(d.holdings, row.Range) {
+			if strings.EqualFold(ids[held.holder], row.ID) {
+				staying[held.holder] = row.Holder
+			}
+		}
+	}
+	return staying
 }
 
 // handlesFor returns the handles that an enrolled holder may have, the best first. Only an import can make a holder
@@ -218,6 +236,7 @@ func (h *holders) contradicted(edits map[string]string, last rules.Write) []stri
 
 // describe gives each holder its fields. One that has left the dump keeps its own, since no holder can be removed.
 func (h *holders) describe(before rules.Reader, d *dump) {
+	h.endMovedKeys(d)
 	for _, item := range d.holders {
 		id, exists := h.matched[item.Holder]
 		if !exists {
@@ -257,6 +276,21 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			})
 		} else if len(edits) > 0 {
 			h.t.do(&entry.SetFields{Holder: id, Fields: entry.NewFields(edits)})
+		}
+	}
+}
+
+// endMovedKeys takes an organisation's key from a custodial holder that has left the dump, if another has it now.
+func (h *holders) endMovedKeys(d *dump) {
+	inDump, keys := map[entry.HolderID]bool{}, map[string]bool{}
+	for _, item := range d.holders {
+		if id, exists := h.matched[item.Holder]; exists {
+			inDump[id], keys[rules.FoldHandle(item.Fields.Map()[rpsl.FieldOrganisation])] = true, true
+		}
+	}
+	for id, holder := range h.t.before.Holders() {
+		if key := holder.Fields.Get(rpsl.FieldOrganisation); key != "" && keys[rules.FoldHandle(key)] && !inDump[id] && !h.independent[id] && id != entry.Pool {
+			h.t.do(&entry.SetFields{Holder: id, Fields: entry.Fields{}.With(rpsl.FieldOrganisation, "")})
 		}
 	}
 }

@@ -85,6 +85,7 @@ func Signers(s rules.Reader, keys []*sig.PrivateKey) ([]*sig.PrivateKey, error) 
 type Past interface {
 	// ImportedRows are the holdings that the registry was founded with, in order.
 	ImportedRows() []number.Range
+	ImportedFields() []string
 	DayMoved(rules.Holding) string
 }
 
@@ -96,7 +97,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	}
 	t := &trial{Txn: s.Begin(), before: s, exported: files.StoredRows, index: size, now: now}
 	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: newLosses(files)}
-	t.plan.ofRecords, t.plan.ofHolders, t.plan.followsObjects = newDisclosure(), newDisclosure(), followsObjects(s)
+	t.plan.ofRecords, t.plan.ofHolders, t.plan.followsObjects = newDisclosure(), newDisclosure(), followsObjects(s, past)
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/state"
 )
 
@@ -134,6 +135,28 @@ func (s *Server) lookups(ctx *fasthttp.RequestCtx) error {
 			ctx.SetContentType(typeBinary)
 			ctx.Response.SwapBody(b)
 			return nil
+		})
+	})
+}
+
+// names suggests the holders of names that the state does not index.
+func (s *Server) names(ctx *fasthttp.RequestCtx) error {
+	return withBody(ctx, api.MaxBulkLookups*(api.MaxQuery+2), func(body []byte) error {
+		v, err := s.atLeastMin(ctx)
+		if err != nil {
+			return err
+		}
+		if !Spend(ctx.Conn(), 1+bytes.Count(body, []byte("\n"))) {
+			return errRate
+		}
+		return OnCore(ctx.Conn(), func() error {
+			found := map[string]entry.HolderID{}
+			for name := range strings.SplitSeq(string(body), "\n") {
+				if id, ok := v.head().HolderByOtherName(v.State, name); ok {
+					found[name] = id
+				}
+			}
+			return writeJSON(ctx, found)
 		})
 	})
 }

@@ -114,6 +114,7 @@ func New(backend Backend, config Config) *Server {
 	s.routes = map[string]route{
 		api.PathLookup:      {fasthttp.MethodGet, s.lookup},
 		api.PathLookups:     {fasthttp.MethodPost, s.lookups},
+		api.PathNames:       {fasthttp.MethodPost, s.names},
 		api.PathHead:        {fasthttp.MethodGet, s.head},
 		api.PathConsistency: {fasthttp.MethodGet, s.consistency},
 		api.PathEpochs:      {fasthttp.MethodGet, s.epochs},

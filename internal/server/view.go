@@ -68,10 +68,10 @@ func (s *Server) Current() (*Served, error) {
 	if v := s.heads.newest.Load(); v != nil && v.View == view {
 		return v, nil
 	}
-	return s.heads.add(view)
+	return s.heads.add(view, s.originalsAt)
 }
 
-func (h *heads) add(view *View) (*Served, error) {
+func (h *heads) add(view *View, originalsAt func(*Served) reading.Originals) (*Served, error) {
 	signed, err := checkpoint.Parse(view.Checkpoint)
 	if err != nil {
 		return nil, fmt.Errorf("the published checkpoint: %w", err)
@@ -85,6 +85,7 @@ func (h *heads) add(view *View) (*Served, error) {
 	v.header = api.AppendAnswerHeader(nil, v.Number, v.Cosigned.Unix())
 	v.head = sync.OnceValue(func() *reading.Head {
 		head := reading.NewHead(v.Chain.Name(), v.Cosigned, *v.Receipt("", nil), v.State, v.Fence)
+		head.Originals = originalsAt(v)
 		if v.Alarm != nil {
 			head.AddAlarm(v.Alarm.Index)
 		}

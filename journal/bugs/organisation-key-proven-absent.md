@@ -14,8 +14,12 @@
 
 **Cost.** A server reads all holders once at each checkpoint at which a name is missed.
 
-**Left.** After a claim the state does not show who wrote a later key, so it is denied again (`TestKnownIssueAClaimEndsALaterOrganisationsKey`). The member and the registrar can make it the handle.
+**Later.** `cadastre lookup` got no suggestions, `LookupMany` lacked even the fallback to an imported key, and a claim ended a later key. Both calls now share `client/other_names.go`, which asks `/v1/names` and checks the holder as a verifier does. From wording 12 RDAP and WHOIS, like the command, deny only the handle, and say that a holder may have the name otherwise. So nobody gains a false denial by cutting a suggestion out. `TestALookupFindsAHolderByItsOtherName` and `TestAKeyThatIsNotTheRegistrysWordIsDeniedOnlyAsAHandle` replace the two expected failures.
 
-## Why no fix exists
+That costs a missed name one more request. `verify` gives status 3 to a name's denial in an older wording, which claimed too much.
 
-This is about a *proven* denial of an early or later key, or of an enrolled holder's id, under rules 1 to 7. The name lies only in a leaf whose place does not depend on it, so a proof that no holder has it must open every holder. A server can therefore withhold its suggestion unseen. `cadastre lookup` gets no suggestions, and still denies such a name (`TestKnownIssueALookupDeniesAnEarlyImportsOrganisation`). A new call in the API could give it some, and was not tried. A proof needs rules that index those two names beside the handle.
+## Why no more can be done
+
+Under rules 1 to 7 such a name lies only in a leaf whose place does not depend on it, so a proof that no holder has it must open every holder. A server can withhold its suggestion unseen.
+
+Nor is a claimed holder found by a key that a later dump gave it. A first idea was to compare the field's stamp with that of the custodian's removal, or of the member's first key. But the member chooses the former, and overwrites the latter by changing keys. So one that wrote another's key leaves the same state. The member and the registrar can make the key its handle.

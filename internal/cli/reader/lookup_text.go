@@ -52,6 +52,8 @@ func printAnswer(w io.Writer, a *state.Answer) {
 		fmt.Fprintf(w, "There is more: add --all, or look up %q\n", a.Next)
 	} else if a.Query.Kind == state.QueryInside && len(a.Records) == 0 {
 		fmt.Fprintf(w, "No record lies inside %s.\n", a.Query.Range) // which may well be registered
+	} else if _, isAbsent := a.ByOrganisation(); isAbsent {
+		fmt.Fprintf(w, "No holder has the handle %s. %s\n", output.Printable(a.Query.Handle), state.OnlyHandleDenied)
 	} else if a.Holder == nil && a.Meta == nil && a.Set == nil && len(a.Sets)+len(a.Holdings)+len(a.Records)+len(a.Ambiguous) == 0 {
 		fmt.Fprintf(w, "Nothing is registered for %s.\n", output.Printable(a.Query.String()))
 	}

@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -219,19 +222,20 @@ func TestANoticesDraftsRestoreARouteThatFellInPart(t *testing.T) {
 	s.Expect(s.run("export --format vrp"), "64777", "64778")
 }
 
-func TestKnownIssueARedraftedAllocationHasNoDate(t *testing.T) {
+func TestARedraftedTransferKeepsItsDate(t *testing.T) {
 	s := newScene(t)
 	s.run("pool add 10.77.0.0/22 --key", s.Keys.Registrars[0])
 	ruling := s.stolenFromNow(s.Registrar().Public())
-	s.run("transfer 10.77.0.0/22 --to VICTIM --key victim.key --key", s.Keys.Registrars[0])
-	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
-	s.Serve()
-	s.signDrafts(s.victimsNotice(), "victim.key", s.NewPoolKey)
-	exported := s.run("export --format delegated")
-	if strings.Contains(exported, "|10.77.0.0|1024|00000000|") {
-		t.Skip("known issue: the allocation has lost its date")
-	}
-	s.Expect(exported, `\|10.77.0.0\|1024\|2\d{7}\|`)
+	c := s.Client()
+	allocation := s.Draft(c, &entry.Transfer{From: entry.Pool, To: site.Must(c.Holder(s.Context(), "VICTIM")).ID, Range: site.Must(number.Parse("10.77.0.0/22"))})
+	allocation.Stamp.Seq = uint64(time.Date(2024, 2, 3, 12, 0, 0, 0, time.UTC).UnixMicro())
+	allocation.Sign(s.Registrar())
+	allocation.Sign(site.Must(sig.ReadKeyFile(s.path("victim.key"))))
+	site.Must(c.Submit(s.Context(), allocation))
+	s.recoverAndSignDrafts(ruling)
+	s.Expect(s.run("export --format delegated"), `\|10.77.0.0\|1024\|20240203\|`)
+	answer := s.await("2024-02-03", func() string { return string(site.Get(s.Followers[0].RDAP + "/ip/10.77.0.1")) })
+	s.run("verify", s.write("network.json", answer))
 }
 
 func TestANoticesDraftMakesARecordThatOnlyAnOldSetHadMade(t *testing.T) {

@@ -47,6 +47,9 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	if len(a.Ambiguous) > 0 {
 		return http.StatusNotFound, fmt.Sprintf("Several holders have that handle. Ask for one by its id: %v", a.Ambiguous)
 	}
+	if a.Holder == nil && q.Handle != "" && r.Version >= reading.CandidVersion {
+		return http.StatusNotFound, fmt.Sprintf("No holder has the handle %q. %s", key, state.OnlyHandleDenied)
+	}
 	if a.Holder == nil {
 		return http.StatusNotFound, fmt.Sprintf("No holder is named %q.", key)
 	}

@@ -134,7 +134,7 @@ func TestAnOldWordingIsNotVouchedForBeyondItsProof(t *testing.T) {
 		"saved-v1/abuse.json": "abuse contact", "saved-v1/abuse.txt": "abuse contact", "saved-v1/nested.json": "abuse contact",
 		"saved-v2/across.json": "holder", "saved-v2/lists.txt": "holder", "saved-v3/outermost.txt": "complete",
 		"saved-v1/entity.json": "same answer", "saved-v4/edited.json": "same answer", "saved-v4/lists.txt": "same answer", "saved-v8/same.json": "",
-		"saved-v10/entity.json": "same answer", "saved-v10/nobody.txt": "", "saved-v10/network.json": "",
+		"saved-v10/entity.json": "same answer", "saved-v10/nobody.txt": "same answer", "saved-v10/network.json": "",
 	}
 	for file, unproven := range want {
 		answer, _ := os.ReadFile("testdata/" + file)

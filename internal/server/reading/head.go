@@ -39,7 +39,10 @@ type Head struct {
 	Warning string
 	// Alarm is empty unless Packed also holds a follower's word that it is held at an alarm.
 	Alarm string
+	// Originals is nil where there is no log, as in a verifier.
+	Originals Originals
 
+	tree checkpoint.Tree
 	// provenTime is the checkpoint's time. An answer of version 1 shows cosignedInVersion1 in its place.
 	provenTime, cosignedInVersion1 string
 	// oldest is the first wording that a release which can serve the epoch writes, in a verifier.
@@ -85,6 +88,7 @@ func NewHead(registry string, cosigned time.Time, seal receipt.Receipt, s *state
 	}
 	head := newHead(registry, trust.NumberOf(seal.Checkpoint.Checkpoint), cosigned, pool, packed, fence)
 	head.hasSets, head.otherNames = s.Meta().HasSets(), new(nameIndex)
+	head.tree = seal.Checkpoint.Tree
 	return head
 }
 
@@ -146,7 +150,7 @@ func openPlainHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, e
 	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
 	head := newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence)
-	head.oldest, head.hasSets = oldestWording(epoch), epoch.Config.Rules >= rules.SetsVersion
+	head.tree, head.oldest, head.hasSets = seal.Checkpoint.Tree, oldestWording(epoch), epoch.Config.Rules >= rules.SetsVersion
 	// Version 1 dated a checkpoint by the fewest witnesses among whom one must be honest.
 	head.cosignedInVersion1 = epoch.ClaimedTimeOf(seal.Checkpoint, epoch.Config.Witnesses.Credible()).UTC().Format(time.RFC3339)
 	return head, root, err

@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -21,7 +20,7 @@ func (r *Reading) AskHolder(q state.Query) *state.Answer {
 	if !isAbsent || r.Version < CheckedVersion {
 		return a
 	}
-	if a = r.Ask(byKey); a.Holder != nil || r.Version < namesVersion {
+	if a = r.Ask(byKey); a.Holder.KeepsKey(q.Handle) || a.Holder != nil && r.Version < CandidVersion || r.Version < namesVersion {
 		return a
 	}
 	name := rules.FoldHandle(q.Handle)
@@ -42,18 +41,24 @@ type nameIndex struct {
 	holders map[string]entry.HolderID
 }
 
+// HolderByOtherName looks a name up among the [state.Holder.OtherNames] of s, the state at h.
+func (h *Head) HolderByOtherName(s *state.State, name string) (entry.HolderID, bool) {
+	h.otherNames.build.Do(func() { h.otherNames.holders = s.HoldersByOtherName() })
+	id, ok := h.otherNames.holders[rules.FoldHandle(name)]
+	return id, ok
+}
+
 // suggestHolder returns the id of the holder that has a name which the state does not index, if
 // there is one. A replica puts that in the proof, from which a verifier takes it. Its absence proves nothing.
 func (r *Reading) suggestHolder(name string) []byte {
 	switch {
 	case r.state != nil && r.otherNames != nil:
-		r.otherNames.build.Do(func() { r.otherNames.holders = r.state.HoldersByOtherName() })
-		if id, ok := r.otherNames.holders[name]; ok {
+		if id, ok := r.HolderByOtherName(r.state, name); ok {
 			r.suggested = id[:]
 		}
 	case r.state == nil && !r.isRewording:
 		r.suggested = r.takePart()
 	}
-	r.proof = append(binary.BigEndian.AppendUint32(r.proof, uint32(len(r.suggested))), r.suggested...)
+	r.putPart(r.suggested)
 	return r.suggested
 }

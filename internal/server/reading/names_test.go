@@ -2,19 +2,28 @@ package reading_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -48,7 +57,7 @@ func TestAHolderIsNotDeniedUnderItsOtherName(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"F4", "ORG-BANK"} {
-		if answer := web.proven(t, r, "/entity/"+name); !strings.Contains(answer, "No holder is named") || clientFinds(name) {
+		if answer := web.proven(t, r, "/entity/"+name); !strings.Contains(answer, "No holder has the handle") || clientFinds(name) {
 			t.Errorf("%s gives %.300s", name, answer)
 		}
 	}
@@ -76,9 +85,76 @@ func TestAReplicaCannotSuggestAHolderOfAnotherName(t *testing.T) {
 	}
 }
 
-// See journal/bugs/organisation-key-proven-absent.md.
-func TestKnownIssueALookupDeniesAnEarlyImportsOrganisation(t *testing.T) {
-	if _, clientFinds := withOtherNames(t); !clientFinds("ORG-EARLY") {
-		t.Skip("known issue: no query of the state leads from that key to its holder")
+func TestALookupFindsAHolderByItsOtherName(t *testing.T) {
+	late := importedHolder("organisation ORG-LATE", "F9", "ORG-LATE")
+	r := servertest.Import(t, importedHolder("F1", "F1", "ORG-EARLY"), late)
+	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}})
+	logtest.Must(t, err)
+	want := map[string]entry.HolderID{"org-early": entry.ImportedHolder("F1"), "holdings:ORG-EARLY": entry.ImportedHolder("F1"), "ORG-LATE": late.Holder, "F9": late.Holder, "NOBODY": {}}
+	var queries []state.Query
+	names := slices.Sorted(maps.Keys(want))
+	for _, name := range names {
+		q, err := state.ParseTyped(name)
+		logtest.Must(t, err)
+		queries = append(queries, q)
+	}
+	many, err := c.LookupMany(t.Context(), queries)
+	logtest.Must(t, err)
+	for i, name := range names {
+		one, err := c.Lookup(t.Context(), queries[i])
+		logtest.Must(t, err)
+		for how, answer := range map[string]*client.Answer{"Lookup": one, "LookupMany": many[i]} {
+			if got := cmp.Or(answer.Holder, new(state.Holder)).ID; got != want[name] {
+				t.Errorf("%s of %s finds %s", how, name, got)
+			}
+		}
+	}
+}
+
+func TestAKeyThatHasMovedLeadsToItsNewHolder(t *testing.T) {
+	r := servertest.Import(t, importedHolder("organisation ORG-X", "F1", "ORG-OTHER"), importedHolder("F2", "F2", "ORG-X"))
+	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}})
+	logtest.Must(t, err)
+	if holder, err := c.Holder(t.Context(), "ORG-X"); err != nil || holder.Handle != "F2" {
+		t.Errorf("a lookup gives %+v, %v", holder, err)
+	}
+	if web, _ := protocols(t, r); !strings.Contains(web.proven(t, r, "/entity/ORG-X"), "Name of ORG-X") {
+		t.Error("RDAP gives the holder that was imported with it")
+	}
+}
+
+func TestALookupBelievesNoSuggestionOfAnotherName(t *testing.T) {
+	r, _ := withOtherNames(t)
+	target, err := url.Parse(r.URL())
+	logtest.Must(t, err)
+	for status, reply := range map[int]string{
+		http.StatusOK:       fmt.Sprintf(`{%q: %q}`, rules.FoldHandle("ORG-EARLY"), entry.ImportedHolder("F4")),
+		http.StatusNotFound: `{"code": "not_found", "message": "as release 0.13.0 answers"}`,
+	} {
+		mux := http.NewServeMux()
+		mux.Handle("/", httputil.NewSingleHostReverseProxy(target))
+		mux.HandleFunc(api.PathNames, func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			fmt.Fprint(w, reply)
+		})
+		proxy := httptest.NewServer(mux)
+		t.Cleanup(proxy.Close)
+		c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{proxy.URL}})
+		logtest.Must(t, err)
+		if answer, err := c.Find(t.Context(), "ORG-EARLY"); err != nil || answer.Holder != nil {
+			t.Errorf("%s gives %+v, %v", reply, answer, err)
+		}
+	}
+}
+
+// The state shows a key that the custodian wrote before a claim just as it shows one that the member wrote.
+func TestAKeyThatIsNotTheRegistrysWordIsDeniedOnlyAsAHandle(t *testing.T) {
+	r, _ := withOtherNames(t)
+	r.Do(&entry.SetFields{Holder: r.Member("CLAIMED", "10.1.0.0/16"), Fields: entry.Fields{}.With(rpsl.FieldOrganisation, "ORG-LATER")}, "CLAIMED", "registrar")
+	web, text := protocols(t, r)
+	for _, answer := range []string{web.proven(t, r, "/entity/ORG-LATER"), text.proven(t, r, "ORG-LATER"), text.proven(t, r, "-i org ORG-LATER")} {
+		if !strings.Contains(answer, "may still have that as its organisation") {
+			t.Errorf("got %.400s", answer)
+		}
 	}
 }

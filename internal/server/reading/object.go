@@ -113,8 +113,10 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 		objects = append(objects, Bare(*a.Holding))
 	}
 	if a.Holding != nil && r.Version >= CheckedVersion {
+		holding := *a.Holding
+		holding.Stamp = r.datingStamp(a.Holding)
 		for i := range objects {
-			dateTransferred(&objects[i], a.Holding, a.Holder)
+			dateTransferred(&objects[i], &holding, a.Holder)
 		}
 	}
 	return objects, a

@@ -31,7 +31,7 @@ const (
 	WhoisVersion = newestVersion
 	RDAPVersion  = newestVersion
 
-	newestVersion = HeldVersion
+	newestVersion = CandidVersion
 )
 
 // insideVersion is the first wording that lists the objects inside a range rightly.
@@ -51,6 +51,9 @@ const edgeZonesVersion = 10
 
 // HeldVersion is the first wording whose lists of what a holder holds all have the objects that lookups give.
 const HeldVersion = 11
+
+// CandidVersion is the first wording that denies a name only as a handle, and dates a transfer that a notice drafted.
+const CandidVersion = 12
 
 // headVersion is the first byte of a packed [Head].
 // With alarmedHeadVersion, an index of 8 bytes and then such a head follow.
@@ -194,6 +197,10 @@ func (r *Reading) takePart() []byte {
 		return r.unread.Take(uint64(binary.BigEndian.Uint32(size)))
 	}
 	return nil
+}
+
+func (r *Reading) putPart(part []byte) {
+	r.proof = append(binary.BigEndian.AppendUint32(r.proof, uint32(len(part))), part...)
 }
 
 // Disclaim notes that an old wording says something here that the proof does not show.

@@ -34,6 +34,8 @@ const briefPage = 25
 
 var errNotFound = fault{"101: no entries found", "That there are none is proven below."}
 
+var errNoHandle = fault{"101: no entries found", "That no holder has that handle is proven below. " + state.OnlyHandleDenied}
+
 var errSetsName = fault{
 	"101: no entries found",
 	"That no holder has that handle is proven below. An imported set is not found by its name: ask for its AS number, or with !i before the name.",
@@ -76,6 +78,8 @@ func (p *printer) nothing() {
 		p.raw("% There is no more.\n\n")
 	case isNew && p.Kind == state.QueryHolder && p.wantsRouting("as-set") && strings.HasPrefix(strings.ToUpper(p.key), "AS-"):
 		p.b = appendError(p.b, errSetsName)
+	case p.lacksHolder && p.Handle != "" && p.version >= reading.CandidVersion:
+		p.b = appendError(p.b, errNoHandle)
 	default:
 		p.b = appendError(p.b, errNotFound)
 	}
@@ -104,13 +108,13 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 		return p.searchInside(r)
 	case state.QueryHoldings:
 		objects, a := r.Held(q)
-		p.ambiguous(a)
+		p.noteHolder(a)
 		p.list(objects, a.Holder)
 		return a.Next
 	case state.QueryHolder:
 		q.After, q.Limit = "", 1 // its contacts are not shown
 		a := r.AskHolder(q)
-		p.ambiguous(a)
+		p.noteHolder(a)
 		if a.Holder != nil && p.wants("organisation") {
 			p.standing(a.Holder)
 			p.organisation(a.Holder)
@@ -197,7 +201,9 @@ func (p *printer) choose(objects []reading.Object) []reading.Object {
 	return objects[:min(1, len(objects))]
 }
 
-func (p *printer) ambiguous(a *state.Answer) {
+// noteHolder is for an answer that should have one holder, and may have none or several.
+func (p *printer) noteHolder(a *state.Answer) {
+	p.lacksHolder = a.Holder == nil
 	for _, id := range a.Ambiguous {
 		p.objects++
 		p.raw("% Several holders have that handle. Ask for one by its id: ", id.String(), "\n\n")

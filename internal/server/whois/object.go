@@ -33,6 +33,8 @@ type printer struct {
 	source  string
 	objects int
 	version byte
+	// lacksHolder says that the holder which was asked for was not found.
+	lacksHolder bool
 }
 
 func (p *printer) raw(parts ...string) {

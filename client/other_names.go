@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+)
+
+// findByOtherNames replaces each answer that nobody has a handle, if a holder has that name from the old database.
+func (c *Client) findByOtherNames(ctx context.Context, answers []*Answer) error {
+	var missed []int
+	var byKey []state.Query
+	for i, a := range answers {
+		if q, isAbsent := a.ByOrganisation(); isAbsent {
+			missed, byKey = append(missed, i), append(byKey, q)
+		}
+	}
+	if missed == nil {
+		return nil
+	}
+	found, err := c.lookupEach(ctx, byKey)
+	if err != nil {
+		return err
+	}
+	var open []missedName
+	for n, a := range found {
+		answer := &answers[missed[n]]
+		if asked := (*answer).Query; !a.Holder.KeepsKey(asked.Handle) {
+			open = append(open, missedName{asked, answer})
+		}
+		if a.Holder != nil {
+			*answer = a
+		}
+	}
+	for some := range slices.Chunk(open, api.MaxBulkLookups) {
+		if err := c.findSuggested(ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A missedName is a query for a handle that nobody has, and where its answer goes.
+type missedName struct {
+	state.Query
+	answer **Answer
+}
+
+// findSuggested is for the names that the state does not index. A replica's suggestion counts if that holder is proven to have the name.
+func (c *Client) findSuggested(ctx context.Context, missed []missedName) error {
+	var names []string
+	for _, m := range missed {
+		names = append(names, rules.FoldHandle(m.Handle))
+	}
+	suggested, err := c.suggestHolders(ctx, names)
+	if err != nil {
+		return fmt.Errorf("no holder has the handle %.80q, and no replica said whether one has that as another name: %w", names[0], err)
+	}
+	for n, m := range missed {
+		id, ok := suggested[names[n]]
+		if !ok {
+			continue
+		}
+		q := m.Query
+		q.Holder, q.Handle = id, ""
+		found, err := c.lookupEach(ctx, []state.Query{q, {Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}})
+		if err != nil {
+			return err
+		}
+		if h := found[0].Holder; h != nil && slices.Contains(h.OtherNames(found[1].Holder), names[n]) {
+			*m.answer = found[0]
+		}
+	}
+	return nil
+}
+
+func (c *Client) suggestHolders(ctx context.Context, names []string) (map[string]entry.HolderID, error) {
+	return read(ctx, c, func(ctx context.Context, e *endpoint, floor *Head) (ids map[string]entry.HolderID, _ *Head, _ error) {
+		body, err := e.Post(ctx, api.PathNames+"?"+floor.floor(), []byte(strings.Join(names, "\n")))
+		if hasCode(err, api.CodeNotFound) { // a replica before release 0.14.0
+			return nil, nil, nil
+		}
+		if err == nil {
+			err = json.Unmarshal(body, &ids)
+		}
+		return ids, nil, err
+	})
+}
