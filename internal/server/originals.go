@@ -22,7 +22,7 @@ func (s *Server) originalsAt(v *Served) reading.Originals {
 				return nil, nil
 			}
 			proof, err := s.proveEntry(v, stamp.Seq)
-			if err != nil || v.signed.Tree.Includes(stamp.Seq, logged, proof) != nil {
+			if err != nil || v.signed.Includes(stamp.Seq, logged, proof) != nil {
 				return nil, nil
 			}
 			return logged, proof

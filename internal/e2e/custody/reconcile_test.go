@@ -48,11 +48,19 @@ func TestAHolderThatGetsAnOrganisationIsFoundByBothNames(t *testing.T) {
 	s.dump()
 	s.write("db", "organisation: ORG-A1\norg-name: Alpha Ltd\n\ninetnum: 10.1.0.0/22\norg: ORG-A1\n\n% end of dump\n")
 	s.run(0, "reconcile later db"+custodian+registrar)
-	s.run(0, "lookup alpha", "Alpha Ltd")
 	for _, name := range []string{"org-a1", "alpha"} {
+		s.run(0, "lookup "+name, "Alpha Ltd")
 		s.rdap("/entity/"+name, http.StatusOK, "Alpha Ltd")
 		s.whois(name, "Alpha Ltd")
 	}
 	s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")
 	s.run(0, "holder claim ALPHA --key member.key"+custodian+registrar)
+	s.run(1, "lookup org-a1", "may still have that")
+	s.rdap("/entity/org-a1", http.StatusNotFound, "may still have that")
+}
+
+func TestReplicasSayThatTheyHeedGroups(t *testing.T) {
+	if s := newScene(t); !s.Client().Status(s.Context()).Groups {
+		t.Error("reconcile would send none")
+	}
 }
