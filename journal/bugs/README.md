@@ -267,6 +267,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dump-sync-through-a-follower-prunes-under-a-hold](dump-sync-through-a-follower-prunes-under-a-hold.md) | `record sync` pruned for a held row if it could not ask the leader |
 | [dump-transfer-ends-an-imported-set-name](dump-transfer-ends-an-imported-set-name.md) | A sale of its AS number ended an imported set's name |
 | [earlier-change-drops-a-running-note](earlier-change-drops-a-running-note.md) | An earlier change ended the note of a command that was still running |
+| [empty-set-has-null-members](empty-set-has-null-members.md) | `route as-set show --json` gave `"members": null` for an empty set |
 | [end-mark-joins-the-last-value](end-mark-joins-the-last-value.md) | A dump's end mark became part of its last value |
 | [ended-set-comes-back](ended-set-comes-back.md) | A recovery brought back an AS set that its holder had ended |
 | [engine-decoy-hides-irregular-records](engine-decoy-hides-irregular-records.md) | One decoy hid any number of irregular records |
@@ -281,8 +282,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [engine-watch-misses-merge-under-rules-4](engine-watch-misses-merge-under-rules-4.md) | Under rules 4, one key ended a holder's routes with a merge, and `watch` gave no mark |
 | [engine-workers-certify-a-wrong-state](engine-workers-certify-a-wrong-state.md) | A recovery on workers certified a wrong state from an honest log |
 | [engine-workers-void-honest-set-edits](engine-workers-void-honest-set-edits.md) | On workers, `--irregular void` took an AS set back to an older list |
+| [entity-claims-make-country-a-new-field](entity-claims-make-country-a-new-field.md) | `country` counted as new once every holder was claimed |
+| [entity-eof-joins-the-last-value](entity-eof-joins-the-last-value.md) | `# EOF` still joined a dump's last value |
+| [entity-hold-replaces-ids-for-good](entity-hold-replaces-ids-for-good.md) | A hold replaced holders' ids for good |
 | [entity-links-to-a-wider-record](entity-links-to-a-wider-record.md) | RDAP's entity listed networks whose self links led to another |
+| [entity-new-organisation-frees-a-holders-id](entity-new-organisation-frees-a-holders-id.md) | A new organisation freed its holder's id |
+| [entity-omit-is-forgotten-without-a-source](entity-omit-is-forgotten-without-a-source.md) | A forgotten `--omit` passed if no object had a `source` |
 | [entity-renamed-member-is-enrolled-again](entity-renamed-member-is-enrolled-again.md) | A member that changed its handle was enrolled again |
+| [entity-version-6-keeps-a-withdrawn-route](entity-version-6-keeps-a-withdrawn-route.md) | A registry of version 6 kept a withdrawn route |
 | [equal-heads-stick-two-records](equal-heads-stick-two-records.md) | Two records whose heads have one size and different roots stick the registry |
 | [escrow-draft-licenses-a-future-erasure](escrow-draft-licenses-a-future-erasure.md) | The trustees passed on an erasure that was not logged yet |
 | [escrow-failed-document-keeps-the-last-free-space](escrow-failed-document-keeps-the-last-free-space.md) | A document that did not fit kept the last free space |
@@ -312,6 +319,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [export-org-of-mixed-case-id](export-org-of-mixed-case-id.md) | The export lost an org whose case differed from its row's id |
 | [export-right-after-a-start-finds-no-checkpoint](export-right-after-a-start-finds-no-checkpoint.md) | An export or backup could end before a saved change, or find no checkpoint |
 | [export-row-follows-records](export-row-follows-records.md) | An edit of part of a holding cut its row in the statistics |
+| [export-trails-the-witnesses](export-trails-the-witnesses.md) | With no replica in reach, an export lacked saved rounds and exited 0 |
+| [export-writes-an-irregular-change](export-writes-an-irregular-change.md) | An export wrote an irregular change with no word |
 | [failed-flush-hides-a-saved-change](failed-flush-hides-a-saved-change.md) | A failed fsync of a receipt hid that the change was saved |
 | [failed-fsync-leaves-pages-cached](failed-fsync-leaves-pages-cached.md) | After a failed fsync, a restart could read unwritten pages as stored |
 | [fallen-order-restores-sets-unlisted](fallen-order-restores-sets-unlisted.md) | Sets that came back when an order fell were in no list |
@@ -337,14 +346,16 @@ An entry is named after the script that first showed its bug. The README lists t
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
-| [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counts a key whose removal a replica hides |
+| [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counted a key whose removal a replica hides |
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
+| [follower-is-silent-in-an-outage](follower-is-silent-in-an-outage.md) | A follower that started or thawed in an outage was silent for 15 to 35 s (partly open) |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
 | [forgotten-omit-passes-in-new-objects](forgotten-omit-passes-in-new-objects.md) | Without the founding's `--omit`, `reconcile` published a field of new objects |
 | [forgotten-omit-passes-in-the-first-objects](forgotten-omit-passes-in-the-first-objects.md) | A forgotten `--omit` published a field of the first objects of a kind |
+| [forgotten-omit-passes-once-objects-are-gone](forgotten-omit-passes-once-objects-are-gone.md) | A forgotten `--omit` passed once a run had removed all objects |
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
@@ -360,12 +371,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [gavel-upgrade-drops-the-progress-from-before-a-loss](gavel-upgrade-drops-the-progress-from-before-a-loss.md) | An upgrade dropped the progress from before a loss |
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [half-closed-filter-query-is-dropped](half-closed-filter-query-is-dropped.md) | A filter query on a half-closed connection was dropped under load |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
 | [history-balancer-fails-reads-at-a-new-epoch](history-balancer-fails-reads-at-a-new-epoch.md) | Behind a load balancer, reads failed at a new epoch |
 | [history-balancer-with-a-lagging-follower](history-balancer-with-a-lagging-follower.md) | Behind a load balancer, reads failed if one follower trailed |
 | [history-clean-stop-is-slower-than-a-kill](history-clean-stop-is-slower-than-a-kill.md) | Stopping the leader cleanly delayed updates more than killing it |
 | [history-late-release-undoes-a-hold](history-late-release-undoes-a-hold.md) | A release that had failed arrived late, and undid a confirmed hold |
+| [history-needs-the-whole-archive](history-needs-the-whole-archive.md) | A node that lacks the log, and has nobody to search for it, refuses `history` (open) |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
 | [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
@@ -408,7 +421,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
-| [killed-follower-raises-a-settled-alarm](killed-follower-raises-a-settled-alarm.md) | A follower that is killed just after a recovery raises the old alarm again (open) |
+| [killed-follower-raises-a-settled-alarm](killed-follower-raises-a-settled-alarm.md) | A follower that was killed just after a recovery raised the old alarm, and served the voided state |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
 | [known-k10-contact-blocks-an-order](known-k10-contact-blocks-an-order.md) | A stolen key blocked its own removal, if a later order arrived first |
 | [known-k12-lapsed-sale-escapes-the-audit](known-k12-lapsed-sale-escapes-the-audit.md) | A sale that was logged after its expiry was certified, and never listed |
@@ -522,6 +535,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [monitor-misses-upkeep-of-all-witnesses](monitor-misses-upkeep-of-all-witnesses.md) | A monitor stayed in the old epoch after an upkeep replaced all the witnesses |
 | [more-limits-turn-slow-into-never](more-limits-turn-slow-into-never.md) | More limits failed every time on a link that was only slow |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
+| [moved-organisation-swaps-holders](moved-organisation-swaps-holders.md) | An organisation that moved to another id spoilt both ids |
 | [narrow-link-times-out-honest-mirrors](narrow-link-times-out-honest-mirrors.md) | On a narrow link, honest mirrors were timed out and read twice |
 | [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
@@ -636,7 +650,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [outlet-notice-draft-undoes-a-later-set-edit](outlet-notice-draft-undoes-a-later-set-edit.md) | A notice's draft undid a later edit of an AS set |
 | [outlet-notice-offers-drafts-that-no-leader-takes](outlet-notice-offers-drafts-that-no-leader-takes.md) | A notice offered drafts that no leader takes |
 | [outlet-old-certificate-keeps-a-refetched-receipt](outlet-old-certificate-keeps-a-refetched-receipt.md) | An outdated certificate kept a receipt that was fetched later |
-| [outlet-redrafted-allocation-has-no-date](outlet-redrafted-allocation-has-no-date.md) | An allocation made again from a notice's draft has no date (open) |
+| [outlet-redrafted-allocation-has-no-date](outlet-redrafted-allocation-has-no-date.md) | An allocation made again from a notice's draft had no date |
 | [outlet-replacing-an-aut-num-ends-a-sets-short-name](outlet-replacing-an-aut-num-ends-a-sets-short-name.md) | Replacing an AS number's record ended its sets' short names |
 | [outlet-set-aside-large-set-is-called-refused](outlet-set-aside-large-set-is-called-refused.md) | A large set change that was set aside came back as refused |
 | [outlet-verify-misses-an-undone-set-answer](outlet-verify-misses-an-undone-set-answer.md) | `verify` missed that an answer about a set was undone |
@@ -1030,6 +1044,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sync-members-addition-to-a-set-is-an-alarm](sync-members-addition-to-a-set-is-an-alarm.md) | `reconcile` raised an alarm at every run once a member had added to its AS set |
 | [sync-of-another-file-drops-the-note](sync-of-another-file-drops-the-note.md) | A sync of another file forgot a step whose outcome was unknown |
 | [sync-own-export-of-a-set-is-an-alarm](sync-own-export-of-a-set-is-an-alarm.md) | `reconcile` raised an alarm at an AS set as the registry exports it |
+| [sync-parts-a-deletion-from-a-crossing-row](sync-parts-a-deletion-from-a-crossing-row.md) | A hold parted a deletion from the row that crosses it |
 | [sync-piece-hides-a-lost-part](sync-piece-hides-a-lost-part.md) | Another record's piece hid a lost part from a sync |
 | [sync-prunes-for-a-row-that-is-refused](sync-prunes-for-a-row-that-is-refused.md) | `record sync --prune` deleted a record, and its replacement was then refused |
 | [sync-sale-ends-a-set-whose-successor-is-held](sync-sale-ends-a-set-whose-successor-is-held.md) | `reconcile` lost an AS set that both dumps had |
