@@ -151,17 +151,20 @@ func (f *ruleFlags) open(cmd *cobra.Command) (in inquiry, draft *ruling.Draft, e
 	if draft, err = f.openRuling(c); err != nil {
 		return in, nil, err
 	}
-	if !draft.NamesTheSame(c.Ruling) {
-		found, err := f.auditAgain(cmd, c, *draft)
-		if err != nil {
-			return in, nil, err
+	if draft.NamesTheSame(c.Ruling) {
+		// A run that was killed may have left the files of two audits.
+		if in, err = f.inquire(cmd, c); err == nil {
+			return in, draft, nil
 		}
-		if !found.Replayed {
-			return in, nil, found.Refusal
-		}
-		c = explain.NewCase(found)
 	}
-	in, err = f.inquire(cmd, c)
+	found, err := f.auditAgain(cmd, c, *draft)
+	if err != nil {
+		return in, nil, err
+	}
+	if !found.Replayed {
+		return in, nil, found.Refusal
+	}
+	in, err = f.inquire(cmd, explain.NewCase(found))
 	return in, draft, err
 }
 
@@ -195,6 +198,7 @@ func (given givenItems) amend(in inquiry, draft *ruling.Draft, taken disputes.St
 		draft.SetStolen(theft.Key, theft.Index)
 	}
 	voids = append(voids, taken.DisownedBeforeThefts(draft)...)
+	taken.NoteDisowned(draft)
 	draft.KeepCertified(in.Chain().Effects(), in.Ruling)
 	taken.ExceptAccepted(draft)
 	for _, exception := range given.excepted {

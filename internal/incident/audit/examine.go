@@ -220,7 +220,8 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 	if drafted != nil {
 		return nil
 	}
-	return cmp.Or(a.Draft.RefuseUnknownKeys(a.Chain, r.Replay), ruling.RefuseVoidedCopies(r.Findings.Ruling, r.Replay), ruling.RefuseUnexceptedPages(r.Findings))
+	return cmp.Or(a.Draft.RefuseUnknownKeys(a.Chain, r.Replay), ruling.RefuseVoidedCopies(r.Findings.Ruling, r.Replay),
+		ruling.RefuseUndoneExceptions(a.Chain.Effects(), r.Findings), ruling.RefuseUnexceptedPages(r.Findings))
 }
 
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {

@@ -74,7 +74,8 @@ type Statement struct {
 	// suspect says that its holder may be the thief's own.
 	suspect bool
 	// opposed says that another file of its holder conflicts with it, if only one by a key that a thief may have removed.
-	opposed bool
+	opposed    bool
+	isAccepted bool
 	// genuine has the confirmed changes by each of the holder's keys that signed them, if a person accepted the file.
 	genuine map[sig.PublicKey][]uint64
 }
@@ -198,7 +199,7 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	for i, st := range all {
 		if st.Outcome != Refused && files[i].Accepted {
 			st.Outcome, st.Reasons, st.Cautions = Taken, nil, slices.Concat(st.Reasons, st.Cautions)
-			st.genuine = e.confirmedByKey(st)
+			st.isAccepted, st.genuine = true, e.confirmedByKey(st)
 		}
 	}
 	return all, nil

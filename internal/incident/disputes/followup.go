@@ -44,6 +44,19 @@ type leftToThefts struct {
 	keys []sig.PublicKey
 }
 
+// NoteDisowned has a draft remember what the accepted statements left to its thefts, since a later step may not be given them.
+func (all Statements) NoteDisowned(draft *ruling.Draft) {
+	for _, st := range all {
+		for _, left := range st.leftToThefts {
+			for _, key := range left.keys {
+				if theft := draft.TheftOf(key); st.isAccepted && theft != nil && theft.From != nil && *theft.From <= left.void.Index {
+					theft.AddDisowned(left.void.Index)
+				}
+			}
+		}
+	}
+}
+
 // DisownedBeforeThefts returns a void for each change that a statement left to a theft which the trustees have since dated later.
 func (all Statements) DisownedBeforeThefts(draft *ruling.Draft) (voids []rules.Void) {
 	for _, st := range all {

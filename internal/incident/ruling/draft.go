@@ -48,6 +48,10 @@ type DraftTheft struct {
 	From   *uint64       `json:"from,omitempty"`
 	Since  *time.Time    `json:"since,omitempty"`
 	Except []uint64      `json:"except,omitempty"`
+	// Genuine has the exceptions that lie before the start, which count again if that is moved back.
+	Genuine []uint64 `json:"genuine,omitempty"`
+	// Disowned has the changes that an accepted dispute left to this theft, which are voided if the start is moved past them.
+	Disowned []uint64 `json:"disowned,omitempty"`
 	// Unused says that the log need not name the key.
 	Unused bool `json:"unused,omitempty"`
 }

@@ -15,14 +15,38 @@ func (d *Draft) TheftOf(key sig.PublicKey) *DraftTheft {
 	return nil
 }
 
-// SetStolen has a key stolen from an entry on, whatever the draft said of it. Later exceptions stay.
+// SetStolen has a key stolen from an entry on, whatever start the draft gave it. A change that was found genuine, or was disowned, stays so.
 func (d *Draft) SetStolen(key sig.PublicKey, from uint64) {
 	if d.TheftOf(key) == nil {
 		d.Stolen = append(d.Stolen, DraftTheft{Key: key})
 	}
 	theft := d.TheftOf(key)
 	theft.From, theft.Since = &from, nil
-	theft.Except = slices.DeleteFunc(theft.Except, func(index uint64) bool { return index < from })
+	theft.AddExceptions(theft.Genuine...)
+	first, _ := slices.BinarySearch(theft.Except, from)
+	theft.Genuine, theft.Except = slices.Clone(theft.Except[:first]), theft.Except[first:]
+	for _, index := range d.disownedAndLeft(theft) {
+		d.Void = append(d.Void, DraftVoid{Index: &index})
+	}
+	theft.Disowned = slices.DeleteFunc(theft.Disowned, func(index uint64) bool { return index < from })
+}
+
+// disownedAndLeft returns the disowned changes that lie before a theft's start, and on which the draft says nothing else.
+func (d *Draft) disownedAndLeft(theft *DraftTheft) []uint64 {
+	if len(theft.Disowned) == 0 || theft.From == nil {
+		return nil
+	}
+	named := d.voided()
+	return slices.DeleteFunc(slices.Clone(theft.Disowned), func(index uint64) bool {
+		return index >= *theft.From || named[index] || slices.Contains(theft.Genuine, index)
+	})
+}
+
+// AddDisowned notes that a change is to fall, wherever the theft begins.
+func (t *DraftTheft) AddDisowned(index uint64) {
+	if !slices.Contains(t.Disowned, index) {
+		t.Disowned = append(t.Disowned, index)
+	}
 }
 
 // AddExceptions lets the key's signature count at some more entries.
@@ -89,15 +113,24 @@ func (d *Draft) Covers(r rules.Ruling) bool {
 // KeepCertified gives each theft the exceptions that earlier recoveries certified for its key, among the entries that
 // the ruling before did not have stolen. Each ruling's theft counts by itself, so one with an earlier date would otherwise undo them.
 func (d *Draft) KeepCertified(epochs []rules.Epoch, before rules.Ruling) {
-	for _, epoch := range epochs {
-		for _, old := range epoch.Ruling.Stolen {
-			theft := d.TheftOf(old.Key)
-			if theft == nil || theft.From == nil {
-				continue
-			}
-			theft.AddExceptions(slices.DeleteFunc(slices.Clone(old.Except), func(index uint64) bool {
-				return index < *theft.From || slices.ContainsFunc(before.Stolen, func(t rules.Theft) bool { return t.Key == old.Key && t.From <= index })
+	for i := range d.Stolen {
+		if theft := &d.Stolen[i]; theft.From != nil {
+			theft.AddExceptions(slices.DeleteFunc(certifiedExceptions(epochs, theft.Key), func(index uint64) bool {
+				return index < *theft.From || slices.ContainsFunc(before.Stolen, func(t rules.Theft) bool { return t.Key == theft.Key && t.From <= index })
 			})...)
 		}
 	}
+}
+
+// certifiedExceptions returns, in order, the entries that any epoch's ruling excepts from a key's theft.
+func certifiedExceptions(epochs []rules.Epoch, key sig.PublicKey) (indexes []uint64) {
+	for _, epoch := range epochs {
+		for _, theft := range epoch.Ruling.Stolen {
+			if theft.Key == key {
+				indexes = append(indexes, theft.Except...)
+			}
+		}
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }

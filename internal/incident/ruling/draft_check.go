@@ -41,6 +41,9 @@ func (d *Draft) CheckIndexes(tree *stitch.Tree) error {
 		if err := cmp.Or(checkTheft(theft, tree), d.checkRepeats(theft)); err != nil {
 			return err
 		}
+		if left := d.disownedAndLeft(&theft); len(left) > 0 {
+			return fmt.Errorf(`the theft of %s now begins after entry %d, which its holder disowned: move that from "disowned" to "void", or take it out`, theft.Key, left[0])
+		}
 	}
 	if d.VoidIrregular != nil {
 		if err := d.VoidIrregular.Check(tree.Size()); err != nil {
@@ -70,6 +73,9 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 		return fmt.Errorf("the ruling has %s stolen from entry %d, and the log has only %d: that would void nothing",
 			theft.Key, *theft.From, tree.Size())
 	}
+	if i := slices.IndexFunc(theft.Genuine, func(index uint64) bool { return theft.From == nil || index >= *theft.From }); i >= 0 {
+		return fmt.Errorf(`the theft of %s may now cover entry %d, which was found genuine: move that from "genuine" to "except", or take it out`, theft.Key, theft.Genuine[i])
+	}
 	reader := tree.NewReader()
 	for _, index := range theft.Except {
 		b := reader.Entry(index)
@@ -83,6 +89,30 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 		if theft.From != nil && index < *theft.From {
 			return fmt.Errorf("the ruling excepts entry %d from the theft of %s, which only begins at entry %d: check both",
 				index, theft.Key, *theft.From)
+		}
+	}
+	return nil
+}
+
+// RefuseUndoneExceptions refuses a ruling that undoes, without naming it, a change which an earlier recovery excepted
+// from the theft of the same key. Each ruling's theft counts by itself, and a file does not show whether an exception was forgotten.
+func RefuseUndoneExceptions(epochs []rules.Epoch, f *findings.Findings) *findings.Refusal {
+	for _, theft := range f.Ruling.Stolen {
+		var undone []uint64
+		for _, index := range certifiedExceptions(epochs, theft.Key) {
+			if index < theft.From || slices.Contains(theft.Except, index) || slices.ContainsFunc(f.Ruling.Void, func(v rules.Void) bool { return v.Index == index }) {
+				continue
+			}
+			if c := f.Skipped(index); c != nil && !c.Earlier {
+				undone = append(undone, index)
+			}
+		}
+		if len(undone) > 0 {
+			return &findings.Refusal{
+				Cause:  findings.UnmatchedRuling,
+				Reason: fmt.Sprintf("the theft of %s undoes entry %d, which an earlier recovery certified as genuine", theft.Key, undone[0]),
+				WayOn:  fmt.Sprintf(`Name each of the entries %v under that key's "except" if it is to stand, or under "void" if it is to fall.`, undone),
+			}
 		}
 	}
 	return nil
