@@ -22,11 +22,11 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 
 ## Rulings, recoveries and workers
 
-- Seen: if the trustees pass on an erasure that a later ruling voids, every audit and backup then exits 4 for that document. Once, in such a run, `recover` kept exiting 6 for 7 unread documents and three replicas stayed at 503; its data was not kept.
+- Seen: if the trustees pass on an erasure that a later ruling voids, every audit and backup then exits 4 for that document. Once, in such a run, `recover` kept exiting 6 for 7 unread documents and three replicas stayed at 503; its data was not kept. (The status is right, and the 503 was not reproduced: [incident-voided-erasure-was-passed-on](bugs/incident-voided-erasure-was-passed-on.md).)
 - Read: progress of 0.11.0 from before a loss still stands in for nothing.
 - Read: a false seal that 0.12.0 had found beyond entries since lost is forgotten on the upgrade.
 - Read: a hand-made forgery of version 6 that blanks only a set's edit is not listed after an adoption.
-- Read: `rule --stolen KEY@LATER` voids a disowned change only if the dispute is given again.
+- Read: `rule --stolen KEY@LATER` voids a disowned change only if the dispute is given again. (Fixed.)
 - Read: the replay up to an adoption uses no workers, runs even if no set ever had a page, and follows the fence under `--fence-anyway`. It was not timed at full size.
 - Read: with trustees who sign apart, `--irregular keep` still lets a refusal that is not about the ruling hold up the fence.
 
@@ -69,18 +69,18 @@ Read only:
 ## Leads from testing 0.12.0: the tools of an incident
 
 Seen, with no script:
-1. A recovery soon after an upkeep that replaced all mirrors says "final: 1 missing" of a document that only the dropped mirrors held (they gave 503 for documents then). It seems never to ask them. The replicas fetched it later. Once.
-2. An upkeep to all-new mirrors is signed and never opens, and the replicas are lost. `recover` fences, and is then refused (`missing-entries`), also with the upkeep's directory as it advises. It never names the old mirrors, whose URLs as `--source` do work.
-3. A killed `rule` can leave "holds no state for its findings", so the same command fails until an audit. Three times.
+1. A recovery soon after an upkeep that replaced all mirrors says "final: 1 missing" of a document that only the dropped mirrors held (they gave 503 for documents then). It seems never to ask them. The replicas fetched it later. Once. (Fixed.)
+2. An upkeep to all-new mirrors is signed and never opens, and the replicas are lost. `recover` fences, and is then refused (`missing-entries`), also with the upkeep's directory as it advises. It never names the old mirrors, whose URLs as `--source` do work. (Fixed.)
+3. A killed `rule` can leave "holds no state for its findings", so the same command fails until an audit. Three times. (Fixed.)
 4. After an audit between two runs of `recover --member-key`, the next exits 1, and advises `trustee check` in that `--dir`. The manual says that a check refuses such a directory. Seen once; the advice was not tried.
 5. Adding a second `--member-key` after the trustees signed drops their signatures on the first member's unchanged order. The guide asks for them again. Once.
 6. `trustee check --wait` calls the last saved round "unwitnessed entries".
 
 By reading:
-7. `addLate` marks documents unsent only in later runs, so what the first run restores after the delivery (over 4 MiB, or from a URL) goes to no `--deliver` replica.
-8. A rerun without `--deliver` removes `documents.unsent` having sent nothing.
-9. `rule --stolen KEY@LATER` deletes earlier exceptions, and correcting the start does not bring them back (R43).
-10. `--member-key` is not tried before the fence, is not in intent.json, and is checked only against this record's stolen keys.
+7. `addLate` marks documents unsent only in later runs, so what the first run restores after the delivery (over 4 MiB, or from a URL) goes to no `--deliver` replica. (Fixed.)
+8. A rerun without `--deliver` removes `documents.unsent` having sent nothing. (Fixed.)
+9. `rule --stolen KEY@LATER` deletes earlier exceptions, and correcting the start does not bring them back (R43). (Fixed.)
+10. `--member-key` is not tried before the fence, is not in intent.json, and is checked only against this record's stolen keys. (Fixed, but for intent.json.)
 
 Not tried: `takes-custody` and `RefuseVoidedCopies` (only read), holes and cuts in sequences, TLS, 40 witnesses.
 
@@ -118,13 +118,13 @@ Scripts: lib-outlet/faults (load, faults and checker; SEED, DURATION, OLD=1), an
 ## What a recovery hands on
 
 Seen:
-- A later run copies into the seed a document that an order of the new epoch has erased, if an old replica's URL still serves it. 0.12.0 did not. No node kept or served it, and the manual says that no erasure reaches a seed.
-- Once the epoch is open, no request is signed for a dropped mirror behind a proxy, and an old replica serves only a trustee's `--document-key`. Their documents count as unread: exit 6.
-- A later run without `--deliver` adds documents to the seed, warns and exits 0. The replica that got the seed earlier stays incomplete.
-- A theft that is dated back by editing the ruling's file still drops a certified exception. The audit lists the change as voided.
+- A later run copies into the seed a document that an order of the new epoch has erased, if an old replica's URL still serves it. 0.12.0 did not. No node kept or served it, and the manual says that no erasure reaches a seed. (Fixed.)
+- Once the epoch is open, no request is signed for a dropped mirror behind a proxy, and an old replica serves only a trustee's `--document-key`. Their documents count as unread: exit 6. (Fixed for the mirror.)
+- A later run without `--deliver` adds documents to the seed, warns and exits 0. The replica that got the seed earlier stays incomplete. (Fixed.)
+- A theft that is dated back by editing the ruling's file still drops a certified exception. The audit lists the change as voided. (Fixed.)
 - With no quorum of witnesses answering, a waiting `--fence-anyway` came to say so 30 s later than in 0.12.0.
 
-By reading: documents that only the mirrors of an earlier upkeep hold are still called missing.
+By reading: documents that only the mirrors of an earlier upkeep hold are still called missing. (Fixed.)
 
 
 ## Holds, status and thawed replicas

@@ -56,7 +56,7 @@ func OpenCopyOf(ctx context.Context, chain *trust.Chain, location string, key *s
 	if !IsURL(location) {
 		return openDirectory(location)
 	}
-	r := NewRemote(location, key, fetch.NewRoute(ctx, defaultClient)).Under(func() *trust.Config { return signedConfig(chain) })
+	r := NewRemote(location, key, fetch.NewRoute(ctx, defaultClient)).admitAsIn(chain)
 	// The checkpoints come first, so that the log covers them.
 	var witnessed []byte
 	var witnessedErr error

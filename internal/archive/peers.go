@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -60,21 +61,46 @@ func names(chain *trust.Chain, url string) bool {
 // a recovery they may have the only copy of a document. They may not read later ones, so
 // each request names its mirror, which then cannot pass it on.
 func (o *otherCopies) replacedMirrors(chain *trust.Chain, key *sig.PrivateKey) (mirrors []searched) {
-	if chain == nil || key == nil {
+	if key == nil {
 		return nil
 	}
-	seen := map[sig.PublicKey]bool{}
-	for _, e := range slices.Backward(chain.Epochs()) {
-		for _, m := range e.Config.Mirrors.Members {
-			if url := cmp.Or(o.dial[m.URL], m.URL); !seen[m.Key] && e != chain.Current() && url != "" {
-				remote := NewRemote(url, key, o.client).OnlyFor(m.Key)
-				if !o.isDialled(url) {
-					remote.Under(func() *trust.Config { return &e.Record.Config })
-				}
-				mirrors = append(mirrors, searched{remote, m.Key, true})
+	for m, signed := range RetiredMirrors(chain) {
+		if url := cmp.Or(o.dial[m.URL], m.URL); url != "" {
+			remote := NewRemote(url, key, o.client).OnlyFor(m.Key)
+			if !o.isDialled(url) {
+				remote.Under(func() *trust.Config { return signed })
 			}
-			seen[m.Key] = true
+			mirrors = append(mirrors, searched{remote, m.Key, true})
 		}
 	}
 	return mirrors
+}
+
+// RetiredMirrors yields, the latest first, each mirror that only earlier epochs of a chain list, with the last signed Config that does. chain may be nil.
+func RetiredMirrors(chain *trust.Chain) iter.Seq2[trust.Cosigner, *trust.Config] {
+	return func(yield func(trust.Cosigner, *trust.Config) bool) {
+		if chain == nil {
+			return
+		}
+		seen := map[sig.PublicKey]bool{}
+		for _, e := range slices.Backward(chain.Epochs()) {
+			for _, m := range e.Config.Mirrors.Members {
+				if !seen[m.Key] && e != chain.Current() && !yield(m, &e.Record.Config) {
+					return
+				}
+				seen[m.Key] = true
+			}
+		}
+	}
+}
+
+// admitAsIn makes r sign only as far as a chain, which may be nil, trusts the node at its URL: as one of the newest epoch, or as a retired mirror.
+func (r *Remote) admitAsIn(chain *trust.Chain) *Remote {
+	isHere := func(url string) bool { return strings.TrimSuffix(url, "/") == r.URL }
+	for m, signed := range RetiredMirrors(chain) {
+		if isHere(m.URL) && !slices.ContainsFunc(Nodes(chain), isHere) {
+			return r.OnlyFor(m.Key).Under(func() *trust.Config { return signed })
+		}
+	}
+	return r.Under(func() *trust.Config { return signedConfig(chain) })
 }

@@ -75,21 +75,7 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 
 func TestOneNodesWordDoesNotHideThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
 	t.Parallel()
-	m, own := newMirrors(t, stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
-	m.pass(t, m.open(t, own))
-	whole := m.archive.Handler(nil)
-	lost := http.StripPrefix("/log", tiles.Handler(entriesLost{m.archive.Log}, nil))
-	// probedAt sends a node's probes to one handler, and its other requests to another.
-	probedAt := func(probes, rest http.Handler, marks ...string) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if slices.ContainsFunc(marks, func(mark string) bool { return strings.Contains(r.URL.Path, mark) }) {
-				probes.ServeHTTP(w, r)
-			} else {
-				rest.ServeHTTP(w, r)
-			}
-		})
-	}
-	liar := probedAt(whole, lost, "/held/", ".p/1")
+	whole, lost, liar, onlyKept := nodesWithAChunk(t)
 	earlierLiar := probedAt(http.NotFoundHandler(), liar, "/held/")
 	for name, c := range map[string]struct {
 		nodes []http.Handler
@@ -99,17 +85,46 @@ func TestOneNodesWordDoesNotHideThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
 		"one has it":                             {[]http.Handler{whole, lost, lost}, 0},
 		"two of an earlier release are not read": {[]http.Handler{earlierLiar, earlierLiar}, 0},
 	} {
+		if alone := onlyKept(c.nodes...); len(alone) != c.alone {
+			t.Errorf("%s: chunks %v are called only kept", name, alone)
+		}
+	}
+}
+
+func TestKnownIssueALoneNodesWordHidesThatItHasLostAChunk(t *testing.T) {
+	t.Parallel()
+	if _, _, liar, onlyKept := nodesWithAChunk(t); len(onlyKept(liar)) != 1 {
+		t.Skip("known issue: with no other node to deny it, the liar is not read")
+	}
+}
+
+// probedAt sends a node's probes to one handler, and its other requests to another.
+func probedAt(probes, rest http.Handler, marks ...string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.ContainsFunc(marks, func(mark string) bool { return strings.Contains(r.URL.Path, mark) }) {
+			probes.ServeHTTP(w, r)
+		} else {
+			rest.ServeHTTP(w, r)
+		}
+	})
+}
+
+// nodesWithAChunk returns three kinds of node for a chunk that the own copy has, and a search among any of them.
+func nodesWithAChunk(t *testing.T) (whole, lost, liar http.Handler, onlyKept func(...http.Handler) []uint64) {
+	m, own := newMirrors(t, stitch.ChunkSize), Sources{OwnCopy: filepath.Join(t.TempDir(), "copy")}
+	m.pass(t, m.open(t, own))
+	whole, lost = m.archive.Handler(nil), http.StripPrefix("/log", tiles.Handler(entriesLost{m.archive.Log}, nil))
+	return whole, lost, probedAt(whole, lost, "/held/", ".p/1"), func(nodes ...http.Handler) []uint64 {
 		var sources []stitch.Source
-		for _, node := range c.nodes {
+		for _, node := range nodes {
 			log, err := tiles.Dial(t.Context(), "http://127.0.0.1/log", &http.Client{Transport: slowNode{node, 0}})
 			must(t, err)
 			sources = append(sources, NewSource(t.Context(), &archive.Copy{Name: "http://127.0.0.1", Log: log}))
 		}
 		pool := stitch.NewPool(t.Context(), append(sources, newKeeper(own, nil))...)
-		log := NewLog(pool.Prove(stitch.ChunkSize, merkle.RootOf(m.entries, 0, nil), stitch.Exhaustive), nil)
-		if alone, err := log.OnlyKept(t.Context()); err != nil || len(alone) != c.alone {
-			t.Errorf("%s: chunks %v are called only kept: %v", name, alone, err)
-		}
+		alone, err := NewLog(pool.Prove(stitch.ChunkSize, merkle.RootOf(m.entries, 0, nil), stitch.Exhaustive), nil).OnlyKept(t.Context())
+		must(t, err)
+		return alone
 	}
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both happen once in a pass. The same run now reads 2,290 MiB.
 
-**Test.** None counts the bytes. They were measured once on each side, on the real programs.
+**Test.** `TestASeedIsOpenedAndSummedOnceForAllItsLateDocuments`, which came after the fix. The bytes were measured once on each side, on the real programs.
 
 **Cost.** None.

@@ -108,6 +108,7 @@ func (f *recoverFlags) options(cmd *cobra.Command) (o recovery.Options, err erro
 	if f.members, err = input.Each(f.memberKeys, memberkeys.Parse); err != nil {
 		return o, err
 	}
+	o.Members = f.members
 	if f.keyDir != "" {
 		if err := f.makeKeys(cmd.Context(), o.Setup); err != nil {
 			return o, err

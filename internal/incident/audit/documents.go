@@ -36,17 +36,20 @@ func (a *Auditor) documentTokens() *documents.Tokens {
 	return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepForRecovery}
 }
 
-// ExcuseLaterErasures lets the check of documents replay on from this audit, to find the erasures after its head.
-// chain must end with the epoch that now takes writes. Call it after FinishDocuments.
+// ExcuseLaterErasures takes the LaterErasures out of the findings. Call it after FinishDocuments.
 func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
-	if r.Documents == nil {
-		return
+	if r.Documents != nil {
+		r.Documents.ExcuseLaterErasures(ctx, r.Findings, r.LaterErasures(ctx, chain))
 	}
+}
+
+// LaterErasures replays on from this audit, to find the erasures after its head. chain must end with the epoch that now takes writes.
+func (r *Result) LaterErasures(ctx context.Context, chain *trust.Chain) documents.LaterErasures {
 	job := replay.Job{Scratch: r.job.Scratch, Workers: r.job.Workers}
 	if r.Replay != nil && r.Replay.State != nil { // a recovery frees the state once it has a seed
 		job.From = r.Replay
 	}
-	r.Documents.ExcuseLaterErasures(ctx, chain, r.Findings, job)
+	return r.Documents.LaterErasures(ctx, chain, r.Findings, job)
 }
 
 // ReopenDocuments takes up the documents of the findings that a recovery wrote in dir, with their sources and any more.

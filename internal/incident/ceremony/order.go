@@ -26,16 +26,26 @@ type MemberKey struct {
 	Key    sig.PublicKey
 }
 
+// Check says why no order could give the key, in the state that a ruling leads to.
+func (k MemberKey) Check(s *state.State, ruling rules.Ruling) error {
+	_, _, err := k.holderIn(s, ruling)
+	return err
+}
+
+func (k MemberKey) holderIn(s *state.State, ruling rules.Ruling) (id entry.HolderID, holder rules.Holder, _ error) {
+	if s.Marked(rules.Mark{Kind: rules.MarkStolen, Hash: entry.Hash(k.Key)}) || slices.ContainsFunc(ruling.Stolen, func(t rules.Theft) bool { return t.Key == k.Key }) {
+		return id, holder, fmt.Errorf("the key for %q is ruled stolen: have the member make a new one", k.Holder)
+	}
+	return findHolder(s, k.Holder)
+}
+
 // DraftOrder returns the order that replaces those holders' keys. recovered is the record's state.
 func DraftOrder(record *trust.Record, recovered *state.State, keys []MemberKey) (order client.Bundle, _ error) {
 	ops := map[entry.HolderID]*entry.BindKeys{}
 	for _, k := range keys {
-		id, holder, err := findHolder(recovered, k.Holder)
+		id, holder, err := k.holderIn(recovered, record.Ruling)
 		if err != nil {
 			return nil, err
-		}
-		if slices.ContainsFunc(record.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == k.Key }) {
-			return nil, fmt.Errorf("the key for %q is ruled stolen: have the member make a new one", k.Holder)
 		}
 		if ops[id] == nil {
 			ops[id] = &entry.BindKeys{Bindings: []entry.Binding{{Holder: id}}}

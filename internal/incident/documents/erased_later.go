@@ -3,6 +3,7 @@ package documents
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
@@ -20,37 +21,80 @@ import (
 // Documents are checked after the head is settled, and a registry that takes writes goes on erasing
 // meanwhile. Only the saved log can excuse an absent document: a node's own word would hide any loss.
 
-// ExcuseLaterErasures takes out of the findings the absent documents that a valid change,
-// saved after the head, has erased.
-// chain must end with the epoch that now takes writes. Call it after Finish.
+// LaterErasures finds the valid erasures that were saved after the findings' head. It reads and replays only once it must.
+type LaterErasures struct {
+	// asked has the documents that any later entry, valid or not, asks to erase. Past maxMissing, which takes a flood, any may be.
+	asked func() map[document.Key]bool
+	// valid returns those that the valid ones erase, and the log in which it found them.
+	valid func() ([]findings.Document, *provenlog.Log)
+}
+
+// LaterErasures needs a chain that ends with the epoch that now takes writes.
 // job has only what a replay of the later entries may go on from, and its scratch and workers.
-func (d *Check) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain, f *findings.Findings, job replay.Job) {
-	absent := d.mayBeAbsent(f)
-	if absent == nil {
-		return
-	}
+func (d *Check) LaterErasures(ctx context.Context, chain *trust.Chain, f *findings.Findings, job replay.Job) LaterErasures {
 	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
-	skipped := d.copies.Given.SkipMirrors
-	locations := slices.Concat(locationsBut(f, skippedURLs(chain, skipped)), mirrorURLs(chain, skipped))
-	copies := provenlog.Sources{Locations: locations}.Open(ctx, chain)
-	tree := savedPast(copies, chain, f)
-	if tree == nil || !asksToErase(ctx, tree, f.Head.Size, absent) {
-		return
-	}
-	// The log key can have any entry saved, so only a replay tells which erasures are valid.
-	job.Size = tree.Size()
-	if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
-		job.Pending = f.Ruling
-	}
-	log := provenlog.NewLog(tree, provenlog.Lost(chain.Records(0)...))
-	later, err := copies.Replay(ctx, log, chain, job)
-	if err != nil {
-		return // nothing is shown to excuse them
-	}
-	marks := slices.DeleteFunc(slices.Clone(later.Erasures), func(m rules.Mark) bool {
-		return !absent(document.Key{Index: m.Index, Hash: m.Hash})
+	open := sync.OnceValues(func() (*provenlog.Copies, *stitch.Tree) {
+		skipped := d.copies.Given.SkipMirrors
+		locations := slices.Concat(locationsBut(f, skippedURLs(chain, skipped)), mirrorURLs(chain, skipped))
+		copies := provenlog.Sources{Locations: locations}.Open(ctx, chain)
+		return copies, savedPast(copies, chain, f)
 	})
-	d.excuse(ctx, f, log.Again(), ErasedBy(tree, marks, later.Ledger.Store))
+	asked := sync.OnceValue(func() map[document.Key]bool {
+		_, tree := open()
+		return askedToErase(ctx, tree, f.Head.Size)
+	})
+	// The log key can have any entry saved, so only a replay tells which erasures are valid.
+	valid := sync.OnceValues(func() ([]findings.Document, *provenlog.Log) {
+		copies, tree := open()
+		job.Size = tree.Size()
+		if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
+			job.Pending = f.Ruling
+		}
+		log := provenlog.NewLog(tree, provenlog.Lost(chain.Records(0)...))
+		later, err := copies.Replay(ctx, log, chain, job)
+		if err != nil {
+			return nil, nil // nothing is shown to be erased
+		}
+		marks := slices.DeleteFunc(slices.Clone(later.Erasures), func(m rules.Mark) bool {
+			return len(asked()) <= maxMissing && !asked()[document.Key{Index: m.Index, Hash: m.Hash}]
+		})
+		return ErasedBy(tree, marks, later.Ledger.Store), log
+	})
+	return LaterErasures{asked, valid}
+}
+
+// among returns the wanted documents that are erased, and if there are any, the log.
+func (e LaterErasures) among(wanted func(document.Key) bool) ([]findings.Document, *provenlog.Log) {
+	for k := range e.asked() {
+		if wanted(k) || len(e.asked()) > maxMissing {
+			erased, log := e.valid()
+			return slices.DeleteFunc(slices.Clone(erased), func(doc findings.Document) bool { return !wanted(doc.Key()) }), log
+		}
+	}
+	return nil, nil
+}
+
+// Without takes the erased ones out of docs.
+func (e LaterErasures) Without(docs []document.Document) []document.Document {
+	stays := map[document.Key]bool{}
+	for _, doc := range docs {
+		stays[doc.Key] = true
+	}
+	erased, _ := e.among(func(k document.Key) bool { return stays[k] })
+	for _, doc := range erased {
+		delete(stays, doc.Key())
+	}
+	return slices.DeleteFunc(docs, func(doc document.Document) bool { return !stays[doc.Key] })
+}
+
+// ExcuseLaterErasures takes out of the findings the absent documents that a valid change,
+// saved after the head, has erased. Call it after Finish.
+func (d *Check) ExcuseLaterErasures(ctx context.Context, f *findings.Findings, later LaterErasures) {
+	if absent := d.mayBeAbsent(f); absent != nil {
+		if erased, log := later.among(absent); log != nil {
+			d.excuse(ctx, f, log.Again(), erased)
+		}
+	}
 }
 
 // mayBeAbsent returns a test for the documents that some source may lack with no excuse, or nil if there are none.
@@ -94,19 +138,20 @@ func (d *Check) excuse(ctx context.Context, f *findings.Findings, log *provenlog
 	d.Report(f, f.Documents.Erased)
 }
 
-// asksToErase reports whether any entry from index first on, valid or not, asks to erase a wanted document.
-func asksToErase(ctx context.Context, tree *stitch.Tree, first uint64, wanted func(document.Key) bool) bool {
-	reader := tree.NewReader()
-	for index := first; index < tree.Size() && ctx.Err() == nil; index++ {
-		change := document.ParseUnlessRecord(reader.Entry(index))
-		if change == nil {
-			continue
-		}
-		if op, ok := change.Op.(*entry.Erase); ok && wanted(erasure.Named(op)) {
-			return true
+// askedToErase returns the documents before index first that any entry from there on asks to erase. tree may be nil.
+func askedToErase(ctx context.Context, tree *stitch.Tree, first uint64) map[document.Key]bool {
+	if tree == nil {
+		return nil
+	}
+	asked, reader := map[document.Key]bool{}, tree.NewReader()
+	for index := first; index < tree.Size() && len(asked) <= maxMissing && ctx.Err() == nil; index++ {
+		if change := document.ParseUnlessRecord(reader.Entry(index)); change != nil {
+			if op, ok := change.Op.(*entry.Erase); ok && op.Index < first {
+				asked[erasure.Named(op)] = true
+			}
 		}
 	}
-	return false
+	return asked
 }
 
 func mirrorURLs(chain *trust.Chain, skipped []string) (urls []string) {

@@ -30,18 +30,34 @@ func (d *Check) Sources() (locations []string) {
 	return locations
 }
 
-// HandOn stores the documents of the findings' head that are not erased, and are in no reachable source, as far as
-// the other sources give them. It counts the rest.
-func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog.Log, h Handover) (left int, _ error) {
+// finders returns one for the nodes that are reachable, and one for all sources that are not.
+func (d *Check) finders(isReachable func(location string) bool) (nodes, rest *document.Finder) {
 	var reachable, others []document.Source
 	for _, src := range d.copies.Opened {
-		if !h.Reachable(src.Name()) {
+		if !isReachable(src.Name()) {
 			others = append(others, src.DocumentSource())
 		} else if src.Remote {
 			reachable = append(reachable, src.DocumentSource())
 		}
 	}
-	nodes, rest := document.NewFinder(reachable), document.NewFinder(others)
+	return document.NewFinder(reachable), document.NewFinder(others)
+}
+
+// NodesGive reports whether each of some sorted documents can be fetched from a reachable node.
+func (d *Check) NodesGive(ctx context.Context, docs []document.Document, isReachable func(location string) bool) bool {
+	keys, found := make([]document.Key, len(docs)), make([]bool, len(docs))
+	for i, doc := range docs {
+		keys[i] = doc.Key
+	}
+	nodes, _ := d.finders(isReachable)
+	nodes.FindScattered(ctx, keys, found, func(document.Key, []byte) {})
+	return !slices.Contains(found, false)
+}
+
+// HandOn stores the documents of the findings' head that are not erased, and are in no reachable source, as far as
+// the other sources give them. It counts the rest.
+func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog.Log, h Handover) (left int, _ error) {
+	nodes, rest := d.finders(h.Reachable)
 	erased := map[document.Key]bool{}
 	for _, doc := range f.Documents.Erased {
 		erased[doc.Key()] = true

@@ -47,7 +47,7 @@ func (r *recovery) tryAll(ctx context.Context) error {
 
 const orFenceAnyway = "To stop an intruder's writes first, add --fence-anyway."
 
-// tryRuling audits the running registry, if there is a ruling or a known irregular change, so that the trustees
+// tryRuling audits the running registry, if there is a ruling, a member's key or a known irregular change, so that the trustees
 // hear of any refusal before they sign. Whatever it finds, getReady audits again if a later pass sends the fence.
 func (r *recovery) tryRuling(ctx context.Context) error {
 	if r.Ruling != nil {
@@ -58,7 +58,7 @@ func (r *recovery) tryRuling(ctx context.Context) error {
 	hasRuling := r.Ruling != nil && (r.Ruling.RulesOnChanges() || !r.Ruling.AdoptQuarantine.IsZero())
 	// Keep covers only what an audit here has listed. Trustees at hand lose nothing by hearing that from getReady.
 	keeps := r.intent.Ruling.Irregular == findings.Keep && !r.trusteesAreAtHand()
-	if r.FenceAnyway || r.live != nil || !hasRuling && !keeps && !findings.KnowsOfIrregular(r.Dir, r.Chain) {
+	if r.FenceAnyway || r.live != nil || !hasRuling && !keeps && len(r.Members) == 0 && !findings.KnowsOfIrregular(r.Dir, r.Chain) {
 		return nil
 	}
 	r.Log.Printf("checking, before the fence, that the ruling is usable and decides on every irregular change")
@@ -148,6 +148,11 @@ func (r *recovery) auditLive(ctx context.Context, keep bool) (err error) {
 	if !f.Refusal.IsOfRuling() {
 		if _, _, err := r.checkNewKeys(result.Replay); err != nil {
 			return fmt.Errorf("%w: %w", errNewKeys, err)
+		}
+		for _, member := range r.Members {
+			if err := member.Check(result.Replay.State, f.Ruling); err != nil {
+				return fmt.Errorf("%w: --member-key: %w", errNewKeys, err)
+			}
 		}
 		if !keep {
 			result.KeepAdoptedPages(ctx)

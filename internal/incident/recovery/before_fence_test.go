@@ -2,6 +2,8 @@ package recovery_test
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
@@ -90,6 +93,54 @@ func TestWhatTheLogRulesOutIsRefusedBeforeTheFence(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// While no cosigner fails and no entry is lost, a run that has sent the fence is not refused, whatever is wrong with the log or the options.
+func TestWhatPassesTheChecksBeforeTheFenceIsNotRefusedAfterIt(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			l, random := newSharedLog(t), rand.New(rand.NewPCG(seed, 2))
+			o, beyond, first := &l.options, uint64(1<<30), uint64(1)
+			theft := l.admitted(&entry.RemoveContact{Holder: l.holders[0], Key: l.Key("owner0").Public()}, l.Key("second"))
+			l.save(l.in)
+			if random.IntN(2) == 0 {
+				l.signFenceInPlace()
+			}
+			if random.IntN(2) == 0 {
+				l.round(l.signed(l.enrolment("THIEF", "thief"), l.Key("thief")), false)
+			}
+			if random.IntN(2) == 0 {
+				l.round(l.signed(l.sale(0, 1), l.Key("owner0"), l.Key("owner1"), l.registrar), false)
+			}
+			l.save(l.in)
+			stolen := func(name string, from *uint64) *ruling.Draft {
+				return &ruling.Draft{Stolen: []ruling.DraftTheft{{Key: l.Key(name).Public(), From: from}}}
+			}
+			rulings := []*ruling.Draft{{}, stolen("second", &theft.Index), stolen("typo", &first), {Void: []ruling.DraftVoid{{Index: &beyond}}}, {Keep: []uint64{theft.Index}}}
+			members := [][]ceremony.MemberKey{nil, nil, {{Holder: "NOBODY", Key: l.Key("new").Public()}}}
+			sound := o.Pool
+			pools := []entry.Setup{sound, sound, {Contacts: []entry.Contact{{Key: l.registrar.Public(), Roles: entry.AllRoles}}}}
+			for try := 0; ; try++ {
+				down := l.mirrors[:random.IntN(3)]
+				o.Ruling, o.Members, o.Pool = rulings[random.IntN(len(rulings))], members[random.IntN(3)], pools[random.IntN(3)]
+				o.Irregular = []findings.Decision{"", findings.Keep, findings.Void}[random.IntN(3)]
+				if try >= 6 { // A decision to keep covers only what a run has listed, so this may take two.
+					down, o.Ruling, o.Members, o.Pool, o.Irregular = nil, rulings[0], nil, sound, findings.Keep
+				}
+				setDown(true, down...)
+				_, err := recovery.Run(t.Context(), *o)
+				setDown(false, down...)
+				if err == nil && o.Members == nil {
+					return
+				}
+				if err == nil || l.fencedAgain() || try == 7 {
+					t.Fatalf("try %d, with %d mirrors down and members %v: fenced: %t, and it ended with: %v", try, len(down), o.Members, l.fencedAgain(), err)
+				}
+			}
+		})
 	}
 }
 

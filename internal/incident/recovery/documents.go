@@ -78,11 +78,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 		return err
 	}
 	restored := result.Documents.FetchRestored(ctx, f, maxSeedDocuments, false)
-	add := r.addLate
-	if r.examined != nil { // the replicas may not serve yet, and can fetch these for themselves
-		add = r.dir.addToSeed
-	}
-	if err := errors.Join(ctx.Err(), add(restored)); err != nil {
+	if err := errors.Join(ctx.Err(), r.addRestored(ctx, result, restored)); err != nil {
 		return err
 	}
 	if err := r.past.keepFinalFindings(r.certificate); err != nil {
@@ -119,10 +115,14 @@ func (r *recovery) seekDocuments(ctx context.Context, f *findings.Findings) (*au
 	}
 	// The audit read only the mirrors that had answered it.
 	isUnasked := func(url string) bool { return !slices.Contains(result.Documents.Sources(), url) }
-	if f.DocumentsUnread > 0 || f.DocumentsMissing > 0 && slices.ContainsFunc(r.allMirrors(), isUnasked) {
+	mirrors := r.allMirrors()
+	if f.DocumentsUnread+f.DocumentsMissing > 0 {
+		mirrors = append(mirrors, r.earlierMirrors(ctx)...)
+	}
+	if f.DocumentsUnread > 0 || f.DocumentsMissing > 0 && slices.ContainsFunc(mirrors, isUnasked) {
 		r.Log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
 		sources := r.documentSources()
-		sources.Locations = append(sources.Locations, r.allMirrors()...)
+		sources.Locations = append(sources.Locations, mirrors...)
 		if result, err = audit.ReopenDocuments(ctx, r.Dir, r.atNewAddresses(r.Verified.Chain), f, sources, result); err != nil {
 			return nil, err
 		}

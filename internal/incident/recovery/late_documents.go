@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/document"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/retry"
 )
 
 // Once the seed is written, documents may turn up in a source that is out of the new nodes' reach. A replica
@@ -20,46 +22,82 @@ import (
 // documentsUnsent is an empty file that is there from before such documents go into the seed until a replica has them.
 const documentsUnsent = "documents.unsent"
 
+// seedSent is an empty file that is there from before the seed is first delivered. A later run may not name those replicas.
+const seedSent = "seed.sent"
+
+// deliverSeed gives the finished seed to the replicas that wait for it.
+func (r *recovery) deliverSeed(ctx context.Context) error {
+	var unnoted error
+	if len(r.Deliver) > 0 && !r.dir.has(seedSent) {
+		unnoted = r.dir.write(seedSent, nil) // which must not keep writes stopped
+	}
+	r.Undelivered = r.seed.sender.Finish(ctx, r.dir.path(workdir.SeedDir), r.Record.StateRoot)
+	return unnoted
+}
+
+// wasDelivered reports whether some replica may have a seed that does not follow this directory's.
+func (r *recovery) wasDelivered() bool { return len(r.Deliver) > 0 || r.dir.has(seedSent) }
+
 // handOnDocuments adds such documents to the seed. If any source is out of reach, it counts those that no source gave.
 func (r *recovery) handOnDocuments(ctx context.Context, result *audit.Result, in reach) (left int, err error) {
 	if !slices.ContainsFunc(result.Documents.Sources(), in.lacks) {
 		return 0, nil
 	}
-	// The seed is opened and summed once, since either reads all that it holds.
-	var store *document.Store
-	added := 0
-	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) (err error) {
-		if store == nil {
-			if store, err = r.dir.openForLate(); err != nil {
-				return err
-			}
-		}
-		added += len(docs)
-		return store.Put(docs...)
+	late, erasures := &lateDocuments{dir: r.dir}, result.LaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
+	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) error {
+		return late.put(erasures.Without(docs)) // An old replica or a dropped mirror has not heard of those.
 	}})
-	if added == 0 {
-		return left, err
-	}
-	if len(r.Deliver) == 0 {
+	if late.added > 0 && !r.wasDelivered() {
 		r.Log.Printf("WARNING: no mirror gave %d documents, so they are added to %s. If the seed was copied already, copy those into one replica's --seed",
-			added, archive.DocumentDir(r.dir.path(workdir.SeedDir)))
+			late.added, archive.DocumentDir(r.dir.path(workdir.SeedDir)))
 	}
-	return left, errors.Join(err, r.dir.amendSeed(archive.DocumentDir(""), func() error { return nil }))
+	return left, errors.Join(err, late.close())
 }
 
-// openForLate opens the finished seed's documents. Its packs then have no sums until amendSeed.
-func (d directory) openForLate() (*document.Store, error) {
-	_, err := d.unlist(archive.DocumentDir(""))
-	if err := errors.Join(err, d.write(documentsUnsent, nil)); err != nil {
-		return nil, err
-	}
-	return document.Open(archive.DocumentDir(d.path(workdir.SeedDir)))
+// lateDocuments adds to the finished seed. That is opened and summed once, since either reads all that it holds.
+type lateDocuments struct {
+	dir   directory
+	store *document.Store
+	added int
 }
 
-// addLate adds documents to the finished seed.
-func (r *recovery) addLate(docs []document.Document) error {
-	if len(docs) > 0 {
-		if err := r.dir.write(documentsUnsent, nil); err != nil {
+// put leaves the seed's packs with no sums until close.
+func (l *lateDocuments) put(docs []document.Document) error {
+	if len(docs) == 0 {
+		return nil
+	}
+	if l.store == nil {
+		_, err := l.dir.unlist(archive.DocumentDir(""))
+		if err := errors.Join(err, l.dir.write(documentsUnsent, nil)); err != nil {
+			return err
+		}
+		if l.store, err = document.Open(archive.DocumentDir(l.dir.path(workdir.SeedDir))); err != nil {
+			return err
+		}
+	}
+	l.added += len(docs)
+	return l.store.Put(docs...)
+}
+
+func (l *lateDocuments) close() error {
+	if l.added == 0 {
+		return nil
+	}
+	return l.dir.amendSeed(archive.DocumentDir(""), func() error { return nil })
+}
+
+// addRestored adds to the finished seed the documents that some source has lost. A replica
+// whose seed was delivered fetches for itself only those that a node in its reach gives.
+func (r *recovery) addRestored(ctx context.Context, result *audit.Result, docs []document.Document) error {
+	if docs = r.dir.notInSeed(docs); len(docs) == 0 {
+		return nil
+	}
+	if r.wasDelivered() {
+		in, err := r.readReach()
+		if err == nil && !result.Documents.NodesGive(ctx, docs, in.has) {
+			err = r.dir.write(documentsUnsent, nil)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -70,10 +108,25 @@ func (r *recovery) deliverLate(ctx context.Context) error {
 	if !r.dir.has(documentsUnsent) {
 		return nil
 	}
-	seed := r.dir.path(workdir.SeedDir)
-	if err := r.seed.sender.SendDocuments(ctx, seed, r.Record.Head.Size); err != nil {
-		return &Unfinished{fmt.Sprintf("epoch %d is open, but no replica took the documents that were added to the seed: %v. Run the same command again once they serve. Or copy %s into one replica's --seed, and delete %s",
-			r.Record.Epoch, err, archive.DocumentDir(seed), r.dir.path(documentsUnsent))}
+	if r.wasDelivered() {
+		if err := r.sendDocuments(ctx); err != nil {
+			return &Unfinished{fmt.Sprintf("epoch %d is open, but no replica took the documents that were added to the seed: %v. Run this again with --deliver once they serve. Or copy %s into one replica's --seed, and delete %s",
+				r.Record.Epoch, err, archive.DocumentDir(r.dir.path(workdir.SeedDir)), r.dir.path(documentsUnsent))}
+		}
+		r.Log.Printf("a replica has taken the documents that were added to the seed")
 	}
 	return durable.Remove(r.dir.path(documentsUnsent))
+}
+
+// sendDocuments gives a replica that has just taken its seed the time to start.
+func (r *recovery) sendDocuments(ctx context.Context) error {
+	if len(r.Deliver) == 0 {
+		return errors.New("this run names none")
+	}
+	for pauses, end := retry.Doubling(100*time.Millisecond, 2*time.Second), time.Now().Add(r.patience()); ; {
+		err := r.seed.sender.SendDocuments(ctx, r.dir.path(workdir.SeedDir), r.Record.Head.Size)
+		if err == nil || len(r.Undelivered) == len(r.Deliver) || time.Now().After(end) || !pauses.Wait(ctx) {
+			return err
+		}
+	}
 }

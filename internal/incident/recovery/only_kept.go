@@ -74,7 +74,7 @@ func (r *recovery) handOnKept(ctx context.Context) error {
 		return err
 	}
 	own, seed, entries := r.dir.path(workdir.CopyDir), r.dir.path(workdir.SeedDir), describeChunks(log, chunks)
-	if len(r.Deliver) > 0 {
+	if r.wasDelivered() {
 		return &Unfinished{fmt.Sprintf("epoch %d is open, but no node that answers holds %s, so keep %s. "+
 			"Put a copy of it at the same path on one replica's machine, and run the same command again", r.Record.Epoch, entries, own)}
 	}

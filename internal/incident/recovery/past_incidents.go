@@ -25,7 +25,7 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, workdir.VerdictsFile, workdir.ReviewFile, workdir.FindingsFile}
 	recoveryFiles = []string{
-		documentsOwed, documentsUnsent, copyOwed, onlyKeptFile, blindFile,
+		documentsOwed, documentsUnsent, seedSent, copyOwed, onlyKeptFile, blindFile,
 		TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}

@@ -1,10 +1,12 @@
 package recovery
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
 )
@@ -52,6 +54,18 @@ func (r *recovery) droppedMirrors() []string {
 }
 
 func (r *recovery) allMirrors() []string { return append(r.newMirrors(), r.droppedMirrors()...) }
+
+// earlierMirrors returns the URLs of those that were dropped before the closed epoch, and still run. Most are
+// gone, as they should be, so only one that takes the new record counts. Without that it would give no document.
+func (r *recovery) earlierMirrors(ctx context.Context) []string {
+	var dropped []trust.Cosigner
+	for m := range archive.RetiredMirrors(r.Chain.UpTo(r.Record.Epoch - 1)) {
+		if m.URL != "" && !slices.Contains(r.Sources.SkipMirrors, m.Name) {
+			dropped = append(dropped, m)
+		}
+	}
+	return r.readAt(cosigners.Tell(ctx, r.Client, r.Verified.Chain, cosigners.Dropped(r.Verified.Chain, dropped)))
+}
 
 func (r *recovery) readAt(mirrors []trust.Cosigner) (urls []string) {
 	for _, m := range mirrors {

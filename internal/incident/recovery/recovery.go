@@ -37,7 +37,6 @@ import (
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replay"
@@ -62,6 +61,8 @@ type Options struct {
 	Pool   entry.Setup
 	// Operators are the new operators' keys, for a record of version 2 to name.
 	Operators []sig.PublicKey
+	// Members are the keys that the caller is to give by an order. They are only tried, before the fence.
+	Members []ceremony.MemberKey
 	// Config, if set, replaces the old epoch's. Replicas, if set, replaces its URLs.
 	Config   *trust.Config
 	Replicas []string
@@ -177,8 +178,8 @@ func Run(ctx context.Context, options Options) (_ *Outcome, err error) {
 			r.Addresses = r.addressesUnder(r.Record)
 		}
 		if err == nil {
-			r.Undelivered = sender.Finish(ctx, dir.path(workdir.SeedDir), r.Record.StateRoot)
-			return &r.Outcome, r.conclude(ctx)
+			unnoted := r.deliverSeed(ctx)
+			return &r.Outcome, cmp.Or(r.conclude(ctx), unnoted)
 		}
 		if refusal, refused := errors.AsType[*findings.Refusal](err); refused && refusal.AsksAboutIrregular {
 			err = errors.Join(err, r.Findings.NoteShown(r.Dir))

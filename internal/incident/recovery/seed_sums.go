@@ -170,20 +170,20 @@ func (d directory) checkCertifiedSeed(dir string, c *certificate.Certificate) er
 	return d.checkSeed(dir, recordOf(c))
 }
 
-// addToSeed stores documents in a seed that replicas may be reading. Its packs have no
-// sums meanwhile, so that a crash does not make the seed look damaged.
-func (d directory) addToSeed(docs []document.Document) error {
-	dir := d.path(workdir.SeedDir)
-	held := document.NewDir(archive.DocumentDir(dir))
-	docs = slices.DeleteFunc(docs, func(doc document.Document) bool {
+// notInSeed takes out of docs those that the finished seed has.
+func (d directory) notInSeed(docs []document.Document) []document.Document {
+	held := document.NewDir(archive.DocumentDir(d.path(workdir.SeedDir)))
+	return slices.DeleteFunc(docs, func(doc document.Document) bool {
 		_, err := held.Get(doc.Key)
 		return err == nil
 	})
-	if len(docs) == 0 {
-		return nil
-	}
+}
+
+// addToSeed stores documents in a seed that replicas may be reading. Its packs have no
+// sums meanwhile, so that a crash does not make the seed look damaged.
+func (d directory) addToSeed(docs []document.Document) error {
 	return d.amendSeed(archive.DocumentDir(""), func() error {
-		store, err := document.Open(archive.DocumentDir(dir))
+		store, err := document.Open(archive.DocumentDir(d.path(workdir.SeedDir)))
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/trust"
 )
 
 // A pass is one attempt to find or prove a head.
@@ -36,7 +37,7 @@ func (q *Search) locations(heard cosigners.Heard, p pass) (locations []string, s
 	}
 	mirrors := q.Chain.Current().Config.Mirrors
 	up := heard.Up(mirrors)
-	for _, m := range mirrors.Members {
+	for _, m := range slices.Concat(mirrors.Members, q.unrelievedMirrors(heard)) {
 		switch {
 		case slices.Contains(q.Sources.SkipMirrors, m.Name) || slices.Contains(locations, m.URL):
 			// The operator has decided on it.
@@ -49,6 +50,26 @@ func (q *Search) locations(heard cosigners.Heard, p pass) (locations []string, s
 		}
 	}
 	return locations, silent
+}
+
+// unrelievedMirrors returns those that the latest upkeep dropped, if their successors show that they have yet to be given its head.
+func (q *Search) unrelievedMirrors(heard cosigners.Heard) []trust.Cosigner {
+	e := q.Chain.Current()
+	if e.Record.Kind != trust.Upkeep {
+		return nil
+	}
+	var holding, lacking int
+	for _, m := range e.Config.Mirrors.Members {
+		if last, answered := heard.Last[m.Name]; answered && last.Size > e.Record.Head.Size {
+			holding++
+		} else if answered {
+			lacking++
+		}
+	}
+	if lacking == 0 || holding >= e.Config.Mirrors.Quorum {
+		return nil
+	}
+	return cosigners.Dropped(q.Chain, q.Chain.Epoch(e.Number-1).Config.Mirrors.Members)
 }
 
 // openCopies opens a pass's locations. It comes after the cosigners have spoken, so that live copies cover their word.
@@ -64,7 +85,7 @@ func (q *Search) openCopies(ctx context.Context, heard cosigners.Heard, p pass) 
 	q.limitLoneMirror(heard, copies)
 	// A refusal gives a mirror's name, which is what --skip-mirror takes.
 	for i, u := range copies.Unopened {
-		for _, m := range q.Chain.Current().Config.Mirrors.Members {
+		for _, m := range slices.Concat(q.Chain.Current().Config.Mirrors.Members, q.unrelievedMirrors(heard)) {
 			if m.URL == u.Name {
 				copies.Unopened[i].Name = m.Name + " at " + m.URL
 			}

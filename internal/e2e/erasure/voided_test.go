@@ -1,0 +1,41 @@
+package erasure
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestARegistryGetsOverAnErasureThatWasPassedOnAndThenVoided(t *testing.T) {
+	testenv.Slow(t)
+	s := site.FoundWith(t, cluster.Options{Replicas: 3, Witnesses: 7, Quorum: 5})
+	holder, key, doc := s.Person(s.Client())
+	erase := &entry.Erase{Holder: holder, Index: doc.Index, Document: doc.Hash}
+	erased := site.Must(s.Client().Do(t.Context(), erase, site.Keys{key}))
+	file := filepath.Join(t.TempDir(), "erasures")
+	run := func(args ...string) (string, int) { return s.Text(append(args, "--trust", s.Trust)...) }
+	within(t, "every mirror lists the erasure", func() bool {
+		text, status := run("erasures", "draft", "--out", file)
+		return status == 0 && strings.Count(text, ": 1.\n") == len(s.Mirrors)
+	})
+	for _, trustee := range s.Keys.Trustees[:3] {
+		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust)
+	}
+	within(t, "every mirror takes it", func() bool { _, status := run("erasures", "send", file); return status == 0 })
+
+	ruling := s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, erased.Index))
+	s.Recover(0, "--ruling", ruling, "--source", s.Replicas[0].URL)
+	s.Serve()
+	// The document stands again, and is nowhere. That is a loss, until an erasure that stands excuses it.
+	audit := []string{"audit", "--trust", s.Trust, "--dir", s.AuditDir, "--document-key", s.Keys.Trustees[0]}
+	s.JSON(4, audit...)
+	site.Must(s.Client().Do(t.Context(), erase, s.Trustees()))
+	s.JSON(0, audit...)
+	s.JSON(0, "backup", "--trust", s.Trust, "--key", s.NewPoolKey, "--from", s.Replicas[0].Dir, "--to", filepath.Join(t.TempDir(), "backup"))
+}

@@ -1,0 +1,85 @@
+package rulings
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/workdir"
+)
+
+func TestATheftThatIsDatedBackInTheFileUndoesNoCertifiedExceptionUnasked(t *testing.T) {
+	s := newInquest(t)
+	missed, seen, genuine := s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule("--stolen", at(s.sellersKey, seen), "--except", at(s.sellersKey, genuine))
+	s.Recover(0, "--ruling", s.ruling)
+	s.Serve()
+	s.NewAttempt("second")
+	datedBack := fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %s}]}`, s.sellersKey.Public(), missed)
+	s.Refused(findings.UnmatchedRuling, []string{"entry " + genuine, "Nothing has been fenced"}, "--ruling", s.Ruling(datedBack))
+	for stands, decision := range map[bool][]string{true: {"--except", at(s.sellersKey, genuine)}, false: {"--void", genuine}} {
+		s.ruling = s.Ruling(datedBack)
+		s.rule(decision...)
+		s.wantStanding(missed, false)
+		s.wantStanding(genuine, stands)
+	}
+	s.Recover(0, "--ruling", s.ruling)
+}
+
+func TestCorrectingATheftsStartBringsItsExceptionsBack(t *testing.T) {
+	s := newInquest(t)
+	first, genuine, late := s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule("--stolen", at(s.sellersKey, first), "--except", at(s.sellersKey, genuine))
+	s.rule("--stolen", at(s.sellersKey, late))
+	s.wantStanding(first, true)
+	s.rule("--stolen", at(s.sellersKey, first))
+	s.wantStanding(first, false)
+	s.wantStanding(genuine, true)
+}
+
+func TestALaterStartLetsNoChangeStandThatAnEarlierStepsDisputeDisowned(t *testing.T) {
+	s := newInquest(t)
+	disowned, spared, late := s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule(s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, disowned), "--not-mine", disowned, "--not-mine", spared))
+	s.rule("--except", at(s.sellersKey, spared))
+	s.rule("--stolen", at(s.sellersKey, late))
+	s.wantStanding(disowned, false)
+	s.wantStanding(spared, true)
+}
+
+func TestARuleThatWasKilledBetweenItsFilesCanBeRunAgain(t *testing.T) {
+	s := newInquest(t)
+	sale := s.sell(s.sellersKey)
+	s.must("audit", "--trust", s.Trust, "--dir", s.AuditDir)
+	path := filepath.Join(s.AuditDir, workdir.FindingsFile)
+	before := site.Must(os.ReadFile(path))
+	command := []string{"rule", "--dir", s.AuditDir, "--ruling", s.ruling, "--stolen", at(s.sellersKey, sale)}
+	s.must(command...)
+	// The progress is saved first, then the findings, and the ruling last.
+	s.Check(os.WriteFile(path, before, 0o644))
+	s.Check(os.Remove(s.ruling))
+	s.must(command...)
+	s.wantStanding(sale, false)
+}
+
+func TestAMembersKeyThatNoOrderCouldGiveFencesNothing(t *testing.T) {
+	s := newInquest(t)
+	s.rule("--stolen", at(s.sellersKey, s.sell(s.sellersKey)))
+	refused := func(words string, flags ...string) {
+		s.Helper()
+		out, status := s.Text(s.RecoverArgs(flags...)...)
+		if _, err := os.Stat(filepath.Join(s.AuditDir, "answers")); status != 1 || err == nil {
+			s.Fatalf("status %d, and the fence may be out:\n%s", status, out)
+		}
+		s.Expect(out, words)
+	}
+	refused("no member", "--member-key", fmt.Sprint("SELER=", s.buyersKey.Public()))
+	refused("ruled stolen", "--ruling", s.ruling, "--member-key", fmt.Sprint("SELLER=", s.sellersKey.Public()))
+	s.Recover(0, "--ruling", s.ruling)
+	s.Serve()
+	s.NewAttempt("second")
+	refused("ruled stolen", "--member-key", fmt.Sprint("SELLER=", s.sellersKey.Public()))
+}
