@@ -18,3 +18,12 @@
 **What is reported is the true margin.** `status` showed only the margin for writes, and a monitor whose audit was refused for want of a quorum said "all is well". `status` and `trust show` now give both margins, as does a trustee's review of a roster, and the monitor warns at each audit.
 
 **Test.** `TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing`, `TestStockWitnessesCannotKeepAnIntruderFromBeingFenced` and `TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum` in `internal/recovery`, and `TestStockWitnessesAreNoMarginForARecovery` in `client`. `TestKnownIssueStockWitnessesShrinkTheMarginForARecovery` is expected to fail.
+
+## Why no fix exists
+
+Take 6 stock witnesses, 12 that are offline, and 22 answers to the fence, all at one head. In one history the 22 are honest, and nothing was saved after that head. In the other 9 of them lie. With the 6 and the 12 they make 27, and
+save an update after the recovery has heard its last answer. The recovery receives the same bytes in both. To complete in the first is to lose a saved update in the second.
+
+No message stops a stock witness without the old log key, as the list above says.
+
+The proof is for what witnesses can show. In an epoch that escrows, the answers of all the mirrors would rule the second history out, if every quorum of them has an honest one. But the proof of a recovery would then rest on three mirrors, and not on the witnesses, and every released cosigner and verifier refuses a record with fewer than 25 witnesses' answers. That was not built.

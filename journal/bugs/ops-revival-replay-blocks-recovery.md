@@ -26,3 +26,10 @@ That count cannot grow with the machine, since trustees must agree. And nothing 
 
 **Test.** `TestAnIntruderWhoSlowsTheReplayRevivesNoForgeryUnseen`, `TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery`, `TestAgreeingToUntriedChangesRevivesNoProvenForgery`, `TestASlowedReplayStillProvesAForgeryThatLackedAuthority` and `TestASlowedReplayListsNoChangeThatTheVoidedOnesCannotHaveKeptOut` in `internal/recovery`,
 and `TestNoChangeFaresOtherwiseUnlessItIsSettledOrInDoubt` in `internal/replay`. `TestKnownIssueSlowedReplayListsHonestChangesWithTheForgeries` is expected to fail. It had an honest change of name, which is no longer listed, and now has an honest write to the thief's record.
+
+## The waiver: given up
+
+`revive_untried` lets a forgery stand only because the list mixes it with honest changes. The attempt that would have ended that is the third above: e09c0f0d, reverted in 6a539509.
+
+While the list is mixed, no other meaning of the waiver is better. To void the list undoes honest saved changes. To have no waiver lets an intruder block a recovery with a list that nobody can work through, which
+`TestAnIntruderWhoSlowsTheReplayCannotBlockARecovery` forbids. So each trustee must give the flag, and can void any listed change first. It is not shown that no exact and cheap replay exists.

@@ -16,5 +16,12 @@ So if ten fully cosigned checkpoints lack the sale and are dated after its expir
 
 **Test.** `TestFreshCosignaturesTellAnIdleLogFromAStalledRound`. With the real programs, a sale that was logged after 66 idle seconds raised no alarm before, and does now.
 
-**Still open.** An audit, or a monitor that was not running then, has only the log and the witnesses' rows. Those are the same for an honest round that stalled from before the expiry, so no rule over them can alarm at one alone.
+## Why no fix exists
+
+Take a sale that expires at T, after the last saved round. In one history an honest leader admits it just before T, and its round stalls for an hour. In the other an intruder holds it for that hour, and then logs it.
+The entries, the trees and the time of each tree's first cosignature are the same. The first must raise no alarm, since any member could otherwise raise a false one, and the second must.
+
+Only the refreshes of that hour differ, and an intruder with the log key can withhold those from before T. Then no witness or monitor sees any difference. What follows is about an intruder who does not.
+
+An audit, or a monitor that was not running then, has only the log and the witnesses' rows. Those are the same for an honest round that stalled from before the expiry, so no rule over them can alarm at one alone.
 It would take witnesses that store and sign when they last refreshed each size, which is a new format of their rings and of their answer. That was not built.
