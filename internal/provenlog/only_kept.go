@@ -153,7 +153,7 @@ func (k *keptSearch) askNodes(claiming []int, n uint64) (vouching []int, isVouch
 		k.unconfirmed++
 		k.mu.Unlock()
 	}
-	return vouching, isEnough
+	return vouching, isEnough || len(vouching) > 0 && !isDenied
 }
 
 // drags reports whether source i has used up its time for second opinions on the word of source first.
