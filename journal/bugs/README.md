@@ -398,15 +398,23 @@ An entry is named after the script that first showed its bug. The README lists t
 | [incident-check-ignores-the-agreed-ruling](incident-check-ignores-the-agreed-ruling.md) | `trustee check --wait --ruling` ignored that file if the record was there already |
 | [incident-confirmation-saves-nothing](incident-confirmation-saves-nothing.md) | A dispute that only confirmed a change did not save it |
 | [incident-dispute-voids-others-changes-uncautioned](incident-dispute-voids-others-changes-uncautioned.md) | A dispute voided other holders' changes with no caution |
+| [incident-earlier-mirrors-are-never-asked](incident-earlier-mirrors-are-never-asked.md) | A recovery never asked the mirrors that an upkeep had dropped |
+| [incident-edited-theft-drops-a-certified-exception](incident-edited-theft-drops-a-certified-exception.md) | A theft that was dated back in the ruling's file undid a certified exception |
 | [incident-keys-at-hand-fence-before-reading](incident-keys-at-hand-fence-before-reading.md) | With the trustees' keys at hand, `recover` fenced before it had read the log |
+| [incident-killed-rule-blocks-its-directory](incident-killed-rule-blocks-its-directory.md) | After a killed `rule`, the same command failed until an audit |
+| [incident-late-documents-reach-no-delivered-replica](incident-late-documents-reach-no-delivered-replica.md) | Documents that were restored late reached no replica of `--deliver` |
+| [incident-later-start-forgets-earlier-decisions](incident-later-start-forgets-earlier-decisions.md) | `rule --stolen KEY@LATER` forgot exceptions, and what a dispute had disowned |
+| [incident-member-key-is-tried-after-the-fence](incident-member-key-is-tried-after-the-fence.md) | A mistyped `--member-key` was refused only once writes had stopped |
 | [incident-monitor-alarms-at-a-mirror-outage](incident-monitor-alarms-at-a-mirror-outage.md) | The monitor exited seconds into an outage of the mirrors |
 | [incident-one-bit-moves-a-ruling](incident-one-bit-moves-a-ruling.md) | One flipped bit moved a theft to entry 0, and another cleared a false seal |
 | [incident-own-copy-hides-lost-entries](incident-own-copy-hides-lost-entries.md) | A recovery exited 0 while only its own directory had some saved entries |
+| [incident-rerun-seeds-an-erased-document](incident-rerun-seeds-an-erased-document.md) | A later run put a document in the seed that the new epoch had erased |
 | [incident-ruling-hides-an-irregular-route](incident-ruling-hides-an-irregular-route.md) | A ruling made an intruder's route regular, and nothing listed it |
 | [incident-stolen-approval-of-a-record-unlisted](incident-stolen-approval-of-a-record-unlisted.md) | A route or a fact that a stolen key approved was listed nowhere |
 | [incident-stripped-copy-voids-a-saved-sale](incident-stripped-copy-voids-a-saved-sale.md) | A stripped copy in the same round marked a saved sale for loss |
 | [incident-two-weak-keys-pass-a-dispute](incident-two-weak-keys-pass-a-dispute.md) | A stolen key lent its manage role to an edit key, and the thief's dispute was taken |
 | [incident-void-takes-an-honest-claim](incident-void-takes-an-honest-claim.md) | Every claim that a clerk approved fell with the clerk's appointment |
+| [incident-voided-erasure-was-passed-on](incident-voided-erasure-was-passed-on.md) | An erasure that was passed on and then voided has each audit exit 4 (no fault) |
 | [intent-distant-mirrors-put-the-log-in-the-seed](intent-distant-mirrors-put-the-log-in-the-seed.md) | Mirrors that answered late were taken to hold nothing |
 | [intent-one-slow-mirror-holds-up-the-fence](intent-one-slow-mirror-holds-up-the-fence.md) | One slow mirror held up a prepared audit, and the fence |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
