@@ -190,6 +190,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dense-dead-branch-drops-a-saved-round](dense-dead-branch-drops-a-saved-round.md) | An earlier epoch's dead branch made the ruling on offer drop a saved round |
 | [dense-dead-branch-makes-since-early](dense-dead-branch-makes-since-early.md) | After a dense dead branch a ruling's `since` fell into the epoch before |
 | [dense-dead-branch-misdates-sales](dense-dead-branch-misdates-sales.md) | After a dense dead branch an honest sale was called lapsed |
+| [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on (open) |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
@@ -404,6 +405,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [incident-killed-rule-blocks-its-directory](incident-killed-rule-blocks-its-directory.md) | After a killed `rule`, the same command failed until an audit |
 | [incident-late-documents-reach-no-delivered-replica](incident-late-documents-reach-no-delivered-replica.md) | Documents that were restored late reached no replica of `--deliver` |
 | [incident-later-start-forgets-earlier-decisions](incident-later-start-forgets-earlier-decisions.md) | `rule --stolen KEY@LATER` forgot exceptions, and what a dispute had disowned |
+| [incident-lone-node-is-believed](incident-lone-node-is-believed.md) | An audit believes one node if the rest are down or slow (open) |
 | [incident-member-key-is-tried-after-the-fence](incident-member-key-is-tried-after-the-fence.md) | A mistyped `--member-key` was refused only once writes had stopped |
 | [incident-monitor-alarms-at-a-mirror-outage](incident-monitor-alarms-at-a-mirror-outage.md) | The monitor exited seconds into an outage of the mirrors |
 | [incident-one-bit-moves-a-ruling](incident-one-bit-moves-a-ruling.md) | One flipped bit moved a theft to entry 0, and another cleared a false seal |
@@ -414,7 +416,6 @@ An entry is named after the script that first showed its bug. The README lists t
 | [incident-stripped-copy-voids-a-saved-sale](incident-stripped-copy-voids-a-saved-sale.md) | A stripped copy in the same round marked a saved sale for loss |
 | [incident-two-weak-keys-pass-a-dispute](incident-two-weak-keys-pass-a-dispute.md) | A stolen key lent its manage role to an edit key, and the thief's dispute was taken |
 | [incident-void-takes-an-honest-claim](incident-void-takes-an-honest-claim.md) | Every claim that a clerk approved fell with the clerk's appointment |
-| [incident-voided-erasure-was-passed-on](incident-voided-erasure-was-passed-on.md) | An erasure that was passed on and then voided has each audit exit 4 (no fault) |
 | [intent-distant-mirrors-put-the-log-in-the-seed](intent-distant-mirrors-put-the-log-in-the-seed.md) | Mirrors that answered late were taken to hold nothing |
 | [intent-one-slow-mirror-holds-up-the-fence](intent-one-slow-mirror-holds-up-the-fence.md) | One slow mirror held up a prepared audit, and the fence |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
