@@ -42,6 +42,8 @@ const (
 	FormatSets = formatKind + "6"
 	// FormatWhole is FormatSets with Whole or Merged, and perhaps without Sets.
 	FormatWhole = formatKind + "7"
+	// FormatWiped is FormatWhole with Wipes, and perhaps without Whole or Merged.
+	FormatWiped = formatKind + "8"
 )
 
 // A File is a notice, unchecked.
@@ -73,6 +75,8 @@ type File struct {
 	// Overwrites are the holder's changes that cost one of its AS sets an edit or a page.
 	Overwrites []Overwrite `json:"overwrites,omitempty"`
 	Sets       Sets        `json:"sets,omitzero"`
+	// Wipes are what the holder's contacts lost by being added again.
+	Wipes []Wipe `json:"wipes,omitempty"`
 }
 
 // isAboutRouting reports whether f has one of the formats in which Index and GivenUp are optional.
@@ -80,7 +84,9 @@ func (f *File) isAboutRouting() bool {
 	return f.Format == FormatRouted || f.Format == FormatOverwritten || f.mayHaveSets()
 }
 
-func (f *File) mayHaveSets() bool { return f.Format == FormatSets || f.Format == FormatWhole }
+func (f *File) mayHaveSets() bool { return f.Format == FormatSets || f.mayHaveForms() }
+
+func (f *File) mayHaveForms() bool { return f.Format == FormatWhole || f.Format == FormatWiped }
 
 // Marshal returns the notice's file.
 func (f *File) Marshal() ([]byte, error) {
@@ -116,6 +122,8 @@ type Notice struct {
 	Overwritten []Overwritten `json:"overwritten,omitempty"`
 	// Incomplete are those that it must replace.
 	Incomplete []Incomplete `json:"incomplete,omitempty"`
+	// Wiped are the roles and details that it must give again, if it still wants them.
+	Wiped []Wiped `json:"wiped,omitempty"`
 
 	NotProven []string `json:"not_proven"`
 
@@ -140,7 +148,7 @@ type Undone struct {
 func Verify(trusted *trust.Chain, b []byte) (*Notice, error) {
 	var f File
 	format := Format
-	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten, FormatSets, FormatWhole}, claimed) {
+	if claimed := codec.FormatOf(b); slices.Contains([]string{FormatGivenUp, FormatIndexed, FormatRouted, FormatOverwritten, FormatSets, FormatWhole, FormatWiped}, claimed) {
 		format = claimed
 	}
 	if err := codec.VersionedJSON(b, format, &f); err != nil {
@@ -191,7 +199,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 			n.Undone = append(n.Undone, Undone{Item: item, Own: own})
 		}
 	}
-	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f)); err != nil {
+	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f), n.addWiped(v, f, roster, items)); err != nil {
 		return nil, err
 	}
 	incomplete, err := n.proveComplete(v.Chain, f, items)
@@ -208,8 +216,8 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 		u := &n.Undone[i]
 		u.Causes, _ = history.FindCauses(u.Verdict, func(index uint64) (*history.Item, error) { return items[index], nil })
 	}
-	if (f.Format == FormatWhole) != (len(f.Whole)+len(f.Merged) > 0) {
-		return nil, fmt.Errorf("%q has whole or merged drafts, and no other format has", FormatWhole)
+	if f.Format != FormatWiped && (f.Format == FormatWhole) != (len(f.Whole)+len(f.Merged) > 0) {
+		return nil, fmt.Errorf("%q has whole or merged drafts, and no earlier format has", FormatWhole)
 	}
 	return n, n.addDrafts(v, f.Drafted, f.Whole, f.Merged)
 }

@@ -46,7 +46,7 @@ func (s Sets) IsZero() bool { return len(s.Proven)+len(s.Pages)+len(s.Paged) == 
 
 // readSets checks the proofs of sets, and gathers the pages that the file shows.
 func (n *Notice) readSets(v *certificate.Verified, f *File) (answers []*state.Answer, _ error) {
-	if f.Format != FormatWhole && (f.Format == FormatSets) == f.Sets.IsZero() {
+	if !f.mayHaveForms() && (f.Format == FormatSets) == f.Sets.IsZero() {
 		return nil, fmt.Errorf("%q has sets, and no earlier format has", FormatSets)
 	}
 	for _, lookup := range f.Sets.Proven {

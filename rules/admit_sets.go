@@ -82,7 +82,7 @@ func isEmpty[T any](rows iter.Seq[T]) bool {
 // setAsSeen refuses a change to a set that was written since it was drafted. One key may send additions and removals in their order.
 func (m admission) setAsSeen(t *setTrial) error {
 	last := t.was.Last
-	if t.Action == SetPage || last == (Write{}) || last.Index < m.a.Stamp.Seen {
+	if t.Action == SetPage || last == (Write{}) || last.Index < m.a.Stamp.Seen || m.wasSoldAfter(t.id, last) {
 		return nil
 	}
 	isEdit := t.Action == SetAdd || t.Action == SetRemove
@@ -90,6 +90,12 @@ func (m admission) setAsSeen(t *setTrial) error {
 		return nil
 	}
 	return refuse(RefusedConflict, "entry %d changed %s after this change was drafted: look again and sign afresh", last.Index, t.Name)
+}
+
+// wasSoldAfter reports whether a transfer has ended a write to a set. As with a record that it dropped, nothing is left to overwrite.
+func (m admission) wasSoldAfter(id SetID, w Write) bool {
+	holdings := m.d.Holdings(id.Numbers(), nil)
+	return len(holdings) > 0 && holdings[0].Since.Index > w.Index
 }
 
 // setExists refuses a change that would seem to succeed, and that no reader would see.

@@ -61,12 +61,24 @@ func printNotice(w io.Writer, n *notice.Notice) {
 			fmt.Fprintf(w, "  TO SIGN, with all its members: the file that ends in .%s.change, whose change is %s\n", set.Draft.Short(), set.Draft)
 		}
 	}
+	printWiped(w, n)
 	printUndone(w, n)
 	fmt.Fprintln(w, "\nProven: each entry shown is in the recovered log, and the trustees signed its verdict and the state of these keys.")
 	if n.Complete {
 		fmt.Fprintln(w, "The list is complete: this recovery set aside no other change that names this holder.")
 	}
 	output.PrintList(w, "Not proven:", n.NotProven)
+}
+
+func printWiped(w io.Writer, n *notice.Notice) {
+	for _, wiped := range n.Wiped {
+		if wiped.Role == 0 {
+			fmt.Fprintf(w, "NOT RESTORED: the details that entry %d gave contact %s, which was added again after entry %d hid them. Give them with cadastre contact details.\n", wiped.Given, wiped.Key, wiped.Hidden)
+			continue
+		}
+		fmt.Fprintf(w, "NOT RESTORED: the %s role that entry %d gave contact %s, which was added again after entry %d hid it.\n", wiped.Role, wiped.Given, wiped.Key, wiped.Hidden)
+		fmt.Fprintf(w, "  TO SIGN, if the key should have that role: the file that ends in .%s.change, whose change is %s\n", wiped.Draft.Short(), wiped.Draft)
+	}
 }
 
 func printUndone(w io.Writer, n *notice.Notice) {

@@ -287,7 +287,7 @@ func TestKnownIssueEarlierProgramsCannotReadANoticeWithAWholeDraft(t *testing.T)
 	t.Skip("known issue: the holder has no notice in a format that 0.12.0 reads")
 }
 
-func TestKnownIssueASellersDraftGetsTheBuyersRefused(t *testing.T) {
+func TestASellersDraftOfASetDoesNotGetTheBuyersRefused(t *testing.T) {
 	s := newScene(t)
 	s.run("pool add AS64500 --key", s.Keys.Registrars[0])
 	ruling := s.stolenFromNow(s.Registrar().Public())
@@ -301,8 +301,26 @@ func TestKnownIssueASellersDraftGetsTheBuyersRefused(t *testing.T) {
 	s.run("change submit --key victim.key --key", s.NewPoolKey, sellers[0])
 	s.run("change submit --key victim.key", sellers[1])
 	s.run("change submit --drop-assignments --key victim.key --key other.key --key", s.NewPoolKey, sellers[2])
+	s.run("change submit --key other.key", buyers[1])
+	s.expectMembers("AS64500:AS-X", "AS2")
+}
+
+func TestKnownIssueASellersDraftGetsTheBuyersRefused(t *testing.T) {
+	s := newScene(t)
+	s.run("pool add 10.77.0.0/24 --key", s.Keys.Registrars[0])
+	ruling := s.stolenFromNow(s.Registrar().Public())
+	s.move("VICTIM", "10.77.0.0/24")
+	s.run("record create 10.77.0.0/25 netname=SELLERS --key victim.key")
+	s.move("OTHER --keep-assignments --key other.key", "10.77.0.0/24")
+	s.run("record edit 10.77.0.0/25 netname=BUYERS --key other.key")
+	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
+	s.Serve()
+	sellers, buyers := s.draftsOf(s.victimsNotice()), s.draftsOf(s.run("verify", s.noticeOf("OTHER")))
+	s.run("change submit --key victim.key --key", s.NewPoolKey, sellers[0])
+	s.run("change submit --key victim.key", sellers[1])
+	s.run("change submit --keep-assignments --key victim.key --key other.key --key", s.NewPoolKey, sellers[2])
 	if out, _ := s.try("change submit --key other.key", buyers[1]); strings.Contains(out, "after this change was drafted") {
 		t.Skip("known issue: the buyer's draft has not seen the seller's")
 	}
-	s.expectMembers("AS64500:AS-X", "AS2")
+	s.Expect(s.run("lookup 10.77.0.1"), "BUYERS")
 }

@@ -76,7 +76,14 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	if err != nil {
 		return err
 	}
-	drafted, err := r.redraft(ctx, t)
+	innocence := &Innocence{State: r.state, Forgers: t.forgers}
+	for _, record := range r.Chain.Records(1) {
+		innocence.Rulings = append(innocence.Rulings, record.Ruling)
+	}
+	if err := r.findWiped(ctx, t, innocence); err != nil {
+		return err
+	}
+	drafted, err := r.redraft(ctx, t, innocence)
 	if err != nil {
 		return err
 	}
@@ -244,6 +251,9 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 		return nil, err
 	}
 	if err := r.proveOverwrites(ctx, f, p.overwritten); err != nil {
+		return nil, err
+	}
+	if err := r.proveWipes(ctx, f, p); err != nil {
 		return nil, err
 	}
 	bare, err := r.check(f)

@@ -39,6 +39,8 @@ type news struct {
 	// overwritten and paged all go in the first part.
 	overwritten []findings.Overwritten
 	paged       []inforce.PagedSet
+	// wiped each go in the part that has the change which hid them.
+	wiped []*partsPast
 	// enrolled says that its enrolment is among the undone changes, so its id is a hash and nobody's choice.
 	enrolled bool
 	// sameKey are the ids that have its key in the index of verdicts, its own among them.
@@ -63,6 +65,7 @@ type part struct {
 	moved       []number.Range
 	overwritten []findings.Overwritten
 	paged       []inforce.PagedSet
+	wiped       []*partsPast
 }
 
 // parts returns at least one. The kinds take turns, so that a flood does not push a theft out of the first.
@@ -77,7 +80,7 @@ func (n *news) parts() []part {
 	}
 	parts := make([]part, max(1, (max(len(undone), len(n.moved))+maxListed-1)/maxListed))
 	for i := range parts {
-		parts[i] = part{undone: page(undone, i), moved: page(n.moved, i)}
+		parts[i] = part{undone: page(undone, i), moved: page(n.moved, i), wiped: n.wiped}
 		slices.Sort(parts[i].undone)
 	}
 	parts[0].overwritten, parts[0].paged = n.overwritten, n.paged

@@ -17,6 +17,9 @@ func (p *pass) formOf(change *entry.Change, op *entry.RecordOp, v *verdict.Verdi
 	// A whole draft also writes where later changes stood, so those must be repeated there.
 	followsWhole := v.Partly() && len(p.wholes[op.Name]) > 0
 	for _, form := range []notice.Form{{Whole: followsWhole}, {Whole: v.Partly()}, {Whole: v.Partly(), Merged: givesValues(op)}} {
+		if form.Whole && p.held.wholes[op.Name] {
+			break
+		}
 		drafts := form.Redraft(p.Verified, change, v)
 		isUnfit := func(draft *entry.Change) bool {
 			// Where the original stood, only the draft's new stamp is fresh.
@@ -63,8 +66,8 @@ type logged struct {
 }
 
 // withdrawOvertaken takes back a record's whole drafts if it has a later write that they do not repeat.
-// The original's stamp guards only the numbers at which it fell.
-func withdrawOvertaken(s *state.State, drafted map[uint64]offer, wholes map[entry.Name][]logged) {
+// The original's stamp guards only the numbers at which it fell. It returns those records.
+func withdrawOvertaken(s *state.State, drafted map[uint64]offer, wholes map[entry.Name][]logged) (names []entry.Name) {
 	for name, repeated := range wholes {
 		isOthers := func(stamp entry.Stamp) bool {
 			return repeated[0].stamp.Less(stamp) && !slices.ContainsFunc(repeated, func(l logged) bool { return l.stamp == stamp })
@@ -78,9 +81,11 @@ func withdrawOvertaken(s *state.State, drafted map[uint64]offer, wholes map[entr
 			}
 		}
 		if overtaken {
+			names = append(names, name)
 			for _, l := range repeated {
 				delete(drafted, l.index)
 			}
 		}
 	}
+	return names
 }

@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
@@ -22,7 +23,7 @@ type offer struct {
 
 // redraft returns, by index, the innocent changes whose drafts can stand. Each
 // is tried on the recovered state with the drafts before it, since one may need another.
-func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, error) {
+func (r *Recovery) redraft(ctx context.Context, t *tally, innocence *Innocence) (map[uint64]offer, error) {
 	var indexes []uint64
 	for _, n := range t.holders {
 		for _, list := range n.byKind {
@@ -30,17 +31,18 @@ func (r *Recovery) redraft(ctx context.Context, t *tally) (map[uint64]offer, err
 		}
 	}
 	slices.Sort(indexes)
-	innocence := &Innocence{State: r.state, Forgers: t.forgers}
-	for _, record := range r.Chain.Records(1) {
-		innocence.Rulings = append(innocence.Rulings, record.Ruling)
-	}
 	indexes = slices.Compact(indexes)
-	held := new(withheld)
+	ended, err := r.endedLongAgo(ctx, indexes, innocence)
+	if err != nil {
+		return nil, err
+	}
+	indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return ended[index] })
+	held := &withheld{wholes: map[entry.Name]bool{}}
 	first, err := r.tryAll(ctx, indexes, innocence, held)
 	last := first
-	// A transfer that is withheld can strand others. Each pass reads every change, so a long chain of them is not followed to its end.
+	// A draft that is withheld can strand others. Each pass reads every change, so a long chain of them is not followed to its end.
 	const mostPasses = 8
-	for pass := 1; err == nil && pass < mostPasses && held.add(r.state, first.transfers, last.offers); pass++ {
+	for pass := 1; err == nil && pass < mostPasses && held.add(r.state, first.transfers, last); pass++ {
 		last, err = r.tryAll(ctx, indexes, innocence, held)
 	}
 	for _, n := range t.holders {
@@ -63,10 +65,16 @@ type pass struct {
 	// wholes has each record's changes that are drafted for more numbers than fell.
 	wholes    map[entry.Name][]logged
 	transfers []draftedTransfer
+	// sold has the numbers that each holder gives away in those.
+	sold map[entry.HolderID]*spans.Map[bool]
+	// held is what the earlier passes withheld, and overtaken the records whose whole drafts this one has withdrawn.
+	held      *withheld
+	overtaken []entry.Name
 }
 
 func (r *Recovery) tryAll(ctx context.Context, indexes []uint64, innocence *Innocence, held *withheld) (*pass, error) {
-	p := &pass{Recovery: r, at: r.state, offers: map[uint64]offer{}, sets: newSetOffers(r), wholes: map[entry.Name][]logged{}}
+	p := &pass{Recovery: r, at: r.state, offers: map[uint64]offer{}, sets: newSetOffers(r), held: held}
+	p.wholes, p.sold = map[entry.Name][]logged{}, map[entry.HolderID]*spans.Map[bool]{}
 	err := r.eachChange(ctx, indexes, func(index uint64, change *entry.Change) {
 		v := r.verdicts.Find(index)
 		p.sets.notePage(index, change)
@@ -79,25 +87,20 @@ func (r *Recovery) tryAll(ctx context.Context, indexes []uint64, innocence *Inno
 		case !wasSoldAfter(r.state, index, change.Op):
 			p.at = cmp.Or(p.sets.add(ctx, p.offers, p.at, index, change, edit), p.at)
 		}
+		p.noteTransfer(change, v)
 	})
-	withdrawOvertaken(r.state, p.offers, p.wholes)
+	p.overtaken = withdrawOvertaken(r.state, p.offers, p.wholes)
 	return p, err
 }
 
 // add offers a change again if its drafts can stand.
 func (p *pass) add(change *entry.Change, v *verdict.Verdict) {
-	parts := notice.Redraft(p.Verified, change, v)
-	next := try(p.at, change, v.Index, parts)
+	next := try(p.at, change, v.Index, notice.Redraft(p.Verified, change, v))
 	if next == nil {
 		return
 	}
 	var form notice.Form
-	switch op := change.Op.(type) {
-	case *entry.Transfer:
-		for _, part := range parts {
-			p.transfers = append(p.transfers, draftedTransfer{v.Index, part.Op.(*entry.Transfer)})
-		}
-	case *entry.RecordOp:
+	if op, isRecord := change.Op.(*entry.RecordOp); isRecord {
 		var fits bool
 		if form, fits = p.formOf(change, op, v); !fits {
 			return

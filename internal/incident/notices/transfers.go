@@ -1,13 +1,16 @@
 package notices
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/verdict"
 )
 
 // A draftedTransfer is a draft of the transfer at an index, for one of the ranges at which it fell.
@@ -16,20 +19,45 @@ type draftedTransfer struct {
 	op    *entry.Transfer
 }
 
-// withheld are the fallen transfers that could be made again, but get no draft. The drafts before one
+// noteTransfer keeps a transfer that is offered, or that brought back to a holder what an offered one gives away.
+func (p *pass) noteTransfer(change *entry.Change, v *verdict.Verdict) {
+	if change.Op.Code() != entry.CodeTransfer {
+		return
+	}
+	_, offered := p.offers[v.Index]
+	for _, part := range notice.Redraft(p.Verified, change, v) {
+		op := part.Op.(*entry.Transfer)
+		if sold := p.sold[op.To]; offered || sold != nil && sold.Exceeds(op.Range, 0) {
+			p.transfers = append(p.transfers, draftedTransfer{v.Index, op})
+		}
+		// A return to the pool takes no member's signature but the seller's, so a thief could have an allocation withheld.
+		if offered && op.From != entry.Pool {
+			p.sold[op.From] = cmp.Or(p.sold[op.From], new(spans.Map[bool]))
+			p.sold[op.From].Set(op.Range, true)
+		}
+	}
+}
+
+// withheld are the fallen transfers that could be made again, or that brought numbers back, but get no draft. The drafts before one
 // must not do what it undid: give numbers away that it brought back, or write what it ended.
 type withheld struct {
 	indexes map[uint64]bool
 	// last has the index of the last of them at each number, and lastToDrop that of the last which dropped assignments.
 	last, lastToDrop spans.Map[uint64]
+	// wholes are the records that get no whole draft, so that no later draft relies on one.
+	wholes map[entry.Name]bool
 }
 
-// add withholds those of the transfers that end later writes in s, or are no longer among the offers. It reports whether any is new.
-func (w *withheld) add(s *state.State, transfers []draftedTransfer, offers map[uint64]offer) bool {
+// add withholds those of the transfers that end later writes in s, or that the last pass did not offer, and the whole
+// drafts that it withdrew. It reports whether any is new.
+func (w *withheld) add(s *state.State, transfers []draftedTransfer, last *pass) bool {
 	before := w.indexes
-	*w = withheld{indexes: map[uint64]bool{}}
+	*w = withheld{indexes: map[uint64]bool{}, wholes: w.wholes}
+	for _, name := range last.overtaken {
+		w.wholes[name] = true
+	}
 	for _, t := range transfers {
-		if _, offered := offers[t.index]; !offered || t.endsLaterWrites(s) {
+		if _, offered := last.offers[t.index]; !offered || t.endsLaterWrites(s) {
 			w.indexes[t.index] = true
 		}
 	}
@@ -41,7 +69,7 @@ func (w *withheld) add(s *state.State, transfers []draftedTransfer, offers map[u
 			w.lastToDrop.Set(t.op.Range, t.index)
 		}
 	}
-	return !maps.Equal(before, w.indexes)
+	return !maps.Equal(before, w.indexes) || len(last.overtaken) > 0
 }
 
 // overtakes reports whether the change at index is a withheld transfer, or was undone by one.
