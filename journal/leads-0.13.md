@@ -49,9 +49,9 @@ Seen:
 - "A new record covers all of its name: create it as" names the part, which is another record.
 
 Read only:
-- A record's tombstone, or an ended set's head, expires after 2²² entries. A fallen creation may then be drafted although a later deletion stands.
-- `withdrawOvertaken` runs after the trial, so a later draft that needed a withdrawn one is refused.
-- An innocent sale is drafted although the later sale back is not innocent, and so is not.
+- ([Shown, and fixed](bugs/drafts-revive-what-was-ended-long-ago.md).) A record's tombstone, or an ended set's head, expires after 2²² entries. A fallen creation may then be drafted although a later deletion stands.
+- ([Shown, and fixed](bugs/drafts-need-one-that-was-withdrawn.md).) `withdrawOvertaken` runs after the trial, so a later draft that needed a withdrawn one is refused.
+- ([Shown, and fixed](bugs/drafts-sell-without-the-sale-back.md).) An innocent sale is drafted although the later sale back is not innocent, and so is not.
 - A set's edit that gets no draft reads the pages of each earlier opposite edit again: n × n at worst.
 
 ## Leads from testing 0.12.0: the core under faults

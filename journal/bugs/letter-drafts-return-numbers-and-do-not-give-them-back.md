@@ -13,4 +13,4 @@
 **Cost.** The fallen changes are then read two or three times, and at most eight. A longer chain of partly overlapping transfers is not followed to its end.
 
 **Still open.** An assignment that a withheld transfer had dropped stays, and can get a later transfer's draft refused until its holder deletes it
-(`TestKnownIssueATransferWithNoDraftHoldsUpALaterOne`). A notice has no way to draft that deletion. It was not attempted.
+(`TestKnownIssueATransferWithNoDraftHoldsUpALaterOne`). A notice has no way to draft that deletion. It is untried. Leaving the later draft out would not help, since the same transfer is refused when it is made afresh.

@@ -14,3 +14,9 @@ And as in 0.12.0, a holder's key stopped an order by deleting its record, if the
 **Cost.** The draft shows one more emptied field. A leader of 0.12.0 or earlier ignores it, and so does a recovery's replay.
 
 **Left** (`TestKnownIssueDraftedEditsOfAnAssignmentMustKeepTheirOrder`). Of two such drafts of different fields, the earlier is refused once the later is saved. 0.12.0 saved both, if they were orders or had one head. Validity ranks merges so, and admission cannot change that.
+
+## Why no fix exists
+
+This is of a draft that may become an order, under rules 1 to 7. It must outlast a deletion, or the holder's keys could stop it, and for an assignment only a create-record does. It must keep the other fields, so it is a merge.
+Every merge names the field `-merge`, and so two merges of one record always compete: validity refuses the one with the lower stamp once the other is saved. Equal stamps do no better, since a change must exceed them.
+A plain edit would do for a member's key, but the operation is fixed, and reviewed, before anyone knows who will sign. A member who drafts with `--key` gets one.
