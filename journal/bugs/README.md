@@ -241,6 +241,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [documents-stale-addresses-stop-all-reads](documents-stale-addresses-stop-all-reads.md) | No replica started, and so all reads stopped, if two mirrors' addresses were out of date |
 | [documents-upgrade-stops-writes-at-moved-mirrors](documents-upgrade-stops-writes-at-moved-mirrors.md) | An upgraded leader stopped all writes at the first document, if most mirrors had moved |
 | [draft-leaves-seals-for-good](draft-leaves-seals-for-good.md) | A draft that was tried once left a closed epoch's seals to a scan |
+| [drafts-need-one-that-was-withdrawn](drafts-need-one-that-was-withdrawn.md) | A draft needed one that was withdrawn |
+| [drafts-revive-what-was-ended-long-ago](drafts-revive-what-was-ended-long-ago.md) | A notice's drafts revived what was ended long ago |
+| [drafts-sell-without-the-sale-back](drafts-sell-without-the-sale-back.md) | A sale was drafted without the sale back |
 | [dragging-mirror-gets-the-replicas-second-try](dragging-mirror-gets-the-replicas-second-try.md) | A mirror that dragged got the second try that is meant for slow replicas |
 | [drill-misses-slow-nodes-and-skips-faults](drill-misses-slow-nodes-and-skips-faults.md) | The fault drill had no narrow link or slow cosigner, and could skip faults unnoticed |
 | [drill-takes-a-second-copy-for-a-new-change](drill-takes-a-second-copy-for-a-new-change.md) | The fault drill could end a calm before any new change was saved |
@@ -495,7 +498,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [letter-drafts-return-numbers-and-do-not-give-them-back](letter-drafts-return-numbers-and-do-not-give-them-back.md) | A notice's drafts returned numbers, and did not give them back |
 | [letter-earlier-client-calls-a-given-up-sale-kept](letter-earlier-client-calls-a-given-up-sale-kept.md) | An earlier client still called a given-up sale kept |
 | [letter-large-set-edit-loses-its-draft](letter-large-set-edit-loses-its-draft.md) | A large edit of a set lost its draft |
-| [letter-sellers-draft-gets-the-buyers-refused](letter-sellers-draft-gets-the-buyers-refused.md) | A seller's draft gets the buyer's refused (open) |
+| [letter-sellers-draft-gets-the-buyers-refused](letter-sellers-draft-gets-the-buyers-refused.md) | A seller's draft gets the buyer's refused (open for assignments) |
 | [letter-verify-proves-a-set-absent-before-version-7](letter-verify-proves-a-set-absent-before-version-7.md) | Replicas and `verify` still proved a set absent before version 7 |
 | [letter-whole-replacement-ends-a-short-name-unsaid](letter-whole-replacement-ends-a-short-name-unsaid.md) | `--whole` ended a set's short name with no warning |
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
