@@ -29,6 +29,7 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		if round.Escrows() {
 			r.Votes, r.Earlier = round.Votes, round.EarlierNote
 			r.Uploaded, r.AwaitsCopy = round.Copied, round.AwaitsCopy
+			r.Declined = func() { round.Declined(to.Name) }
 		}
 		lines, err := p.Push(ctx, r)
 		if !errors.Is(err, ErrNeedsPrevious) || r.Votes != nil { // Witnesses that vote cosign only after the mirrors.

@@ -63,8 +63,10 @@ type Round struct {
 	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. It is nil in an
 	// epoch of the old kind. It may be called several times, and must return when its context ends.
 	Votes func(context.Context) ([]byte, error)
-	// Uploaded, if set, is called once the mirror has all that it will take without the votes.
+	// Uploaded, if set, is called once the mirror has stored the round, and lacks only the votes.
 	Uploaded func()
+	// Declined, if set, is called instead if the mirror has another round, which it will replace only on the votes.
+	Declined func()
 	// AwaitsCopy, if set, reports whether the votes wait for a call of Uploaded.
 	AwaitsCopy func() bool
 	// Earlier, if set, returns a newer note than Previous that may have come with the votes, or nil.
@@ -108,6 +110,8 @@ type Pusher struct {
 	inherits bool
 	// unvoted is the tree of the last push, if that lacked only the votes.
 	unvoted checkpoint.Tree
+	// declined means that the mirror will not store that tree's entries before the votes.
+	declined bool
 }
 
 // patientClient leaves a reply's time limit to each call. A dial outlives its call, so it has its own.
@@ -178,10 +182,9 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 			if lines, err = p.upload(ctx, r, s); gate.StatusOf(err) != statusNeedsVotes {
 				break
 			}
+			p.declined = strings.Contains(err.Error(), keepsAnother)
 		}
-		if r.Uploaded != nil {
-			r.Uploaded()
-		}
+		r.reportUpload(p.declined)
 		var again bool
 		if lines, again, err = votes.wait(ctx); !again {
 			break
@@ -198,6 +201,17 @@ func (p *Pusher) push(ctx context.Context, r Round, s *checkpoint.Signed) (lines
 		return nil, ErrNeedsPrevious
 	}
 	return lines, err
+}
+
+// reportUpload tells the leader what became of an upload that lacked the votes.
+func (r Round) reportUpload(declined bool) {
+	report := r.Uploaded
+	if declined {
+		report = r.Declined
+	}
+	if report != nil {
+		report()
+	}
 }
 
 // upload sends the checkpoint, the documents and the entries, and returns the mirror's answer to the last of them.

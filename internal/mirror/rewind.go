@@ -110,7 +110,7 @@ func (m *Mirror) leaveDeadBranch(rival checkpoint.Tree, p *entryPackage) error {
 		return err
 	}
 	if m.notes.ToReplace(m.store.State().Last, rival) == proof.Votes {
-		return needsVotes(rival)
+		return gate.Refuse(statusNeedsVotes, "%s: %v", keepsAnother, needsVotes(rival))
 	}
 	return m.cut(at, m.notes.Escrows)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	addVotesPath     = "/add-votes"
 	statusNeedsVotes = http.StatusTooEarly
+	// keepsAnother is in the reason for that status if the entries were not stored. Leaders look for these words.
+	keepsAnother = "another round is kept"
 )
 
 // errVotesKept answers votes that came before their checkpoint or its entries.

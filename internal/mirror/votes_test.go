@@ -281,6 +281,25 @@ func TestOnlyARivalWithVotesReplacesALostRound(t *testing.T) {
 	}
 }
 
+// The votes would go out while a bare majority of the replicas had the only copies.
+func TestAMirrorThatKeepsALostRoundIsNoCopyOfItsRival(t *testing.T) {
+	t.Parallel()
+	f := setUpVoting(t)
+	f.save([]byte("saved"))
+	f.lose([]byte("lost"))
+	must(t, f.leader.Log.Append([][]byte{[]byte("rival")}))
+	for range 2 { // The next leader finds the rewind allowed already.
+		f.forgetPending()
+		r, declined := f.round(), false
+		r.Votes, r.Uploaded = nil, func() { t.Error("the mirror counts as a copy") }
+		r.Declined = func() { declined = true }
+		if _, err := f.pusher.Push(t.Context(), r); !errors.Is(err, ErrNeedsVotes) || !declined {
+			t.Fatalf("the push ends with %v; the leader hears that the votes must come first: %t", err, declined)
+		}
+		f.changeLeader()
+	}
+}
+
 // forgetPending stands for a new term, or for the time in which a pending checkpoint binds the next.
 func (f *fixture) forgetPending() {
 	f.mirror.mu.Lock()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -9,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
@@ -28,6 +31,7 @@ type catchUpLoop struct {
 	*progress
 	surveyor   *surveyor
 	advancer   *advancer
+	lost       *lostRounds
 	raftStatus func() consensus.Status
 	log        *slog.Logger
 }
@@ -57,20 +61,21 @@ func (c *catchUpLoop) keepUp(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// lastRound puts together the note of an open round that was cosigned before a fence, though no leader got the
-// replies. Watches and followers do likewise, and their clients then refuse any earlier checkpoint.
+// lastRound puts together the note of a round that was cosigned, where no leader will bring it: after a fence, or
+// without a majority. A client may have it from a receipt, a watch or a follower, and then refuses any earlier checkpoint.
 func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
 	l := *c.line.Load()
-	base, held := l.base(), c.advancer.archive.Log.Size()
-	if c.advancer.fence.of(base.epoch()) == nil || held <= base.size() ||
+	base := l.base()
+	leaderless := base.note != nil && c.raftStatus().Leader == 0
+	if !leaderless && c.advancer.fence.of(base.epoch()) == nil ||
 		time.Since(*sought) < min(c.quiet()/4, surveyEvery) { // a recovery needs the cosigners too
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestLimit)
 	defer cancel()
-	note := cosigners.LastRetained(ctx, c.surveyor.cosigners, base.chain, base.size()+1, held)
+	note := cosigners.LastRetained(ctx, c.surveyor.cosigners, base.chain, base.size()+1, base.size()+maxLostEntries)
 	*sought = time.Now()
-	if note == nil || l.find(note.Tree) < 0 && !c.advancer.leadsTo(base, note.Tree) {
+	if note == nil || l.find(note.Tree) < 0 && !c.leadsTo(ctx, base, note.Tree) {
 		return nil
 	}
 	o, err := c.surveyor.verify(claim{Note: note, Records: base.chain.Records(1)}, 0)
@@ -80,16 +85,21 @@ func (c *catchUpLoop) lastRound(ctx context.Context, sought *time.Time) *offer {
 	return o
 }
 
-// leadsTo reports whether the archive has valid rounds from p to tree. After a start with no leader, only the
-// archive has the open rounds. But a seed may have brought an intruder's, and taking those would stop the replica.
-func (a *advancer) leadsTo(p *sealedState, tree checkpoint.Tree) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if !startsWith(a.archive.Log, tree) {
-		return false
+// leadsTo reports whether the archive, or else another copy, has valid rounds from p to tree.
+// They may be an intruder's, and taking those would stop the replica.
+func (c *catchUpLoop) leadsTo(ctx context.Context, p *sealedState, tree checkpoint.Tree) bool {
+	log := c.advancer.archive.Log
+	entries, err := log.Read(p.size(), int(tree.Size-p.size()), &segment.Buffer{Limit: maxLostBytes})
+	if err != nil || !c.lost.growsTo(p.size(), entries, tree) {
+		fetched, err := c.lost.fetch(ctx, p.chain, p.size(), tree)
+		if err != nil {
+			return false
+		}
+		entries = fetched.entries
 	}
-	_, err := replay(a.archive.Log, p.chain, p.state, p.size(), tree.Size)
-	return err == nil
+	txn := p.state.Begin()
+	_, err = execute(txn, p.chain, p.size(), entries)
+	return err == nil && bytes.Equal(entries[len(entries)-1], entry.Seal(txn.Root()))
 }
 
 func (c *catchUpLoop) takeWhileStale(ctx context.Context, find func() *offer) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/sleep"
@@ -127,14 +128,16 @@ func (v *surveyor) surveyPastFences(ctx context.Context) (_ *shown, quorum bool)
 }
 
 // surveyPatiently is surveyPastFences for a caller that must not take slow cosigners for absent ones.
-// It gives each until longestLimit to answer or to fail, unless the mirrors show that nothing more was saved.
-func (v *surveyor) surveyPatiently(ctx context.Context) (_ *shown, quorum bool) {
+// It gives each until longestLimit to answer or to fail, unless the mirrors show that nothing beyond own was saved.
+// Own may end in open rounds: whether those were saved or not, they show no old disk.
+func (v *surveyor) surveyPatiently(ctx context.Context, own *logstore.Log) (_ *shown, quorum bool) {
 	s, quorum := v.surveyPastFences(ctx)
 	if s.sequelUnknown {
 		return s, false
 	}
 	epoch := s.chain.Current()
-	if quorum || epoch.Config.Mirrors.Quorum > 0 && s.mirrorsHeard && len(s.beyond(v.savedSize())) == 0 {
+	lacked := func(tree checkpoint.Tree) bool { return !startsWith(own, tree) }
+	if quorum || epoch.Config.Mirrors.Quorum > 0 && s.mirrorsHeard && !slices.ContainsFunc(s.beyond(v.savedSize()), lacked) {
 		return s, quorum
 	}
 	probing, cancel := context.WithTimeout(ctx, longestLimit)

@@ -114,7 +114,7 @@ func (r *readiness) vouches() bool {
 // awaitWitnessed returns once the replica has what the cosigners within reach have seen.
 // After currentPatience it also returns as soon as nothing shows that what it still lacks was saved.
 func (r *readiness) awaitWitnessed(ctx context.Context) {
-	s, quorum := r.surveyor.surveyPatiently(ctx)
+	s, quorum := r.surveyor.surveyPatiently(ctx, r.archive.Log)
 	defer r.unsure.Store(!quorum)
 	if s.saved > r.savedSize() {
 		r.stopServing()

@@ -272,7 +272,7 @@ func (r *Replica) assemble() {
 		advancer: r.advancer, transfer: r.transfer, snapshots: r.snapshots, log: r.log,
 	}
 	r.readiness = &readiness{progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log}
-	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, raftStatus: r.raftStatus, log: r.log}
+	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, raftStatus: r.raftStatus, log: r.log}
 }
 
 // takePart loads the state, then follows or leads until ctx ends.

@@ -128,3 +128,25 @@ func TestOldDiskGoesByTheHeadOfAnUpkeep(t *testing.T) {
 	g.start(2)
 	g.hold(saved)
 }
+
+func TestHungWitnessesDoNotHoldUpADiskThatHasTheOpenRound(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	g.openTwoRounds()
+	restarted := g.follower()
+	tip := g.at(g.leading()).line.Load().tip().tree
+	g.eventually("it has the open rounds", func() bool { return startsWith(g.at(restarted).archive.Log, tip) })
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		peek(req) // or the server would not notice that the caller has gone
+		return name == "mirror" || sleep.For(req.Context(), time.Hour)
+	}))
+	g.eventually("no peer vouches", func() bool { return g.at((restarted+1)%3).Stalled() && g.at((restarted+2)%3).Stalled() })
+	g.kill(restarted)
+	g.start(restarted)
+	r := g.at(restarted)
+	g.eventually("it serves", func() bool { return r.View() != nil })
+	if time.Since(r.started) > longestLimit {
+		t.Error("it waited out the witnesses, though the mirror has nothing that its disk lacks")
+	}
+	g.silence()
+}

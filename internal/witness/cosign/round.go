@@ -70,7 +70,10 @@ func (r *Round) note(event func(*tally.Tally)) {
 // Copied lets the witnesses be asked. See Options.CopyFirst.
 func (r *Round) Copied() { r.note((*tally.Tally).Copied) }
 
-// AwaitsCopy reports whether they may not be asked yet.
+// Declined notes that a mirror will store the round only after the votes.
+func (r *Round) Declined(mirror string) { r.note(func(t *tally.Tally) { t.Declined(mirror) }) }
+
+// AwaitsCopy reports whether the witnesses may not be asked yet.
 func (r *Round) AwaitsCopy() bool { return !isClosed(r.copied) }
 
 // read asks the round's tally a question.

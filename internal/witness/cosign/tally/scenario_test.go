@@ -68,7 +68,7 @@ func (s *scene) play(command string, a scenario.Arguments) {
 	case "round":
 		s.signed, s.reached = signed(10), [tally.Milestones]bool{}
 		s.tally = tally.New(s.signed, tally.Plan{
-			Escrows: !a.Has("old-kind"), StockLast: a.Has("stock-last"), Began: began,
+			Escrows: !a.Has("old-kind"), StockLast: a.Has("stock-last"), CopyFirst: a.Has("copy-first"), Began: began,
 			Witnesses: tally.Group{Members: 7, Quorum: 5}, Mirrors: tally.Group{Members: 3, Quorum: 2},
 		})
 	case "escrow":
@@ -96,6 +96,10 @@ func (s *scene) reply(command, name string, line checkpoint.Signature) {
 		s.tally.Mirror(line)
 	case command == "cosign":
 		s.tally.Cosign(line, name[0] == 's')
+	case command == "copy":
+		s.tally.Copied()
+	case command == "decline":
+		s.tally.Declined(name)
 	case command == "paused":
 		s.tally.Paused(name)
 	case command == "tried":

@@ -73,7 +73,7 @@ type Tally struct {
 
 	// Only a quorum of each is kept, since mirrors and clients would pay to check more.
 	votes, witnesses, mirrors []checkpoint.Signature
-	voted, cosigned           map[string]bool
+	voted, cosigned, declined map[string]bool
 	copied                    bool
 	stockReleased             bool
 	tries                     tries
@@ -81,7 +81,7 @@ type Tally struct {
 
 // New starts the round for a checkpoint that bears the log's signature only.
 func New(signed *checkpoint.Signed, plan Plan) *Tally {
-	return &Tally{plan: plan, signed: signed, voted: map[string]bool{}, cosigned: map[string]bool{}, tries: newTries()}
+	return &Tally{plan: plan, signed: signed, voted: map[string]bool{}, cosigned: map[string]bool{}, declined: map[string]bool{}, tries: newTries()}
 }
 
 // Reached reports whether the round has got as far as m.
@@ -117,6 +117,13 @@ func (t *Tally) Mirrored() bool { return len(t.mirrors) == t.plan.Mirrors.Quorum
 
 // Copied notes that the round is stored where it will outlast the replicas that committed it.
 func (t *Tally) Copied() { t.copied = true }
+
+// Declined notes that a mirror keeps a lost round, and will store this one only after the votes. Once a quorum
+// has, the votes must go without a copy. Until then, any quorum that could save the round has a mirror that may take it.
+func (t *Tally) Declined(mirror string) {
+	t.declined[mirror] = true
+	t.copied = t.copied || len(t.declined) >= t.plan.Mirrors.Quorum
+}
 
 // AwaitsCopy reports whether no witness may be shown the round yet.
 func (t *Tally) AwaitsCopy() bool {
