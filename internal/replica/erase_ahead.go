@@ -59,13 +59,25 @@ func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 		if time.Since(hadRoom) < 2*quietAfter { // Peers whose disks filled at the same moment may not yet say that they have stalled.
 			continue
 		}
-		// Only while the others save without this replica can they spare its Raft log.
-		if o := e.surveyor.newest(ctx, nil); o != nil && o.served >= e.savedSize() {
-			if err := errors.Join(e.follow(ctx, o), e.erase(node)); err != nil && ctx.Err() == nil {
-				e.log.Warn("erasing documents on the full disk failed, and will be retried", "cause", err)
-			}
+		if err := e.pass(ctx, node); err != nil && ctx.Err() == nil {
+			e.log.Warn("erasing documents on the full disk failed, and will be retried", "cause", err)
 		}
 	}
+}
+
+// pass carries out the erasures that are known here or at a peer.
+func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) (failures error) {
+	o := e.surveyor.newest(ctx, nil)
+	if o != nil {
+		failures = errors.Join(e.follow(ctx, o), e.erase())
+	}
+	failures = errors.Join(failures, node.BlankLog())
+	// Blanking leaves the rounds that the archive has yet to store, and some file systems need room for it.
+	// But only while the others save without this replica can they spare its whole Raft log.
+	if o != nil && o.served >= e.savedSize() {
+		failures = errors.Join(failures, node.DiscardLogIf(func(file []byte) bool { return namesAny(file, e.archive.Documents.Listed()) }))
+	}
+	return failures
 }
 
 // follow executes the entries up to an offer. It keeps nothing of them unless they hash to its root.
@@ -114,8 +126,8 @@ func (e *aheadEraser) follow(ctx context.Context, o *offer) (err error) {
 	return nil
 }
 
-// erase deletes what the followed state erases, and the Raft log if that has any erased document.
-func (e *aheadEraser) erase(node *consensus.Node) (failures error) {
+// erase deletes what the followed state erases.
+func (e *aheadEraser) erase() (failures error) {
 	var erased []document.Key
 	for _, k := range e.asked {
 		marks, followed := e.brought[k]
@@ -136,7 +148,7 @@ func (e *aheadEraser) erase(node *consensus.Node) (failures error) {
 		e.asked = nil
 	}
 	e.dropped.forget(e.edge.Size())
-	return errors.Join(failures, node.DiscardLogIf(func(file []byte) bool { return namesAny(file, documents.Listed()) }))
+	return failures
 }
 
 // namesAny reports whether commands have the hash of one of some documents, as each does that brings one.

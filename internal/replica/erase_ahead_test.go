@@ -36,9 +36,8 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	followTo := func(saved savedChange) (inPack, inRaftLog bool) {
 		g.eventually("it follows the erasure", func() bool {
 			o := r.surveyor.newest(t.Context(), nil)
-			return o != nil && o.note.Size > uint64(saved.index) && eraser.follow(t.Context(), o) == nil
+			return o != nil && o.served > uint64(saved.index) && eraser.pass(t.Context(), node) == nil && eraser.edge.Size() > uint64(saved.index)
 		})
-		check(t, eraser.erase(node))
 		file, _ := os.ReadFile(wal)
 		return r.archive.Documents.OnDisk(erased), bytes.Contains(file, details)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -20,6 +21,9 @@ type persister struct {
 	archive *archive.Archive
 	log     *slog.Logger
 	stored  chan struct{} // wakes run for an open round
+
+	// size is that of the archive's checkpoint, for those who cannot wait for mu.
+	size atomic.Uint64
 
 	mu        sync.Mutex
 	persisted checkpoint.Number // of the archive's checkpoint, once this process has written it
@@ -76,5 +80,6 @@ func (s *persister) persist(p *sealedState) error {
 		return err
 	}
 	s.persisted = p.number()
+	s.size.Store(p.size())
 	return nil
 }

@@ -46,6 +46,7 @@ func (s *session) serveLog(w http.ResponseWriter, r *http.Request, _, _ uint64) 
 	s.mu.Lock()
 	whole := s.whole
 	s.mu.Unlock()
+	whole = wholeLog{blankSnapshot(s.Blanker, whole.snapshot), blankEntries(s.Blanker, whole.entries)}
 	_, _ = w.Write(whole.beyond(theirs).encode(s.Cluster, whole.last().Term)) // the caller sees a short log
 }
 

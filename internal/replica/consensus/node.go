@@ -62,6 +62,8 @@ type Config struct {
 	Group   *peer.Group
 	Machine Machine
 	Logger  *slog.Logger
+	// Blanker, if set, keeps erased data out of what the node sends, and out of each rewrite of its log.
+	Blanker Blanker
 	// Pressed, if set, reports whether commands have no time to spare for an election. See [lead.Silence].
 	Pressed func() bool
 	// Overloaded, if set, reports whether this replica is turning a flood away. It must not wait for a lock.
@@ -84,6 +86,8 @@ type Node struct {
 	disk    DiskTimer
 	vain    vainWaits
 
+	// reading keeps a new incarnation from reading a block that BlankLog is writing.
+	reading sync.Mutex
 	// endedFull is set if the last incarnation ended for lack of room.
 	endedFull atomic.Bool
 	// discarded is the length of a log file that was deleted for an erasure, until Run has seen to that.

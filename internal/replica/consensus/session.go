@@ -95,7 +95,9 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 }
 
 func (n *Node) runSession(parent context.Context) error {
+	n.reading.Lock()
 	store, err := openStore(n.cfg)
+	n.reading.Unlock()
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type store struct {
 	*raft.MemoryStorage
 	path      string
 	cluster   [32]byte
+	blanker   Blanker
 	startTerm uint64 // as read from the disk
 
 	mu   sync.Mutex
@@ -34,7 +35,7 @@ func openStore(cfg Config) (*store, error) {
 	if err := durable.RemoveTemps(cfg.Dir); err != nil {
 		return nil, err
 	}
-	s := &store{MemoryStorage: raft.NewMemoryStorage(), path: filepath.Join(cfg.Dir, walName), cluster: cfg.Cluster, startTerm: 1}
+	s := &store{MemoryStorage: raft.NewMemoryStorage(), path: filepath.Join(cfg.Dir, walName), cluster: cfg.Cluster, blanker: cfg.Blanker, startTerm: 1}
 	data, err := os.ReadFile(s.path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
