@@ -56,6 +56,11 @@ func (a *Archive) DocumentUntil(ctx context.Context, k document.Key) ([]byte, er
 			return data, nil
 		}
 	}
+	if a.soughtInVain(k) { // A copy that was away may have it, but a silent one is not worth waiting out.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(len(peers)+1)*documentTurn)
+		defer cancel()
+	}
 	type reply struct {
 		data []byte
 		err  error
@@ -118,7 +123,8 @@ func (a *Archive) LookUpDocuments(ctx context.Context, keys []document.Key, visi
 }
 
 // soughtInVain reports whether Maintain has asked the copies for a document that is not here, and does without it.
-func (a *Archive) soughtInVain(k document.Key) bool { return a.Complete() && a.excused(k) }
+// That may have been before the last start.
+func (a *Archive) soughtInVain(k document.Key) bool { return a.excused(k) && k.Index < a.vouchesFor() }
 
 // heldDocuments marks those of the Sorted keys that are here or were erased.
 func (a *Archive) heldDocuments(keys []document.Key, visit func(document.Key, []byte)) ([]bool, error) {

@@ -100,6 +100,7 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		if !inLastStep {
 			var sealed bool
 			if inLastStep, err = l.reachLastStep(ctx, a, round); inLastStep {
+				l.watch.ReachedLastStep(l.age())
 				sealed, err = l.sealAhead()
 			}
 			if sealed || err != nil {
