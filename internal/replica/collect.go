@@ -100,7 +100,6 @@ func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, 
 		if !inLastStep {
 			var sealed bool
 			if inLastStep, err = l.reachLastStep(ctx, a, round); inLastStep {
-				l.watch.ReachedLastStep(l.age())
 				sealed, err = l.sealAhead()
 			}
 			if sealed || err != nil {

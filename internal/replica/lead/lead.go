@@ -60,7 +60,6 @@ type Watch struct {
 
 	// These are of the present wait.
 	began, turnBegan, reclaimAt time.Duration
-	firstSteps                  time.Duration // what it took to reach its last step, or 0
 	refreshing, failing         bool
 	failingSince                time.Duration
 }
@@ -87,7 +86,7 @@ func (w *Watch) patience() time.Duration {
 // how long to wait before finding out whether another replica reaches the cosigners better.
 func (w *Watch) Ask(now time.Duration, refreshing bool) (scoutIn time.Duration) {
 	w.refreshing = refreshing
-	w.began, w.firstSteps = now, 0
+	w.began = now
 	w.turnBegan = now
 	w.reclaimAt = now
 	w.failing = false
@@ -96,9 +95,6 @@ func (w *Watch) Ask(now time.Duration, refreshing bool) (scoutIn time.Duration) 
 	}
 	return max(scoutAfter, 2*w.usual())
 }
-
-// ReachedLastStep notes that the witnesses have voted and the mirrors have cosigned.
-func (w *Watch) ReachedLastStep(now time.Duration) { w.firstSteps = now - w.began }
 
 // A Wait is how the gathering stands while it lacks a quorum.
 type Wait struct {
@@ -165,20 +161,12 @@ func (w *Watch) Reclaimed(now time.Duration) { w.reclaimAt = now + reclaimEvery 
 func (w *Watch) Saved(now, took time.Duration) {
 	w.hadQuorum, w.quorumAt = true, now
 	w.took = [2]time.Duration{w.took[1], took}
-	// An outage holds up one step. So a round that is slow before and in its last step counts as two slow waits.
-	if both := 2 * min(w.firstSteps, took-w.firstSteps); both > w.patience() {
-		w.noteSlow(both)
-	}
 	switch {
 	case took >= scoutAfter:
-		w.noteSlow(took)
+		w.slow = append(w.slow[max(0, len(w.slow)+1-slowWaits):], took)
 	case !w.refreshing:
 		w.slow = nil
 	}
-}
-
-func (w *Watch) noteSlow(took time.Duration) {
-	w.slow = append(w.slow[max(0, len(w.slow)+1-slowWaits):], took)
 }
 
 // CommitPatience returns how long a command may wait for a majority of the replicas before new changes are refused.

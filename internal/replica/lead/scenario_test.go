@@ -49,7 +49,6 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 	case "seal":
 		return scenario.Those(map[string]bool{"recheck": s.watch.QuorumIsStale(a.Time("at"))})
 	case "escrowed":
-		s.watch.ReachedLastStep(a.Time("at"))
 		return scenario.Those(map[string]bool{"seal": s.watch.SealsAhead(a.Time("at"))})
 	case "search":
 		search := lead.Search{
