@@ -53,6 +53,8 @@ type registry struct {
 	seq       atomic.Uint64
 	// intercept, if set, sees each call to a cosigner, and reports whether to let it through.
 	intercept atomic.Pointer[func(cosigner string, r *http.Request) bool]
+	// answerFor, if set, reports whether it has answered a call in a cosigner's place.
+	answerFor atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// onLog, if set, sees each message that a replica logs, and holds up the goroutine that logs it.
 	onLog atomic.Pointer[func(message string)]
 	// ahead, if set, has how far each witness's clock is ahead of the replicas'.
@@ -180,7 +182,9 @@ func (g *registry) startCosigner(name string, l net.Listener) {
 				http.Error(w, "down", http.StatusServiceUnavailable)
 				return
 			}
-			h.ServeHTTP(w, r)
+			if f := g.answerFor.Load(); f == nil || !(*f)(w, r) {
+				h.ServeHTTP(w, r)
+			}
 		})
 	}
 	ctx, cancel := context.WithCancel(context.Background())

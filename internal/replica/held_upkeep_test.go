@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -153,6 +154,33 @@ func TestNewWitnessesThatHaveTheRecordAlreadyKeepThePause(t *testing.T) {
 			t.Errorf("%s answers a list of the closed epoch with %v", w.Name, err)
 		}
 	}
+}
+
+// Up to release 0.12.0, a witness that has an upkeep's record takes no list of the epoch before.
+func TestAnEpochOpensOnlyOnceItsWitnessesKeepThePause(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	sale := g.sale("AS7")
+	g.pause(0, true)
+	record := g.fenceForNewWitnesses()
+	g.answerFor.Store(new(func(w http.ResponseWriter, req *http.Request) bool {
+		var holding gate.HoldsRequest
+		switch {
+		case json.Unmarshal(peek(req), &holding) != nil || holding.Offer == nil:
+			return false
+		case holding.Offer.Epoch < record.Epoch:
+			http.Error(w, fmt.Sprint(record.Epoch), http.StatusConflict)
+			return true
+		}
+		return !sleep.For(req.Context(), time.Second) // so that the first round would be the quicker
+	}))
+	g.open(record)
+	g.kill(0)
+	g.wipe(0)
+	g.dropHoldsOf(record.Epoch, "w1", "w2", "w3", "w4")
+	g.start(0)
+	g.save(0, g.fresh())
+	g.wantRefused(sale, "an alarm")
 }
 
 // dropHoldsOf keeps the lists of an epoch, and of later ones, from the witnesses. It also silences those that are gone.

@@ -1,10 +1,13 @@
 package holds
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
@@ -136,4 +139,51 @@ func (k *Keeper) offerToNext(ctx context.Context, list *gate.HoldList) error {
 	}
 	_, err := k.poll(ctx, next, inAnyRound(next), ask)
 	return err
+}
+
+// Carry makes sure that the witnesses of the keeper's own epoch, which an upkeep is opening, keep the list. They
+// may have refused it from HandOn. Once they have seen that epoch's first round, no leader asks the old witnesses,
+// so that round must wait for carried, which blocks. It reports false if ctx or the keeper ends first.
+func (k *Keeper) Carry(ctx context.Context) (carried func() bool) {
+	return sync.OnceValue(func() bool {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(k.ctx, stop)()
+		if k.AwaitHeard(ctx) != nil {
+			return false
+		}
+		c, witnesses := k.Copy(), k.epoch.Config.Witnesses
+		if c.edition().Number == 0 {
+			return true
+		}
+		// No edit is confirmed under number 1, so this edition undoes none.
+		list := gate.NewHoldList(k.epoch, 1, c.In(k.epoch.Number).marshal(), k.LogKey)
+		_, err := k.poll(ctx, witnesses, inAnyRound(witnesses), func(w trust.Cosigner) (*gate.HoldList, error) {
+			return nil, k.leaveWith(w, list)
+		})
+		return err == nil
+	})
+}
+
+// leaveWith offers a list to a witness, unless that keeps the same in any edition.
+func (k *Keeper) leaveWith(w trust.Cosigner, list *gate.HoldList) error {
+	kept, err := k.Ask(k.ctx, w, k.Chain, gate.HoldsRequest{})
+	if err != nil || kept != nil && bytes.Equal(k.redated(kept.Body), list.Body) {
+		return err
+	}
+	_, err = k.Ask(k.ctx, w, k.Chain, gate.HoldsRequest{Offer: list, Have: list.Edition})
+	if gate.StatusOf(err) == http.StatusConflict {
+		return errors.Join(err, k.Teach(k.ctx, w, k.Chain))
+	}
+	return err
+}
+
+// redated returns a list's body as the keeper's epoch would have it, or nil if it does not parse.
+func (k *Keeper) redated(body []byte) []byte {
+	var list List
+	if json.Unmarshal(body, &list) != nil {
+		return nil
+	}
+	list.Pause = dated(list.Pause, k.epoch.Number)
+	return list.marshal()
 }
