@@ -102,6 +102,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cluster-far-mirrors-fail-a-pause](cluster-far-mirrors-fail-a-pause.md) | With mirrors that took 0.7 s, a new leader of a fenced epoch confirmed no pause |
 | [cluster-flood-behind-a-proxy](cluster-flood-behind-a-proxy.md) | Behind a proxy, a flood at the mirrors had writes refused |
 | [cluster-flood-of-bundles-stops-writes](cluster-flood-of-bundles-stops-writes.md) | One address that posted the trust file to two mirrors stopped writes |
+| [cluster-hung-copy-holds-up-absent-documents](cluster-hung-copy-holds-up-absent-documents.md) | Hung copies were waited out for documents that had been sought in vain |
+| [cluster-hung-witnesses-hold-up-a-restart](cluster-hung-witnesses-hold-up-a-restart.md) | A replica that restarted answered nothing for 25 s while the witnesses hung |
+| [cluster-last-replica-lacks-the-last-note](cluster-last-replica-lacks-the-last-note.md) | The last replica left never served the last saved round |
 | [cluster-late-resume-of-an-old-program](cluster-late-resume-of-an-old-program.md) | A failed resume by the program of 0.11.0 undid a confirmed pause |
 | [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
 | [cluster-replaced-key-in-an-old-peer-list](cluster-replaced-key-in-an-old-peer-list.md) | A replaced replica's key counts again if `--peer` still names it (open) |
@@ -113,6 +116,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cluster-unread-replies-at-the-private-port](cluster-unread-replies-at-the-private-port.md) | Unread replies at a replica's private port took its memory |
 | [cluster-unread-replies-stop-writes](cluster-unread-replies-stop-writes.md) | Four connections that read no reply stopped writes |
 | [cluster-untold-witnesses-hide-an-upkeep](cluster-untold-witnesses-hide-an-upkeep.md) | Restored replicas believed replaced witnesses, served an old state and lost a confirmed pause |
+| [cluster-votes-go-without-a-copy](cluster-votes-go-without-a-copy.md) | A mirror that kept a lost round counted as a copy of its rival |
 | [cluster-witnesses-with-the-record-miss-the-holds](cluster-witnesses-with-the-record-miss-the-holds.md) | New witnesses that had an upkeep's record already were never given the pause |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
 | [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit, or under version 1 of control groups, does not see its memory limit |
