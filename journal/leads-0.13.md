@@ -14,8 +14,8 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 
 ## Leads from testing the fixes to erasures, backups and audits
 
-- Seen: a replica that rejoins within a minute of a document's entry is sent it from the leader's memory, even if it was erased. It is in `raft/wal` until the next compaction.
-- Read only: a daily pass on a full replica may release what it erased ahead of its state, and fetch it from a mirror. A lone replica, or all when full at once, keep erased data in the Raft log.
+- (Fixed in 0.14.0.) Seen: a replica that rejoins within a minute of a document's entry is sent it from the leader's memory, even if it was erased. It is in `raft/wal` until the next compaction.
+- Read only: a daily pass on a full replica may release what it erased ahead of its state, and fetch it from a mirror. A lone replica, or all when full at once, keep erased data in the Raft log (this part is fixed in 0.14.0).
 - Read only: a peer that lists many false statements now has a mirror download them all, each minute.
 - Not tried: the daily mending on real programs, a million absent documents, a log key or auditor's key in a slow agent.
 - Two early scripts are outdated. `operator-slow-link-backup-lacks-documents` uses a URL that the node does not know as its own, and passes once the node's trust file has it. `known-k18-resumed-recovery-misses-damage` wants a refusal, but the seed alone now completes a replica, and `verify --log` passes. No Go test has either scene from end to end.
@@ -57,13 +57,13 @@ Read only:
 ## Leads from testing 0.12.0: the core under faults
 
 1. Seen 9 times or more: while writes are stopped and one upstream hangs, a follower that restarts answers nothing for about 15 s (`heardEnough` waits out `callLimit`). ([Fixed](bugs/follower-is-silent-in-an-outage.md), if the witnesses answer.)
-2. Seen 5 times: with the witnesses' quorum lost by hanging, a replica that restarts answers nothing for 25 s, though peers are up. The manual gives 20 s to one that "reaches nobody". Probably `surveyPatiently`.
+2. (Fixed in 0.14.0.) Seen 5 times: with the witnesses' quorum lost by hanging, a replica that restarts answers nothing for 25 s, though peers are up. The manual gives 20 s to one that "reaches nobody". Probably `surveyPatiently`.
 3. Seen once: two old disks and two damaged epoch records, after a change of mirrors, left one replica without reads for 24 s.
 4. Seen once, on starved cores: with full disks, 34 writes took over the API's limit, up to at least 18 s (C20). Probably `RoundTimes.ToSave` taking an earlier outage for a slow round.
-5. Read: `Replica.Document` has the wait of ledger-hung-node-starves-a-new-mirror, with the archive's context and not the request's.
+5. (Fixed in 0.14.0.) Read: `Replica.Document` has the wait of ledger-hung-node-starves-a-new-mirror, with the archive's context and not the request's.
 6. Read: a leader that was just restored lacks its documents and its list of erasures, so that find may need no recovery on a long log.
-7. Read: `Pusher.push` calls `Uploaded` also when a mirror on a dead branch wants votes *before* it stores the round. Votes then go out with no spare copy.
-8. Read: the last replica left after a crash may lack the last note, and never builds it from the cosigners, so clients with that receipt cannot read.
+7. (Fixed in 0.14.0.) Read: `Pusher.push` calls `Uploaded` also when a mirror on a dead branch wants votes *before* it stores the round. Votes then go out with no spare copy.
+8. (Fixed in 0.14.0.) Read: the last replica left after a crash may lack the last note, and never builds it from the cosigners, so clients with that receipt cannot read.
 9. Not run: stock witnesses, wrong clocks, loss of power, no mirrors or one, irregular changes, cuts and holes, custody, upgrades, a true overload.
 
 ## Leads from testing 0.12.0: the tools of an incident
@@ -108,10 +108,10 @@ Scripts: lib-outlet/faults (load, faults and checker; SEED, DURATION, OLD=1), an
 
 ## Feeding a new mirror, and replicas in a fenced epoch
 
-1. Seen once: with a mirror and a replica hung, absent documents, and the other replicas just restarted, an empty mirror was fed only after 34 s. Probably a leader whose archive is not yet complete.
-2. Read: that search also waits for a replaced mirror that is silent. 0.12.0's feed did not ask those.
+1. (Fixed in 0.14.0.) Seen once: with a mirror and a replica hung, absent documents, and the other replicas just restarted, an empty mirror was fed only after 34 s. Probably a leader whose archive is not yet complete.
+2. (Still so for a leader that has yet to hear the copies out.) Read: that search also waits for a replaced mirror that is silent. 0.12.0's feed did not ask those.
 3. Read: a recovery feeds with `GatherDocuments`, which has each copy send a whole step if one document is absent. A slow mirror may hold up the opening.
-4. Read: if the only running replicas never stored a fenced epoch's last round, they do not fetch it, and a watch's client refuses them.
+4. (Fixed in 0.14.0.) Read: if the only running replicas never stored a fenced epoch's last round, they do not fetch it, and a watch's client refuses them.
 5. Read: replicas seek only the fence of the epoch that they serve. So they miss an upkeep's first round, if its replies are lost and its epoch is fenced too.
 
 
@@ -130,7 +130,7 @@ By reading: documents that only the mirrors of an earlier upkeep hold are still 
 ## Holds, status and thawed replicas
 
 - Seen: `recover` of 0.11.0 fences a registry under version 7 before it says that it cannot replay it. The new program then finishes in the same directory.
-- Read only: new witnesses of 0.12.0 or earlier that already have an upkeep's record still count as keeping the holds. If the old witnesses and every replica's disk go just as the epoch opens, a pause may be lost.
+- (Fixed in 0.14.0.) Read only: new witnesses of 0.12.0 or earlier that already have an upkeep's record still count as keeping the holds. If the old witnesses and every replica's disk go just as the epoch opens, a pause may be lost.
 - Read only: a thawed replica whose network returns over 2 s after it serves old answers until it has caught up, or for 5 s. Its `/log/checkpoint` may step back to the stored one while it thaws.
 - Read only: an unconfirmed resume or release blames "a change that was admitted earlier".
 ## Holders' names and orders, after their second fixes

@@ -10,4 +10,10 @@
 
 **Test.** `TestNewWitnessesThatHaveTheRecordAlreadyKeepThePause`.
 
-**Cost.** A retired log key can sign a list for a moment longer. A witness of an earlier release still refuses, and is still counted.
+**Cost.** A retired log key can sign a list for a moment longer.
+
+## Witnesses of 0.12.0 or earlier
+
+They still refuse, and are still counted, so the same scene lost the pause. Not counting them would leave a fenced registry waiting for their upgrade. Offering them a list of the next epoch would outrank an edit that the closed epoch confirms later.
+
+So the new epoch's first round waits until its witnesses show the list, or have stored it (`Keeper.Carry`). Until that round, a leader that lost its disk asks the old witnesses. That costs an upkeep one round trip, two if there are holds, and a few more with such witnesses. The test is `TestAnEpochOpensOnlyOnceItsWitnessesKeepThePause`, which feigns their refusal.

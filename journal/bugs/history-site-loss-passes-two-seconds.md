@@ -15,3 +15,5 @@
 Not tried: sealing a new leader's first round as soon as the inherited one has its votes.
 
 By count, with trips of 270 ms and an election of 300, the worst edit takes six trips and the election: 1.92 s. One that misses the new leader's first seal takes two more. Sealing at the votes would spare new edits a trip, but the inherited round would then be saved only with the next, two trips later, unless both could be at the mirrors at once. With two replicas down, an edit takes up to seven trips, or 1.89 s.
+
+No further fix was tried for 0.14.0. `TestARoundTakesThreeTripsOrFourIfItWaitsForACopy` now holds each round to its count, on a simulated clock, with seeded distances, hung cosigners and new leaders. It has the real collector and witnesses, but no election and no real mirror.

@@ -7,7 +7,8 @@
 **Cause.** The first slow round looks like an outage, in which changes must be refused. `Watch.patience`, in
 internal/replica/lead, then takes one long wait for an outage, and only two for a slow network. So the second round refuses too.
 
-**No fix was tried.** Going by one wait would leave changes without their prompt refusal in an outage that follows another. The
-missing fact is how long the answered calls themselves took, which the collector would have to report.
+**A fix failed** (d9a10b0f, taken back in 9f773f72). An outage holds up one step of a round, so a round that was slow in both steps counted as two slow waits. That passed as a scenario, and changed nothing on running replicas. Leaders resign during the first slow round, and the one that saves it inherits the escrowed note, so it waits for one step only. That looks like an outage which ends 6 s into its turn.
+
+Going by one wait would leave changes without their prompt refusal in an outage that follows another. Not tried: a probe that starts late in the first wait, which returns with the others after an outage, and later among slow witnesses.
 
 **Test.** `TestKnownIssueASecondSlowRoundStillRefusesWrites`.

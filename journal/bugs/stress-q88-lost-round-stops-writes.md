@@ -18,3 +18,5 @@ Always waiting for a mirror was rejected on paper, since it adds two trips to ev
 
 No leader can end it by itself. A witness drops a vote only for an escrowed note, a mirror escrows only on a quorum's votes, and those need the lost entries. Nor will two mirrors' promise never to escrow the round do: one may lie, and have escrowed it with the third.
 A safe release needs a quorum of witnesses to promise never to cosign the round, which is what a fence does. Doing that without the trustees is possible, but needs views in votes and escrowed notes, and so a new kind of epoch. It was not tried.
+
+`TestNoCutInARoundAndALostDiskStopWrites` covers what is promised, with seeded cuts in a round. It fails if the votes wait for no copy.

@@ -16,8 +16,3 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 		"suspect-q102-sparse-allocations-are-refused",
 	)
 }
-
-func TestKnownIssueAFullMajorityKeepsErasedData(t *testing.T) {
-	t.Parallel()
-	expectToFail(t, "second-two-full-replicas-keep-erased-data")
-}
