@@ -73,7 +73,10 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 			return err
 		}
 		defer stored.Close()
-		if f.options.Save = stored.save; len(f.from) == 0 {
+		if f.options.Save = stored.save; !f.options.Once {
+			f.options.Save = stored.saveOrWarn(warn)
+		}
+		if len(f.from) == 0 {
 			if err := stored.resume(targets, func(name string) (*state.Holder, error) { return c.Holder(cmd.Context(), name) }); err != nil {
 				return err
 			}

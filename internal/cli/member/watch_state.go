@@ -124,3 +124,13 @@ func (s *watchState) save(positions []watch.Position) error {
 	}
 	return nil
 }
+
+// saveOrWarn returns a save that ends no watch. An alarm must not wait for room on a disk, and an old position only repeats events.
+func (s *watchState) saveOrWarn(warn func(error)) func([]watch.Position) error {
+	return func(positions []watch.Position) error {
+		if err := s.save(positions); err != nil {
+			warn(fmt.Errorf("%w; the watch goes on, but a restart would not go on from here", err))
+		}
+		return nil
+	}
+}

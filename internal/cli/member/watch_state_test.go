@@ -55,3 +55,18 @@ func TestAWatchKeepsItsPlaceUnderEveryNameOfItsHolder(t *testing.T) {
 		logtest.Must(t, s.Close())
 	}
 }
+
+func TestAPositionThatCannotBeStoredEndsNoWatch(t *testing.T) {
+	stored, err := openWatchState(t.TempDir(), []string{"ALICE"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stored.Close()
+	if err := os.MkdirAll(stored.path+"/in-the-way", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	var warning error
+	if err := stored.saveOrWarn(func(err error) { warning = err })([]watch.Position{{Next: 1}}); err != nil || warning == nil {
+		t.Errorf("it fails with %v, and warns of %v", err, warning)
+	}
+}

@@ -64,3 +64,30 @@ func TestNoDraftRevivesWhatWasEndedLongAgo(t *testing.T) {
 		t.Error("the set is back")
 	}
 }
+
+func TestNoDraftRevivesASetThatARecordsDeletionEnded(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	s.run("pool add AS64500 --key", s.Keys.Registrars[0])
+	ruling := s.stolenFromNow(s.Registrar().Public())
+	s.move("VICTIM", "AS64500")
+	for _, how := range []string{"--holding --whole", "--holding"} {
+		s.run("route as-set add AS64500:AS-X AS1 --key victim.key")
+		s.run("route as-set add AS64500:AS-X AS2 --key victim.key")
+		s.run("record delete AS64500 --key victim.key " + how)
+	}
+	s.run("route as-set add AS64500:AS-X AS3 --key victim.key")
+	s.recoverAndSignDrafts(ruling)
+	s.expectMembers("AS64500:AS-X", "AS3")
+}
+
+func TestNoDraftOfARouteGetsItsDeletionRefused(t *testing.T) {
+	s := newScene(t)
+	s.run("pool add 10.77.0.0/24 --key", s.Keys.Registrars[0])
+	ruling := s.stolenFromNow(s.Registrar().Public())
+	s.move("VICTIM", "10.77.0.0/24")
+	s.run("route add 10.77.0.0/24 AS64777 --key victim.key")
+	s.run("record delete 10.77.0.0/24 --holding --whole --key victim.key")
+	s.run("route add 10.77.0.0/24 AS64778 --key victim.key")
+	s.recoverAndSignDrafts(ruling)
+	s.Expect(s.run("export --format vrp"), "!64777", "64778")
+}

@@ -32,6 +32,21 @@ func (p *pass) formOf(change *entry.Change, op *entry.RecordOp, v *verdict.Verdi
 	return notice.Form{}, false
 }
 
+// noteWipe is given each record change that is offered. A leader refuses to wipe routing that the
+// draft has not seen, so the drafts that one undoes are left out.
+func (p *pass) noteWipe(op *entry.RecordOp, v *verdict.Verdict) {
+	if op.Name.Kind != entry.KindHolding {
+		return
+	}
+	if p.written[op.Name] && wipes(op) && op.Addresses == op.Name.Range && !v.Partly() {
+		p.wiped[op.Name] = v.Index
+	}
+	p.written[op.Name] = true
+}
+
+// wipes reports whether op also removes the fields that it does not name.
+func wipes(op *entry.RecordOp) bool { return op.Action != entry.CodeEditRecord && !op.IsMerge() }
+
 // refusesForm reports whether a leader would refuse a record's draft for want of the record, or for naming a part of it.
 // Any other refusal is for the signers to deal with.
 func (p *pass) refusesForm(draft *entry.Change) bool {

@@ -37,7 +37,7 @@ func (r *Recovery) redraft(ctx context.Context, t *tally, innocence *Innocence) 
 		return nil, err
 	}
 	indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return ended[index] })
-	held := &withheld{wholes: map[entry.Name]bool{}}
+	held := &withheld{wholes: map[entry.Name]bool{}, wiped: map[entry.Name]uint64{}}
 	first, err := r.tryAll(ctx, indexes, innocence, held)
 	last := first
 	// A draft that is withheld can strand others. Each pass reads every change, so a long chain of them is not followed to its end.
@@ -70,18 +70,26 @@ type pass struct {
 	// held is what the earlier passes withheld, and overtaken the records whose whole drafts this one has withdrawn.
 	held      *withheld
 	overtaken []entry.Name
+	// written are the holdings' records that have a draft, and wiped has the last draft that then wipes each.
+	written map[entry.Name]bool
+	wiped   map[entry.Name]uint64
 }
 
 func (r *Recovery) tryAll(ctx context.Context, indexes []uint64, innocence *Innocence, held *withheld) (*pass, error) {
 	p := &pass{Recovery: r, at: r.state, offers: map[uint64]offer{}, sets: newSetOffers(r), held: held}
+	p.written, p.wiped = map[entry.Name]bool{}, map[entry.Name]uint64{}
 	p.wholes, p.sold = map[entry.Name][]logged{}, map[entry.HolderID]*spans.Map[bool]{}
 	err := r.eachChange(ctx, indexes, func(index uint64, change *entry.Change) {
 		v := r.verdicts.Find(index)
 		p.sets.notePage(index, change)
 		edit, isSet := notice.SetEditOf(r.Verified, change, v)
+		isInnocent := func() bool { return innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) }
+		if !isSet && p.sets.mayBeEndedBy(change) && isInnocent() {
+			p.sets.endWith(p.offers, change.Op.(*entry.RecordOp))
+		}
 		switch {
 		case len(notice.Redraft(r.Verified, change, v)) == 0 && !isSet:
-		case !innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) || held.overtakes(index, change.Op):
+		case !isInnocent() || held.overtakes(index, change.Op):
 		case !isSet:
 			p.add(change, v)
 		case !wasSoldAfter(r.state, index, change.Op):
@@ -105,6 +113,7 @@ func (p *pass) add(change *entry.Change, v *verdict.Verdict) {
 		if form, fits = p.formOf(change, op, v); !fits {
 			return
 		}
+		p.noteWipe(op, v)
 		if form.Whole {
 			p.wholes[op.Name] = append(p.wholes[op.Name], logged{v.Index, change.Stamp})
 		}

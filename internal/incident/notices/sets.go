@@ -19,6 +19,8 @@ type setOffers struct {
 	fallenPages map[pageOf]uint64
 	// offered has each set's changes that are drafted.
 	offered map[string][]fallenEdit
+	// inRecord has the names of those sets, by their AS number's record.
+	inRecord map[entry.Name]map[string]bool
 	// replaced has the sets of which one of those is a replacement or an end.
 	replaced map[string]bool
 	// broken has those of which a list is not drafted for want of its pages. Later edits alone would make a part of the set.
@@ -28,7 +30,10 @@ type setOffers struct {
 }
 
 func newSetOffers(r *Recovery) *setOffers {
-	return &setOffers{Recovery: r, fallenPages: map[pageOf]uint64{}, offered: map[string][]fallenEdit{}, replaced: map[string]bool{}, broken: map[string]bool{}}
+	return &setOffers{
+		Recovery: r, fallenPages: map[pageOf]uint64{}, offered: map[string][]fallenEdit{},
+		inRecord: map[entry.Name]map[string]bool{}, replaced: map[string]bool{}, broken: map[string]bool{},
+	}
 }
 
 // A fallenEdit is a holder's change to a set, with the texts of those of its pages that did not fall.
@@ -37,6 +42,7 @@ type fallenEdit struct {
 	index         uint64
 	holder        entry.HolderID
 	standingPages []string
+	op            *entry.RecordOp
 }
 
 type pageOf struct {
@@ -76,7 +82,7 @@ func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.S
 	if isIdle { // a leader refuses it, and there is nothing to do
 		return s
 	}
-	fallen := fallenEdit{edit, index, c.Parties()[0], texts}
+	fallen := fallenEdit{edit, index, c.Parties()[0], texts, c.Op.(*entry.RecordOp)}
 	if hasLater {
 		if named := o.membersOf(ctx, fallen); len(named) == 0 || o.laterListNames(id, c.Stamp, named) {
 			o.withdraw(offers, edit.Name, func(earlier fallenEdit) bool {
@@ -85,8 +91,33 @@ func (o *setOffers) add(ctx context.Context, offers map[uint64]offer, s *state.S
 			return nil
 		}
 	}
+	if o.inRecord[fallen.op.Name] == nil {
+		o.inRecord[fallen.op.Name] = map[string]bool{}
+	}
+	o.inRecord[fallen.op.Name][edit.Name] = true
 	offers[index], o.offered[edit.Name] = offer{standingPages: texts}, append(o.offered[edit.Name], fallen)
 	return s
+}
+
+// mayBeEndedBy reports whether c writes an AS number's record from the time when sets lay in its fields.
+func (o *setOffers) mayBeEndedBy(c *entry.Change) bool {
+	op, isRecord := c.Op.(*entry.RecordOp)
+	return isRecord && len(o.inRecord[op.Name]) > 0 && c.Stamp.Seen < o.state.Ordered(rules.SetsAdoption).Seen
+}
+
+// endWith withdraws the drafts of the edits whose fields such a change removed. Its own draft no longer ends a set.
+func (o *setOffers) endWith(offers map[uint64]offer, op *entry.RecordOp) {
+	written := op.Fields.Map()
+	for name := range o.inRecord[op.Name] {
+		o.withdraw(offers, name, func(earlier fallenEdit) bool {
+			for field, was := range earlier.op.Fields.All() {
+				if value, named := written[field]; was != "" && value == "" && (named || wipes(op)) {
+					return true
+				}
+			}
+			return false
+		})
+	}
 }
 
 // hasRecoveredList reports whether a set has a list in the recovered state which no transfer among the drafts that led to s has ended.

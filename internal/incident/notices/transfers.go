@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
@@ -46,13 +47,16 @@ type withheld struct {
 	last, lastToDrop spans.Map[uint64]
 	// wholes are the records that get no whole draft, so that no later draft relies on one.
 	wholes map[entry.Name]bool
+	// wiped has, for a record, the index of a change that undid all the earlier ones.
+	wiped map[entry.Name]uint64
 }
 
 // add withholds those of the transfers that end later writes in s, or that the last pass did not offer, and the whole
 // drafts that it withdrew. It reports whether any is new.
 func (w *withheld) add(s *state.State, transfers []draftedTransfer, last *pass) bool {
 	before := w.indexes
-	*w = withheld{indexes: map[uint64]bool{}, wholes: w.wholes}
+	*w = withheld{indexes: map[uint64]bool{}, wholes: w.wholes, wiped: w.wiped}
+	maps.Copy(w.wiped, last.wiped)
 	for _, name := range last.overtaken {
 		w.wholes[name] = true
 	}
@@ -69,13 +73,16 @@ func (w *withheld) add(s *state.State, transfers []draftedTransfer, last *pass) 
 			w.lastToDrop.Set(t.op.Range, t.index)
 		}
 	}
-	return !maps.Equal(before, w.indexes) || len(last.overtaken) > 0
+	return !maps.Equal(before, w.indexes) || len(last.overtaken)+len(last.wiped) > 0
 }
 
-// overtakes reports whether the change at index is a withheld transfer, or was undone by one.
+// overtakes reports whether the change at index is a withheld transfer, or was undone by one or by a wipe.
 func (w *withheld) overtakes(index uint64, op entry.Op) bool {
 	last := &w.last
 	record, isRecord := op.(*entry.RecordOp)
+	if isRecord && index < w.wiped[record.Name] && !inforce.WritesOnlySets(op) {
+		return true
+	}
 	if isRecord && record.Name.Kind == entry.KindAssignment {
 		last = &w.lastToDrop
 	}
