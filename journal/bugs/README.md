@@ -917,6 +917,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [scan-never-settles-a-doubt](scan-never-settles-a-doubt.md) | In a `too_costly` stretch a proven forger becomes "may be honest", and `explain` sends the operator to a scan that never settles it |
 | [scan-refetches-on-a-narrow-link](scan-refetches-on-a-narrow-link.md) | On a narrow link, `audit --scan` dropped large chunks and fetched them again |
 | [scan-stuck-on-large-tiles](scan-stuck-on-large-tiles.md) | On a slow link, a scan of the log gained nothing over large tiles |
+| [sdk-draft-of-a-route-gets-its-deletion-refused](sdk-draft-of-a-route-gets-its-deletion-refused.md) | A route's draft got that of its deletion refused |
+| [sdk-drafts-revive-a-set-that-a-deletion-ended](sdk-drafts-revive-a-set-that-a-deletion-ended.md) | Drafts revived a set that a record's deletion had ended |
+| [sdk-full-disk-ends-a-paging-watch](sdk-full-disk-ends-a-paging-watch.md) | A full disk ended `watch --exec` |
 | [second-clerk-gets-status-4](second-clerk-gets-status-4.md) | On a large registry a second clerk was told that a sound change may lack force |
 | [second-draft-wipes-a-record](second-draft-wipes-a-record.md) | A second draft by the same key wiped fields without `--replace` |
 | [second-order-revives-a-long-deleted-record](second-order-revives-a-long-deleted-record.md) | An order to edit revived a record that was deleted long before |
