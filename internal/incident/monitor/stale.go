@@ -26,18 +26,22 @@ func (m *monitor) warnWhileStale(ctx context.Context) {
 	for _, location := range m.followed() {
 		watchers.Go(func() { m.watchCosigned(ctx, location, times) })
 	}
-	newest, warned := time.Now(), time.Time{}
+	m.warnOfStale(ctx, times)
+}
+
+func (m *monitor) warnOfStale(ctx context.Context, times <-chan time.Time) {
+	newest, renewed, warned := time.Now(), time.Now(), time.Time{}
 	for tick := time.Tick(staleEvery); ; {
 		select {
 		case <-tick:
 		case cosigned := <-times:
 			if cosigned.After(newest) {
-				newest = cosigned
+				newest, renewed = cosigned, time.Now()
 			}
 		case <-ctx.Done():
 			return
 		}
-		age := time.Since(newest)
+		age := max(time.Since(newest), time.Since(renewed)) // a slow clock makes any checkpoint look new
 		switch {
 		case age > staleAfter && time.Since(warned) > staleAfter:
 			m.auditor.Log.Printf("WARNING: for %s no source has shown a freshly cosigned checkpoint: the registry is stopped, or cannot be seen from here",

@@ -6,9 +6,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
@@ -40,5 +42,26 @@ func TestASourceThatIsAlwaysSlowStillShowsItsCheckpoint(t *testing.T) {
 		}
 	case <-ctx.Done():
 		t.Error("its checkpoint was never seen")
+	}
+}
+
+func TestSlowClockDelaysNoWarningOfAStoppedRegistry(t *testing.T) {
+	for stops, warns := range map[time.Duration]bool{time.Minute: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var said strings.Builder
+			m := new(monitor)
+			m.auditor.Log = progress.New(&said)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			times := make(chan time.Time, 1)
+			go func() {
+				for began := time.Now(); time.Since(began) < stops && sleep.For(ctx, staleEvery); {
+					times <- time.Now().Add(time.Hour)
+				}
+			}()
+			if m.warnOfStale(ctx, times); strings.Contains(said.String(), "WARNING") != warns {
+				t.Errorf("the registry stops after %v, and the monitor says %q", stops, &said)
+			}
+		})
 	}
 }
