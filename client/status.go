@@ -38,7 +38,7 @@ type Margin struct {
 	Signing int `json:"signing"`
 	Total   int `json:"total"`
 	Quorum  int `json:"quorum"`
-	// Stock counts those signing that cannot answer a fence. They count for writes, and not for a recovery.
+	// Stock counts those signing that cannot answer a fence. They count for writes, and not for a hold or a recovery.
 	Stock int `json:"stock,omitempty"`
 }
 
@@ -48,7 +48,7 @@ func (m Margin) String() string {
 	}
 	text := fmt.Sprintf("%d of %d signing, %s", m.Signing, m.Total, describeSpare(m.Signing-m.Quorum))
 	if m.Stock > 0 {
-		text += fmt.Sprintf(" for writes; %s for a recovery, since %d are stock", describeSpare(m.Signing-m.Stock-m.Quorum), m.Stock)
+		text += fmt.Sprintf(" for writes; %s for a hold or a recovery, since %d are stock", describeSpare(m.Signing-m.Stock-m.Quorum), m.Stock)
 	}
 	return text
 }

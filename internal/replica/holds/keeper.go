@@ -130,7 +130,7 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 			return "", err
 		}
 		if err := k.AwaitHeard(ctx); errors.Is(err, ErrUnheard) {
-			return "", errUnconfirmed
+			return "", k.unconfirmed()
 		}
 	}
 	if _, err := k.commit(edit, gate.Edition{}); err != nil { // again, if the witnesses' list has replaced the copy
@@ -156,8 +156,15 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 	case <-k.ctx.Done():
 		return "", ErrEnded
 	case <-ctx.Done():
-		return "", errUnconfirmed
+		return "", k.unconfirmed()
 	}
+}
+
+func (k *Keeper) unconfirmed() error {
+	if group := k.epoch.Config.Witnesses; inAnyRound(group) < group.Quorum {
+		return fmt.Errorf("%w without the stock witnesses, which cannot store it: start more of the others", errUnconfirmed)
+	}
+	return errUnconfirmed
 }
 
 // commit edits the copy, and gives it an edition unless that is zero.
