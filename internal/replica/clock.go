@@ -2,11 +2,16 @@ package replica
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/trust"
 )
 
 // A clockReading bounds the witnesses' time at one moment of this machine's.
@@ -36,13 +41,55 @@ func (l *leader) readClocks(note *checkpoint.Signed) {
 
 // witnessedNow returns the time by the witnesses' clocks. Admission goes by it, as the audit
 // does, so that a leader with a wrong clock neither logs a lapsed transfer nor refuses a good one.
-// Until its first quorum a leader has only its own clock, and admits nothing.
+// Until its first quorum a leader can only guess. It admits nothing then, and must end no hold.
 func (m *admitter) witnessedNow() time.Time {
-	last := m.clocks.Load()
-	if last == nil {
-		return time.Now()
+	now := time.Now()
+	if last := m.clocks.Load(); last != nil {
+		return last.correct(now)
 	}
-	return last.correct(time.Now())
+	if least := m.witnessedAtLeast(); least.After(now) {
+		return least
+	}
+	return now
+}
+
+// holdsEndBy returns a time by which holds may be taken to have ended.
+func (m *admitter) holdsEndBy() time.Time {
+	if m.clocks.Load() == nil {
+		return m.witnessedAtLeast()
+	}
+	return m.witnessedNow()
+}
+
+// witnessedAtLeast returns a time that the witnesses' clocks have reached, whatever this machine's shows.
+// It is behind by as long as the last checkpoint took to be served here, which after a start may be any time.
+func (p *progress) witnessedAtLeast() time.Time {
+	last := p.published.Load()
+	if last.cosigned.IsZero() {
+		return time.Time{}
+	}
+	return last.cosigned.Add(time.Since(last.at))
+}
+
+// askTime is witnessedNow without the guess. A leader that has had no quorum, and in a fenced epoch never
+// will, goes by the dates on the witnesses' replies. Those are not signed, so only a new hold is dated by them.
+func (l *leader) askTime(ctx context.Context) (time.Time, error) {
+	if l.clocks.Load() != nil {
+		return l.witnessedNow(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, drainFor)
+	defer cancel()
+	group, began := l.line.Load().tip().epoch().Config.Witnesses, time.Now()
+	poll := cosigners.Ask(ctx, group.Members, func(ctx context.Context, w trust.Cosigner) (time.Time, error) {
+		date, err := l.replica.cosigners.Date(ctx, w)
+		return date.Add(-time.Since(began)), err // as it was when the poll began, or a little earlier
+	})
+	if poll.Wait(func() bool { return len(poll.Replies) >= group.Quorum }, 0); len(poll.Replies) < group.Quorum {
+		return time.Time{}, errors.New("too few witnesses have told the time, so the hold may end early or late: repeat the command")
+	}
+	dates := slices.SortedFunc(maps.Values(poll.Replies), time.Time.Compare)
+	date := dates[len(dates)-group.Credible()] // which liars can move neither way
+	return clockReading{began, date, date.Add(time.Since(began) + time.Second)}.correct(time.Now()), nil
 }
 
 // awaitClocks holds new changes until this leader has read the witnesses' clocks, or turns

@@ -86,9 +86,8 @@ func (r *Replica) newLagWatch() *lagWatch {
 	disk := &roomProbe{write: func() error { return durable.CheckRoom(r.cfg.Dir, 64<<10) }}
 	held := func() (uint64, bool) {
 		p := r.line.Load().base()
-		// A replica that keeps up slowly publishes often, but what it publishes was cosigned long ago.
-		fresh := p.note == nil || !r.stale() && time.Since(p.epoch().ClaimedTime(p.note)) < mostLag
-		return p.size(), fresh
+		// Only the peers can tell a lag. A replica that keeps up slowly publishes often, and a slow clock makes any checkpoint look new.
+		return p.size(), p.note == nil
 	}
 	current := func(ctx context.Context) uint64 {
 		if o := r.surveyor.newest(ctx, nil); o != nil {

@@ -33,15 +33,15 @@ func (m *admitter) heldBack(c *entry.Change, act *rules.Act) error {
 	return nil
 }
 
-// holdsShown returns the holds for answers to show. A follower has only its own clock to end them by.
+// holdsShown returns the holds for answers to show. This machine's clock ends none.
 func (r *Replica) holdsShown() []api.Hold {
 	c := r.holdsCopy.Load()
 	if c == nil || len(c.Holds) == 0 {
 		return nil
 	}
-	now := time.Now()
+	now := r.witnessedAtLeast()
 	if l := r.leader.Load(); l != nil {
-		now = l.witnessedNow()
+		now = l.holdsEndBy()
 	}
 	return holds.List{Holds: c.Holds}.At(now).Holds
 }
@@ -149,11 +149,25 @@ func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.
 	}
 	var placed *api.Hold
 	asked := holds.Request{Ticket: request.Ticket, Subject: scope.What(), Wish: fmt.Sprintf("hold for %v: %s", request.For, request.Reason)}
-	reply, err := l.editHolds(ctx, asked, func(list holds.List) (holds.List, error) {
-		list, err := holds.Hold(scope, request.Reason, l.witnessedNow(), request.For)(list)
-		placed = list.Find(scope)
-		return list, err
-	})
+	place := func(now time.Time, guessed bool) (*operator.Held, error) {
+		return l.editHolds(ctx, asked, func(old holds.List) (holds.List, error) {
+			list, err := holds.Hold(scope, request.Reason, now, request.For)(old.At(l.holdsEndBy()))
+			placed = list.Find(scope)
+			if before := old.Find(scope); guessed && err == nil && before != nil && before.Until.After(placed.Until) {
+				placed.Until = before.Until
+			}
+			return list, err
+		})
+	}
+	guessed := l.clocks.Load() == nil
+	reply, err := place(l.witnessedNow(), guessed)
+	// The hold is in force at once, even with the witnesses away, but a guess shortens none, and is not confirmed.
+	if guessed && err == nil {
+		var now time.Time
+		if now, err = l.askTime(ctx); err == nil && now.Add(request.For).Sub(placed.Until).Abs() > 2*time.Second {
+			reply, err = place(now, false)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +185,7 @@ func (l *leader) release(ctx context.Context, request operator.Holding) (*operat
 	var others []api.Hold
 	asked := holds.Request{Ticket: request.Ticket, Subject: scope.What(), Wish: "release"}
 	reply, err := l.editHolds(ctx, asked, func(list holds.List) (holds.List, error) {
-		now := l.witnessedNow()
+		now := l.holdsEndBy()
 		if h := list.At(now).Find(scope); h != nil {
 			ended = h
 		}

@@ -53,13 +53,13 @@ func (w *lagWatch) run(ctx context.Context) {
 	for sleep.For(ctx, time.Second) {
 		freezes := w.freezes.now().freezes
 		thawed := freezes > w.checked.Load()
-		shown, diskIsFull := uint64(0), false
+		var shown uint64
 		if size, enough := w.held(); !enough {
 			ask := w.current
 			if thawed || size < missed {
 				ask = w.newest
 			}
-			shown, diskIsFull = ask(ctx), w.diskIsFull()
+			shown = ask(ctx)
 			if thawed && shown == 0 { // the peers may have dropped its connections
 				shown = ask(ctx)
 			}
@@ -77,6 +77,8 @@ func (w *lagWatch) run(ctx context.Context) {
 		}
 		lags := shown > held && time.Since(lacked[0].at) >= mostLag
 		w.lags.Store(lags)
+		// The probe answers late, so it starts as soon as a lag has lasted from one turn to the next.
+		diskIsFull := len(lacked) > 0 && (thawed || lacked[0] != seen) && w.diskIsFull()
 		behind := lags && !diskIsFull
 		if was := w.behind.Swap(behind); behind && !was {
 			w.log.Warn("leaving reads to the other replicas until this one has caught up", "size", held, "saved", shown)

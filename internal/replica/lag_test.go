@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"meridian.example/cadastre/internal/testenv"
 )
 
 func TestALaggingReplicaLeavesReadsOnlyToCurrentPeersInReach(t *testing.T) {
@@ -106,4 +108,16 @@ func TestOnlyWhatAServingPeerItselfHasCountsAsCurrent(t *testing.T) {
 	if want := claims[0].Note.Size; current != want {
 		t.Errorf("it takes %d entries for current, and the only peer that serves has %d", current, want)
 	}
+}
+
+func TestSlowClockKeepsNoLaggingReplicaServing(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.setWitnessesAhead(time.Hour)
+	g.save(0, g.fresh())
+	w := g.at(0).newLagWatch()
+	w.current = func(context.Context) uint64 { return 1 << 40 }
+	w.newest = w.current
+	go w.run(t.Context())
+	g.eventually("it leaves reads to its peers", w.behind.Load)
 }

@@ -33,6 +33,8 @@ type cosigned struct {
 // A publication marks one change of the view.
 type publication struct {
 	at time.Time
+	// cosigned is a time that an honest witness's clock had reached by then.
+	cosigned time.Time
 	// gap is the time since the one before.
 	gap  time.Duration
 	next relay // starts at the next

@@ -55,6 +55,7 @@ func (a *advancer) publish(l line) error {
 	}
 	a.line.Store(&l)
 	a.noteReached(p.size())
-	a.published.Swap(&publication{at: time.Now(), gap: a.quiet(), next: newRelay()}).next.pass()
+	cosignedAt := p.epoch().ClaimedTimeOf(p.note, p.epoch().Config.Witnesses.Credible())
+	a.published.Swap(&publication{at: time.Now(), cosigned: cosignedAt, gap: a.quiet(), next: newRelay()}).next.pass()
 	return nil
 }

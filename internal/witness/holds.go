@@ -137,5 +137,6 @@ func (w *Witness) holds(rw http.ResponseWriter, r *http.Request) ([]byte, error)
 		return nil, err
 	}
 	rw.Header().Set("Content-Type", "application/json")
+	rw.Header().Set("Date", w.config.Now().UTC().Format(http.TimeFormat)) // a new leader dates a hold by it
 	return json.Marshal(reply)
 }

@@ -114,7 +114,7 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	}
 	if len(plan.Steps) > 0 {
 		status := c.Status(cmd.Context())
-		plan.Heed(holds.List{Pause: status.Paused, Holds: status.Holds}, keys, time.Now())
+		plan.Heed(holds.List{Pause: status.Paused, Holds: status.Holds}, keys, time.Time{}) // the replica has left out those that have ended
 		plan.Groups = status.Groups
 	}
 	r := newReconciliation(view.Checkpoint, plan, f.dryRun)

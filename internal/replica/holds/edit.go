@@ -46,6 +46,7 @@ func Resume(l List) (List, error) {
 }
 
 // Hold holds what scope names for a while. It gives a hold on the very same thing the new reason and end.
+// It drops no other, since now may be a guess.
 func Hold(scope api.Hold, reason string, now time.Time, while time.Duration) Edit {
 	return func(l List) (List, error) {
 		switch {
@@ -56,9 +57,11 @@ func Hold(scope api.Hold, reason string, now time.Time, while time.Duration) Edi
 		}
 		h := scope
 		h.Reason, h.Since, h.Until = reason, stamp(now), stamp(now.Add(while))
-		l.Holds = slices.Clone(l.At(now).Holds)
+		l.Holds = slices.Clone(l.Holds)
 		if i := l.index(h); i >= 0 {
-			h.Since = l.Holds[i].Since
+			if since := l.Holds[i].Since; since.Before(h.Since) {
+				h.Since = since
+			}
 			l.Holds[i] = h
 		} else if len(l.Holds) < api.MaxHolds {
 			l.Holds = append(l.Holds, h)

@@ -81,7 +81,7 @@ func TestEditsKeepToTheirLimits(t *testing.T) {
 	if h := extended.Holds[0]; h.Since != noon || h.Until != later.Add(2*time.Hour) || strings.ContainsAny(h.String(), "\x1b\n") || list.Holds[0].Reason != "a reason" {
 		t.Errorf("the extended hold is %s, and the earlier list has %s", h, list.Holds[0])
 	}
-	if left := must(Hold(scopeOf("AS9999"), "a reason", noon.Add(time.Hour), time.Hour)(extended)); len(left.Holds) != 2 {
+	if left := must(Hold(scopeOf("AS9999"), "a reason", noon.Add(time.Hour), time.Hour)(extended.At(noon.Add(time.Hour)))); len(left.Holds) != 2 {
 		t.Errorf("%d holds are left when all but one have ended", len(left.Holds))
 	}
 	if left := must(Release(scopeOf("AS1-AS2"), later)(list)); len(left.Holds) != api.MaxHolds || len(left.Overlapping(scopeOf("AS1-AS2"))) != 2 {

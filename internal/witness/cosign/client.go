@@ -108,7 +108,7 @@ func (c *Client) search(ctx context.Context, to trust.Cosigner, k call) ([]byte,
 	}
 }
 
-func (c *Client) exchange(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {
+func (c *Client) request(ctx context.Context, to trust.Cosigner, k call) (*http.Response, error) {
 	base, method := to.URL, http.MethodGet
 	if other, ok := c.dial[base]; ok {
 		base = other
@@ -125,7 +125,11 @@ func (c *Client) exchange(ctx context.Context, to trust.Cosigner, k call) ([]byt
 	}
 	req.Close = k.once
 	req.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that a restart closed
-	resp, err := c.http.Do(req)
+	return c.http.Do(req)
+}
+
+func (c *Client) exchange(ctx context.Context, to trust.Cosigner, k call) ([]byte, error) {
+	resp, err := c.request(ctx, to, k)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,16 @@
 package cosign
 
 import (
+	"context"
+	"encoding/json"
+	"math"
+	"net/http"
 	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/trust"
 )
 
 // A timestamp is a time that a witness gave, somewhere between two moments of this machine's.
@@ -30,4 +36,16 @@ func (c *Collector) Time(note *checkpoint.Signed, now time.Time) (earliest, late
 	// Liars can move neither way the oldest of the fewest newest times that must include an honest one.
 	at := len(lower) - c.epoch.Config.Witnesses.Credible()
 	return lower[at], upper[at]
+}
+
+// Date returns the time in the header of a witness's reply, rounded down to a second. Nobody signs that, but
+// every release gives it, also in a fenced epoch. The call asks for holds later than any, so it has no effect.
+func (c *Client) Date(ctx context.Context, to trust.Cosigner) (time.Time, error) {
+	body, _ := json.Marshal(gate.HoldsRequest{Have: gate.Edition{Epoch: math.MaxUint64}}) // none of its types can fail
+	resp, err := c.request(ctx, to, call{path: "/holds", body: body})
+	if err != nil {
+		return time.Time{}, err
+	}
+	_ = resp.Body.Close() // only the header matters
+	return http.ParseTime(resp.Header.Get("Date"))
 }
