@@ -97,6 +97,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
+| [clock-new-leaders-clock-ends-confirmed-holds](clock-new-leaders-clock-ends-confirmed-holds.md) | A new leader's wrong clock ended confirmed holds |
+| [clock-slow-clock-serves-old-answers](clock-slow-clock-serves-old-answers.md) | A lagging replica with a slow clock went on serving old answers |
+| [clock-stock-witnesses-fail-a-pause](clock-stock-witnesses-fail-a-pause.md) | Nothing said that stock witnesses do not count for a pause |
 | [cluster-epoch-lowers-the-rules](cluster-epoch-lowers-the-rules.md) | An upkeep could lower the version of the rules |
 | [cluster-failed-node-waits-for-its-json](cluster-failed-node-waits-for-its-json.md) | Under `--json`, a node that had failed did not exit while its standard output was stalled |
 | [cluster-far-mirrors-fail-a-pause](cluster-far-mirrors-fail-a-pause.md) | With mirrors that took 0.7 s, a new leader of a fenced epoch confirmed no pause |
@@ -549,6 +552,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
 | [monitor-blind-to-slow-witnesses](monitor-blind-to-slow-witnesses.md) | Witnesses that always took over 2 s blinded the monitor |
 | [monitor-misses-upkeep-of-all-witnesses](monitor-misses-upkeep-of-all-witnesses.md) | A monitor stayed in the old epoch after an upkeep replaced all the witnesses |
+| [monitor-slow-clock-delays-its-warning](monitor-slow-clock-delays-its-warning.md) | A slow clock delayed the monitor's warning that the registry had stopped |
 | [more-limits-turn-slow-into-never](more-limits-turn-slow-into-never.md) | More limits failed every time on a link that was only slow |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
 | [moved-organisation-swaps-holders](moved-organisation-swaps-holders.md) | An organisation that moved to another id spoilt both ids |
