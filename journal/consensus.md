@@ -213,3 +213,77 @@ Storage writes are asynchronous, so there is no `Advance`: a write's replies go 
 An acknowledgement means that the entry is stored. The library would acknowledge a node's committed entries without comparing
 them, so a node first makes sure that each new leader has its last committed entry. If the leader has another entry there, or
 searches further back, the node drops its Raft log and starts again.
+
+## Admission at release 0.14.0
+
+A new leader seals nothing until its newest checkpoint has a quorum of votes and of mirrors. So a leader that lacks saved
+history stalls, cannot fork the witnesses, and [takes that history back](../docs/consensus.md#lost-rounds). It admits nothing before a quorum has cosigned that checkpoint or the one before,
+since it judges a transfer's expiry by the witnesses' timestamps, and uses its own clock only within the bounds that those give.
+
+A refusal that blames the change waits until the state that it was judged on is saved, and a majority
+has confirmed the leader. It skips the wait only if the saved state and every open round refuse the change alike. So no change is refused for a rival that was then lost, or by a deposed leader.
+
+Once an attempt at a change has had no known outcome, no leader can refuse it: the answer is "saved" or "unknown".
+The round that holds the change may lie on a replica that nobody hears, which can lead again if the others lose their disks.
+Only saved history ends that doubt. A round of a later leader does, if no replica has started meanwhile. Once the change can never be valid again, any replica refuses it as [`final`](../docs/api.md#writes).
+
+In an outage, a replica asks the leader whether it takes changes before it forwards any, so that it can still refuse them. A forwarded request that was held up in the network cannot land long after its sender gave up on it.
+
+## A start's survey at release 0.14.0
+
+Raft needs a node to remember its votes and acknowledgements, and no node can tell that it has
+forgotten some. So each start is a new incarnation with a random name, and is silent until a survey
+of its peers ends. With five replicas, it ends on any of these:
+
+| Who answered | Why it is enough |
+|---|---|
+| All four others | Nobody else knows anything. |
+| Three that have caught up since their own start | Any majority that included this node included one of them. |
+| Two, and after 1 s a quorum of witnesses that has cosigned nothing beyond what they hold or can fetch | Everything saved is within reach. The term then leaps by 2^20 times a random number from 1 to 65,536, so that what the absent two decided in private gives way. |
+
+Replicas that lost their disks know no term. So a leap starts from the highest that 10 of the answering witnesses [report](../docs/witness.md#terms), if that is above the replicas' own.
+If the absent two's term never reached 10 of those, the leap can land below it.
+
+The node never votes in the highest term that it heard, nor for a log behind the longest. It does not
+stand for election until its own log is that long.
+
+If no such log comes forward, the node copies it from a replica that holds it, and can then stand itself. So a replica that answers and cannot lead holds writes up for about 3 s, and loses nothing.
+
+Every message lists the incarnations that its sender has met. A node that hears a new name forgets that
+replica's votes and acknowledgements, and drops its connection. This also covers a leader that the
+restarted node could not reach.
+
+## Lost rounds at release 0.14.0
+
+A round is *lost* when it was committed, and the replicas then go on without it. That takes a failure of every replica that
+held it: say that one loses its disk while two are cut off. No client has been told that the round is saved. But its leader may
+already have shown it to the cosigners, and those requests can arrive late. A witness that votes for the lost round
+will not vote for the new leader's *rival* round. If too many voted for each, neither would get a quorum, and writes would stop.
+In an epoch of the old kind, the same goes for cosignatures, and for mirrors.
+
+**The new leader shuts the old one out first.** Cosigners refuse [earlier terms](../docs/witness.md#terms). Before a new leader seals anything, it has a quorum
+vote for the checkpoint that it inherited. That quorum has not voted for the lost round and now never will, so it is free for the rival.
+
+**Nobody can pass a lost round on.** A cosigner that has heard a term is not moved by a request with none.
+
+**Stock witnesses go last.** They know no terms, so they cannot be shut out. A leader therefore shows them a round only when a
+quorum of mirrors has cosigned it, unless it cannot get there without them. The new leader cannot get its mirrors without taking such a round back.
+
+**A round that cosigners hold is taken back.** A leader that stalls, or whose term has leapt, asks the cosigners where they are.
+It fetches what it lacks from any replica or mirror, checks it as a follower would, and commits it again. If only a few cosigners
+hold the round, the leader looks for a copy for 5 s and then goes on. Those few cosign the rival, and vote again once the log has reached the lost round's size.
+In an epoch of the old kind, and if they are stock ones, they sign nothing more until the next epoch, which an upkeep can open. A fetched round replaces an open one only if a quorum of witnesses has it, or an upkeep record says so.
+If more than a quorum can spare have voted for it, writes wait for a copy or an upkeep.
+So that a copy exists, a replica keeps any round that it drops in `dropped/`, until a later one is saved.
+
+**A paused leader stays quiet.** A leader writes to a cosigner only if a majority of replicas has answered it within the last
+500 ms plus a round trip. Replicas that go on without it wait twice as long first.
+
+**After a leap, the new leader seals a round at once**, even an empty one, so that a late request finds every cosigner past the lost round's start.
+In an epoch of the old kind it shows that round to the witnesses before the mirrors, so that the mirrors cannot end up on a branch that the witnesses refuse.
+
+These rules keep a quorum of honest cosigners on one branch. Writes can still stop until a [recovery](../docs/refusals.md) if further faults
+come on top of the lost round, and nothing saved is lost then:
+
+- Cosigners of the new leader's quorum lose their disks before the rival reaches them.
+- The first round after the leap is itself lost, after stock witnesses have seen it.

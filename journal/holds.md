@@ -83,3 +83,15 @@ That was [reversed](bugs/suspect-q06-replaced-key-comes-back.md) in 0.12.0.
 A leader signs edition n+1 only when a quorum keeps n. So a new one that hears of m knows of none beyond m+1, and offers m, m+1 and m+2 before it confirms anything.
 An edit that was not confirmed thus never undoes a later one that was. An upkeep first offers the list to the next epoch's witnesses, for 2 s, and the leader
 signs it afresh in that epoch. A witness of 0.7.0 keeps nothing, and so counts among the liars. Under a record of version 1, so does one whose proxy refuses the call with 401, 403, 404, 405 or 501.
+
+## The protocol at release 0.14.0
+
+The pause and the [holds](../docs/replica.md#holds) are one list, which the leader enforces from a copy in Raft. Its home is
+[with the witnesses](../docs/witness.md#holds): an operator is answered once a quorum has stored an edition with the edit. A new leader asks them beside its first round,
+takes any later edition, and admits nothing while more are silent than a quorum can spare. Until that round is cosigned, it dates a new hold by their HTTP `Date`.
+
+The list also carries the replicas' replacements, each encrypted under its old key. Every replica reads it at its start, and takes those that one of its peers signed.
+
+An edit that was not confirmed [never undoes](holds.md#the-order-of-editions) a later one that was. A command first takes a numbered *ticket* from the leader, which refuses another leader's ticket, or one older than that of a different edit to the same thing.
+Before an upkeep's record is logged, the leader must have heard the old witnesses, and the new ones must store the list before they see its round.
+Under a record of version 1, a witness that does not know the call, or whose proxy refuses it, keeps no list, and so counts among the liars.

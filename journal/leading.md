@@ -198,3 +198,8 @@ The leader asks the cosigners so:
 - A reply may have 32 KiB, and redirects are not followed. A connection or a handshake gets 30 s. Followers keep connections open, in case they come to lead.
 - A call with no answer after 5 s, or longer among far or starved replicas, is made again as often. The first stays open meanwhile, with a limit that doubles from 20 s.
 - If a step lacks its quorum after 50 ms, calls about earlier rounds are dropped and made again for this one. A witness whose last call was dropped so has 500 ms, and one that has just named its size is left to finish.
+
+## Handing over at release 0.14.0
+
+A leader hands over if its disk is slow and a follower's is four times as quick, or if a follower reaches a quorum of cosigners and it does not. One that is told to stop hands over at once if rounds are slow. One that lacks the log key hands over to a follower that has it, or else waits for an upkeep's record. After 5 s without a quorum it lets any other try.
+A new leader's first round is its slowest, so it may keep the lead for as long as the outage has lasted, up to 2 minutes.

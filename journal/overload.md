@@ -107,3 +107,10 @@ So the excess waits at the replica that took it, in a queue where addresses take
 An overload begins once that queue has stood for 500 ms, and a request has waited 100 ms. While it holds 256 changes, an address that has its share of them is then refused
 with `busy`. One with nothing in the queue is refused only if a turn takes 500 ms to come. The refusal is on arrival, before any signature is checked, and a change that is saved already still gets its receipt.
 Those addresses stay refused through an election, while 256 requests await it. A leader of 0.7.0 or 0.8.0 is sent each request by itself, with no such limit.
+
+## Parcels and rounds at release 0.14.0
+
+Each replica sends its clients' requests to the leader in *parcels* of up to 256 changes, and sends more only as those are admitted. So the excess waits at the replica that took it, in a queue where addresses take turns.
+
+A round takes as many changes as the last one's pace would save in 1.5 s: at most 20,000, and at least 2,048, or 256 on starved replicas. It takes about 16 MiB, of which 4 are kept for changes of up to 64 KiB. Parcels wait up to 1 s for the next round.
+A replica that is 500 ms behind in reading writes answers them with 429.

@@ -144,3 +144,20 @@ The copy is now synced every 4 MB, unless several chunks are added at once. A fi
 | Every 4 MB (bc2df9e6) | 104, 97, 100 | 199, 188, 206 | 303, 276, 289 |
 
 That host withheld 10 to 20% of the cores, so both builds carried only 120,000 to 142,000 of the lookups, seconds late. The real cure is not to copy the segment.
+
+## The steps at release 0.14.0
+
+The votes are asked for once four of five replicas have the round, or else a mirror has. So a lost disk leaves a copy [in reach](../docs/consensus.md#lost-rounds). They go without one only if a quorum of mirrors keeps a lost round.
+
+If steps 1 and 2 take longer than both 200 ms and two Raft commits, rounds *overlap*: the next round is sealed once the last is escrowed. At most two are open.
+The later round never waits for the earlier, since its note saves both.
+
+An epoch of the [old kind](../docs/concepts.md#epochs) has one step: witnesses and mirrors all
+cosign at once, every 500 ms. [Witnesses](../docs/witness.md#a-round) has the cosigners' side of both.
+
+If the leader dies before a majority has the round, its changes pass to the next. Later, that one takes the steps that are left. A replica with no leader puts the last note together from the cosigners.
+
+A new leader's first round, and each [refresh](../docs/witness.md) of a saved checkpoint, needs all three quorums afresh.
+
+The leader asks every cosigner, reads at most 32 KiB of each reply, and goes on at a verified quorum.
+A witness that says "fenced" is believed only if it shows the trustees' order.
