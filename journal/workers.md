@@ -144,3 +144,7 @@ some or none of its records. The records now end with a closing mark and the num
 | It is slow | A span that takes 2.5 times the usual, or a shard that falls well behind, also runs elsewhere. A worker that lacks the span waits about 2 s for its owner first. The first result counts. |
 | Two workers cannot reach each other for about 5 s | The one that is cut off from more is set aside for a minute. |
 | A source dies or changes | The next is read. If it was the only copy, the replay starts again on the coordinator, and reports what is missing. |
+
+## What else workers do, at release 0.14.0
+
+Workers also go on from saved progress, hash the older entries on their own disks, and run the [replay without a ruling](../docs/ruling.md#forgeries-that-a-ruling-makes-valid). For a check of seals they send the coordinator every write to the state, about 50 bytes for each change, and it hashes the tree. If saved progress leaves fewer than eight new entries for each record, the coordinator replays them itself.
