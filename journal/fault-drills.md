@@ -836,3 +836,15 @@ The recorder changed too:
 | `recovery` | Forged sales are cosigned and the load resells them. `cadastre recover` runs with too few witnesses, is killed, and resumes with a bare quorum. | the same |
 
 Links between replicas are encrypted, so the three points of a round that lie inside Raft are told by the size of a message.
+
+## The drill's load and checker at release 0.14.0
+
+### The load
+
+Thirteen clients send lookups, edits and sales, at a rate that swings sixteenfold. They also send rival sales of one block to different replicas at once, earlier changes again, and badly signed ones.
+The client library would hide a bad reply by asking another replica, so a proxy records each replica's own replies too.
+
+### The check
+
+The checker, `internal/drill/promises`, shares the parsers, the trust chain and the state-proof
+verifier with the product. It counts cosignatures, hashes the log and replays changes by itself.

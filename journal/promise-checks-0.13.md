@@ -25,3 +25,8 @@ The record has no wrong answer, and neither follower logged that it was current 
 The recorder's list has every promise of the brief, and every row of [the manual's table](../docs/promises.md). It does not name the handover of a limping leader, or orders that were held back. It does not check scale: 600 million changes, the witnesses' storage, or 5,000 transfers that hang on one forgery.
 
 Neither run had `-power`, `-tls`, `-staff`, `-clerks`, `-erasure` or `-doctor`, nor stock witnesses, wrong clocks, a trustees' cut or hole, or a log with segments.
+
+## In short
+
+Two runs of affc53e8 had 78,593 operations: random faults with 40 witnesses, and an upgrade from 0.12.0 with an upkeep and a recovery. No check of P1 to P5 failed. Two followers raised a [false alarm](../README.md#known-issues).
+No run had wrong clocks or stock witnesses. The journal has [these runs](promise-checks-0.13.md), and [earlier ones](promise-checks-0.12.md) with TLS and loss of power.
