@@ -110,3 +110,21 @@ and assume IFMA, which Go cannot emit.
 | The Go runtime | 164 with the rest | 10 | 8.1% | Copies, and the collector |
 
 The remainder is the holdings, the trie, the judge and system calls. [Figures](../docs/figures.md) has the whole job on a quiet machine.
+
+## The stages at release 0.14.0
+
+### The replay
+
+| Stage | Does | Runs |
+|---|---|---|
+| `scan` | Proves a chunk's hash, checks its signatures (`batch`), and sorts its entries. Common changes become flat tuples and routines. | On all cores, in any order |
+| `holdings` | Applies changes to holders and holdings, and lists their effects on who may write which records | In log order, with holders in shards |
+| `records` | Applies record changes and set changes | In shards, each of which follows the effects. One has all the AS sets. |
+| `roots` | Only to check seals: finds the state's root after each batch, from the shards' writes | On all cores, node by node |
+| `claims` | Finds false claims, from the stages' notes on the registry's facts | At the end, and only if there are claims |
+| judge, in `replay` | Turns each skipped entry into a `verdict` with its cause | In log order |
+
+The stages stop at the epoch that adopts version 7. The rules convert the state that they give, and they go on from that.
+
+`stage` defines the values that pass between them. Those are flat, so `worker` can run the scan and the shards of records
+on [other machines](../docs/workers.md). A short tail is not replayed this way: it is applied to the trie of an earlier result, which can also check seals.
