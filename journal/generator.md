@@ -157,3 +157,23 @@ The attacks:
 | `resale` | A tenth of the changes are transfers, and a tenth add or remove a key. |
 | `second-recovery` | One change in 150 is dependent. `bench recover` recovers, lets the intruder in again, and times the second recovery. |
 | `every-chunk-damaged` | Half of the copies are damaged in the first half of every chunk, and the rest in the second half. It needs three times the disk while it is written. |
+
+## What each attack demands, at release 0.14.0
+
+| Attack | What the recovery must do |
+|---|---|
+| `takeover` | Undo only what rests on a forgery, among resales, repairs and old changes that are logged again. A sale of both clean and stolen numbers is partly applied. |
+| `rewrite` | Find exactly where each replica and backup was rewritten, in a logarithmic number of probes. |
+| `no-good-copy` | Stitch the log and the documents together from copies that are all damaged. |
+| `stolen-keys` | Let the thief's valid changes stand until a ruling voids them. The new keys are then stolen too, and a second recovery must keep the first one's verdicts and the update saved in between. |
+| `stolen-custodian` | Undo what the thief signed with the [custodian's](../docs/moving-in.md) key, and keep the genuine claims and excepted edits. |
+| `as-sets` | Undo forged changes to AS sets and their pages, and bring back the sets of stolen AS numbers. It needs version 7 of the rules. |
+| `lying-witnesses` | Find the last saved checkpoint, although 9 witnesses report stale, phantom or forked ones. |
+| `fence-in-vote`, `fence-in-escrow`, `fence-in-cosign` | End at the last generated entry, with no ruling and no cut, although the fence fell inside a round. These need the new kind of epoch. |
+| `hidden-note`, `lying-mirror` | End there too, although liars deny the last saved round. |
+| `split-votes`, `checkpoint-flood` | End there too, although the witnesses were led down branches that nobody holds. In the old kind of epoch, refuse and mark that end as the [cut](../docs/refusals.md#cutting-the-log). `bench recover` takes the cut, and times only that run. |
+
+## Where the expectations come from
+
+The expectations come from the attack's script, which states each step's verdict, and never from a
+replay. The expected state does use the same rules as the registry, applied to the steps that stand.

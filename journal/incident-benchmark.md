@@ -153,3 +153,14 @@ A writer begins from its commit, and holds only what one segment changes. There 
 The log takes 118 bytes an imported record, and 109 a change. With 20 million records and 200 million changes, 0.9.0 took 3,099 s on 3.4 cores, 62.6 GiB of memory, and 37 GB of disk, of which two states are 11.
 The price is that the carrier is one core, so more cores do not help. Slices of one chunk would hold less, but each needs a copy of the planner, which has 48 bytes a record. They were not tried.
 At that size over a third of all its time goes to walking the trie. Walking 32 paths side by side (eb6f54e7) took a million records from 74.5 s to 69.8, in one run each, and the memory from 4.7 GiB to 5.8. It was reverted, and not tried at full size.
+
+## Limits of the simulation at release 0.14.0
+
+Each party has its own cores, memory and link, whose defaults are in `--help`. The simulation has these limits:
+
+- A link loses nothing, and has no slow start and no headers. The witnesses, mirrors and replicas reach each other directly.
+- The operator's link also carries what its replicas pass on or fetch, which overstates its bytes.
+- No entry is added while the parties wait.
+- Parties keep to their own cores only on Linux with 22 or more. Otherwise `shared_cores` is set.
+- A party's memory is given as `GOMEMLIMIT`, which nothing enforces, so compare its peak.
+- With `--prepared`, the audits before the clock use no ruling and no link, and a trustee may get a copy of the operator's directory.
