@@ -177,3 +177,8 @@ The attacks:
 
 The expectations come from the attack's script, which states each step's verdict, and never from a
 replay. The expected state does use the same rules as the registry, applied to the steps that stand.
+
+## The mix of bench serve
+
+Records are chosen by Zipf's law: the kth busiest gets 1/k of the busiest's traffic. Of the lookups, 55% are of an address, 18% of a range, 8% of an AS number,
+6% of a random number, 8% of a holder, and 5% of a page of records or holdings. About 92% of updates edit the field `load-mark`, and the rest create or delete an assignment.
