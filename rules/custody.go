@@ -184,6 +184,7 @@ func (m admission) givesCustody(bindings ...entry.Binding) error {
 }
 
 // custodianStillActs ends a custodian's power with the first change of a claim, and not only with the one that removes it.
+// It also ends it with a successor's appointment, which passes over any holder that is claimed then and custodial again later.
 func (m admission) custodianStillActs() error {
 	for _, id := range m.a.Op.Parties() {
 		if m.order || !hasGuardedMark(m.d, id) {
@@ -193,6 +194,9 @@ func (m admission) custodianStillActs() error {
 		acts := func(key sig.PublicKey) bool { return slices.Contains(m.a.Signers, key) && m.d.Contact(id, key).Live }
 		if slices.ContainsFunc(custodians, acts) && HasOwnKey(m.d, id, custodians) {
 			return refuse(RefusedCustody, "holder %s has a key of its own, so the custodian no longer signs for it", id.Short())
+		}
+		if len(custodians) > 1 && slices.ContainsFunc(custodians[1:], acts) {
+			return refuse(RefusedCustody, "the key that signed for holder %s is no longer the custodian: the trustees give the holder to the present one with `cadastre custodian bind`", id.Short())
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )
 
@@ -46,4 +47,26 @@ func (f Certificates) Read(into *provenlog.Sources) (err error) {
 		return input.ReadText(path, input.MaxEvidence, certificate.Parse)
 	})
 	return err
+}
+
+// Receipts are the files of members' receipts.
+type Receipts []string
+
+func (f *Receipts) Add(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar((*[]string)(f), "receipt", nil, "a member's receipt `file`, as evidence of what was saved (repeatable)")
+}
+
+// Read refuses a receipt that is not the chain's.
+func (f Receipts) Read(chain *trust.Chain, into *provenlog.Sources) error {
+	for _, path := range f {
+		r, err := input.ReadText(path, input.MaxEvidence, receipt.Parse)
+		if err != nil {
+			return err
+		}
+		if _, err := r.Verify(chain); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		into.Receipts = append(into.Receipts, r)
+	}
+	return nil
 }

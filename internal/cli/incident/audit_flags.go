@@ -17,13 +17,13 @@ import (
 	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/receipt"
 )
 
 // auditFlags are the flags that audit and recover share.
 type auditFlags struct {
 	trust, dir, ruling, documentKey string
-	sources, receipts, skipMirrors  []string
+	sources, skipMirrors            []string
+	receipts                        flagset.Receipts
 	certificates                    flagset.Certificates
 	irregular                       string
 	scan                            bool
@@ -36,7 +36,7 @@ func (f *auditFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "dir", "", "`directory` for progress and results, on a clean machine")
 	flags.StringArrayVar(&f.sources, "source", nil, "a copy of the log: the `directory` of a replica, mirror, backup or seed, or a node's URL (repeatable; mirrors that answer are added)")
 	flagset.AddSkipMirror(cmd, &f.skipMirrors)
-	flags.StringArrayVar(&f.receipts, "receipt", nil, "a member's receipt `file`, as evidence of what was saved (repeatable)")
+	f.receipts.Add(cmd)
 	flags.StringVar(&f.ruling, "ruling", "", "JSON `file` naming stolen keys, changes to void and missing entries to give up")
 	flags.StringVar(&f.irregular, "irregular", "", "`keep|void` the valid changes that the leader should have refused; void takes only those that no honest leader could have logged")
 	flags.StringVar(&f.documentKey, "document-key", "", "a trustee's, operator's or log key `file`, without which URLs serve no documents")
@@ -73,15 +73,8 @@ func (f *auditFlags) auditor(cmd *cobra.Command) (*audit.Auditor, *ruling.Draft,
 	if err := flagset.CheckSkipped(newest.Chain, f.skipMirrors); err != nil {
 		return nil, nil, err
 	}
-	for _, path := range f.receipts {
-		r, err := input.ReadText(path, input.MaxEvidence, receipt.Parse)
-		if err != nil {
-			return nil, nil, err
-		}
-		if _, err := r.Verify(chain); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", path, err)
-		}
-		a.Sources.Receipts = append(a.Sources.Receipts, r)
+	if err := f.receipts.Read(chain, &a.Sources); err != nil {
+		return nil, nil, err
 	}
 	if err := f.certificates.Read(&a.Sources); err != nil {
 		return nil, nil, err

@@ -79,6 +79,7 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	case *trust.Record:
 		closed = s.Epoch - 1
 		words[1] = "check"
+		words = append(words, f.receiptFlags()...)
 		does = "recomputes it from the log and signs it"
 		g.Done = fmt.Sprintf("Epoch %d is fenced, so writes are stopped, and reads go on. The record that opens epoch %d is drafted.", closed, s.Epoch)
 		if len(s.Abandoned) > 0 || f.cutAt != nil && *f.cutAt == s.Head {
@@ -97,9 +98,13 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 	if words[1] == "check" {
 		send += " A check that is waiting needs only that file."
 	}
+	if len(f.receipts) > 0 {
+		send += " Each check needs the receipts too, from its start: they may hold entries that no copy has."
+	}
 	g.add("You", send)
 	if words[1] == "sign" && !f.fenceAnyway {
 		ready := []string{"trustee", "check", recovery.RecordFile, "--wait", "--trust", "trust", "--dir", "mine", "--key", "mine.key"}
+		ready = append(ready, f.receiptFlags()...)
 		if f.ruling != "" {
 			ready = append(ready, "--ruling", filepath.Base(f.ruling))
 		}
@@ -122,6 +127,14 @@ func (f *recoverFlags) waitingGuide(cmd *cobra.Command, w *ceremony.Waiting, mov
 		g.add("Operations", `ready a clean machine for each of these, and run it there once the recovery says "replicas can start". `+needsThisRelease, starts...)
 	}
 	return g, err
+}
+
+// receiptFlags give a trustee's check the receipts that the recovery has.
+func (f *recoverFlags) receiptFlags() (words []string) {
+	for _, path := range f.receipts {
+		words = append(words, "--receipt", path)
+	}
+	return words
 }
 
 func (f *recoverFlags) refusalGuide(cmd *cobra.Command, r *findings.Refusal) *guide {
@@ -165,6 +178,10 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order client.Bundle) (*gu
 			g.add(fmt.Sprintf("%d more of the trustees", lacks), "sign the order on members' keys.", output.CommandLine("change", "sign", path, "--trust", trustFile, "--key", "mine.key"))
 		}
 		g.add("You", "give the members their new keys, once the replicas serve.", output.CommandLine("change", "submit", path, "--trust", trustFile))
+	}
+	if o.Findings != nil && o.Findings.WithFormerCustodian > 0 {
+		g.add("The trustees", "give the custodian the holders that are custodial again, once the replicas serve. If its key was stolen, name a new one.",
+			output.CommandLine("custodian", "bind", "--out", "appointment", "--trust", trustFile))
 	}
 	publish := filepath.Join(f.dir, recovery.CertificateFile)
 	if !o.Verified.Listed {

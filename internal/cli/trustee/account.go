@@ -79,6 +79,7 @@ func briefPrinter(w io.Writer, f *findings.Findings) explain.Printer {
 // writeLeftStanding warns of what a right record may still leave to a thief.
 func writeLeftStanding(w io.Writer, f *findings.Findings, record *trust.Record) {
 	f.WriteRevived(w)
+	f.WriteCustody(w)
 	if f.StolenApprovals > 0 {
 		fmt.Fprintf(w, "It lets %s stand that a stolen key approved:\n", explain.Plural(f.StolenApprovals, "change"))
 		briefPrinter(w, f).Brief(explain.NewCase(f).LeftStanding())

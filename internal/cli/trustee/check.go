@@ -48,10 +48,11 @@ type recordCheck struct {
 
 // checkFlags are those of a trustee who recomputes a record.
 type checkFlags struct {
-	auditor audit.Auditor
-	signing signingFlags
-	earlier flagset.Certificates
-	revive  []string
+	auditor  audit.Auditor
+	signing  signingFlags
+	earlier  flagset.Certificates
+	receipts flagset.Receipts
+	revive   []string
 	// agreed has only what the trustee agrees to revive.
 	agreed ruling.Draft
 	wait   bool
@@ -85,6 +86,7 @@ With --key it goes on to sign a record that is right. The exit status is 4 for o
 	cmd.Flags().BoolVar(&f.agreed.ReviveUntried, "revive-untried", false, "agree that all the changes stand which may be such forgeries, since they follow a lost entry or the replay without the ruling is given up")
 	cmd.Flags().Var(flagset.CutAt{Tree: &a.CutAt}, "cut-at", cutAtHelp)
 	flagset.AddSkipMirror(cmd, &a.Sources.SkipMirrors)
+	f.receipts.Add(cmd)
 	f.earlier.Add(cmd)
 	f.signing.add(cmd)
 	return cmd
@@ -111,7 +113,7 @@ func (f *checkFlags) read(cmd *cobra.Command, path string) (err error) {
 	if a.Chain, err = input.ReadTrust(trustFile); err != nil {
 		return err
 	}
-	if err := errors.Join(a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID()), refuseOperatorsDir(a.Dir)); err != nil {
+	if err := errors.Join(f.receipts.Read(a.Chain, &a.Sources), a.Sources.Check(), saved.CheckDir(a.Dir, a.Chain.ID()), refuseOperatorsDir(a.Dir)); err != nil {
 		return err
 	}
 	a.Client, a.Log, a.Purpose = cosign.NewClient(nil), progress.New(cmd.ErrOrStderr()), audit.ForTrustee

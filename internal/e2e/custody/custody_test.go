@@ -250,3 +250,20 @@ func TestAMemberThatClaimedDuringTheTheftKeepsItsRecords(t *testing.T) {
 	s.run(0, "export", `KE\|ipv4\|10.4.0.0\|1024\|20230101\|assigned`)
 	s.run(0, "lookup 10.2.0.1", "!AS64666")
 }
+
+// The appointment passes over a holder that is claimed, so voiding the claim brings the former key back as its contact.
+func TestARecoveryGivesAFormerCustodianNoPower(t *testing.T) {
+	s := newScene(t)
+	s.run(0, "holder claim ALPHA --key member.key"+custodian+registrar)
+	claim := regexp.MustCompile(`\ncontact .*entry (\d+)`).FindStringSubmatch(s.run(0, "lookup ALPHA"))[1]
+	s.run(0, "key new second.key")
+	s.run(0, "custodian bind second.key"+trustees)
+	s.StopReplicas()
+	recovery := s.RecoverArgs("--ruling", s.Ruling(`{"void": [{"index": `+claim+`}]}`))
+	told := s.run(0, strings.Join(recovery, " "))
+	s.Serve()
+	s.run(2, "holder set ALPHA remarks=mine"+custodian, "no longer the custodian")
+	s.Expect(told, "Custody: +1 holder", "cadastre custodian bind --out")
+	s.run(0, "custodian bind"+trustees)
+	s.run(0, "holder set ALPHA remarks=mine --key second.key")
+}

@@ -57,6 +57,7 @@ func (f *Findings) AddReplay(r *replay.Result, recovered uint64) {
 	f.list(r.Ledger, recovered)
 	f.addForged(r)
 	f.addHeld(r.State)
+	f.countWithFormerCustodian(r.State)
 	if len(f.Unwitnessed) > 0 {
 		f.Classes[verdict.Unwitnessed] = len(f.Unwitnessed)
 	}

@@ -173,6 +173,8 @@ type Summary struct {
 	RevivedUntried bool `json:"revived_untried,omitempty"`
 	// StolenApprovals counts the changes that stand although a key ruled stolen signed them.
 	StolenApprovals int `json:"stolen_approvals"`
+	// WithFormerCustodian counts the custodial parties to listed verdicts whose contact is a former custodian.
+	WithFormerCustodian int `json:"with_former_custodian,omitempty"`
 	// LackingKeys counts the changes to review that have LacksKeys.
 	LackingKeys uint64 `json:"lacking_keys,omitempty"`
 	// Reviewable counts all that Review would list if it had no limit.

@@ -182,6 +182,7 @@ func (f *Findings) writeVerdicts(w io.Writer) {
 		fmt.Fprintf(w, "             and %d more\n", len(roots)-shown)
 	}
 	f.writeRouting(w)
+	f.WriteCustody(w)
 	fmt.Fprintf(w, "Documents:   %d checked, %d restored, %d missing, %d erased\n",
 		f.Documents.Checked, f.DocumentsRestored, f.DocumentsMissing, len(f.Documents.Erased))
 	if n := len(f.Documents.ErasedLater); n > 0 {

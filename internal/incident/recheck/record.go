@@ -37,14 +37,14 @@ func ExamineRecord(ctx context.Context, a *audit.Auditor, record *trust.Record) 
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
 	s, err := a.Search().Repin(ctx, record, weight.Standing != trust.Vouched)
 	if err != nil {
-		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so name one with --source: %w", record.Head.Size, err)
+		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so give each --source and --receipt that recover was given: %w", record.Head.Size, err)
 	}
 	r, err := a.Examine(ctx, s, record)
 	if err != nil {
 		return nil, err
 	}
 	if refusal := r.Findings.Refusal; refusal != nil {
-		return nil, fmt.Errorf("the record cannot be recomputed from these copies, so name another with --source: %s", refusal.Reason)
+		return nil, fmt.Errorf("the record cannot be recomputed from these copies, so give each --source and --receipt that recover was given: %s", refusal.Reason)
 	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.AddAccount(ctx) // and no list of routes, since writes wait for this check

@@ -1,0 +1,33 @@
+package giveup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
+)
+
+func TestATrusteeCanCheckARecordThatNeededAReceipt(t *testing.T) {
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
+	member := s.Client()
+	acme, key := s.Enrol(member, "ACME")
+	lost := s.Allocate(member, acme, key, "10.200.0.0/24")
+	s.Allocate(member, acme, key, "10.201.0.0/24")
+	file := filepath.Join(t.TempDir(), "receipt")
+	s.Check(os.WriteFile(file, lost.Marshal(), 0o644))
+	given := append(s.LoseEntry(lost.Entry), "--trust", s.Trust)
+
+	draft := slices.Concat([]string{"recover", "--dir", s.AuditDir, "--log-key", s.NewLogKey, "--pool-key", s.NewPoolKey, "--receipt", file}, given)
+	s.JSON(3, draft...)
+	for _, trustee := range s.Keys.Trustees[:3] {
+		s.JSON(0, "trustee", "sign", filepath.Join(s.AuditDir, "fence"), "--trust", s.Trust, "--key", trustee, "--yes")
+	}
+	guide, _ := s.Text(draft...)
+
+	check := slices.Concat([]string{"trustee", "check", filepath.Join(s.AuditDir, "record")}, given)
+	s.JSON(0, append(check, "--receipt", file)...)
+	s.Expect(guide, "trustee check record .*--receipt ")
+}
