@@ -1,0 +1,69 @@
+package erasure
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/testenv"
+)
+
+func TestKnownIssueAnErasureIsLostWithItsEntry(t *testing.T) {
+	testenv.Slow(t)
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
+	member := s.Client()
+	holder, key, doc := s.Person(member)
+	s.Enrol(member, "BEFORE")
+	erase := &entry.Erase{Holder: holder, Index: doc.Index, Document: doc.Hash}
+	erased := site.Must(member.Do(t.Context(), erase, site.Keys{key}))
+	var flags []string
+	for _, block := range []string{"10.200.0.0/24", "10.201.0.0/24"} {
+		file := filepath.Join(t.TempDir(), "receipt")
+		s.Check(os.WriteFile(file, s.Allocate(member, holder, key, block).Marshal(), 0o644))
+		flags = append(flags, "--receipt", file)
+	}
+	recoverGivingUp(s, append(flags, s.LoseEntry(erased.Entry)...))
+	s.Serve()
+
+	reader := s.Client()
+	for range 100 { // the replica fetches documents after it begins to serve
+		if _, err := reader.Document(t.Context(), doc.Index, doc.Hash, key); err == nil {
+			site.Must(reader.Do(t.Context(), erase, site.Keys{key}))
+			t.Skip("known issue: nothing shows that the lost entry was an erasure, so the member must erase again")
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// recoverGivingUp takes each loss that a refusal offers.
+func recoverGivingUp(s *site.Site, flags []string) {
+	ruling := map[string]any{}
+	for range 5 {
+		text, status := s.Text(append(s.RecoverArgs(flags...), "--ruling", s.Ruling(string(site.Must(json.Marshal(ruling)))))...)
+		if status == 0 {
+			return
+		}
+		switch refusal := site.Must(findings.Read(s.AuditDir)).Refusal; {
+		case status != 2:
+			s.Fatal(text)
+		case refusal.GiveUp != nil:
+			ruling["give_up"] = refusal.GiveUp
+		case len(refusal.Cuts) > 0:
+			longest := slices.MaxFunc(refusal.Cuts, func(a, b head.Cut) int { return cmp.Compare(a.Size, b.Size) })
+			flags = append(flags, "--cut-at", settle.CutName(longest.Tree))
+		default:
+			ruling["revive_untried"] = true
+		}
+	}
+	s.Fatal("the recovery is still refused")
+}
