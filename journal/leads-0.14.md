@@ -1,0 +1,18 @@
+# Leads from testing 0.13.0
+
+## The operator's tools, cuts and holes
+
+From a model that tested them.
+
+| Lead | Outcome |
+|---|---|
+| A hole that takes an erasure serves that personal data again | Reproduced, and [open](bugs/depot-lost-erasure-is-undone.md), with a proof that no fix exists |
+| No cut is offered if the only backup is from before the latest upkeep | Seen by the tester, and [open](bugs/depot-hole-at-an-upkeep-fences-for-good.md) |
+| A mirror's backup is a round behind | Reproduced: on an idle registry it had a change 2.1 to 2.3 s after that was saved, in five of five tries. No bug: a backup ends at the node's newest fully cosigned checkpoint, which it names, and a mirror gets that note with the next round. The manual now says so. |
+| Documents that are truly lost cannot be given up, so nodes stay incomplete and audits exit 4 | Seen by the tester, and not followed up here |
+| After a cut, `verify RECEIPT --certificate` exits 3 even for entries well before it | The same |
+| A lost last seal takes a ruling, though a replay could work it out | The same |
+| A new mirror of 0.11.0 with a short log never logs `the archive is complete` after an upkeep | The same; 0.12.0 and 0.13.0 do log it |
+| A hole in the import makes every later import chunk `malformed` | Untried: it takes an import of over 16 MB |
+| `reconcile` after an early hole; holes past the first segment; cuts and holes with no mirrors, under load, or with 40 witnesses | Untried |
+| Notices' drafts for sets across an adoption by upkeep; a backup on read-only media as `--seed` | Untried |
