@@ -7,7 +7,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 `reserved-tombstones`, which are lost, so their figures in [signatures](signatures.md) and [replay](replay.md) cannot be reproduced.
 "The design" is the plan from which the first version was built. It is not in the repository, and an entry that departs from it says what it asked.
 
-[Bugs](bugs/README.md) has an entry for each bug that testers found in a release, or in its fixes. [Leads](leads.md) and those of [0.12.0](leads-0.12.md) and [0.13.0](leads-0.13.md) have what they had no time to follow.
+[Bugs](bugs/README.md) has an entry for each bug that testers found in a release, or in its fixes. [Leads](leads.md) and those of [0.12.0](leads-0.12.md), [0.13.0](leads-0.13.md) and [0.14.0](leads-0.14.md) have what they had no time to follow.
 
 ## Rules and state
 

@@ -1,4 +1,4 @@
-# Leads from testing 0.13.0
+# Leads left in making 0.14.0
 
 ## The operator's tools, cuts and holes
 
@@ -7,7 +7,7 @@ From a model that tested them.
 | Lead | Outcome |
 |---|---|
 | A hole that takes an erasure serves that personal data again | Reproduced, and [open](bugs/depot-lost-erasure-is-undone.md), with a proof that no fix exists |
-| No cut is offered if the only backup is from before the latest upkeep | Seen by the tester, and [open](bugs/depot-hole-at-an-upkeep-fences-for-good.md) |
+| No cut is offered if the only backup is from before the latest upkeep | Seen by the tester, and open: `TestKnownIssueNoCutGoesBehindTheLatestRecord` |
 | A mirror's backup is a round behind | Reproduced: on an idle registry it had a change 2.1 to 2.3 s after that was saved, in five of five tries. No bug: a backup ends at the node's newest fully cosigned checkpoint, which it names, and a mirror gets that note with the next round. The manual now says so. |
 | Documents that are truly lost cannot be given up, so nodes stay incomplete and audits exit 4 | Seen by the tester, and not followed up here |
 | After a cut, `verify RECEIPT --certificate` exits 3 even for entries well before it | The same |
