@@ -197,6 +197,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dense-dead-branch-drops-a-saved-round](dense-dead-branch-drops-a-saved-round.md) | An earlier epoch's dead branch made the ruling on offer drop a saved round |
 | [dense-dead-branch-makes-since-early](dense-dead-branch-makes-since-early.md) | After a dense dead branch a ruling's `since` fell into the epoch before |
 | [dense-dead-branch-misdates-sales](dense-dead-branch-misdates-sales.md) | After a dense dead branch an honest sale was called lapsed |
+| [depot-lost-erasure-is-undone](depot-lost-erasure-is-undone.md) | An erasure is lost with its entry (open) |
+| [depot-no-trustee-can-check-a-receipt](depot-no-trustee-can-check-a-receipt.md) | No trustee could check a record whose head needed a receipt |
+| [depot-recovery-revives-a-retired-custodian](depot-recovery-revives-a-retired-custodian.md) | A recovery gave a retired custodian's key its power back |
 | [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on (open) |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
