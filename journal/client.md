@@ -166,3 +166,10 @@ and Go runs that one next, before other callers can add theirs. The goroutine no
 | Also three pipelines to a replica, not twelve. Dropped. | 42.5, 41.9, 40.8, 44.0, 41.2 |
 
 The yield did not lengthen the tail. At 200,000 a second on a quiet machine, p99 was 21, 7 and 7 ms, against 23, 21 and 20 for 0.7.0.
+
+## The Go client's reactions at release 0.14.0
+
+| A replica fails or lies | Asks the next, and avoids that one for 3 s. |
+| A replica is slow | Asks the next after 2 s for a read, and 3 s for a write. The first proven answer counts, and a refusal waits for requests that are still open. Only `Options.Timeout` or the context ends a call whose requests are still open. |
+| A replica falls silent | Asks another within about 300 ms. A write can go to three: a receipt from any ends the call, and a refusal counts only once all have answered. |
+| A replica has answered no write for 1 s, or is [stalled](../docs/api.md#writes-in-an-outage) | Checks it before sending a write, so that a frozen replica does not leave the change in doubt. |
