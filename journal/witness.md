@@ -144,3 +144,26 @@ of dropping at all: a witness slower than the round's interval shows as not sign
 A bundle over 128 KiB held one of two turns while it was read, so two idle connections kept a large record out.
 A shorter deadline or more turns only changes how many connections that takes, and spooling to disk moves the problem there.
 Bodies are now charged for the bytes that have come. When room runs out, the host that holds the most loses its oldest upload.
+
+## The survey at release 0.14.0
+
+A witness cannot tell whether its disk is old, so it treats every start as if it were. It answers
+`status`, `fence` and `epochs` at once, but cosigns only after a survey:
+
+1. It asks every witness that is not stock for its status, and keeps asking those that fail.
+2. A reply that claims a newer epoch or a fence counts only once the trustees' signed statement has
+   been fetched and stored. So a false claim holds nobody back.
+3. The survey is complete when no more witnesses are silent than a quorum can spare: 15 of 40. The
+   witness counts itself. If a new epoch turns up, its witnesses are the ones that count.
+4. The **floor** is the largest checkpoint that more witnesses list than may lie: 10 of 40. There is
+   none if they do not agree on any. What a witness cosigned under another record for that epoch does not count.
+5. The first checkpoint that it then cosigns must extend both its own last one and the floor. Until then its votes must extend the floor too.
+6. The floor may be a [lost round](../docs/consensus.md#lost-rounds). So while it refuses checkpoints, it surveys again, after 5 s and then at up to
+   a minute. A checkpoint at least as large that a quorum lists becomes the floor.
+
+Each witness needs its own fresh answers, so a start of 1,000 at once takes at least 625,000 calls.
+
+Step 5 takes two consistency proofs. `advance` asks for both at once. With `add-checkpoint`, the witness checks the proof from its own
+size, and answers 409 with the floor's size. The sender then sends the same checkpoint with a proof from that size.
+
+A mirror makes the same survey of the witnesses when it starts.
