@@ -59,3 +59,21 @@ The wait is not in `Append`, because a live round must never wait for sealing.
 | 6 million changes, three runs each, alternately: seconds | 24, 24, 29 | 31, 32, 32 |
 
 So the feed is slower, and that is the price of a bound. Before, the clock stopped with about a quarter of the log unsealed.
+
+## The leader's calls at release 0.14.0
+
+The leader calls `/add-checkpoint`, `/add-cosigned` and `/add-documents` at once, then `/add-entries`, and `/add-votes` as soon as it has the votes. The later of those two gets the cosignature.
+While the votes [wait for a copy](../docs/consensus.md#rounds), `/add-entries` does not wait for the replies. If a proxy refuses a large body, the leader sends it in parts, of 1 MiB down to 16 KiB.
+
+## Dead branches at release 0.14.0
+
+**Dead branches.** A recovery's head, or a round that replaces a lost one, may leave out entries that a mirror holds. The log key then compares trees
+with the mirror, calls `/rewind` with the size that they share, and uploads from there. The call itself drops nothing. The
+mirror cuts its log where the proven packages from that size on first differ from it, and keeps the whole log under `branches/` first. So no
+entry of the epoch's head can be cut. Where there are votes, it cuts only for a round that has them. What that replaces can never be saved, so past 64 branches it keeps no copy and goes on.
+It refuses, with 403, to rewind:
+
+- anything that it has cosigned or seen witnessed in the open epoch;
+- the last fully cosigned checkpoint that it was shown in any epoch, unless a later recovery gave up a branch or has a shorter head.
+
+If the chunk at the cut is damaged and no peer can repair it, the mirror rewinds to the chunk's start. That may go below these bounds only before its first cosignature in a recovery's epoch.
