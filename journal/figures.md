@@ -713,3 +713,42 @@ The host stalled in the first round of [60 million](workers-under-a-ruling.md#re
 | An idle replica | 0.7 | 2.1 | 4.1 |
 | `import`; `init` | 0.4; 0.4 | 1.3; 0.5 | 1.5; 0.7 |
 | `export` | 0.8 | 1.8 | 2.7 |
+
+## Serving and watching, 0.11.0 against 0.7.0
+
+These are three runs of a9099a78, in turn with 0.7.0. `internal/drill/time-writes.sh D "peak disk overload" OLD NEW` has 4 million records, and 12 of 40 witnesses down.
+
+| | 0.11.0 | 0.7.0 |
+|---|---|---|
+| The peak: updates' p50; p99, in ms | 156, 162, 158; 266, 272, 266 | 336, 330, 317; 618, 1,008, 569 |
+| A replica's disk writes, in bytes a change | 636, 668, 712 | 7,388, 4,803, 5,201 |
+| Single updates on 10 cores: thousands saved a second, of 18 | 12.8, 14.8, 14.9 | 10.4, 9.2, 9.3 |
+| Of 36 | 12.9, 13.5, 15.0 | 7.4, 7.0, 7.0 |
+| Thousands unknown, in both | None | 107, 98, 128 |
+
+`UPDATES=2000 internal/drill/time-failover.sh D 1` has a small registry, and 15 witnesses down, slow or lying. The rest are 250 ms away, and the mirrors 100.
+
+| The slowest update, in seconds | 0.11.0 | 0.7.0 |
+|---|---|---|
+| No fault | 1.08, 1.04, 1.06 | 0.57, 0.57, 0.57 |
+| The leader is killed | 1.34, 1.18, 1.29 | 0.99, 0.95, 1.67 |
+| It is frozen | 1.48, 1.33, 1.49 | 2.00, 1.66, 1.88 |
+| Its [site](../docs/load.md#with-faults) is frozen for 3 s | 1.33, 1.50, 1.29 | 1.39, 1.48, 1.43 |
+| That loses its power, and returns | 1.32, 1.48, 1.40 | 2.31, 1.97, 2.21 |
+
+`internal/drill/time-reads.sh` describes each mode. These are three runs of c301d2fb in turn, with a million records, or 4 million for `cache`.
+
+| Mode | 0.11.0 | 0.7.0 |
+|---|---|---|
+| `lookups`: thousands a second, 8 cores | 479, 486, 464 | 295, 276, 309 |
+| The replica's µs at 200,000 | 21.0, 21.2, 21.1 | 22.3, 18.5, 22.8 |
+| The client's µs, [five replicas](client.md#bursts) | 39, 34, 39 | 48, 60, 49 |
+| `cache`: nginx's [hits](caching.md) at 5,000, % | 24.2, 24.2, 24.3 | 15.0, 15.1, 14.9 |
+| `lagging` at 77188069: MB received | 63, 63, 63 | 271, 269, 269 |
+
+Across both its recoveries, `watch --once` reads this much more than with nothing to read, by the process's `rchar`.
+
+| Member | 0.11.0 | 0.7.0 |
+|---|---|---|
+| Unaffected | 46 kB | 209 to 221 MB |
+| The victim, with 5,348 verdicts | 13.5 MB | 253 MB |
