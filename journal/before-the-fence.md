@@ -32,3 +32,9 @@ The decision is made again by each run that drafts, and is not saved: a roster o
 
 `trustee sign` would [sign a record that the same trustee's check had called wrong](bugs/sign-forgets-a-failed-check.md). A check now notes its outcome beside the ledger. To refuse every unchecked record was rejected: a key that stays offline cannot check, and a code
 carried from the checking machine would prove nothing that the digest does not. So a person types another word for it, and `--yes` still serves scripts.
+
+## What is read again, at release 0.14.0
+
+An intruder can destroy a source after it was read. So after the fence, `recover` reads again every chunk that the copy lacks, before it drafts the record. The copy is a source of the seed, and is hashed once writes have resumed. Damage is mended from the sources. If none has those entries, the command names them and exits with status 1: give another `--source`, or recover again and [give them up](../docs/refusals.md#holes).
+
+An audit has two nodes check each chunk that the copy holds, reads it if they disagree, and reports damage if no source has it whole. `recover` asks for 20 s before the fence, and the seed carries such chunks. It asks about every chunk once writes have resumed, and adds any more to `DIR/seed`. With `--deliver` it then exits 6 until a node has them.

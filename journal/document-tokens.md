@@ -39,3 +39,10 @@ A proof shows that a node has the bytes or can fetch them, and not that it will 
 | After the fence | 7.03 | 3.36 |
 
 What is left after the fence is about the size of the three signed copies of the record. The tokens took 4 kB. The price is eight more hashes of each document that is downloaded.
+
+## The tokens at release 0.14.0
+
+Every directory's documents are hashed. For any that none holds, nodes are asked in turn until one has them, so nothing is said of the other nodes.
+
+A node can prove that it still holds documents. An audit that downloads them keeps their [digests](../docs/storage.md#over-http) under eight secret nonces, in `DIR/documents.tokens`.
+Each later check spends one nonce, and downloads only what the node fails to prove. Audits leave three for a recovery, so every sixth audit downloads everything, as `--scan` always does.
