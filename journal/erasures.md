@@ -29,3 +29,9 @@ the log is being read, and never deletes one.
 - A mirror does not know whether a holder exists. It takes a quorum's order for a party that never enrolled, until a recovery sets it aside.
 - A replica that is catching up may fetch from a mirror a document whose erasure it has not reached. It removes it when it has.
 - A mirror that cannot read part of its log withholds ordered documents, and deletes none until that part is repaired.
+
+## Documents that may be nowhere, at release 0.14.0
+
+A node fetches the documents of entries that a recovery quarantined, and a mirror personal data that its holder erased. Those may be nowhere, so it is complete without one
+once every copy has answered, or a quorum of one epoch's mirrors that are not `filling`. For the entries that it is `filling`, a node counts dropped mirrors among the copies, and always waits for
+one that is up and has yet to take the newest record. If the mirrors that it waits for are gone for good, delete `filling`.

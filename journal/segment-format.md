@@ -79,3 +79,10 @@ The format is the same. Sealing runs in the background, and the encoder's tables
   is most tiles. Other copies cover for it. A dictionary for each chunk would repeat most keys many times.
 - **A limit on expansion.** A block may not claim more than 32 times its size, so a hostile file cannot make 32 readers
   allocate gigabytes. The writer stores a block plain if it would compress better than that.
+
+## How a chunk is sealed, at release 0.14.0
+
+A node appends a chunk to a segment, syncs it, and then fills its slot in the header. For any other change it replaces the file. It first ends any hard or symbolic link, so copies may share a segment. It has no checksums.
+
+A chunk is sealed in three durable steps: add it to the segment and read it back, replace the tree file, and remove
+the tail. Chunks that the tree file does not count are ignored by their node.
