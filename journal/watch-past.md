@@ -29,3 +29,8 @@ The result goes into the next position. For a caller that keeps only the index, 
 - After a recovery, each watch reads again from the first verdict to its start. Later events wait for the verdicts on its changes to contacts.
 - While no replica shows a recovery's verdicts, the holder's transfers after it are flagged, with a warning.
 - A position grows by 67 bytes for each of up to 8 contacts. More go in a file.
+
+## Positions of earlier releases
+
+| One of 0.10.0 or earlier | It lacks your `routing-threshold`, so the watch reads that from the log. |
+| One of 0.6.0, with fingerprints for keys | It lacks your managers' threshold. Until `--relist`, the watch takes the registry's, or your transfer threshold if that is higher. |
