@@ -34,3 +34,13 @@ On a true state no command displaces anything but a page that an unfinished comm
 - A copied page stays if its set is replaced while the page is still hidden. No set lists it, so it means nothing.
 
 **Tests.** `TestAnEditLosesNoneThatAForgeryHid`, `TestAReplacementEndsNothingThatAForgeryPassedOffAsItsSets`, `TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress` and `TestWhatAChangeDisplacesIsMovedAsideFromVersion6`.
+
+## The fields of AS sets before version 7
+
+Until a registry adopts version 7 of the rules, which converts them, commands store sets in these fields:
+
+| Field | Value |
+|---|---|
+| `as-set-` and 16 hex digits of the SHA-256 of the name | A list: the name, a line `seen SIZE` with the log's size at drafting (0 if left out), a line of members, and lines of `page ADDRESS HASH`. With `seen` and no members or pages it ends the set, until a later edit. |
+| `as-set-edit-00` to `-ff` | `add to ` and a list, or `remove from ` and one without pages. Edits apply in order of `seen`, and then of field, unless the set's own `seen` is higher. |
+| `as-set-page`, `as-set-page-1` to `-3` | The set's name, and members. `HASH` is 32 digits of the SHA-256 of the three values, joined by newlines. |
