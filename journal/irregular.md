@@ -56,3 +56,12 @@ These parts of admission make no change irregular.
 | The rest of `custody` | A holder that the custodian still signs for is still marked. A holder's manage keys may add any key, and a second claimant needs the registrar. |
 | `rules-version` | Before version 5 a merge replaces the record, as any creation by those keys would. Only trustees can bind keys. |
 | `no-contact`, `no-record`, `document`, `half-order`, `stolen-key` | The change alters no answer, or the trustees signed it, or the stolen signature is discounted. |
+
+## The search for swollen answers, at release 0.14.0
+
+A proof shows every record on its path, and clients refuse one of over 8 MiB. So each replay weighs the state that it ends with. If the buckets on one path
+that have a record of over 4 KiB (1 KiB for IPv6) take more than 1 MiB together, it goes over its entries again with only those buckets' records.
+It lists each change, other than an order, that admission's limits on a path would have refused, and goes on as if that change had left the records alone.
+A transfer that cuts several records must fit with all its cuts together. Voiding all that it lists therefore brings the path back within the limits.
+
+- The search has a counted allowance, which grows with the log. Past that, it looks only at paths that end over 2.5 MiB, and lists each later change that may have grown them. Some of those may be honest, and a resumed audit may list fewer.
