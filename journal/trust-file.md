@@ -55,3 +55,21 @@ dropped if they would spill over.
 ## Still weak
 
 A newcomer with only the founding record believes a quorum of retired keys. Only a newer trust file helps.
+
+## Why an old epoch stays closed
+
+| Attack | What stops it |
+|---|---|
+| The stolen log key asks the old witnesses for more | The next record proves that a quorum of them is fenced. With 9 liars, at most 24 still sign. |
+| It shows a client an old checkpoint, or one signed with all the old keys | A client that has seen epoch *n* refuses every earlier one. |
+| It shows a record whose attempt was abandoned | A client moves only with a fully cosigned checkpoint of that epoch. |
+| It reuses cosignatures for another record | The origin holds the record's digest. |
+| A second record is signed for one epoch | `cadastre trustee sign` refuses to make one. Clients keep the first that they accepted, and cosigners sign under no other. |
+| Retired trustees' keys build a longer chain on such a record | A cosigner leaves its own record for that chain only if its own record's trustees signed the next record, and it has cosigned nothing past that record's opening. On the same terms it answers the other's fence, with that record's head. |
+
+## Why a checkpoint's time is a bound
+
+No newer checkpoint was saved before that time: one that was would leave only 24
+witnesses, liars included, who cosign the old one again.
+
+The leader keeps exactly *q* witnesses' cosignatures, and prefers those whose clocks are not behind.
