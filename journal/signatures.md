@@ -349,3 +349,12 @@ Only the total was timed. The split comes from profiles, and the floors from cou
 - Tables of multiples for busy keys, for the search. Rare keys are most of its cost.
 - A cached 2^128 multiple of each key. It halves the windows but doubles the terms, so it saves no additions.
 - Weights shorter than 127 bits. They would be faster, but would weaken the check below the scheme itself.
+
+## Batches at release 0.14.0
+
+Recovery and replicas check many signatures in one sum, with the same verdicts. Each signature has a secret
+random weight with at least 128 bits of entropy. The weights of a long sum are related, and bad signatures
+pass any one sum at most once in 2^127 times; `internal/batch/curve/mixing.go` has the proof. A signature is
+refused only after it has been checked by itself.
+
+A build made with `GOEXPERIMENT=simd` chooses AVX-512 or AVX2 when it starts.
