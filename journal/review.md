@@ -41,3 +41,37 @@ The wait is [bounded](bugs/known-k7-lying-mirror-holds-a-recovery.md).
   changes over n skipped transfers also still takes n*n time. By reading only. A ruling that names the
   key voids those changes before either cost arises. A rule that fails a change wholly past some
   number of ranges would close the first.
+
+## Where each judgement was made, at release 0.14.0
+
+Use these, and do not decide the same thing again in a caller.
+
+| Question | Package |
+|---|---|
+| Is this checkpoint fully cosigned, and how old is it? | `trust` |
+| May a witness or mirror cosign this? | `witness/gate`, `mirror/proof` |
+| What do the cosigners say now, or to a fence? | `cosigners` |
+| Which history is the true one? | `Find`, in `incident/head/head.go` |
+| In which order are the sources tried for it? | `incident/settle/order.go` |
+| What may this audit leave out? | its `Purpose`, in `incident/audit/request.go` |
+| May a trustee sign this record? | `Decide`, in `incident/recheck` |
+| Whose dispute counts, and what does it add to a ruling? | `incident/disputes` |
+| Who is a suspect, and where did the intrusion begin? | `incident/leads` |
+| When was this entry logged? | `incident/dating` |
+| Is this part of an audit's source true, different or unread? | `provenlog/stitch`; `LeavesUnread`, in `provenlog/unread.go` |
+| Does this value fit its field, is the field public, and must the registrar sign? | `fields`; `approval` feeds it from answers |
+| Which routes, AS sets and delegations count? | `Of`, in `routes/inforce` |
+| What does this entry do to the state? | `rules` |
+| Is a signed change still what its signers meant? | `precheck` |
+| Did a recovery undo this receipt or answer? | `certified` |
+| Is this document erased? | `archive/erasure` |
+| Who may be sent a document? | `recipient` |
+| Does a pause or a hold refuse this change? | `replica/holds`, called by `heldBack` in `replica/holds.go` |
+| Which cosigner does the leader ask next? | `witness/cosign/tally` |
+| Should this leader refuse, wait or hand over? | `replica/lead` |
+| Whose request goes to the leader next, and whose is refused in an overload? | `replica/fairqueue` |
+| How is an HTTP client made, and what may cross plain HTTP? | `direct` |
+| Which copy is asked next? Is it slow or dead, and does its reply mean "absent"? | `fetch`, [with these exceptions](asking-copies.md#left-apart) |
+| When is a call tried again? | `retry` |
+| What does a directory keep of the log? | `provenlog/keeping.go`, `provenlog/owncopy` |
+| When is a file on disk? | `durable` |
