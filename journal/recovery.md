@@ -77,3 +77,13 @@ Version 2 also ends the claims of what a recovery undid. Its first implementatio
 ## A full disk
 
 `TestARecoveryOnAFullDiskSaysSoAndGoesOnWhenThereIsRoom` fills a tmpfs, and gives each run 4 KiB more. Every run failed with status 1 or finished, and the certificate verified. The error named only a temporary file, so it now says that nothing is lost and what to do.
+
+## Why a certificate's checks are enough
+
+An update is saved when a quorum of witnesses has cosigned it. Any two quorums share more witnesses than may lie, so one of the answers in step 4 is from an honest witness that cosigned it. That witness's last checkpoint extends everything that it cosigned, and the head extends that.
+
+If answers within the head are less than a quorum, each tree outside the head must be [proven unsaved](../docs/trust.md#what-the-answers-prove), by a quorum of witnesses or by every mirror. A saved update is at a quorum of the mirrors, of which one may lie, so fewer would not do. `verify` says whether that is proven, and lists each range and branch that was given up.
+
+If no quorum of witnesses is shown to have signed the head or an extension of it, `verify` says which entries are not proven to have been witnessed. Mirrors' answers do not count for that. A record's `escrow` does, since a quorum of witnesses voted for what the mirrors cosigned.
+
+A witness cosigns under one record for each epoch number, and the origin line holds that record's hash. Two fully cosigned checkpoints under different records would need an honest witness to have cosigned under both.
