@@ -182,3 +182,18 @@ replay. The expected state does use the same rules as the registry, applied to t
 
 Records are chosen by Zipf's law: the kth busiest gets 1/k of the busiest's traffic. Of the lookups, 55% are of an address, 18% of a range, 8% of an AS number,
 6% of a random number, 8% of a holder, and 5% of a page of records or holdings. About 92% of updates edit the field `load-mark`, and the rest create or delete an assignment.
+
+## The standard history, at release 0.14.0
+
+### The standard history
+
+It has the size and traffic of a real registry, and every change is signed. The [journal](generator.md#the-shape-of-the-histories) gives the distributions, and `generate --json` what was counted.
+
+| | |
+|---|---|
+| Size | One record per 150 changes and one holder per 20,000, with at least 1,000 holders. 600 million changes span six years. |
+| Mix | 90% edit a record, 8% create or delete one, 1% change a holder, and 1% are transfers with evidence. |
+| Intrusion | The last 4% of the history has a forged contact, and 5,000 transfers on the strength of it. |
+| Copies | Evidence is altered on every replica and backup. `backup1` is rewritten, `replica0` has a flipped bit, and the replicas end in entries that no witness saw. 12 witnesses are down. |
+
+Below 200,000 changes the theft is scaled down, and below 50,000 the number of holders.
