@@ -752,3 +752,12 @@ Across both its recoveries, `watch --once` reads this much more than with nothin
 |---|---|---|
 | Unaffected | 46 kB | 209 to 221 MB |
 | The victim, with 5,348 verdicts | 13.5 MB | 253 MB |
+
+## Keeping the load out of the figures
+
+To keep the load itself out of the figures:
+
+- Send the updates from a second process. One process that does both delays its lookups whenever receipts arrive.
+- Give the load three times the replicas' cores, since verifying a proof costs more than making one. If `cores.load` passes three quarters of those, the tail is the load's own.
+- Put `$TMPDIR` on a quick disk. A client syncs each new checkpoint there before it uses an answer.
+- Expect a slow first second. Connections are opened after the clock starts.
