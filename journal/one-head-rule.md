@@ -42,3 +42,9 @@ In an epoch of the old kind, a fence that meets a round which a quorum witnessed
 Nothing asks the replicas unbidden, since every way of doing so had a bug. A round that only the witnesses' retained checkpoints vouch for is no longer offered, though a cut can still name it.
 
 What stays: the copy of a head's last entries, since an escrowed head may be at one honest mirror; an upkeep's kept tail; and the time limit on a mirror that alone claims a tail.
+
+## Which cuts are offered, at release 0.14.0
+
+The **marked** cut keeps every saved update, unless two mirrors have lied or lost their disks. All mirrors have answered, and it contains each of their answers, but for one that a quorum of witnesses excludes and whose note was read. It also contains all that is known to be escrowed or vouched for. Its last round may never have been witnessed.
+
+one of `refusal.cuts`: the newest cosigned note that the sources hold, and whatever continues it among the mirrors' answers, the escrowed rounds, and each source as far as the witnesses' retained checkpoints vouch for it. Take the marked one, if there is one.
