@@ -58,3 +58,7 @@ On loopback with 7 witnesses, while other work kept the 32 cores at a load of 20
 | The same, both at once, in turn with those | 8.5, 7.6, 7.2 s. Alone, the import's parser takes 3.8 s on one core. |
 | 50,000, 100,000 and 200,000 generated rows, unchanged, once each | 0.8, 1.8, 2.8 s |
 | LACNIC founded from its rows alone, to rows and objects | 467,661 changes in 118 s, once. The RPSL export differs from an import's in 82 `country` values such as `UK`, which became remarks. |
+
+## What waits for a refused change, at release 0.14.0
+
+The changes that belong with them wait, such as the deletion of what they replace, or a sale that ends a route or short name which they replace. A transfer does not wait for a record that no leader would ever take. The rest are saved. What was deleted in vain is written again, unless it is held.
