@@ -10,3 +10,7 @@
 | A signature that can fail | `key.Use(change.Sign)` returns the failure. A caller that forgets gets a signature that never verifies. | An error from every `Sign` breaks the public API. An error that sticks to the key would outlast one declined touch. Ending the process would give a sync the wrong exit status. |
 
 An agent's reply is verified before use, since a token may hold another key under that label.
+
+## Who may sign a backup, at release 0.14.0
+
+Those are the keys with the transfer role in the latest founding or recovery record, of the trust file or the backup, after the pool's properly signed changes of contact in the backup, and which the registry still shows.
