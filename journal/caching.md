@@ -51,3 +51,8 @@ Still wider answers were only counted, in the log of 100,000 such lookups. With 
 So the target is missed. A follower beside the cache takes every lookup off the replicas, and is the better remedy.
 
 nginx also closes a connection after 1,000 requests, which failed the rest of a pipelined burst. Those are now sent again on a new connection.
+
+## The Go client's steps, at release 0.14.0
+
+The Go client asks for steps of 2 s once a reply has shown a proxy (`Server` or `Via`), and otherwise for 250 ms while it makes over 1,000 calls a second.
+It may see others' changes that much later. Its own writes and `Refresh` move it at once.

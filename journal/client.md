@@ -179,3 +179,10 @@ The yield did not lengthen the tail. At 200,000 a second on a quiet machine, p99
 - A change that an earlier command left unknown may still arrive. So a run from the same memory sends extra changes that alter nothing, and that make the leader refuse the late one. In a history they show as rewritten fields, the removal of a field `sync-marker`, or an empty record that is created and deleted.
 
 A record is deleted only once the row that replaces it is saved, or if the two partly overlap, once temporary records with the row's fields cover their common numbers. An [overload](../docs/limits.md#availability) is waited out.
+
+## What work is charged, at release 0.14.0
+
+A change counts as 20 lookups and one more for each 256 bytes, a read of the log as 100, and a long
+answer as one for each 2 KiB. Some work is charged once it is done: 16 for each holding or record past the 16th that the
+leader read to judge a change, and 100 for each signature past the fourth on a change that was not saved. An address
+gets 429 until its rate has paid for that, for 5 s at most.
