@@ -167,3 +167,8 @@ Step 5 takes two consistency proofs. `advance` asks for both at once. With `add-
 size, and answers 409 with the floor's size. The sender then sends the same checkpoint with a proof from that size.
 
 A mirror makes the same survey of the witnesses when it starts.
+
+## The slots of the rings
+
+The next slot to write follows the one with the highest checkpoint number. The cosignature is not stored, since signing
+again with the stored time gives the same bytes. After six years
