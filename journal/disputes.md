@@ -63,3 +63,7 @@ The manual did not say which key reads a staged history's documents, how to go o
 - A stolen key that only edited records or added a contact leaves no lead. Only its owner's `watch` shows it.
 - Only the way by which a file came can tell a false dispute from a true one, so [each now waits for a person](bugs/suspect-q65-false-dispute-is-taken.md).
 - Leads are worked out afresh each time, and a theft that is dated early makes that a read of most of the log.
+
+## What a dispute adds to a ruling, at release 0.14.0
+
+The older key does not win a conflict, since a thief may have stolen the oldest. Ask the holder by another way, remove the false file, and give `--accept FILE` if the true one is still held back. A disowned change is voided by name, unless it falls with the stolen key or by a proven forgery. A confirmed change is excepted from the theft of any key of its holder. That takes `--except` if another accepted file of the holder disowns it, or if the pool or another party has that key too and the file does not call it stolen. A theft that is new or dated back keeps its key's certified exceptions: only `--void` undoes one. No dispute removes an exception that the ruling has: one that it does not confirm gets a caution.
