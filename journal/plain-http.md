@@ -24,3 +24,13 @@ A leader that cannot send a round's documents gets no mirror's cosignature, and 
 `http://` URLs through would have kept the leak for the very registries that have it. So a node that could only stall refuses to
 start, and a rolling upgrade halts at its first node while the rest go on. The trust file's addresses already move a mirror under
 0.3.0, with no new epoch.
+
+## Why signing for these URLs is safe
+
+A node could pass on another's challenge, and so relay the request. The client therefore signs only in these cases:
+
+| The URL is | Why that is safe |
+|---|---|
+| A replica's or mirror's in the newest signed record, or the same with `https://` | That node may read every document anyway. |
+| One for which `/archive/identity` gave a proof, by that record's log key or a mirror's, within ten minutes | The same. These two are also the only URLs of a trust file that are sent documents. |
+| An IP address or `localhost`, and the challenge was given at that very socket | Nobody is in between. Bytes 8 to 23 of a challenge begin the SHA-256 of the node's `ADDRESS:PORT`. |
