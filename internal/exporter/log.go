@@ -242,7 +242,7 @@ func (l *Log) Export(ctx context.Context, since checkpoint.Number) (Past, View, 
 	if then != nil {
 		past.Undone = l.undone(past, then, now)
 	}
-	founded, err := l.readFounding()
+	founded, err := l.readFounding(now)
 	if err != nil {
 		return Past{}, View{}, err
 	}
@@ -280,6 +280,18 @@ func (l *Log) seal(n checkpoint.Number) (entry.Hash, error) {
 		}
 	}
 	return entry.Hash{}, fmt.Errorf("%s is not a checkpoint of this registry; give the one that the last export printed", n)
+}
+
+// keptEntries yields the indexes before end, less those that a recovery gave up.
+func (l *Log) keptEntries(end uint64) iter.Seq[uint64] {
+	lost := provenlog.Lost(l.chain.Records(0)...)
+	return func(yield func(uint64) bool) {
+		for index := range end {
+			if _, givenUp := lost.Covering(index); !givenUp && !yield(index) {
+				return
+			}
+		}
+	}
 }
 
 // undone lists the changes that had some effect in the past and have lost it.

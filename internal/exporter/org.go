@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
@@ -54,10 +55,14 @@ func (v View) ImportedRows() (rows []number.Range) {
 func (v View) ImportedFields() []string { return slices.Sorted(maps.Keys(v.founding.fields)) }
 
 // readFounding reads the manifest's holders, holdings and their own records, which come before its assignments.
-func (l *Log) readFounding() (founding, error) {
+// It leaves out what the replay went without.
+func (l *Log) readFounding(replayed *replay.Result) (founding, error) {
 	f := founding{names: map[string]entry.HolderID{}, fields: map[string]bool{}}
-	reader := l.proven.Tree.NewReader()
-	for index := range l.head.Tree.Size {
+	reader, verdicts := l.proven.Tree.NewReader(), replayed.Ledger.Finder()
+	for index := range l.keptEntries(replayed.Size) {
+		if verdicts.Find(index) != nil {
+			continue
+		}
 		b := reader.Entry(index)
 		if b == nil {
 			return f, fmt.Errorf("no copy gives entry %d, which may name imported holders; add another with --source", index)

@@ -84,7 +84,7 @@ func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 	checkAge := func() error {
 		s := r.txn.Commit()
 		r.txn = s.Begin()
-		past := movedLately{View{founding: must(r.open().readFounding())}}
+		past := movedLately{View{founding: r.founded()}}
 		return must(reconcile.Make(s, r.tree.Size, past, must(importer.Options{}.Load(saved(t, later)...)), reconcilers, time.Unix(1767225600, 0))).Losses.CheckAge("20240101")
 	}
 	r.do(&entry.AddNumbers{Range: parse("AS3")}, "registrar")

@@ -44,7 +44,7 @@ func (r *registry) planWith(options importer.Options, texts ...string) *reconcil
 	r.txn = s.Begin()
 	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(s) }
 	options.Rules = func() uint64 { return s.Meta().Version }
-	founded := View{State: s, Time: time.Unix(1767225600, 0), founding: must(r.open().readFounding())}
+	founded := View{State: s, Time: time.Unix(1767225600, 0), founding: r.founded()}
 	options.Rows = founded.StoredRows
 	return must(reconcile.Make(s, r.tree.Size, founded, must(options.Load(saved(r.t, texts...)...)), must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
 }

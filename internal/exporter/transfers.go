@@ -11,7 +11,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
@@ -30,11 +29,7 @@ type sale struct {
 func (l *Log) readSales(ctx context.Context, replayed *replay.Result) (sales []sale, err error) {
 	reader, verdicts := l.proven.Tree.NewReader(), replayed.Ledger.Finder()
 	originalOf := l.originals()
-	lost := provenlog.Lost(l.chain.Records(0)...)
-	for index := range replayed.Size {
-		if _, givenUp := lost.Covering(index); givenUp {
-			continue
-		}
+	for index := range l.keptEntries(replayed.Size) {
 		b := reader.Entry(index)
 		if b == nil && verdicts.Find(index) == nil {
 			return nil, cmp.Or(ctx.Err(), fmt.Errorf("no copy gives entry %d, which may be a transfer; add another with --source", index))
