@@ -79,7 +79,7 @@ func followsTrueSeal(found replay.FalseSeals, entries [][]byte, start uint64) bo
 
 // firstIrregular returns the alarm for a replay's first irregular change from index first on, or nil.
 func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first uint64) *findings.Alarm {
-	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), r, first, m.auditor.Dir)
+	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), m.sightings.latest(), r, first, m.auditor.Dir)
 	if quiet > 0 && c == nil {
 		c = m.sightings.firstLapsed(r, first)
 	}

@@ -42,6 +42,16 @@ func (s *sightings) add(next sighting) {
 	}
 }
 
+// latest returns the time of the last, or zero.
+func (s *sightings) latest() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.list) == 0 {
+		return time.Time{}
+	}
+	return s.list[len(s.list)-1].time
+}
+
 // admittedAfter returns a time before which no honest leader admitted the entry at index, or zero.
 func (s *sightings) admittedAfter(index uint64) time.Time {
 	s.mu.Lock()

@@ -40,7 +40,7 @@ func stillWaitsFor(ctx context.Context, witnesses *snapshots.Set) int {
 
 // lapsedIn returns the indexes of the lapsed transfers, and how many are undated.
 func lapsedIn(t *testing.T, witnesses *snapshots.Set, r *replay.Result) (lapsed map[uint64]bool, undated int) {
-	timings, _ := findLapsed(t.Context(), witnesses, r, 0, t.TempDir())
+	timings, _ := findLapsed(t.Context(), witnesses, clockOf(t.Context(), witnesses), r, 0, t.TempDir())
 	lapsed = map[uint64]bool{}
 	for c := range findIrregular(r, 0, timings) {
 		if lapsed[c.index] = c.kind == rules.Lapsed; c.kind == rules.Undated {

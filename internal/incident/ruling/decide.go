@@ -34,7 +34,7 @@ func (h *Hearing) Decide(ctx context.Context, drafted bool) (*findings.Refusal, 
 	var unanswered bool
 	list := func() iter.Seq[irregular] {
 		var timings *spill.Array[timing]
-		timings, unanswered = findLapsed(ctx, h.Witnesses, h.Replay, since, h.Dir)
+		timings, unanswered = findLapsed(ctx, h.Witnesses, clockOf(ctx, h.Witnesses), h.Replay, since, h.Dir)
 		return withUnruled(findIrregular(h.Replay, since, timings), before(findIrregular(asLogged, since, timings), known), h.Replay)
 	}
 	all := list()

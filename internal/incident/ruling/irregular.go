@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
@@ -194,8 +195,9 @@ func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decis
 
 // FirstIrregular returns the first irregular change of a replay, from index first on, that is cause for alarm, or an earlier one that only
 // those entries show, or nil. It also counts the transfers before it that may have lapsed, and are no such cause. It takes every seal for true.
-func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (_ *findings.Change, quiet int) {
-	timings, _ := findLapsed(ctx, witnesses, r, first, scratch)
+// cosigned is the time of the freshest checkpoint that the caller has verified, or zero.
+func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, cosigned time.Time, r *replay.Result, first uint64, scratch string) (_ *findings.Change, quiet int) {
+	timings, _ := findLapsed(ctx, witnesses, func() time.Time { return cosigned }, r, first, scratch)
 	for found := range findIrregular(r, first, timings) {
 		if !found.noAlarm {
 			return describeIrregular(r, found), quiet

@@ -3,6 +3,7 @@ package ruling
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/incidenttest"
@@ -54,10 +55,10 @@ func TestAMonitorHearsOfAClaimThatALaterRoundShowsToBeFalse(t *testing.T) {
 	draftedBefore.Sign(key)
 	l.Entries = append(l.Entries, draftedBefore.Bytes())
 	result := l.Replay(t)
-	if c, _ := FirstIrregular(t.Context(), nil, result, claim+1, t.TempDir()); c == nil || c.Index != claim || c.Irregular != rules.FalseClaim {
+	if c, _ := FirstIrregular(t.Context(), nil, time.Time{}, result, claim+1, t.TempDir()); c == nil || c.Index != claim || c.Irregular != rules.FalseClaim {
 		t.Errorf("in the transfer's round it finds %+v", c)
 	}
-	if c, _ := FirstIrregular(t.Context(), nil, result, claim+2, t.TempDir()); c != nil {
+	if c, _ := FirstIrregular(t.Context(), nil, time.Time{}, result, claim+2, t.TempDir()); c != nil {
 		t.Errorf("in the next round it finds %+v", c)
 	}
 }

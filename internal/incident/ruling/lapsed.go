@@ -2,6 +2,8 @@ package ruling
 
 import (
 	"context"
+	"math"
+	"sync"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -13,8 +15,9 @@ import (
 )
 
 // findLapsed gives, by index, the timing of the applied transfers from entry first on. It also reports whether
-// more answers could date one that is notDated. It asks the witnesses nothing unless some transfer has lapsed by now.
-func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result, first uint64, scratch string) (timings *spill.Array[timing], unanswered bool) {
+// more answers could date one that is notDated. It dates only those that have lapsed by now. This machine's clock
+// may be slow, so that also goes by witnessed, which returns a time that an honest witness's clock has reached.
+func findLapsed(ctx context.Context, witnesses *snapshots.Set, witnessed func() time.Time, r *replay.Result, first uint64, scratch string) (timings *spill.Array[timing], unanswered bool) {
 	timings = spill.NewArray[timing](scratch)
 	var heard snapshots.Heard
 	var b *dating.Brackets
@@ -24,13 +27,14 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 		when = b.Enclosing()
 	}
 	now, admissions := time.Now(), admissions{witnesses: witnesses}
+	witnessed = sync.OnceValue(witnessed)
 	for remark := range r.Remarks(first) {
 		if !remark.Expires {
 			continue
 		}
 		op := remark.Action().Change.Op.(*entry.Transfer)
 		switch {
-		case !rules.HasLapsed(op, now):
+		case !rules.HasLapsed(op, now) && !rules.HasLapsed(op, witnessed()):
 			continue
 		case b == nil:
 			bracket(witnesses.Enough(ctx), remark.Index)
@@ -53,6 +57,11 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, r *replay.Result,
 		}
 	}
 	return timings, unanswered
+}
+
+// clockOf returns the time of the witnesses' newest checkpoints, as findLapsed wants it.
+func clockOf(ctx context.Context, witnesses *snapshots.Set) func() time.Time {
+	return func() time.Time { return witnesses.Most(ctx).CosignedSince(1, math.MaxUint64) }
 }
 
 // wentUnanswered reports whether asking again, with more witnesses up, may tell more.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/incidenttest"
@@ -34,7 +35,7 @@ func TestNoStallMakesAnHonestSaleRaiseAnAlarm(t *testing.T) {
 		}
 		last := first + sales - 1
 		for _, from := range []uint64{0, last} { // as an audit and a monitor ask
-			if c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), r, from, t.TempDir()); c == nil || c.Index != last || c.Irregular != rules.Lapsed {
+			if c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), time.Time{}, r, from, t.TempDir()); c == nil || c.Index != last || c.Irregular != rules.Lapsed {
 				t.Errorf("seed %d: from entry %d, want an alarm at entry %d, and got %+v", seed, from, last, c)
 			}
 		}
@@ -65,7 +66,7 @@ func TestLiarsAndAnOutageSilenceNoAlarmForALongLapsedSale(t *testing.T) {
 			return seen
 		}, func(int, *http.Request) {})
 		for _, from := range []uint64{0, sale} {
-			c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), r, from, t.TempDir())
+			c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), time.Time{}, r, from, t.TempDir())
 			if (c != nil) != wantAlarm {
 				t.Errorf("after %d late checkpoints, the alarm from entry %d is %+v", late, from, c)
 			}
