@@ -60,3 +60,17 @@ func TestDocumentsThatALaterRunFindsReachAReplicaThatCannotSeeTheSeed(t *testing
 		t.Errorf("the new replica lacks the document: %v", err)
 	}
 }
+
+func TestWithNoMirrorsADocumentThatTheOldReplicasLackIsMissingAndNotUnread(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	s.Person(s.Client())
+	s.Check(s.Stop(s.Replicas...))
+	s.Check(os.RemoveAll(archive.DocumentDir(s.Replicas[0].Dir)))
+	s.Check(s.Start(t.Context(), s.Replicas...))
+	s.Check(s.Wait(t.Context(), s.Replicas...))
+	if text, status := s.Text(s.RecoverArgs("--source", s.Replicas[0].URL, "--document-key", s.Keys.Trustees[0])...); status != 0 || !strings.Contains(text, "1 missing") {
+		t.Errorf("status %d: %s", status, text)
+	}
+}

@@ -170,8 +170,8 @@ func (r *recovery) documentsToFinish(ctx context.Context, f *findings.Findings, 
 func (r *recovery) documentSources() provenlog.Sources {
 	sources := r.Sources
 	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
-	// What only old replicas serve is lost to the new ones, so with no mirrors their key must find every document.
-	if sources.Key == nil || !r.hadMirrors() || !readsDocuments(r.Record, sources.Key.Public()) {
+	// Old replicas refuse the new log key, and with no mirrors only they have the documents.
+	if sources.Key == nil || r.hadMirrors() && !readsDocuments(r.Record, sources.Key.Public()) {
 		sources.Key = r.LogKey
 	}
 	sources.Locations = append(slices.Clip(sources.Locations), r.dir.path(workdir.SeedDir))
