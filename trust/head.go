@@ -85,7 +85,7 @@ func (e *Epoch) CheckHead(r *Record, prefixes []Prefix) (Within, error) {
 	if e.Escrows() && len(r.Unsaved) > 0 {
 		return Within{}, errors.New("it leaves out answers as unsaved, which in an epoch that escrows only a cut can do")
 	}
-	proven, err := provenWithin(r.Head, e.Record.Head, prefixes)
+	proven, err := e.testimony(r).provenWithin(r.Head, prefixes)
 	if err != nil {
 		return Within{}, err
 	}
@@ -113,6 +113,10 @@ func (e *Epoch) testimony(r *Record) *Testimony {
 	t := &Testimony{
 		Quorum: e.Config.Witnesses.Quorum, Credible: e.Config.Witnesses.Credible(),
 		MirrorQuorum: e.Config.Mirrors.Quorum, AllMirrors: len(e.Config.Mirrors.Members), Floor: e.Record.Head,
+	}
+	t.FloorLost = slices.ContainsFunc(r.Lost, func(h Hole) bool { return h.First < t.Floor.Size && t.Floor.Size < h.End })
+	if r.Escrow != nil {
+		t.Escrowed = r.Escrow.Tree
 	}
 	for _, a := range r.Answers {
 		switch e.members[a.Cosigner].role {

@@ -72,3 +72,28 @@ func TestBadRecordCostsNoneOfTheGoodOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALostFloorNeedsNoProof(t *testing.T) {
+	founded := standard(t)
+	e := tt.Extend(t, founded, tt.Recovery(founded.Current(), log.Tree(20))).Current()
+	around := []trust.Hole{{First: 16, End: 32}}
+	for name, c := range map[string]struct {
+		lost     []trust.Hole
+		vouching int
+		want     bool
+	}{
+		"a hole around its end": {around, e.Config.Witnesses.Credible(), true},
+		"only liars' word":      {around, e.Config.Witnesses.Credible() - 1, false},
+		"no hole":               {nil, 25, false},
+		"holes beside its end":  {[]trust.Hole{{First: 16, End: 20}, {First: 20, End: 24}}, 25, false},
+	} {
+		r := tt.Recovery(e, log.Tree(50))
+		r.Lost, r.Escrow = c.lost, nil
+		for i := c.vouching; i < len(r.Answers); i++ {
+			r.Answers[i].Tree = e.Record.Head
+		}
+		if _, err := e.CheckHead(r, nil); (err == nil) != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

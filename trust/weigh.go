@@ -63,10 +63,27 @@ type Testimony struct {
 	MirrorQuorum, AllMirrors int
 	// Floor is the head in the epoch's own record.
 	Floor checkpoint.Tree
+	// FloorLost says that the floor ends inside entries that no copy holds, so no hashes can show what extends it.
+	FloorLost bool
 	// Witnesses and Mirrors have the last checkpoint of each that answered.
 	Witnesses, Mirrors []checkpoint.Tree
 	// Cosigned is a tree that a quorum of witnesses cosigned, or zero.
 	Cosigned checkpoint.Tree
+	// Escrowed is a tree that a quorum of mirrors escrowed, or zero.
+	Escrowed checkpoint.Tree
+}
+
+// ShowsFloor reports whether a head extends the floor, given the trees that hashes prove it to contain.
+//
+// An honest witness votes for and cosigns nothing in an epoch without a proof that it extends the floor.
+// Where that proof can no longer be made, its word for a later tree stands in.
+func (t *Testimony) ShowsFloor(contains func(checkpoint.Tree) bool) bool {
+	isLater := func(tree checkpoint.Tree) bool { return tree.Size > t.Floor.Size && contains(tree) }
+	if contains(t.Floor) {
+		return true
+	}
+	// Of two mirrors one is honest, and has counted a quorum's votes.
+	return t.FloorLost && (t.MirrorQuorum >= 2 && isLater(t.Escrowed) || count(t.Witnesses, isLater) >= t.Credible)
 }
 
 // A stance is what the proofs show of one answer.
@@ -89,7 +106,7 @@ type stance struct {
 // by a quorum of witnesses, and two quorums share an honest one. So what a quorum's
 // answers do not extend was never saved.
 func (t *Testimony) Weigh(head checkpoint.Tree, prefixes []Prefix, branches []Branch) (Weight, error) {
-	within, err := provenWithin(head, t.Floor, prefixes)
+	within, err := t.provenWithin(head, prefixes)
 	if err != nil {
 		return Weight{}, err
 	}
@@ -124,7 +141,7 @@ func (t *Testimony) Weigh(head checkpoint.Tree, prefixes []Prefix, branches []Br
 	return w, nil
 }
 
-func provenWithin(head, floor checkpoint.Tree, prefixes []Prefix) (map[checkpoint.Tree]bool, error) {
+func (t *Testimony) provenWithin(head checkpoint.Tree, prefixes []Prefix) (map[checkpoint.Tree]bool, error) {
 	within := map[checkpoint.Tree]bool{head: true, checkpoint.EmptyTree(): true}
 	for _, p := range prefixes {
 		if err := head.Extends(p.Tree, p.Proof); err != nil {
@@ -132,9 +149,10 @@ func provenWithin(head, floor checkpoint.Tree, prefixes []Prefix) (map[checkpoin
 		}
 		within[p.Tree] = true
 	}
-	if !within[floor] {
-		return nil, fmt.Errorf("the head is not proven to extend the head of the epoch before, at size %d", floor.Size)
+	if !t.ShowsFloor(func(tree checkpoint.Tree) bool { return within[tree] }) {
+		return nil, fmt.Errorf("the head is not proven to extend the head of the epoch before, at size %d", t.Floor.Size)
 	}
+	within[t.Floor] = true
 	return within, nil
 }
 
@@ -181,8 +199,8 @@ func (t *Testimony) mirrorsCanExclude(head checkpoint.Tree) bool {
 	return t.MirrorQuorum >= 2 && len(t.Mirrors) == t.AllMirrors && remember
 }
 
-func count(stances []stance, holds func(stance) bool) (n int) {
-	for _, s := range stances {
+func count[T any](all []T, holds func(T) bool) (n int) {
+	for _, s := range all {
 		if holds(s) {
 			n++
 		}

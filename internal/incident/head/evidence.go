@@ -53,6 +53,8 @@ type Evidence struct {
 	MirrorQuorum, AllMirrors int
 	// Floor is the head in the trustees' latest record. Every head extends it.
 	Floor checkpoint.Tree
+	// MayGiveUp says that the next record can give up entries, as an upkeep's cannot. The floor may end among them.
+	MayGiveUp bool
 	// Escrow says that the epoch is of the new kind: witnesses cosign only what mirrors hold.
 	Escrow  bool
 	Purpose Purpose
@@ -113,10 +115,28 @@ func (ev *Evidence) escrowOf(t checkpoint.Tree) *Escrowed {
 // prove returns the history with a root, or nil unless the sources hold it and it extends the floor.
 func (ev *Evidence) prove(pool *stitch.Pool, t checkpoint.Tree, effort stitch.Effort) *stitch.Tree {
 	tree := pool.Prove(t.Size, t.Root, effort)
-	if tree == nil || !contains(tree, ev.Floor) {
+	if tree == nil || !ev.extendsFloor(tree) {
 		return nil
 	}
 	return tree
+}
+
+func (ev *Evidence) extendsFloor(tree *stitch.Tree) bool {
+	return ev.testimony(tree).ShowsFloor(func(t checkpoint.Tree) bool { return contains(tree, t) })
+}
+
+// testimony returns the evidence as a record with that head would carry it.
+func (ev *Evidence) testimony(head *stitch.Tree) *trust.Testimony {
+	_, isPlaced := head.RootAt(ev.Floor.Size)
+	t := &trust.Testimony{
+		Quorum: ev.Quorum, Credible: ev.Credible, MirrorQuorum: ev.MirrorQuorum, AllMirrors: ev.AllMirrors,
+		Floor: ev.Floor, FloorLost: ev.MayGiveUp && !isPlaced && ev.Floor.Size < head.Size(),
+		Witnesses: treesOf(ev.Witnesses), Mirrors: treesOf(ev.Mirrors),
+	}
+	if ev.Escrow && ev.escrowOf(treeOf(head)) != nil {
+		t.Escrowed = treeOf(head)
+	}
+	return t
 }
 
 func treesOf(answers []Answer) (trees []checkpoint.Tree) {

@@ -155,7 +155,7 @@ func (ev *Evidence) place(tree *stitch.Tree) *Head {
 	branch := func(t checkpoint.Tree) *Branch {
 		switch {
 		case inside[t] || outside[t] != nil:
-		case t.Size == 0 || tree != nil && contains(tree, t):
+		case t.Size == 0 || tree != nil && (contains(tree, t) || t == ev.Floor && ev.extendsFloor(tree)):
 			inside[t] = true
 		default:
 			outside[t] = &Branch{Tree: t}

@@ -197,3 +197,39 @@ func TestACopyOfAnotherBranchDoesNotTurnAHoleIntoALostBranch(t *testing.T) {
 		}
 	}
 }
+
+// The first four entries are lost, and the floor has three.
+func TestAHoleAtTheFloorLeavesAHeadAndCuts(t *testing.T) {
+	saved := founding.grow("true", 9)
+	longer := saved.grow("true", 5)
+	holed := stitch.NewSparse("copy")
+	holed.AddHash(stitch.Span{End: 4}, saved[:4].tree().Root)
+	holed.AddEntries(4, saved[4:]...)
+	pool := stitch.NewPool(t.Context(), holed)
+
+	ev := evidence().answer(20, saved).answer(5, founding)
+	if h, err := Find(*ev, pool, stitch.Exhaustive); err == nil {
+		t.Errorf("an upkeep, which can give nothing up, gets the head %v", treeOf(h.Tree))
+	}
+	ev.MayGiveUp = true
+	if h, err := Find(*ev, pool, stitch.Exhaustive); err != nil || treeOf(h.Tree) != saved.tree() {
+		t.Errorf("no head: %v", err)
+	}
+
+	ev = evidence().answer(25, longer).cosign(saved, names(0, 25)).escrow(saved).escrow(longer)
+	ev.Escrow, ev.MayGiveUp = true, true
+	_, err := Find(*ev, pool, stitch.Exhaustive)
+	if stuck, _ := errors.AsType[*Stuck](err); stuck == nil || stuck.Missing == nil || *stuck.Missing != longer.tree() {
+		t.Errorf("with the end lost too: %v", err)
+	}
+	if cuts := Cuts(*ev, pool); len(cuts) != 1 || cuts[0].Tree != saved.tree() {
+		t.Errorf("with the end lost too, the cuts are %v", cuts)
+	}
+
+	fork := history{}.grow("fork", 12)
+	ev = evidence().answer(25, fork)
+	ev.MayGiveUp = true
+	if _, err := Find(*ev, poolOf(t, fork), stitch.Exhaustive); err == nil {
+		t.Error("witnesses' word outweighs hashes that show another floor")
+	}
+}

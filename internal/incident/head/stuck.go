@@ -46,6 +46,9 @@ func (e *Stuck) Error() string {
 func (ev *Evidence) stuck(pool *stitch.Pool, effort stitch.Effort) *Stuck {
 	e := &Stuck{Quorum: ev.Quorum}
 	floor := ev.prove(pool, ev.Floor, effort)
+	if floor == nil && effort == stitch.Exhaustive { // it may end inside a hole of a later history
+		floor = ev.base(pool)
+	}
 	if floor == nil {
 		e.Missing, e.LacksEntries, e.lacksFloor = &ev.Floor, true, true
 		return e

@@ -16,10 +16,7 @@ func (ev *Evidence) weigh(h *Head, pool *stitch.Pool, effort stitch.Effort) trus
 		h.Escrow = escrowed.Note
 		return trust.Weight{}
 	}
-	t := trust.Testimony{
-		Quorum: ev.Quorum, Credible: ev.Credible, MirrorQuorum: ev.MirrorQuorum, AllMirrors: ev.AllMirrors,
-		Floor: ev.Floor, Witnesses: treesOf(ev.Witnesses), Mirrors: treesOf(ev.Mirrors),
-	}
+	t := ev.testimony(h.Tree)
 	if ev.Purpose != ForRecovery {
 		t.MirrorQuorum = 0
 	}

@@ -13,6 +13,7 @@ import (
 func (q *Search) evidence(s *Standing) head.Evidence {
 	e := q.Chain.Current()
 	ev := head.EvidenceOf(e)
+	ev.MayGiveUp = !q.Upkeep
 	// Before its fence, an upkeep of the old kind wants to know whether the witnesses would exclude its head.
 	if isLive := !s.Heard.Fenced && s.pinned == nil; isLive && (!q.Upkeep || e.Escrows()) {
 		ev.Purpose = head.ForAudit
