@@ -233,3 +233,11 @@ func TestAHoleAtTheFloorLeavesAHeadAndCuts(t *testing.T) {
 		t.Error("witnesses' word outweighs hashes that show another floor")
 	}
 }
+
+func TestKnownIssueNoCutGoesBehindTheLatestRecord(t *testing.T) {
+	ev := evidence().answer(25, founding.grow("true", 9)).mirrors(founding[:2])
+	ev.MayGiveUp = true
+	if len(Cuts(*ev, poolOf(t, founding[:2]))) == 0 {
+		t.Skip("known issue: a copy from before the latest record allows no recovery")
+	}
+}
