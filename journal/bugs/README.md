@@ -97,7 +97,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-wide-verdict-blocks-history](client-wide-verdict-blocks-history.md) | One partly applied change made unrelated histories unreadable |
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
+| [clock-auditors-slow-clock-passes-a-lapsed-sale](clock-auditors-slow-clock-passes-a-lapsed-sale.md) | An audit on a machine with a slow clock passed a lapsed sale |
 | [clock-new-leaders-clock-ends-confirmed-holds](clock-new-leaders-clock-ends-confirmed-holds.md) | A new leader's wrong clock ended confirmed holds |
+| [clock-no-mirrors-recovery-calls-read-replicas-unread](clock-no-mirrors-recovery-calls-read-replicas-unread.md) | With no mirrors, a recovery could not finish its report on a document that was gone |
 | [clock-slow-clock-serves-old-answers](clock-slow-clock-serves-old-answers.md) | A lagging replica with a slow clock went on serving old answers |
 | [clock-stock-witnesses-fail-a-pause](clock-stock-witnesses-fail-a-pause.md) | Nothing said that stock witnesses do not count for a pause |
 | [cluster-epoch-lowers-the-rules](cluster-epoch-lowers-the-rules.md) | An upkeep could lower the version of the rules |
@@ -197,6 +199,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [dense-dead-branch-drops-a-saved-round](dense-dead-branch-drops-a-saved-round.md) | An earlier epoch's dead branch made the ruling on offer drop a saved round |
 | [dense-dead-branch-makes-since-early](dense-dead-branch-makes-since-early.md) | After a dense dead branch a ruling's `since` fell into the epoch before |
 | [dense-dead-branch-misdates-sales](dense-dead-branch-misdates-sales.md) | After a dense dead branch an honest sale was called lapsed |
+| [depot-early-hole-ends-exports-for-good](depot-early-hole-ends-exports-for-good.md) | After a recovery gave up the log's first entries, no export worked again |
+| [depot-hole-at-an-upkeep-fences-for-good](depot-hole-at-an-upkeep-fences-for-good.md) | A lost tile at the latest record's head could not be given up |
 | [depot-lost-erasure-is-undone](depot-lost-erasure-is-undone.md) | An erasure is lost with its entry (open) |
 | [depot-no-trustee-can-check-a-receipt](depot-no-trustee-can-check-a-receipt.md) | No trustee could check a record whose head needed a receipt |
 | [depot-recovery-revives-a-retired-custodian](depot-recovery-revives-a-retired-custodian.md) | A recovery gave a retired custodian's key its power back |
