@@ -100,6 +100,8 @@ func (b *backend) Stalled() bool {
 	return b.upstreams.quiet() || view != nil && view.Fence != nil
 }
 
+const notCurrent = "it has not caught up with its upstreams, so any feeds are out of date: if that lasts, see its log"
+
 // Status implements server.Reader.
 func (b *backend) Status() api.Status {
 	status := api.Status{Name: "follower", Role: api.RoleReadOnly, LogSize: int64(b.Log.Size())}
@@ -110,10 +112,15 @@ func (b *backend) Status() api.Status {
 	switch {
 	case status.Alarm != nil:
 		status.Problem = fmt.Sprintf("ALARM at entry %d: %s", status.Alarm.Index, status.Alarm.Reason)
+		if !b.near.Load() {
+			status.Problem += "; besides, " + notCurrent
+		}
 	case b.upstreams.areBehind():
 		status.Problem = "the witnesses have signed later rounds than any upstream shows"
 	case b.Stalled():
 		status.Problem = "no upstream shows a fresh checkpoint"
+	case !b.near.Load():
+		status.Problem = notCurrent
 	default:
 		status.Problem = b.feeds.Problem(time.Now())
 	}
