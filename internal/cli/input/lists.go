@@ -3,6 +3,7 @@ package input
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -18,13 +19,25 @@ const maxListBytes = 16 << 20
 func ReadList(values []string) (words []string, err error) {
 	for _, value := range values {
 		if path, isFile := strings.CutPrefix(value, "@"); isFile {
-			if value, err = ReadText(path, maxListBytes, asText); err != nil {
+			if value, err = ReadText(path, maxListBytes, asList); err != nil {
 				return nil, err
 			}
 		}
 		words = append(words, strings.FieldsFunc(value, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })...)
 	}
 	return words, nil
+}
+
+// groupedRow is a row of a spreadsheet's column that has thousands separators.
+var groupedRow = regexp.MustCompile(`(?im)^[ \t]*(?:AS)?[1-9]\d{0,2}(?:,\d{3})+[ \t\r]*$`)
+
+// asList refuses a column in which a comma may be part of a number.
+func asList(file []byte) (string, error) {
+	text, err := asText(file)
+	if row := groupedRow.FindString(text); row != "" && strings.Contains(strings.TrimSpace(text), "\n") {
+		return "", fmt.Errorf("%.40q may be one number or several: remove each comma, or put a blank after it", strings.TrimSpace(row))
+	}
+	return text, err
 }
 
 func asText(file []byte) (string, error) {
