@@ -35,7 +35,7 @@ type Change struct {
 	// Harms is the Routing of the Loss that the drafter saw, for signers who are offline. It is not signed.
 	Harms []string
 	// AsSeen has the leader refuse a transfer that would drop an assignment or routing which was
-	// written after its stamp, unless it is an order. It is the submitter's choice, and no file has it.
+	// written after its stamp, unless it is an order. It is the submitter's choice, so a file has it only with InDoubt.
 	AsSeen bool
 	// Group is as in api.Submission, for neighbours in one call of SubmitMany that fit in one request. No file has it.
 	Group uint32
@@ -204,7 +204,7 @@ func (c *Change) Merge(other *Change) error {
 	if other.ID() != id {
 		return fmt.Errorf("it is change %s, not a copy of %s", other.ID().Short(), id.Short())
 	}
-	c.InDoubt = c.InDoubt || other.InDoubt
+	c.InDoubt, c.AsSeen = c.InDoubt || other.InDoubt, c.AsSeen || other.AsSeen
 	c.Keeps, c.Replaces = c.Keeps || other.Keeps, c.Replaces || other.Replaces
 	for i, page := range c.Pages[:min(len(c.Pages), len(other.Pages))] {
 		addGoodSignatures(page, other.Pages[i])
@@ -241,6 +241,7 @@ type changeFile struct {
 	Entry       []byte             `json:"entry"`
 	Documents   []entry.Document   `json:"documents,omitempty"`
 	InDoubt     bool               `json:"in_doubt,omitempty"`
+	AsSeen      bool               `json:"as_seen,omitempty"`
 	Assignments *int               `json:"assignments,omitempty"`
 	Harms       []string           `json:"harms,omitempty"`
 	Keeps       bool               `json:"keeps,omitempty"`
@@ -253,7 +254,7 @@ type changeFile struct {
 func (c *Change) file() changeFile {
 	return changeFile{
 		Format: changeFormat, Entry: c.Bytes(), Documents: c.Documents, InDoubt: c.InDoubt, Assignments: c.Assignments, Harms: c.Harms,
-		Keeps: c.Keeps, Replaces: c.Replaces, Handles: c.Handles, PartyProofs: c.PartyProofs, Checkpoint: c.Checkpoint,
+		Keeps: c.Keeps, Replaces: c.Replaces, Handles: c.Handles, PartyProofs: c.PartyProofs, Checkpoint: c.Checkpoint, AsSeen: c.AsSeen && c.InDoubt,
 	}
 }
 
@@ -264,7 +265,7 @@ func (f *changeFile) change() (*Change, error) {
 	}
 	return &Change{
 		Change: parsed, Documents: f.Documents, InDoubt: f.InDoubt, Assignments: f.Assignments, Harms: f.Harms,
-		Keeps: f.Keeps, Replaces: f.Replaces, Handles: f.Handles, PartyProofs: f.PartyProofs, Checkpoint: f.Checkpoint,
+		Keeps: f.Keeps, Replaces: f.Replaces, Handles: f.Handles, PartyProofs: f.PartyProofs, Checkpoint: f.Checkpoint, AsSeen: f.AsSeen,
 	}, nil
 }
 
