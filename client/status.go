@@ -20,9 +20,11 @@ type Status struct {
 	Checkpoint checkpoint.Number `json:"checkpoint"`
 	AgeSeconds float64           `json:"age_seconds"`
 	Leader     string            `json:"leader"`
-	Witnesses  Margin            `json:"witnesses"`
-	Mirrors    Margin            `json:"mirrors"`
-	Nodes      []Node            `json:"nodes"`
+	// LeaderUnknown says that only `cadastre follow` answered, which knows of no leader.
+	LeaderUnknown bool   `json:"leader_unknown,omitempty"`
+	Witnesses     Margin `json:"witnesses"`
+	Mirrors       Margin `json:"mirrors"`
+	Nodes         []Node `json:"nodes"`
 	// Paused is set while the operators hold transfers back.
 	Paused *api.Pause `json:"paused,omitempty"`
 	// Holds are those that the leader says are in force, or if none answers, the replica that is furthest on.
@@ -123,13 +125,18 @@ func (c *Client) Status(ctx context.Context) *Status {
 	} else if newest != nil {
 		s.Paused, s.Holds = newest.Paused, newest.Holds
 	}
-	if leader == nil && err == nil && head.Age(began) <= quorumLasts {
+	s.LeaderUnknown = onlyFollowers(reports)
+	fresh := err == nil && head.Age(began) <= quorumLasts
+	if leader == nil && fresh {
 		s.Leader = namedLeader(reports, s.Checkpoint.Epoch)
 	}
 	switch {
 	case err != nil:
 		s.Problem = err.Error()
 	case leader == nil && s.Leader != "": // its margins are unknown, but the checkpoint shows that it has its quorum
+	case s.LeaderUnknown && fresh:
+	case s.LeaderUnknown:
+		s.Problem = "reads work, but only followers answered and their checkpoint is old, so writes may be refused: ask a replica"
 	case leader == nil:
 		s.Problem = "reads work, but no replica leads, so writes are refused"
 	case leader.Problem != "":
@@ -143,6 +150,12 @@ func (c *Client) Status(ctx context.Context) *Status {
 // quorumLasts is the age of a checkpoint at which its leader no longer counts as having a quorum.
 // An idle leader renews the cosignatures every 2 s, they take up to 2 s, and times are whole seconds.
 const quorumLasts = 5 * time.Second
+
+// onlyFollowers reports whether some nodes answered, and all of them are read-only.
+func onlyFollowers(reports []api.Status) bool {
+	answered := slices.DeleteFunc(slices.Clone(reports), func(r api.Status) bool { return r.Role == "" })
+	return len(answered) > 0 && !slices.ContainsFunc(answered, func(r api.Status) bool { return r.Role != api.RoleReadOnly })
+}
 
 // namedLeader returns the leader that the follower with the latest term names, or "".
 func namedLeader(reports []api.Status, epoch uint64) string {

@@ -57,9 +57,12 @@ func printStatus(w io.Writer, s *client.Status, all bool) {
 	if s.Checkpoint.Size > 0 {
 		fmt.Fprintf(table, "checkpoint\t%s, %.0fs old\n", s.Checkpoint, s.AgeSeconds)
 	}
-	if s.Leader == "" {
+	switch {
+	case s.LeaderUnknown:
+		fmt.Fprintln(table, "leader\tunknown, since only followers answered")
+	case s.Leader == "":
 		fmt.Fprintln(table, "leader\tnone")
-	} else {
+	default:
 		fmt.Fprintf(table, "leader\t%s\nwitnesses\t%s\nmirrors\t%s\n", output.Printable(s.Leader), s.Witnesses, s.Mirrors)
 	}
 	if s.Paused != nil {
