@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,5 +129,63 @@ func TestAReadIsAskedAgainIfTheNextServerLacksTheNewEpoch(t *testing.T) {
 	}))
 	if answer, err := c.Find(t.Context(), "holder:ALICE"); err != nil || answer.Holder == nil {
 		t.Fatalf("got %+v, %v", answer, err)
+	}
+}
+
+// unnamedBalancer adds no header. It deals the requests for each path but a lookup's to other twice, and then to current.
+func unnamedBalancer(t *testing.T, current, other string, lookups *atomic.Int32) string {
+	var mu sync.Mutex
+	asked := map[string]int{}
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		mu.Lock()
+		defer mu.Unlock()
+		to, path := current, r.In.URL.Path
+		if asked[path]++; path == api.PathLookup {
+			lookups.Add(1)
+		} else if asked[path]%3 != 0 {
+			to = other
+		}
+		r.SetURL(must(url.Parse(to)))
+	}})
+	t.Cleanup(front.Close)
+	return front.URL
+}
+
+func TestAReadIsNotBegunAgainBecauseOtherServersLackItsCheckpoint(t *testing.T) {
+	for _, others := range []string{"have passed it", "are behind"} {
+		t.Run(others, func(t *testing.T) {
+			r, memory := servertest.New(t), t.TempDir()
+			founding, other := r.Trust, r.Clone().URL()
+			must(open(t, founding, memory, other).Refresh(t.Context()))
+			r.Member("ALICE", "10.1.0.0/16")
+			r.Recover(func(*trust.Record) {})
+			current := r.Clone().URL()
+			if others == "have passed it" {
+				r.Member("BOB", "10.2.0.0/16")
+				other = r.URL()
+			}
+			var lookups atomic.Int32
+			c := open(t, founding, memory, unnamedBalancer(t, current, other, &lookups))
+			// One more attempt goes beside a slow one.
+			if answer, err := c.Find(t.Context(), "10.1.0.1"); err != nil || answer.Holder == nil || lookups.Load() > 2 {
+				t.Fatalf("after %d lookups got %+v, %v", lookups.Load(), answer, err)
+			}
+		})
+	}
+}
+
+type readOnly struct{ *servertest.Registry }
+
+func (readOnly) Status() api.Status { return api.Status{Name: "follower", Role: api.RoleReadOnly} }
+
+func TestAFollowerThatNamesNoLeaderDoesNotShowThatWritesAreRefused(t *testing.T) {
+	for _, age := range []time.Duration{-time.Minute, time.Minute} { // the first is fresh however slow the machine
+		r := servertest.New(t)
+		r.Clock = func() time.Time { return time.Now().Add(-age) }
+		r.Member("ALICE", "10.1.0.0/16")
+		s := open(t, r.Trust, t.TempDir(), servertest.Serve(t, readOnly{r}, server.Config{})).Status(t.Context())
+		if (s.Problem == "") != (age < 0) || strings.Contains(s.Problem, "no replica leads") {
+			t.Errorf("with a checkpoint %s old, the problem is %q", age, s.Problem)
+		}
 	}
 }

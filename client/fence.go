@@ -43,7 +43,7 @@ func (k *headKeeper) checkFenceClaim(ctx context.Context, e *endpoint, head *Hea
 	if e.Claims.Fenced.Load() != epoch || k.fenceOf(head) != nil {
 		return nil
 	}
-	err := e.Get(ctx, fmt.Sprintf("%s?epoch=%d", api.PathFence, epoch), func(body []byte) error {
+	err := e.GetShown(ctx, e.Reads, fmt.Sprintf("%s?epoch=%d", api.PathFence, epoch), func(body []byte) error {
 		order, err := trust.ParseFence(append([]byte(nil), body...))
 		if err != nil {
 			return err

@@ -36,9 +36,12 @@ type prover struct {
 	prefix func(size uint64, tree checkpoint.Tree) (*api.Consistency, error)
 }
 
-func proverAt(ctx context.Context, e *endpoint) prover {
+func proverAt(ctx context.Context, e *endpoint, shown checkpoint.Tree) prover {
 	return prover{e.URL, func(size uint64, tree checkpoint.Tree) (*api.Consistency, error) {
-		return provePrefix(ctx, e, size, tree)
+		if tree == shown {
+			return provePrefix(ctx, e.GetShownJSON, size, tree)
+		}
+		return provePrefix(ctx, e.GetJSON, size, tree)
 	}}
 }
 
@@ -75,16 +78,16 @@ func (k *headKeeper) checkSameHistory(from prover, a, b *Head) (kept bool, err e
 // unproven returns why a proof from e failed at head. The replica may mean another
 // checkpoint with the same number, which is worth far more as evidence than a bad proof.
 func (k *headKeeper) unproven(ctx context.Context, e *endpoint, head *Head, failure error) error {
-	if _, err := k.fetchHead(ctx, e, "at="+head.Number.String()); fatal(err) {
+	if _, err := k.fetchHead(ctx, e, head.Number); fatal(err) {
 		return err
 	}
 	return failure
 }
 
 // provePrefix returns the proven root of tree's first size entries.
-func provePrefix(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tree) (*api.Consistency, error) {
+func provePrefix(ctx context.Context, get func(context.Context, string, any) error, size uint64, tree checkpoint.Tree) (*api.Consistency, error) {
 	var reply api.Consistency
-	if err := e.GetJSON(ctx, fmt.Sprintf("%s?from=%d&to=%d", api.PathConsistency, size, tree.Size), &reply); err != nil {
+	if err := get(ctx, fmt.Sprintf("%s?from=%d&to=%d", api.PathConsistency, size, tree.Size), &reply); err != nil {
 		return nil, err
 	}
 	if err := tree.Extends(checkpoint.Tree{Size: size, Root: reply.Root}, reply.Proof); err != nil {

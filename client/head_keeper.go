@@ -13,7 +13,6 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/trust"
 )
 
@@ -88,7 +87,7 @@ func (k *headKeeper) resolveWithin(ctx context.Context, e *endpoint, floor *Head
 		defer cancel()
 		// A fetch that is late may be lost, so later callers do not wait for it.
 		defer time.AfterFunc(readAttempt, func() { k.fetches.Forget(key) }).Stop()
-		return k.fetchHead(ctx, e, "at="+n.String())
+		return k.fetchHead(ctx, e, n)
 	})
 	var moveOn <-chan time.Time
 	if patience != 0 {
@@ -113,10 +112,19 @@ func (k *headKeeper) resolveWithin(ctx context.Context, e *endpoint, floor *Head
 	}
 }
 
-// fetchHead gets a head from e, checks it, and ties it to the client's history.
-func (k *headKeeper) fetchHead(ctx context.Context, e *endpoint, query string) (*Head, error) {
+// fetchHead gets a head that e has named, checks it, and ties it to the client's history.
+func (k *headKeeper) fetchHead(ctx context.Context, e *endpoint, named checkpoint.Number) (*Head, error) {
 	var wire api.Head
-	if err := e.GetJSON(ctx, api.PathHead+"?"+query, &wire); err != nil {
+	if err := e.GetShownJSON(ctx, api.PathHead+"?at="+named.String(), &wire); err != nil {
+		return nil, err
+	}
+	return k.checkHead(ctx, e, wire)
+}
+
+// fetchNewest is fetchHead for e's newest.
+func (k *headKeeper) fetchNewest(ctx context.Context, e *endpoint) (*Head, error) {
+	var wire api.Head
+	if err := e.GetJSON(ctx, api.PathHead+"?", &wire); err != nil {
 		return nil, err
 	}
 	return k.checkHead(ctx, e, wire)
@@ -148,7 +156,7 @@ func (k *headKeeper) checkHead(ctx context.Context, e *endpoint, wire api.Head) 
 	if err != nil {
 		return nil, err
 	}
-	return h, k.accept(ctx, proverAt(ctx, e), h)
+	return h, k.accept(ctx, proverAt(ctx, e, h.Tree), h)
 }
 
 // follow is chain.Follow. Every replica offers each new checkpoint at about the
@@ -165,11 +173,15 @@ func (k *headKeeper) follow(chain *trust.Chain, s *checkpoint.Signed, records []
 }
 
 // fetchStatements returns the records that a node has beyond chain, and a cosigner's fence order, all unchecked.
-// If the node has named a later epoch, a reply that lacks its record comes from another server behind the same proxy.
+// If the node has named a later epoch, a reply that lacks its record comes from another server at the same URL.
 func fetchStatements(ctx context.Context, e *endpoint, path string, chain *trust.Chain, named uint64) (bundle trust.Bundle, err error) {
-	err = e.Exchange(e.Records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), nil, transport.Deadline(ctx, 0), func(body []byte) (err error) {
+	get := e.GetShown
+	if named == 0 {
+		get = e.GetOn
+	}
+	err = get(ctx, e.Records, fmt.Sprintf("%s?after=%d", path, chain.Current().Number), func(body []byte) (err error) {
 		bundle, err = trust.ParseBundle(slices.Clone(body))
-		if err == nil && e.Claims.Proxied.Load() && chain.Current().Number+uint64(len(bundle.Records)) < named {
+		if err == nil && chain.Current().Number+uint64(len(bundle.Records)) < named {
 			return &api.Error{Code: api.CodeBehind, Message: fmt.Sprintf("it lacks the record of epoch %d, which it named", named)}
 		}
 		return err

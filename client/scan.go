@@ -99,7 +99,7 @@ func readStretch(ctx context.Context, e *endpoint, head *Head, first, end uint64
 		}
 	}
 	s.Next = edge.Size()
-	prefix, err := provePrefix(ctx, e, s.Next, head.Tree)
+	prefix, err := provePrefix(ctx, e.GetShownJSON, s.Next, head.Tree)
 	if err == nil && edge.Root() != prefix.Root {
 		err = errors.New("its entries do not hash to the cosigned checkpoint")
 	}
@@ -112,7 +112,7 @@ func fetchEdge(ctx context.Context, e *endpoint, size uint64, tree checkpoint.Tr
 	if size == 0 {
 		return edge, nil
 	}
-	prefix, err := provePrefix(ctx, e, size, tree)
+	prefix, err := provePrefix(ctx, e.GetJSON, size, tree)
 	if err != nil {
 		return edge, err
 	}
@@ -182,7 +182,7 @@ func fetchEntries(ctx context.Context, e *endpoint, first, end uint64, needed bo
 			}
 			return nil
 		}
-		group.Go(func() { failures[i] = e.GetOn(ctx, e.Tiles, path, take) })
+		group.Go(func() { failures[i] = e.GetShown(ctx, e.Tiles, path, take) })
 	}
 	group.Wait()
 	for i, err := range failures {

@@ -168,7 +168,7 @@ func (sv *surveyor) followLead(ctx context.Context, s *survey, open *sync.WaitGr
 
 func (sv *surveyor) askForHeads(ctx context.Context, s *survey, open *sync.WaitGroup, replicas []*endpoint, limit time.Duration) {
 	askAll(open, replicas, limit, func(e *endpoint) bool {
-		_, err := sv.client.heads.fetchHead(ctx, e, "") // a replica that fails here fails the next call too, which reports it
+		_, err := sv.client.heads.fetchNewest(ctx, e) // a replica that fails here fails the next call too, which reports it
 		if err == nil {
 			s.heard.Store(true)
 		}

@@ -62,13 +62,17 @@ func OpenCopyOf(ctx context.Context, chain *trust.Chain, location string, key *s
 	var witnessedErr error
 	var beside sync.WaitGroup
 	beside.Go(func() { witnessed, witnessedErr = r.Get(ctx, WitnessedPath, maxReply) }) // Only a mirror has one.
-	note, noteErr := r.Get(ctx, checkpointPath, maxReply)
+	note, noteErr := tiles.AskCheckpoint(ctx, func() ([]byte, error) { return r.Get(ctx, checkpointPath, maxReply) })
 	beside.Wait()
-	log, err := tiles.Dial(ctx, r.URL+logPrefix, r.client)
+	var shown checkpoint.Number
+	if signed, err := checkpoint.Parse(note); err == nil {
+		shown = trust.NumberOf(signed.Checkpoint)
+	}
+	log, err := tiles.DialShown(ctx, r.URL+logPrefix, r.client, shown.Size)
 	if err != nil {
 		return nil, err
 	}
-	records := func() ([][]byte, error) { return r.records(ctx) }
+	records := func() ([][]byte, error) { return r.records(ctx, shown.Epoch) }
 	return &Copy{
 		Name:       location,
 		UnreadTail: errors.Join(slices.DeleteFunc([]error{noteErr, witnessedErr}, fetch.IsAbsent)...),

@@ -232,11 +232,16 @@ func (r *Remote) PostUnlimited(ctx context.Context, path string, body []byte) ([
 	return readReply(resp, maxReply)
 }
 
-// records returns the node's epoch records, and an error unless it said that there are no more.
-func (r *Remote) records(ctx context.Context) (records [][]byte, unread error) {
+// records returns the node's epoch records, and an error unless it said that there are no more. Its checkpoint named an epoch, or 0.
+func (r *Remote) records(ctx context.Context, named uint64) (records [][]byte, unread error) {
 	const maxEpochs = 10_000
 	for room := int64(maxRecords); len(records) < maxEpochs; {
-		b, err := r.Get(ctx, fmt.Sprintf("%s%d", recordsPath, len(records)+1), room)
+		var b []byte
+		var err error
+		retry.AmongServers(ctx, func() bool {
+			b, err = r.Get(ctx, fmt.Sprintf("%s%d", recordsPath, len(records)+1), room)
+			return fetch.IsAbsent(err) && uint64(len(records)) < named
+		})
 		if fetch.IsAbsent(err) {
 			break
 		}

@@ -1,5 +1,5 @@
-// Package retry says when to try a call again: after a pause, if it failed (pauses.go), or beside
-// itself, if it is late (beside.go, kept.go), and with how much time (limit.go).
+// Package retry says when to try a call again: after a pause, if it failed (pauses.go), at once, if another
+// server may answer (servers.go), or beside itself, if it is late (beside.go, kept.go), and with how much time (limit.go).
 package retry
 
 import (

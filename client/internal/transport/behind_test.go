@@ -31,3 +31,22 @@ func TestOnlyAProxyIsAskedAgainAfterBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAURLHasShownIsSoughtAmongItsServersButNotForEver(t *testing.T) {
+	for lacking, found := range map[int32]bool{3: true, 1000: false} {
+		var requests atomic.Int32
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if requests.Add(1) <= lacking {
+				http.NotFound(w, r)
+			}
+		}))
+		t.Cleanup(front.Close)
+		var n Node
+		if err := n.Init(front.URL, nil); err != nil {
+			t.Fatal(err)
+		}
+		if err := n.GetShown(t.Context(), n.Tiles, "/log/tile/entries/000", func([]byte) error { return nil }); (err == nil) != found {
+			t.Errorf("%d requests ended in %v", requests.Load(), err)
+		}
+	}
+}

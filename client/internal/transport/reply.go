@@ -24,6 +24,11 @@ var longLists = map[string]int{
 // DecodeReply is json.Unmarshal, at a cost that a lying replica cannot multiply.
 func DecodeReply(body []byte, into any) error { return bounded.JSON(body, into, longLists) }
 
+// A statusError is a refusal that is not in the API's form, as of a proxy or for a tile.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
+
 // readReply passes a good reply's body to use, and makes any other an error.
 func readReply(resp *fasthttp.Response, use func([]byte) error) error {
 	if resp.StatusCode() == fasthttp.StatusOK {
@@ -32,7 +37,7 @@ func readReply(resp *fasthttp.Response, use func([]byte) error) error {
 	var reply api.Error
 	// A proxy's error may have the same shape, and says nothing of what the replica did.
 	if DecodeReply(resp.Body(), &reply) != nil || reply.Status() != resp.StatusCode() {
-		return fmt.Errorf("HTTP status %d", resp.StatusCode())
+		return statusError(resp.StatusCode())
 	}
 	reply.Message = Printable(reply.Message)
 	return &reply

@@ -202,9 +202,25 @@ func (n *Node) Exchange(pool *fasthttp.HostClient, target string, body []byte, u
 	return err
 }
 
-func isBehind(err error) bool {
+// GetShown is GetOn for what this URL has just named. A server that lacks it is another one, even if no header shows a proxy.
+func (n *Node) GetShown(ctx context.Context, pool *fasthttp.HostClient, target string, use func([]byte) error) (err error) {
+	retry.AmongServers(ctx, func() bool {
+		err = n.GetOn(ctx, pool, target, use)
+		return isBehind(err) || hasCode(err, api.CodeNotFound) || errors.Is(err, statusError(fasthttp.StatusNotFound))
+	})
+	return err
+}
+
+// GetShownJSON is GetShown for a reply to decode.
+func (n *Node) GetShownJSON(ctx context.Context, target string, reply any) error {
+	return n.GetShown(ctx, n.Reads, target, func(body []byte) error { return DecodeReply(body, reply) })
+}
+
+func isBehind(err error) bool { return hasCode(err, api.CodeBehind) }
+
+func hasCode(err error, code string) bool {
 	reply, ok := errors.AsType[*api.Error](err)
-	return ok && reply.Code == api.CodeBehind
+	return ok && reply.Code == code
 }
 
 func (n *Node) exchangeOnce(pool *fasthttp.HostClient, target string, body []byte, until time.Time, use func([]byte) error) error {

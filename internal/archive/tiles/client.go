@@ -26,6 +26,7 @@ import (
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/fetch"
 	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/retry"
 )
 
 const (
@@ -47,8 +48,21 @@ func IsNotHeld(err error) bool {
 	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !IsNotHeld(err) })
 	}
+	return isReply(err, notHeldReply)
+}
+
+func isReply(err error, body string) bool {
 	reply, ok := errors.AsType[*fetch.StatusError](err)
-	return ok && string(reply.Body) == notHeldReply+"\n"
+	return ok && string(reply.Body) == body+"\n"
+}
+
+// AskCheckpoint returns what get fetches of a log's checkpoint, from a server at that URL that has one.
+func AskCheckpoint(ctx context.Context, get func() ([]byte, error)) (note []byte, err error) {
+	retry.AmongServers(ctx, func() bool {
+		note, err = get()
+		return isReply(err, noCheckpointReply)
+	})
+	return note, err
 }
 
 // A Client is a logstore.Source that reads a remote log, unchecked.
@@ -64,6 +78,8 @@ type Client struct {
 	patience fetch.Patience
 	// reconnects is set for a Learning client.
 	reconnects bool
+	// shrunk is set once no server at the URL had a tile within size. No more are then sought among them.
+	shrunk *atomic.Bool
 }
 
 // hashTiles remembers tiles of hashes, since a proof asks for one at each of its levels.
@@ -95,6 +111,7 @@ func NewClient(ctx context.Context, prefix string, client *http.Client) *Client 
 		prefix:   strings.TrimSuffix(prefix, "/") + "/",
 		http:     client,
 		patience: fetch.Fixed(RequestTimeout),
+		shrunk:   new(atomic.Bool),
 		cache:    &hashTiles{tiles: map[tlog.Tile]*merkle.Pyramid{}},
 	}
 }
@@ -130,6 +147,18 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 	return c, nil
 }
 
+// DialShown is Dial for a URL that has shown a checkpoint of some size. If none of its servers has that much, the log is shorter.
+func DialShown(ctx context.Context, prefix string, client *http.Client, size uint64) (c *Client, err error) {
+	retry.AmongServers(ctx, func() bool {
+		next, failed := Dial(ctx, prefix, client)
+		if failed == nil || c == nil {
+			c, err = next, failed
+		}
+		return failed == nil && c.size < size
+	})
+	return c, err
+}
+
 // MayBeLonger reports whether the server did not say how many entries it has past its checkpoint.
 func (c *Client) MayBeLonger() bool { return c.noExtent }
 
@@ -142,7 +171,7 @@ func (c *Client) Until(ctx context.Context) *Client {
 
 // Checkpoint fetches the signed checkpoint.
 func (c *Client) Checkpoint() ([]byte, error) {
-	return c.Get("checkpoint", checkpoint.MaxNoteBytes)
+	return AskCheckpoint(c.ctx, func() ([]byte, error) { return c.Get("checkpoint", checkpoint.MaxNoteBytes) })
 }
 
 // Get fetches another resource under the prefix, of at most limit bytes.
@@ -197,7 +226,7 @@ func (c *Client) each(level int, first, end uint64, use func(t tlog.Tile, body [
 			if level < 0 {
 				limit = maxBundle
 			}
-			body, err := c.getAmong(ctx, torchwood.TilePath(t), limit, &fetched)
+			body, err := c.getTile(ctx, t, limit, &fetched)
 			if err != nil && fetch.StatusOf(err) == 0 { // A server that answered is worth asking for its other tiles.
 				return err
 			}
@@ -216,6 +245,19 @@ func (c *Client) each(level int, first, end uint64, use func(t tlog.Tile, body [
 		})
 	}
 	return errors.Join(group.Wait(), c.ctx.Err(), fault)
+}
+
+// getTile is getAmong. The size may be the word of one server behind a load balancer, which others have not reached.
+func (c *Client) getTile(ctx context.Context, t tlog.Tile, limit int64, fetched *atomic.Int64) (body []byte, err error) {
+	shown := uint64(t.N)*segment.TileSize+uint64(t.W) <= c.size>>(max(t.L, 0)*segment.TileLevel)
+	lacked := retry.AmongServers(ctx, func() bool {
+		body, err = c.getAmong(ctx, torchwood.TilePath(t), limit, fetched)
+		return shown && fetch.IsAbsent(err) && !c.shrunk.Load()
+	})
+	if lacked && ctx.Err() == nil {
+		c.shrunk.Store(true)
+	}
+	return body, err
 }
 
 // getAmong is get for one of a read's tiles, of which so many have been fetched. Only whole chunks can be proven

@@ -29,6 +29,8 @@ const (
 	maxLevel    = 4 // of a tile in the largest log
 	// notHeldReply is the body by which a node tells a tile that it does not have from one that it cannot read just now.
 	notHeldReply = "this copy has no true version of that tile; ask another"
+	// noCheckpointReply is the body by which a node that is not current tells itself from one that serves no log.
+	noCheckpointReply = "there is no checkpoint yet"
 )
 
 type handler struct {
@@ -62,7 +64,7 @@ func (h handler) checkpoint(w http.ResponseWriter, _ *http.Request) {
 		reply(w, "text/plain; charset=utf-8", "no-store", note)
 		return
 	}
-	http.Error(w, "there is no checkpoint yet", http.StatusNotFound)
+	http.Error(w, noCheckpointReply, http.StatusNotFound)
 }
 
 func (h handler) extent(w http.ResponseWriter, _ *http.Request) {

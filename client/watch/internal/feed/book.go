@@ -116,7 +116,7 @@ func (b *book) makeIndex(ctx context.Context) (err error) {
 	}
 	from, whole := b.feed.reader, setaside.Book{Record: b.record, Verdicts: b.verdicts}
 	b.index, err = race(ctx, b.feed, b.feed.Mirrors(), b.what(), func(ctx context.Context, mirror string) (*verdictindex.Index, error) {
-		log, err := dial(ctx, from.http, mirror)
+		log, err := from.dial(ctx, mirror)
 		if err != nil {
 			return nil, err
 		}
@@ -128,10 +128,10 @@ func (b *book) makeIndex(ctx context.Context) (err error) {
 // items returns the first of some entries, and perhaps more, with what the recovery made of each.
 func (b *book) items(ctx context.Context, indexes []uint64) (items []history.Item, err error) {
 	indexes = indexes[:min(len(indexes), setaside.MaxEntries)]
-	client, chain := b.feed.reader.http, b.feed.Chain().UpTo(b.record.Epoch)
+	from, chain := b.feed.reader, b.feed.Chain().UpTo(b.record.Epoch)
 	if !b.unshown {
 		items, err = race(ctx, b.feed, b.nodes(), b.what(), func(ctx context.Context, node string) ([]history.Item, error) {
-			reply, err := get(ctx, client, node+setaside.EntriesTarget(chain.Current().Number, indexes), history.MaxReplyBytes)
+			reply, err := get(ctx, from.http, node+setaside.EntriesTarget(chain.Current().Number, indexes), history.MaxReplyBytes)
 			if err != nil {
 				return nil, err
 			}
@@ -151,7 +151,7 @@ func (b *book) items(ctx context.Context, indexes []uint64) (items []history.Ite
 	b.unshown = true
 	whole := setaside.Book{Record: b.record, Verdicts: b.verdicts}
 	return race(ctx, b.feed, b.feed.Mirrors(), b.what(), func(ctx context.Context, mirror string) ([]history.Item, error) {
-		log, err := dial(ctx, client, mirror)
+		log, err := from.dial(ctx, mirror)
 		if err != nil {
 			return nil, err
 		}

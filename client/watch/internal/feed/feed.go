@@ -145,8 +145,10 @@ func (f *Feed) Checkpoints(ctx context.Context, patience time.Duration) (require
 			}
 		}
 	}
+	f.reader.shown = map[string]uint64{}
 	for _, o := range f.heads.latest {
 		if o.err == nil && o.head.Number.Epoch == f.Chain().Current().Number {
+			f.reader.shown[o.source] = o.head.Tree.Size
 			newestFirst = append(newestFirst, o.head)
 		}
 	}

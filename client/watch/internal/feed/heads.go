@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/retry"
 	"meridian.example/cadastre/trust"
 )
 
@@ -96,15 +97,18 @@ func fetchCheckpoint(ctx context.Context, http *http.Client, chain *trust.Chain,
 	if err != nil {
 		return nil, nil, err
 	}
-	known := chain.Current().Number
-	if trust.NumberOf(signed.Checkpoint).Epoch <= known {
+	known, named := chain.Current().Number, trust.NumberOf(signed.Checkpoint).Epoch
+	if named <= known {
 		return chain.Follow(signed)
 	}
-	records, err := tiles.NewClient(ctx, mirror, http).Get(fmt.Sprintf("epochs?after=%d", known), trust.MaxFileBytes)
-	if err != nil {
-		return nil, nil, err
-	}
-	bundle, err := trust.ParseBundle(records)
+	var bundle trust.Bundle
+	retry.AmongServers(ctx, func() bool {
+		var records []byte
+		if records, err = tiles.NewClient(ctx, mirror, http).Get(fmt.Sprintf("epochs?after=%d", known), trust.MaxFileBytes); err == nil {
+			bundle, err = trust.ParseBundle(records)
+		}
+		return err == nil && known+uint64(len(bundle.Records)) < named
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -32,14 +32,16 @@ type Entry struct {
 type reader struct {
 	http  *http.Client
 	chain *trust.Chain
+	// shown is the size of each mirror's own checkpoint.
+	shown map[string]uint64
 	// next is the first entry not yet read. edge, once a mirror has supplied one that leads to a
 	// cosigned root, is the tree of the entries before it. Going on from that proves one history.
 	next uint64
 	edge *merkle.Edge
 }
 
-func dial(ctx context.Context, http *http.Client, mirror string) (*tiles.Client, error) {
-	log, err := tiles.Dial(ctx, mirror+"/log", http)
+func (r *reader) dial(ctx context.Context, mirror string) (*tiles.Client, error) {
+	log, err := tiles.DialShown(ctx, mirror+"/log", r.http, r.shown[mirror])
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +53,7 @@ func dial(ctx context.Context, http *http.Client, mirror string) (*tiles.Client,
 func (r *reader) read(ctx context.Context, mirror string, sieve filter.Sieve, stop uint64, tree checkpoint.Tree) (kept []Entry, err error) {
 	ctx, cancel := context.WithCancel(ctx) // which ends any reading ahead
 	defer cancel()
-	log, err := dial(ctx, r.http, mirror)
+	log, err := r.dial(ctx, mirror)
 	if err != nil {
 		return nil, err
 	}

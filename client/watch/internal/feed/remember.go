@@ -14,12 +14,12 @@ import (
 // Remember puts a checkpoint in the client's memory, so that no lookup goes back behind what the watch shows of it.
 // It fails only if no mirror proves it. A full disk, or an intruder's round without a seal, must not silence a watch.
 func (f *Feed) Remember(ctx context.Context, head *trust.Verified) error {
-	c, chain, http := f.config.Client, f.Chain(), f.reader.http
+	c, chain, from := f.config.Client, f.Chain(), f.reader
 	if seen := c.Head(); head.Number == f.remembered || seen != nil && !seen.Number.Less(head.Number) {
 		return nil
 	}
 	unkept, err := race(ctx, f, f.Mirrors(), "the seal of checkpoint "+head.Number.String(), func(ctx context.Context, mirror string) (unkept, err error) {
-		log, err := dial(ctx, http, mirror)
+		log, err := from.dial(ctx, mirror)
 		if err != nil {
 			return nil, err
 		}
