@@ -16,3 +16,23 @@ From a model that tested them.
 | A hole in the import makes every later import chunk `malformed` | Untried: it takes an import of over 16 MB |
 | `reconcile` after an early hole; holes past the first segment; cuts and holes with no mirrors, under load, or with 40 witnesses | Untried |
 | Notices' drafts for sets across an adoption by upkeep; a backup on read-only media as `--seed` | Untried |
+
+## Clients and connectors
+
+From a model that tested them.
+
+| Lead | Outcome |
+|---|---|
+| `as-set replace @FILE` reads `1,234` as AS1 and AS234 | Reproduced, and [fixed](bugs/sdk-thousands-separators-become-members.md) for a column |
+| `UnknownError.Change.Marshal` drops `AsSeen` | Reproduced, and [fixed](bugs/sdk-file-of-a-transfer-in-doubt-drops-its-guard.md) |
+| A balancer that adds no `Server` or `Via` gets no repeats | Reproduced with a mock, and [fixed](bugs/sdk-far-reader-fails-behind-a-balancer.md) |
+| After an alarm, nothing shows that a follower's feeds are frozen | [Fixed](bugs/sdk-full-follower-freezes-feeds-with-no-problem.md): `problem` says so. `/healthz` stays at 200, as it should. |
+| One holder's notice drafts of one record conflict if their first signatures differ | Seen once by the tester, and not followed up here |
+| A paused follower died with no log line | The same; probably the tester's shell ended it |
+| About 120 of 438,000 reads failed under faults, most behind nginx | Seen by the tester. Not run again after the fixes for balancers. |
+| Two changes whose first signer is the registrar count as one key's, so one may overwrite the other's unseen write | Untried |
+| `Held` and `Holder` drop `Span`, so a first watch of over 1,000 holdings can miss numbers bought between two pages | Untried |
+| Nothing removes `.tmp-*` files from `--feeds` after a kill | Untried |
+| A follower that is still before version 7 answers `set:` with 400, which a client behind a balancer takes as lasting | Untried |
+| Pipelined lookups ignore a URL's user and password | Untried |
+| TLS, Varnish, report.html, `reconcile`, the Go load across a recovery, and most of the manual's examples | Untried by the tester |
