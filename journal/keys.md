@@ -14,3 +14,8 @@ An agent's reply is verified before use, since a token may hold another key unde
 ## Who may sign a backup, at release 0.14.0
 
 Those are the keys with the transfer role in the latest founding or recovery record, of the trust file or the backup, after the pool's properly signed changes of contact in the backup, and which the registry still shows.
+
+## A bare operator's key, at release 0.14.0
+
+A bare `KEY` counts if the last recovery's record names it. Otherwise it takes the epoch of the node's last start without it, as noted in the node's file `operators`. On an empty disk that is the founding,
+so after a recovery the key counts for nothing. Recover with `--new-keys` or `--operator`, or give the new key as `KEY@EPOCH`.
