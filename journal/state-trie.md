@@ -90,3 +90,8 @@ The design says that of overlapping assignments "the smallest, then the lowest, 
 but not what the size of a split record is. By its pieces, editing one address of a /16 would make it
 more specific than a /24 inside it. By its name, the /24 that is left of a /16 would lose to a /20
 created around it, which admission allows. So size is that of the unbroken run of live pieces.
+
+## Why no number can be shown with two holders
+
+Two holdings that share a number both lie on that number's path, and
+the deeper cannot be reached without passing the other.
