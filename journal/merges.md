@@ -30,3 +30,7 @@ It now avoids every address that a set lists, and starts from its own hash. With
 - `reconcile`, `record delete`, `--replace` and `sync --prune` mean the whole record, whatever it has. With `--holding`, `record delete` and `--replace` [no longer do](bugs/suspect-q05-delete-wipes-hidden-routes.md).
 - An edit of an assignment that a forgery created still falls as dependent, and its notice has a draft to sign again.
 - `route add` on a record that a sale had cut no longer copies its description to the part that was bought back, since that signed values which it had only read.
+
+## The purpose of the two rules
+
+A command that means "write these fields" must not depend on whether the record seems to exist, since a forgery may have deleted, created or dropped it. Two rules allow that.

@@ -44,3 +44,7 @@ Until a registry adopts version 7 of the rules, which converts them, commands st
 | `as-set-` and 16 hex digits of the SHA-256 of the name | A list: the name, a line `seen SIZE` with the log's size at drafting (0 if left out), a line of members, and lines of `page ADDRESS HASH`. With `seen` and no members or pages it ends the set, until a later edit. |
 | `as-set-edit-00` to `-ff` | `add to ` and a list, or `remove from ` and one without pages. Edits apply in order of `seen`, and then of field, unless the set's own `seen` is higher. |
 | `as-set-page`, `as-set-page-1` to `-3` | The set's name, and members. `HASH` is 32 digits of the SHA-256 of the three values, joined by newlines. |
+
+## The purpose of the rule
+
+This is of version 6 alone. A command picks a place for an AS set's [edit or page](../docs/routes.md#how-they-are-stored) from a state that may be forged, so the place may in truth be taken. What it held is then moved aside.

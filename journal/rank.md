@@ -43,3 +43,10 @@ exception is an order older than a replacement of all contacts: its key has no s
 A new opcode would be cleaner to read. But parsing has no version, so junk with that opcode in an old log would stop
 being `malformed`, and a certified verdict would change. Old clients could not read the log either. The zero key has
 small order and can never sign, so a binding of it was free to take.
+
+## What follows from rank
+
+So an order applies once, and one that was held back does not undo a later one. The stamp that an order writes never depends on other orders, so a
+recovery that skips one takes only what relied on it.
+
+If a recovery skipped that one, this one would supersede changes that were saved after it.

@@ -49,3 +49,8 @@ Founding is offline and atomic. Later arrivals are transfers.
 
 Claims on numbers are kept for each holder. With one claim for each number, the attacker could log
 a junk transfer over a resold block and turn the innocent buyer's changes into root causes.
+
+## Why validity is lax
+
+It is as lax as safety
+allows, because each condition is a way for an innocent change to depend on a forged one.
