@@ -197,3 +197,8 @@ It has the size and traffic of a real registry, and every change is signed. The 
 | Copies | Evidence is altered on every replica and backup. `backup1` is rewritten, `replica0` has a flipped bit, and the replicas end in entries that no witness saw. 12 witnesses are down. |
 
 Below 200,000 changes the theft is scaled down, and below 50,000 the number of holders.
+
+## What wrong_verdicts counts
+
+`wrong_verdicts` counts every difference in the head, the verdicts, both roots, the state that the replicas serve, and the findings on each copy and document. It also counts a certificate that does not verify.
+A damaged copy that gave under half of the log, or was read by workers, may be reported as unchecked instead.
