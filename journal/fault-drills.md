@@ -541,7 +541,7 @@ No run lost a saved change, gave a wrong answer or answered late. No recovery or
 
 | Run | Why |
 |---|---|
-| 1, 3 | Writes stopped for the whole minute after a lost round. The dead leader's late requests reached the witnesses, no mirror had the entries, and the two replicas that had them were down. Writes resumed when those returned. The [survey](../docs/consensus.md#every-start-assumes-an-old-disk) is meant to wait then, but the limits did not name this case, and now do. The harness had skipped the points that leave no copy, and overlooked that late requests make one more. It now runs them all, and allows the wait only while too many witnesses show that round. |
+| 1, 3 | Writes stopped for the whole minute after a lost round. The dead leader's late requests reached the witnesses, no mirror had the entries, and the two replicas that had them were down. Writes resumed when those returned. The [survey](consensus.md#a-starts-survey-at-release-0140) is meant to wait then, but the limits did not name this case, and now do. The harness had skipped the points that leave no copy, and overlooked that late requests make one more. It now runs them all, and allows the wait only while too many witnesses show that round. |
 | 0 | The harness read documents with an operator's key, which a recovery now retires. |
 | 4 | The harness expected the change of kind while a replica was down. The upkeep kept the old kind, and said why. |
 | 9 | The first scene erases a document in advance, which is now refused, so the run stopped. |
