@@ -38,3 +38,7 @@ carried from the checking machine would prove nothing that the digest does not. 
 An intruder can destroy a source after it was read. So after the fence, `recover` reads again every chunk that the copy lacks, before it drafts the record. The copy is a source of the seed, and is hashed once writes have resumed. Damage is mended from the sources. If none has those entries, the command names them and exits with status 1: give another `--source`, or recover again and [give them up](../docs/refusals.md#holes).
 
 An audit has two nodes check each chunk that the copy holds, reads it if they disagree, and reports damage if no source has it whole. `recover` asks for 20 s before the fence, and the seed carries such chunks. It asks about every chunk once writes have resumed, and adds any more to `DIR/seed`. With `--deliver` it then exits 6 until a node has them.
+
+## The copy and the seed, at release 0.14.0
+
+With a quorum of trustees at hand, `recover` adds what directories give to its copy only as fast as the disk takes it. Waiting replicas pass parts of the seed to each other, which is why they go at the pace of the slowest.

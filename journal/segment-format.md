@@ -93,3 +93,7 @@ After damage, a reader finds the next frame by trying each byte offset.
 
 After damage, a reader tries each byte offset to the end of the file, and from there on takes a frame only if it matches
 its hash. A pack with too many false frames to try counts as unread, and is never cut or rewritten.
+
+## Background work at release 0.14.0
+
+The state file is written anew once its patches outweigh the state, so it stays under about twice a plain snapshot, and needs room for one more meanwhile. A node that starts from a seed copies segments on a third of its cores. Nodes write hints when they seal or copy a chunk, add them to older segments in the background, and only ever replace that file whole. The daily check rests between segments, and checks the hints last. The index for history is built newest entries first.

@@ -172,3 +172,7 @@ A mirror makes the same survey of the witnesses when it starts.
 
 The next slot to write follows the one with the highest checkpoint number. The cosignature is not stored, since signing
 again with the stored time gives the same bytes. After six years
+
+## Small things at release 0.14.0
+
+After a 412, a leader that still has its majority goes on with the next higher term. An `advance` call waits for one `fsync` at most, that of the standing. A recovery or an upkeep asks each witness to probe its disk before the fence.
