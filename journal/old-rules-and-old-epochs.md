@@ -32,3 +32,15 @@ But the verdicts of versions 1 to 7 are released. A certificate signs their root
 So no fix exists while logs keep their verdicts. That is a rule of this project, and not a law of nature: a record could name a second meaning for old entries, at the price of two verdicts for one log.
 
 Neither loss is silent. Each entry that falls is in the quarantine and in its holder's notice, and the trustees can order the transfer or the binding again.
+
+## What older rules can lose of routes and AS sets
+
+Changes that were logged under older rules lack this protection, as do some by [members' older programs](../CHANGELOG.md):
+
+| Rules | What can be lost | What the holder does |
+|---|---|---|
+| Before version 5 | A record's earlier fields, which `route add` or `remove` wiped after a forgery had hidden them. The report lists the route as *not restored*. | Signs those fields again. |
+| Before version 6 | An AS set's hidden edit or page, which a newer one overwrote. The report lists it as *not restored*, and the holder gets a notice that names the set. | Checks the set against `cadastre history`, and signs it with `as-set replace`. |
+| Before version 7 | A large set's page, whose address was sold or falls in a recovery. The set is then *incomplete*, and gives no filter. The report and the holder's notice name it. | Signs the notice's draft, which there is if the pages fell in that recovery. Otherwise, lists what is left with `lookup --all set:NAME`, and signs the whole set with `as-set replace`. |
+
+A set whose page a thief had ended is listed as restored.
