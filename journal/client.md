@@ -169,6 +169,8 @@ The yield did not lengthen the tail. At 200,000 a second on a quiet machine, p99
 
 ## The Go client's reactions at release 0.14.0
 
+| Event | What it does |
+|---|---|
 | A replica fails or lies | Asks the next, and avoids that one for 3 s. |
 | A replica is slow | Asks the next after 2 s for a read, and 3 s for a write. The first proven answer counts, and a refusal waits for requests that are still open. Only `Options.Timeout` or the context ends a call whose requests are still open. |
 | A replica falls silent | Asks another within about 300 ms. A write can go to three: a receipt from any ends the call, and a refusal counts only once all have answered. |
@@ -176,7 +178,7 @@ The yield did not lengthen the tail. At 200,000 a second on a quiet machine, p99
 
 ## How a sync shuts out late changes, at release 0.14.0
 
-- A change that an earlier command left unknown may still arrive. So a run from the same memory sends extra changes that alter nothing, and that make the leader refuse the late one. In a history they show as rewritten fields, the removal of a field `sync-marker`, or an empty record that is created and deleted.
+A change that an earlier command left unknown may still arrive. So a run from the same memory sends extra changes that alter nothing, and that make the leader refuse the late one. In a history they show as rewritten fields, the removal of a field `sync-marker`, or an empty record that is created and deleted.
 
 A record is deleted only once the row that replaces it is saved, or if the two partly overlap, once temporary records with the row's fields cover their common numbers. An [overload](../docs/limits.md#availability) is waited out.
 

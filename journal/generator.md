@@ -185,8 +185,6 @@ Records are chosen by Zipf's law: the kth busiest gets 1/k of the busiest's traf
 
 ## The standard history, at release 0.14.0
 
-### The standard history
-
 It has the size and traffic of a real registry, and every change is signed. The [journal](generator.md#the-shape-of-the-histories) gives the distributions, and `generate --json` what was counted.
 
 | | |

@@ -64,4 +64,4 @@ that have a record of over 4 KiB (1 KiB for IPv6) take more than 1 MiB together,
 It lists each change, other than an order, that admission's limits on a path would have refused, and goes on as if that change had left the records alone.
 A transfer that cuts several records must fit with all its cuts together. Voiding all that it lists therefore brings the path back within the limits.
 
-- The search has a counted allowance, which grows with the log. Past that, it looks only at paths that end over 2.5 MiB, and lists each later change that may have grown them. Some of those may be honest, and a resumed audit may list fewer.
+The search has a counted allowance, which grows with the log. Past that, it looks only at paths that end over 2.5 MiB, and lists each later change that may have grown them. Some of those may be honest, and a resumed audit may list fewer.

@@ -13,7 +13,7 @@ An agent's reply is verified before use, since a token may hold another key unde
 
 ## Who may sign a backup, at release 0.14.0
 
-Those are the keys with the transfer role in the latest founding or recovery record, of the trust file or the backup, after the pool's properly signed changes of contact in the backup, and which the registry still shows.
+`backup check` accepts the registrar's keys. Those are the keys with the transfer role in the latest founding or recovery record, of the trust file or the backup, after the pool's properly signed changes of contact in the backup, and which the registry still shows.
 
 ## A bare operator's key, at release 0.14.0
 

@@ -61,7 +61,7 @@ On loopback with 7 witnesses, while other work kept the 32 cores at a load of 20
 
 ## What waits for a refused change, at release 0.14.0
 
-The changes that belong with them wait, such as the deletion of what they replace, or a sale that ends a route or short name which they replace. A transfer does not wait for a record that no leader would ever take. The rest are saved. What was deleted in vain is written again, unless it is held.
+If some of a `reconcile`'s changes are refused, those that belong with them wait, such as the deletion of what they replace, or a sale that ends a route or short name which they replace. A transfer does not wait for a record that no leader would ever take. The rest are saved. What was deleted in vain is written again, unless it is held.
 
 ## Rows that are split or merged, at release 0.14.0
 

@@ -35,7 +35,7 @@ Neither loss is silent. Each entry that falls is in the quarantine and in its ho
 
 ## What older rules can lose of routes and AS sets
 
-Changes that were logged under older rules lack this protection, as do some by [members' older programs](../CHANGELOG.md):
+Changes that were logged under older rules lack [the protection of routes in a recovery](../docs/routes.md#in-a-recovery), as do some by [members' older programs](../CHANGELOG.md):
 
 | Rules | What can be lost | What the holder does |
 |---|---|---|

@@ -47,9 +47,8 @@ What stays: the copy of a head's last entries, since an escrowed head may be at 
 
 The **marked** cut keeps every saved update, unless two mirrors have lied or lost their disks. All mirrors have answered, and it contains each of their answers, but for one that a quorum of witnesses excludes and whose note was read. It also contains all that is known to be escrowed or vouched for. Its last round may never have been witnessed.
 
-one of `refusal.cuts`: the newest cosigned note that the sources hold, and whatever continues it among the mirrors' answers, the escrowed rounds, and each source as far as the witnesses' retained checkpoints vouch for it. Take the marked one, if there is one.
+The trustees choose one of `refusal.cuts`: the newest cosigned note that the sources hold, and whatever continues it among the mirrors' answers, the escrowed rounds, and each source as far as the witnesses' retained checkpoints vouch for it. Take the marked one, if there is one.
 
 ## Why an upkeep's draft carries entries
 
-Witnesses cosign any hash that the log key shows them, and no epoch can follow a head whose hashes nobody has. So an upkeep's
-draft
+Witnesses cosign any hash that the log key shows them, and no epoch can follow a head whose hashes nobody has. So an upkeep's draft carries the entries that no quorum of mirrors is shown to hold.

@@ -46,7 +46,7 @@ small order and can never sign, so a binding of it was free to take.
 
 ## What follows from rank
 
-So an order applies once, and one that was held back does not undo a later one. The stamp that an order writes never depends on other orders, so a
+An order applies once, and one that was held back does not undo a later one. The stamp that an order writes never depends on other orders, so a
 recovery that skips one takes only what relied on it.
 
-If a recovery skipped that one, this one would supersede changes that were saved after it.
+Under version 3 the leader refuses an order that another keeps from prevailing. If a recovery skipped that one, this one would supersede changes that were saved after it.

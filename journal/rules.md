@@ -52,5 +52,5 @@ a junk transfer over a resold block and turn the innocent buyer's changes into r
 
 ## Why validity is lax
 
-It is as lax as safety
+Validity is as lax as safety
 allows, because each condition is a way for an innocent change to depend on a forged one.

@@ -89,9 +89,9 @@ the tail. Chunks that the tree file does not count are ignored by their node.
 
 ## Reading damaged tails and packs, at release 0.14.0
 
-After damage, a reader finds the next frame by trying each byte offset.
+After damage in a tail, a reader finds the next frame by trying each byte offset.
 
-After damage, a reader tries each byte offset to the end of the file, and from there on takes a frame only if it matches
+After damage in a pack, a reader tries each byte offset to the end of the file, and from there on takes a frame only if it matches
 its hash. A pack with too many false frames to try counts as unread, and is never cut or rewritten.
 
 ## Background work at release 0.14.0

@@ -113,8 +113,6 @@ The remainder is the holdings, the trie, the judge and system calls. [Figures](.
 
 ## The stages at release 0.14.0
 
-### The replay
-
 | Stage | Does | Runs |
 |---|---|---|
 | `scan` | Proves a chunk's hash, checks its signatures (`batch`), and sorts its entries. Common changes become flat tuples and routines. | On all cores, in any order |

@@ -32,5 +32,7 @@ The result goes into the next position. For a caller that keeps only the index, 
 
 ## Positions of earlier releases
 
+| Position | Meaning |
+|---|---|
 | One of 0.10.0 or earlier | It lacks your `routing-threshold`, so the watch reads that from the log. |
 | One of 0.6.0, with fingerprints for keys | It lacks your managers' threshold. Until `--relist`, the watch takes the registry's, or your transfer threshold if that is higher. |

@@ -171,7 +171,7 @@ A mirror makes the same survey of the witnesses when it starts.
 ## The slots of the rings
 
 The next slot to write follows the one with the highest checkpoint number. The cosignature is not stored, since signing
-again with the stored time gives the same bytes. After six years
+again with the stored time gives the same bytes.
 
 ## Small things at release 0.14.0
 
