@@ -67,3 +67,16 @@ The manual did not say which key reads a staged history's documents, how to go o
 ## What a dispute adds to a ruling, at release 0.14.0
 
 The older key does not win a conflict, since a thief may have stolen the oldest. Ask the holder by another way, remove the false file, and give `--accept FILE` if the true one is still held back. A disowned change is voided by name, unless it falls with the stolen key or by a proven forgery. A confirmed change is excepted from the theft of any key of its holder. That takes `--except` if another accepted file of the holder disowns it, or if the pool or another party has that key too and the file does not call it stolen. A theft that is new or dated back keeps its key's certified exceptions: only `--void` undoes one. No dispute removes an exception that the ruling has: one that it does not confirm gets a caution.
+
+## Which transfers each lead lists, at release 0.14.0
+
+| `link`, the strongest first | The holder | Its transfers that are listed |
+|---|---|---|
+| `named` | was given with `--holder` | A **suspect**: all that it ever got |
+| `gained` | gained by a forged, voided or irregular change | The same |
+| `shares-key` | has a key that a fallen change planted on another | The same |
+| `enrolled` | was enrolled with a key that is ruled stolen or signed a forgery | The same |
+| `upstream` | passed numbers on towards a suspect, through any number of holders | All that it got since the intrusion began |
+| `suspect-key` | got numbers with such a key's signature | Those |
+| `downstream` | got numbers that came from a suspect, through any number of holders | All that it got since the intrusion began |
+| `dealt` | was party to a change that fell with a theft | The same |
