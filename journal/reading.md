@@ -89,3 +89,7 @@ Four histories at once first seemed to hold lookups up, to a p99 of 250 ms. They
 taken all of its turns. From another address the p99 was 8.5 and 9.6 ms, against 1.5 to 4.1 with none.
 
 Still poor: a recovery's seed has no index. Until that is built, a quiet address reads the whole log, which took 20 s here.
+
+## What a page of history costs, at release 0.14.0
+
+It counts as one lookup for each 16 entries read, 100 for each returned, and one for each 256 bytes of verdicts' ranges.
