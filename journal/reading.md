@@ -92,4 +92,4 @@ Still poor: a recovery's seed has no index. Until that is built, a quiet address
 
 ## What a page of history costs, at release 0.14.0
 
-It counts as one lookup for each 16 entries read, 100 for each returned, and one for each 256 bytes of verdicts' ranges.
+A request for history counts as one lookup for each 16 entries read, 100 for each returned, and one for each 256 bytes of verdicts' ranges.
