@@ -31,7 +31,7 @@ From a model that tested them.
 | A paused follower died with no log line | The same; probably the tester's shell ended it |
 | About 120 of 438,000 reads failed under faults, most behind nginx | Seen by the tester. Not run again after the fixes for balancers. |
 | Two changes whose first signer is the registrar count as one key's, so one may overwrite the other's unseen write | Untried |
-| `Held` and `Holder` drop `Span`, so a first watch of over 1,000 holdings can miss numbers bought between two pages | Untried |
+| `Held` and `Holder` drop `Span`, so a first watch of over 1,000 holdings can miss numbers bought between two pages | The watch: reproduced, and [fixed](bugs/sdk-first-watch-misses-numbers-bought-between-pages.md). Other callers: untried. |
 | Nothing removes `.tmp-*` files from `--feeds` after a kill | Untried |
 | A follower that is still before version 7 answers `set:` with 400, which a client behind a balancer takes as lasting | Untried |
 | Pipelined lookups ignore a URL's user and password | Untried |

@@ -139,6 +139,9 @@ func (s *starter) listNumbers(ctx context.Context, m *member, unlisted bool, mis
 	}
 	if m.next == 0 {
 		m.epoch, m.next = answer.Head.Number.Epoch, answer.Head.Tree.Size
+		if answer.Span != nil { // only the log shows what was bought after its page was read
+			m.next = answer.Span.First.Size
+		}
 	}
 	var held, older []number.Range
 	for _, h := range answer.Holdings {
