@@ -1,18 +1,25 @@
 package flagset
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/trust"
 )
 
 // Replay holds the flags of a command that rebuilds the state from the log.
 type Replay struct {
 	Trust, Dir string
 	Sources    []string
+	// Memory is as client.Options.Dir. It applies without Sources, which name copies to take as they are, or with AsClient.
+	Memory   string
+	AsClient bool
 }
 
 // Run rebuilds the newest state, and saves its progress only if use succeeds.
@@ -28,6 +35,7 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 		}
 		defer lock.Close()
 	}
+	seen := flags.remembered(chain) // first, since other commands may move it on
 	log, err := exporter.Open(cmd.Context(), chain, flags.Sources, progress.Until(cmd.Context().Done(), cmd.ErrOrStderr()))
 	if err == nil && flags.Dir != "" {
 		err = log.Resume(flags.Dir)
@@ -38,6 +46,9 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 	if past, view, err = log.Export(cmd.Context(), since); err == nil {
 		err = log.CheckRegular()
 	}
+	if err == nil && view.Checkpoint.Less(seen) {
+		err = fmt.Errorf("nothing was done, since this client has seen checkpoint %s, and the nodes that answer have only %s; try again", seen, view.Checkpoint)
+	}
 	if err == nil {
 		err = use(past, view)
 	}
@@ -45,6 +56,22 @@ func (flags *Replay) Run(cmd *cobra.Command, since checkpoint.Number, use func(e
 		err = log.Save(flags.Dir)
 	}
 	return past, view, err
+}
+
+// remembered returns the checkpoint that the replay must reach. An export needs no memory, so one that cannot be opened demands nothing.
+func (flags *Replay) remembered(chain *trust.Chain) (seen checkpoint.Number) {
+	if len(flags.Sources) > 0 && !flags.AsClient {
+		return seen
+	}
+	c, err := client.New(chain, client.Options{Dir: flags.Memory})
+	if err != nil {
+		return seen
+	}
+	defer c.Close()
+	if head := c.Head(); head != nil {
+		seen = head.Number
+	}
+	return seen
 }
 
 func (flags *Replay) Add(cmd *cobra.Command) {

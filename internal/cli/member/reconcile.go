@@ -40,7 +40,7 @@ func (f *stateFlags) Add(cmd *cobra.Command) {
 
 // view rebuilds the state from the log, so nothing is signed on the strength of a forged one.
 func (f *stateFlags) view(cmd *cobra.Command) (exporter.View, error) {
-	replayed := flagset.Replay{Trust: f.Trust, Dir: f.dir, Sources: f.Options.Replicas}
+	replayed := flagset.Replay{Trust: f.Trust, Dir: f.dir, Sources: f.Options.Replicas, Memory: f.Options.Dir, AsClient: true}
 	_, view, err := replayed.Run(cmd, checkpoint.Number{}, func(exporter.Past, exporter.View) error { return nil })
 	return view, err
 }

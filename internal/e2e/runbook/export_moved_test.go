@@ -4,12 +4,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/exporter"
 	"meridian.example/cadastre/internal/found"
@@ -85,4 +89,26 @@ func TestAnExportHasTheRoundThatTheOnlyReplicaSavedLast(t *testing.T) {
 	if _, view, err := log.Export(t.Context(), checkpoint.Number{}); err != nil || view.Checkpoint != c.Head().Number {
 		t.Errorf("the export is at %s, and %s is saved: %v", view.Checkpoint, c.Head().Number, err)
 	}
+}
+
+func TestAReplayDoesNotGoBehindTheCheckpointInItsMemory(t *testing.T) {
+	r := small(t)
+	r.Enrol(r.Client(), "EARLIER")
+	r.StopReplicas()
+	old := r.Clone(r.Disk)
+	r.StartReplicas()
+	c := r.Client()
+	r.Enrol(c, "LAST")
+	replay := func(flags flagset.Replay) error {
+		cmd := new(cobra.Command)
+		cmd.SetContext(t.Context())
+		flags.Trust, flags.Memory = r.Trust, filepath.Dir(c.Dir())
+		_, _, err := flags.Run(cmd, checkpoint.Number{}, func(exporter.Past, exporter.View) error { return nil })
+		return err
+	}
+	if err := replay(flagset.Replay{Sources: []string{old}, AsClient: true}); err == nil || !strings.Contains(err.Error(), "has seen") {
+		t.Errorf("a client's replay of an old copy ends with %v", err)
+	}
+	r.Check(replay(flagset.Replay{Sources: []string{old}})) // which is asked for as it is
+	r.Check(replay(flagset.Replay{}))
 }
