@@ -98,6 +98,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-withdraw-believes-a-history](client-withdraw-believes-a-history.md) | A replica that hid a sale got status 0 for withdrawing it |
 | [client-withdraw-says-too-late](client-withdraw-says-too-late.md) | `change withdraw` said "too late" of a transfer that was never submitted |
 | [clock-auditors-slow-clock-passes-a-lapsed-sale](clock-auditors-slow-clock-passes-a-lapsed-sale.md) | An audit on a machine with a slow clock passed a lapsed sale |
+| [clock-export-and-reconcile-go-behind-a-receipt](clock-export-and-reconcile-go-behind-a-receipt.md) | `reconcile` and `export` went behind a checkpoint that their memory had |
 | [clock-follower-stops-reads-without-witnesses](clock-follower-stops-reads-without-witnesses.md) | Without witnesses, a follower stopped answering after a restart, a pause or a step of its clock |
 | [clock-new-leaders-clock-ends-confirmed-holds](clock-new-leaders-clock-ends-confirmed-holds.md) | A new leader's wrong clock ended confirmed holds |
 | [clock-no-mirrors-recovery-calls-read-replicas-unread](clock-no-mirrors-recovery-calls-read-replicas-unread.md) | With no mirrors, a recovery could not finish its report on a document that was gone |
@@ -933,6 +934,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sdk-drafts-revive-a-set-that-a-deletion-ended](sdk-drafts-revive-a-set-that-a-deletion-ended.md) | Drafts revived a set that a record's deletion had ended |
 | [sdk-far-reader-fails-behind-a-balancer](sdk-far-reader-fails-behind-a-balancer.md) | Behind a load balancer, a distant reader failed while every follower was healthy |
 | [sdk-file-of-a-transfer-in-doubt-drops-its-guard](sdk-file-of-a-transfer-in-doubt-drops-its-guard.md) | The file of a transfer in doubt dropped `AsSeen` |
+| [sdk-first-watch-misses-numbers-bought-between-pages](sdk-first-watch-misses-numbers-bought-between-pages.md) | A first watch could miss numbers that were bought between two pages |
 | [sdk-full-disk-ends-a-paging-watch](sdk-full-disk-ends-a-paging-watch.md) | A full disk ended `watch --exec` |
 | [sdk-full-follower-freezes-feeds-with-no-problem](sdk-full-follower-freezes-feeds-with-no-problem.md) | A follower with a full disk froze its feeds, and showed no problem |
 | [sdk-status-at-a-follower-denies-writes](sdk-status-at-a-follower-denies-writes.md) | `status` at a follower said that writes were refused |
