@@ -13,6 +13,9 @@ import (
 	"meridian.example/cadastre/state"
 )
 
+// poolQuery shows whether there is a custodian.
+var poolQuery = state.Query{Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}
+
 // findByOtherNames replaces each answer that nobody has a handle, if a holder has that name from the old database.
 func (c *Client) findByOtherNames(ctx context.Context, answers []*Answer) error {
 	var missed []int
@@ -30,12 +33,21 @@ func (c *Client) findByOtherNames(ctx context.Context, answers []*Answer) error 
 		return err
 	}
 	var open []missedName
+	var pool *state.Holder
 	for n, a := range found {
 		answer := &answers[missed[n]]
-		if asked := (*answer).Query; !a.Holder.KeepsKey(asked.Handle) {
+		asked := (*answer).Query
+		if !a.Holder.KeepsKey(asked.Handle) {
 			open = append(open, missedName{asked, answer})
+			if a.Holder != nil && pool == nil {
+				ofPool, err := c.lookup(ctx, poolQuery)
+				if err != nil {
+					return err
+				}
+				pool = ofPool.Holder
+			}
 		}
-		if a.Holder != nil {
+		if a.Holder.AnswersTo(asked.Handle, pool) {
 			*answer = a
 		}
 	}
@@ -70,7 +82,7 @@ func (c *Client) findSuggested(ctx context.Context, missed []missedName) error {
 		}
 		q := m.Query
 		q.Holder, q.Handle = id, ""
-		found, err := c.lookupEach(ctx, []state.Query{q, {Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}})
+		found, err := c.lookupEach(ctx, []state.Query{q, poolQuery})
 		if err != nil {
 			return err
 		}

@@ -20,12 +20,37 @@ func (h *Holder) OtherNames(pool *Holder) []string {
 	if h.Custodial {
 		key = h.Fields[rpsl.FieldOrganisation]
 	}
-	return otherNames(key, h.Fields[fields.CustodyID], pool != nil && len(fields.Custodians(pool.Fields[fields.CustodianKeys])) > 0)
+	return otherNames(key, h.Fields[fields.CustodyID], namesACustodian(pool))
+}
+
+func namesACustodian(pool *Holder) bool {
+	return pool != nil && len(fields.Custodians(pool.Fields[fields.CustodianKeys])) > 0
 }
 
 // KeepsKey reports whether h, which was imported under an organisation's key, still has it. If not, it may have gone to another holder.
 func (h *Holder) KeepsKey(key string) bool {
 	return h != nil && rules.FoldHandle(h.Fields[rpsl.FieldOrganisation]) == rules.FoldHandle(key)
+}
+
+// AnswersTo reports whether h, which was imported under an organisation's key, is the answer for it if no other holder is known
+// to have it. A custodian may have given it to one that has since been claimed, and whose key then looks like a member's own word.
+func (h *Holder) AnswersTo(key string, pool *Holder) bool {
+	return h.KeepsKey(key) || h != nil && !namesACustodian(pool)
+}
+
+// HolderByOtherName returns the holder that a lookup gives for a name which is nobody's handle, or nil. It may read every holder.
+func (s *State) HolderByOtherName(name string) *Holder {
+	imported := s.ShowHolder(entry.ImportedOrganisation(name))
+	if imported.KeepsKey(name) {
+		return imported
+	}
+	if id, ok := s.HoldersByOtherName()[rules.FoldHandle(name)]; ok {
+		return s.ShowHolder(id)
+	}
+	if imported.AnswersTo(name, s.ShowHolder(entry.Pool)) {
+		return imported
+	}
+	return nil
 }
 
 func otherNames(key, custodyID string, hasCustodian bool) (names []string) {

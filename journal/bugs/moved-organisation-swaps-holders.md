@@ -8,6 +8,6 @@
 
 **Fix.** A holder that keeps its id and some of its numbers is matched first. One that has left the dump loses a key that another now has. Lookups, and wording 12, go on to the suggested holder if the imported one no longer has its key.
 
-**Cost.** If ids are drawn afresh, and a buyer draws its seller's old one, the sale passes for a change of organisation.
+**Cost.** If ids are drawn afresh, and a buyer draws its seller's old one, the sale passes for a change of organisation. A hold, and lookups after a claim, [gave the former holder](group-moved-key-names-the-wrong-holder.md) at first.
 
 **Test.** `TestAnOrganisationThatMovesToAnotherIDMovesNoNumbers`, seen failing, and `TestAKeyThatHasMovedLeadsToItsNewHolder`.

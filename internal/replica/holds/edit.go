@@ -157,10 +157,8 @@ func holderScope(name string, s *state.State) (api.Hold, error) {
 	if err != nil {
 		return api.Hold{}, err
 	}
-	if byKey, ok := a.ByOrganisation(); ok {
-		if a, err = s.Lookup(byKey); err != nil {
-			return api.Hold{}, err
-		}
+	if _, isAbsent := a.ByOrganisation(); isAbsent {
+		a.Holder = s.HolderByOtherName(q.Handle)
 	}
 	switch {
 	case len(a.Ambiguous) > 0:

@@ -15,17 +15,21 @@ const namesVersion = 11
 
 // AskHolder is Ask for a query that names a holder, perhaps as the old database did.
 func (r *Reading) AskHolder(q state.Query) *state.Answer {
-	a := r.Ask(q)
-	byKey, isAbsent := a.ByOrganisation()
+	byHandle := r.Ask(q)
+	byKey, isAbsent := byHandle.ByOrganisation()
 	if !isAbsent || r.Version < CheckedVersion {
-		return a
+		return byHandle
 	}
-	if a = r.Ask(byKey); a.Holder.KeepsKey(q.Handle) || a.Holder != nil && r.Version < CandidVersion || r.Version < namesVersion {
+	a := r.Ask(byKey)
+	if a.Holder.KeepsKey(q.Handle) || a.Holder != nil && r.Version < CandidVersion || r.Version < namesVersion {
 		return a
 	}
 	name := rules.FoldHandle(q.Handle)
 	id := r.suggestHolder(name)
 	if len(id) != len(q.Holder) {
+		if a.Holder != nil && !a.Holder.AnswersTo(name, r.pool) {
+			return byHandle
+		}
 		return a
 	}
 	q.Holder, q.Handle = entry.HolderID(id), ""

@@ -20,9 +20,12 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/server/reading"
 	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -121,6 +124,9 @@ func TestAKeyThatHasMovedLeadsToItsNewHolder(t *testing.T) {
 	if web, _ := protocols(t, r); !strings.Contains(web.proven(t, r, "/entity/ORG-X"), "Name of ORG-X") {
 		t.Error("RDAP gives the holder that was imported with it")
 	}
+	if hold, err := holds.Scope("holder:ORG-X", r.View().State); err != nil || hold.Handle != "F2" {
+		t.Errorf("a hold covers %q, %v", hold.Handle, err)
+	}
 }
 
 func TestALookupBelievesNoSuggestionOfAnotherName(t *testing.T) {
@@ -155,6 +161,31 @@ func TestAKeyThatIsNotTheRegistrysWordIsDeniedOnlyAsAHandle(t *testing.T) {
 	for _, answer := range []string{web.proven(t, r, "/entity/ORG-LATER"), text.proven(t, r, "ORG-LATER"), text.proven(t, r, "-i org ORG-LATER")} {
 		if !strings.Contains(answer, "may still have that as its organisation") {
 			t.Errorf("got %.400s", answer)
+		}
+	}
+}
+
+func TestAKeyThatACustodianMayHaveMovedLeadsToNoFormerHolder(t *testing.T) {
+	for _, hasCustodian := range []bool{false, true} {
+		r := servertest.Import(t, importedHolder("organisation ORG-X", "F1", "ORG-OTHER"))
+		if hasCustodian {
+			named := entry.Fields{}.With(fields.CustodianKeys, trusttest.Key("custodian").Public().String())
+			naming := r.Change(&entry.SetFields{Holder: entry.Pool, Fields: named}, "registrar")
+			r.Forge(naming, naming)
+		}
+		c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}})
+		logtest.Must(t, err)
+		answer, err := c.Find(t.Context(), "ORG-X")
+		logtest.Must(t, err)
+		web, text := protocols(t, r)
+		_, notHeld := holds.Scope("holder:ORG-X", r.View().State)
+		for asker, finds := range map[string]bool{
+			"a lookup": answer.Holder != nil, "a hold": notHeld == nil,
+			"RDAP": strings.Contains(web.proven(t, r, "/entity/ORG-X"), "ORG-OTHER"), "WHOIS": strings.Contains(text.proven(t, r, "ORG-X"), "ORG-OTHER"),
+		} {
+			if finds == hasCustodian {
+				t.Errorf("with a custodian: %t; %s finds the imported holder: %t", hasCustodian, asker, finds)
+			}
 		}
 	}
 }
