@@ -50,8 +50,12 @@ func (c *forwarder) deliver(requests []*request, admitted func()) {
 		cancel()
 	})()
 	leader := c.group.Client(to.Leader)
-	if c.unjoinedTerm.Load() != to.Term {
-		reply, err := leader.Open(ctx, parcelPath+asSeenQuery(requests), appendRequests(a, requests...))
+	path := parcelPath
+	if slices.ContainsFunc(requests, hasGroup) {
+		path = groupsPath
+	}
+	if path == groupsPath || c.unjoinedTerm.Load() != to.Term {
+		reply, err := leader.Open(ctx, path+asSeenQuery(requests), appendRequests(a, requests...))
 		if err == nil {
 			defer reply.Close()
 			admitted()
@@ -62,6 +66,10 @@ func (c *forwarder) deliver(requests []*request, admitted func()) {
 			c.fail(err, requests...)
 			return
 		}
+		if path == groupsPath {
+			c.deliverUngrouped(requests, admitted)
+			return
+		}
 		c.unjoinedTerm.Store(to.Term)
 	}
 	admitted() // such a leader does not say when
@@ -70,6 +78,21 @@ func (c *forwarder) deliver(requests []*request, admitted func()) {
 		wg.Go(func() { c.deliverAlone(ctx, leader, a, q) })
 	}
 	wg.Wait()
+}
+
+// deliverUngrouped refuses the requests that have a group, and delivers the others.
+func (c *forwarder) deliverUngrouped(requests []*request, admitted func()) {
+	var others []*request
+	for _, q := range requests {
+		if hasGroup(q) {
+			q.answerAll(undone(errNoGroups))
+		} else {
+			others = append(others, q)
+		}
+	}
+	if others != nil {
+		c.deliver(others, admitted)
+	}
 }
 
 // leaderMayReturn is how long a call outlasts its leader's heartbeats, if no election begins.

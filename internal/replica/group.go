@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
@@ -12,7 +13,14 @@ import (
 // A sale ends what only a later change can write again, and a hold that began between the two would
 // refuse that change. So a sender may put them in a group, which is held whole or not at all.
 
-var errWithGroup = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
+var (
+	errWithGroup = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
+	errNoGroups  = &rules.Refusal{Code: "group", Reason: "the leader is of a release before 0.14.0, and takes no group: upgrade it, or send the changes without one"}
+)
+
+func hasGroup(q *request) bool {
+	return slices.ContainsFunc(q.batch, func(s server.Submission) bool { return s.Group != 0 })
+}
 
 // A group is a run of one batch's changes with the same api.Submission.Group. It is guarded by the leader's mu.
 type group struct {
@@ -59,11 +67,13 @@ func (m *admitter) refusalInGroup(c logged, g *group) error {
 	if g.held == nil && g.refusal == nil {
 		g.held = map[entry.ID]error{}
 		for i, member := range g.changes {
-			if _, placed := m.placeOf(member); placed || g.decisions[i].Outcome != "" {
+			err := m.heldBack(member.Change, member.act())
+			if err == nil || g.decisions[i].Outcome != "" {
 				continue
 			}
-			if err := m.heldBack(member.Change, member.act()); err != nil {
-				g.held[member.id] = &fault{err, m.run, 1}
+			// One that was admitted before the hold stops no other, and meets its refusal only if it loses its place.
+			g.held[member.id] = &fault{err, m.run, 1}
+			if _, placed := m.placeOf(member); !placed {
 				g.refuseRest(g.held[member.id])
 			}
 		}

@@ -1,11 +1,13 @@
 package replica
 
 import (
-	"bytes"
+	"net/http"
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/replica/consensus"
+	"meridian.example/cadastre/internal/replica/holds"
 	"meridian.example/cadastre/internal/replica/operator"
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/rules"
@@ -60,7 +62,7 @@ func TestAPauseWaitsForAGroupThatIsPartlyAdmitted(t *testing.T) {
 		}
 	}()
 	g.eventually("the pause has begun", func() bool { return g.at(0).paused(1) != nil })
-	if !slices.ContainsFunc(l.unsaved(), func(e []byte) bool { return bytes.Equal(e, sale.Change.Bytes()) }) {
+	if waits := l.awaitsCovered(holds.List{Pause: new(api.Pause)}); !waits() {
 		t.Error("the pause can be confirmed before the sale is saved")
 	}
 	l.decide(t.Context(), b, func() {})
@@ -68,4 +70,41 @@ func TestAPauseWaitsForAGroupThatIsPartlyAdmitted(t *testing.T) {
 		t.Errorf("the pause parts the group: %v", refusal)
 	}
 	<-ended
+}
+
+func TestAGroupThatComesAfterAPauseDoesNotDelayIt(t *testing.T) {
+	g := newRegistry(t, 1)
+	sale := g.sale("20.0.0.0/24")
+	g.pause(0, true)
+	batch, l := inGroup(1, g.fresh(), sale), g.at(0).leader.Load()
+	waits := l.awaitsCovered(holds.List{Pause: new(api.Pause)})
+	b := l.newPendingBatch(attempt{}, batch, []logged{l.finder.submitted(batch[0].Change), l.finder.submitted(sale.Change)}, []bool{false, true})
+	l.mu.Lock()
+	l.admitRun(t.Context(), b, 1, rules.FewReads)
+	l.mu.Unlock()
+	if waits() {
+		t.Error("the pause waits for a badly signed sale")
+	}
+}
+
+func TestALeaderThatWouldIgnoreAGroupIsNotSentOne(t *testing.T) {
+	g := newRegistry(t, 3)
+	saved := g.fresh()
+	g.hold(g.save(0, saved))
+	from, old := g.leading(), g.follower()
+	group := g.at(old).group
+	g.stop(old)
+	mux, ended := http.NewServeMux(), make(chan error)
+	mux.HandleFunc(parcelPath, func(http.ResponseWriter, *http.Request) { t.Error("it is sent the group") })
+	listener := g.listenAt(g.peers[old].Addr)
+	go func() { ended <- group.Serve(t.Context(), listener, mux, g.logger()) }()
+	t.Cleanup(func() { check(t, <-ended) })
+	var decisions []decision
+	g.eventually("the call is answered", func() bool {
+		decisions = g.at(from).ask(t.Context(), consensus.Status{Leader: group.Self(), Term: 1, Reign: t.Context()}, inGroup(1, saved, g.fresh()), submitTimeout)
+		return t.Failed() || !decisions[1].Again
+	})
+	if decisions[0].Outcome != api.Saved || decisions[1].Outcome != api.Refused || decisions[1].Retry {
+		t.Errorf("got %+v", decisions)
+	}
 }

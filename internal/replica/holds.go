@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -225,12 +226,9 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
-	covered := func(b []byte) bool {
-		c, err := entry.ParseChange(b)
-		return err == nil && list.Refusal(c, time.Time{}) != nil
-	}
+	waits := l.awaitsCovered(list)
 	// A round that is taken back goes from the cosigners to the line, so they are looked at in that order.
-	for l.mayLackRound(ctx) || slices.ContainsFunc(l.unsaved(), covered) {
+	for l.mayLackRound(ctx) || waits() {
 		if l.ctx.Err() != nil {
 			return errNotLeading
 		}
@@ -241,8 +239,22 @@ func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	return nil
 }
 
-// unsaved returns the entries of the draft, of the open rounds, and of the groups that no new hold stops.
-func (m *admitter) unsaved() [][]byte {
+// awaitsCovered returns a test of whether a change that list covers may yet be saved. Only the groups that are
+// cleared by now count. A later one has met the list, and a stream of those would keep the test true.
+func (m *admitter) awaitsCovered(list holds.List) func() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	earlier := maps.Clone(m.cleared)
+	return func() bool {
+		return slices.ContainsFunc(m.unsaved(earlier), func(b []byte) bool {
+			c, err := entry.ParseChange(b)
+			return err == nil && list.Refusal(c, time.Time{}) != nil
+		})
+	}
+}
+
+// unsaved returns the entries of the draft, of the open rounds, and of those of some groups that are still cleared.
+func (m *admitter) unsaved(groups map[*group]bool) [][]byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	entries := slices.Clone(m.next.entries)
@@ -251,9 +263,9 @@ func (m *admitter) unsaved() [][]byte {
 			entries = append(entries, p.round.entries...)
 		}
 	}
-	for g := range m.cleared {
-		for _, c := range g.changes {
-			entries = append(entries, c.Bytes())
+	for g := range groups {
+		for i := 0; m.cleared[g] && i < len(g.changes); i++ {
+			entries = append(entries, g.changes[i].Bytes())
 		}
 	}
 	return entries

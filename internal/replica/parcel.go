@@ -17,6 +17,8 @@ const (
 	// parcelPath takes an attempt and any number of batches. The reply's header comes once they
 	// are admitted, and then an [answer] for each, on a line of its own.
 	parcelPath = "/replica/parcel/v1"
+	// groupsPath is parcelPath for a parcel with a group. A leader that would ignore the group lacks it.
+	groupsPath = "/replica/parcel/v2"
 	// submitPath takes an attempt and one batch, and gives its decisions. Releases 0.7.0 and 0.8.0 have no other.
 	submitPath = "/replica/submit"
 	closedPath = "/replica/closed"

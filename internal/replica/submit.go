@@ -244,7 +244,11 @@ func (u *submitter) ask(ctx context.Context, status consensus.Status, batch []se
 		return u.finder.refuseAll(ctx, batch, *refusal)
 	}
 	for {
-		if decisions := u.outbox.send(ctx, status, batch); decisions != nil {
+		decisions := u.outbox.send(ctx, status, batch)
+		if slices.Contains(decisions, undone(errNoGroups)) { // no leader has looked whether they are saved
+			return u.finder.refuseAll(ctx, batch, undone(errNoGroups))
+		}
+		if decisions != nil {
 			return decisions
 		}
 		if !slices.ContainsFunc(batch, u.finder.isOpen) { // as on arrival
