@@ -36,6 +36,33 @@ func TestReplacedKeyStaysOutThoughEveryDiskIsLost(t *testing.T) {
 	g.eventually("Raft has the replacement again, so that it can be repeated", replace)
 }
 
+func TestReplacementOutlastsTheThreeReplicasThatHeldIt(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 5)
+	g.hold(g.save(0, g.fresh()))
+	// The replaced replica is one of the two that miss it, so its key would make their majority.
+	swap := operator.Replacement{Old: g.keys[0].Public(), New: peer.Member{Key: testKey("newcomer").Public(), Addr: freeAddr(t)}}
+	g.loseWithThreeReplicas(func(i int) {
+		g.eventually("the replacement is confirmed", func() bool { return g.operator(i, operatorKey).Replace(t.Context(), swap) == nil })
+	})
+	old := g.take(0)
+	defer func() { old.cancel(); <-old.done }()
+	hasPlace := func(i int) {
+		g.eventually("the new key has the place", func() bool { return g.at(i).group.Client(1).Member == swap.New })
+	}
+	hasPlace(1)
+	hasPlace(2)
+	if <-old.done; !errors.Is(old.err, peer.ErrReplaced) {
+		t.Errorf("the replaced replica ended with %v", old.err)
+	}
+	g.start(3)
+	g.start(4)
+	g.hold(g.save(1, g.fresh()))
+	for i := 1; i < 5; i++ {
+		hasPlace(i)
+	}
+}
+
 // See journal/bugs/cluster-replaced-key-in-an-old-peer-list.md.
 func TestKnownIssueAnOldPeerListRevivesAReplacedKey(t *testing.T) {
 	testenv.Slow(t)

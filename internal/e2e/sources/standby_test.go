@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
@@ -123,6 +124,13 @@ func (s *standby) wantWholeRecovery() *recovery.Outcome {
 	if len(o.Record.Lost) > 0 || o.Record.Head.Size != uint64(len(s.log)) {
 		s.Fatalf("the record has %d of %d entries, and gives up %v", o.Record.Head.Size, len(s.log), o.Record.Lost)
 	}
+	s.wantReplicaToFill()
+	return o
+}
+
+// wantReplicaToFill returns the directory of a new replica that has completed its archive from the seed.
+func (s *standby) wantReplicaToFill() string {
+	s.Helper()
 	dir := filepath.Join(s.TempDir(), "replica")
 	ok(archive.Clone(filepath.Join(s.dir, workdir.SeedDir), dir))
 	replica := must(archive.Open(dir, archive.Options{Logger: slog.New(slog.DiscardHandler)}))
@@ -137,7 +145,7 @@ func (s *standby) wantWholeRecovery() *recovery.Outcome {
 			s.Fatal("a new replica cannot complete its archive")
 		}
 	}
-	return o
+	return dir
 }
 
 func (s *standby) wantRefusalBeforeSigning() {
@@ -368,6 +376,25 @@ func TestWhatOnlyTheOwnCopyHoldsIsReportedAndIsInTheSeedFromTheStart(t *testing.
 	if must(recovery.Run(t.Context(), s.options)); !s.seedHoldsFirstChunk(workdir.SeedDir) {
 		t.Error("only the own copy has the chunk")
 	}
+}
+
+// The replica and the verifier are on other machines, so neither has the directory's own copy.
+func TestEntriesThatEverySourceLostAfterAnAuditReachAReplicaAndAVerifier(t *testing.T) {
+	s := standBy(t)
+	audited := s.auditor(from(s.node.url))
+	audited.Purpose = audit.ForOperator
+	must(audited.Run(t.Context()))
+	disk := s.onDisk()
+	s.zeroOldEntries(disk)
+	s.serveRotten()
+	s.options.Sources = from(s.node.url, disk)
+	o := must(recovery.Run(t.Context(), s.options))
+	if len(o.Record.Lost) > 0 {
+		t.Fatalf("the record gives up %v", o.Record.Lost)
+	}
+	ok(os.RemoveAll(s.ownCopy()))
+	must(recheck.Recompute(t.Context(), "", nil, o.Verified, from(filepath.Join(s.dir, workdir.SeedDir), disk), nil))
+	must(recheck.Recompute(t.Context(), "", nil, o.Verified, from(s.wantReplicaToFill()), nil))
 }
 
 func TestWhatTheSourcesLoseAtTheFenceIsAddedToTheSeed(t *testing.T) {

@@ -65,6 +65,22 @@ var doubtfulChanges = map[string]func(*sharedLog) (uint64, ruling.Draft){
 		l.admitted(l.sale(1, 0), l.ordered(l.Key("owner0"))...)
 		return write("text"), voiding(robbery.Index)
 	},
+	"an edit of a record whose many parts a voided sale had dropped": func(l *sharedLog) (uint64, ruling.Draft) {
+		owner, note := l.Key("owner0"), entry.Fields{}.With("remarks", "x")
+		split := func(address int) uint64 {
+			edit := creation(l.holders[0], entry.KindHolding, blockOf(0), note)
+			edit.Action, edit.Addresses = entry.CodeEditRecord, must(number.Parse(fmt.Sprint("240.18.0.", address)))
+			return l.admitted(edit, owner).Index
+		}
+		l.admitted(creation(l.holders[0], entry.KindHolding, blockOf(0), bulkyFields("note")), owner)
+		for _, address := range []int{1, 3, 5} {
+			split(address)
+		}
+		robbery := l.admitted(l.sale(0, 1), owner, l.Key("owner1"), l.registrar)
+		l.admitted(l.sale(1, 0), l.ordered(owner)...)
+		l.admitted(creation(l.holders[0], entry.KindHolding, blockOf(0), entry.Fields{}.With("descr", "x").WithMergeFlag()), owner)
+		return split(7), voiding(robbery.Index)
+	},
 }
 
 func TestVoidLeavesToTheTrusteesWhatAMemberMayHaveSaved(t *testing.T) {

@@ -38,20 +38,26 @@ func TestARecoveryDoesNotCertifyASaleThatWitnessesFailedToDate(t *testing.T) {
 	}
 }
 
+// undatedSale logs a lapsed sale. All but the tolerated liars then show only the checkpoints after it, or only those before.
+func undatedSale(t *testing.T, showsLater bool) (*scene, uint64) {
+	s, in, _ := breakIn(t)
+	// The witnesses' earlier checkpoints are all from before the expiry.
+	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
+	for !rules.HasLapsed(sale, time.Now()) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
+	s.save(in)
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size > index == showsLater }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
+	s.options = s.attempt("second")
+	return s, index
+}
+
 // Every witness answers, so waiting would not help.
 func TestASaleThatNoAnswerCanDateIsListedAndCanBeVoided(t *testing.T) {
 	for name, showsLater := range map[string]bool{"too few cosigned its round": false, "most joined since": true} {
 		t.Run(name, func(t *testing.T) {
-			s, in, _ := breakIn(t)
-			// The witnesses' earlier checkpoints are all from before the expiry.
-			sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix()) + 2}
-			for !rules.HasLapsed(sale, time.Now()) {
-				time.Sleep(50 * time.Millisecond)
-			}
-			index := must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar")))).Index
-			s.save(in)
-			s.showOnly(func(r clock.Row) bool { return r.Tree.Size > index == showsLater }, s.witnesses[s.chain.Current().Config.Witnesses.Liars():]...)
-			s.options = s.attempt("second")
+			s, index := undatedSale(t, showsLater)
 			s.options.Irregular = findings.Void
 			_, f := s.refused(findings.UndecidedIrregular)
 			if f.Irregulars.Undated != 1 || f.Irregular[0].Index != index || f.FirstAlarm(f.Chain()) != nil {
@@ -62,6 +68,17 @@ func TestASaleThatNoAnswerCanDateIsListedAndCanBeVoided(t *testing.T) {
 				t.Error("the voided sale stands")
 			}
 		})
+	}
+}
+
+func TestASaleThatNoAnswerCanDateIsCertifiedOnlyOnceItIsKept(t *testing.T) {
+	s, index := undatedSale(t, false)
+	if _, f := s.refused(findings.UndecidedIrregular); f.Irregulars.Undated != 1 {
+		t.Errorf("the irregular changes are %+v", f.Irregulars)
+	}
+	s.options.Irregular = findings.Keep
+	if s.recover().Findings.Skipped(index) != nil {
+		t.Error("the kept sale falls")
 	}
 }
 
