@@ -105,7 +105,7 @@ func TestABackupHasEveryDocumentThoughTheyOutlastAReply(t *testing.T) {
 			copied := document.NewDir(archive.DocumentDir(dir))
 			for _, d := range docs {
 				if data, err := copied.Get(d.Key); err != nil || !bytes.Equal(data, d.Data) {
-					t.Fatalf("the backup lacks the document of entry %d: %v", d.Key.Index, err)
+					t.Fatalf("the backup lacks the document of entry %d: %v", d.Index, err)
 				}
 			}
 		})
