@@ -13,3 +13,5 @@
 **Test.** `TestAReplacementSignsNothingThatErasesItsOwnList`, seen failing.
 
 The find's script cannot be set up under version 7, which refuses the forged fields and has no pages to remove. A second model checked that the test, under version 6, is as strict. It plants the same page and runs no recovery, but fails as soon as the erasing change is sent, without which an intruder has nothing to log.
+
+**Checked** before 0.14.0, by a model that wrote neither fix nor test. The test is as strict as the script. With removals allowed at an AS number, it fails at the erasing change.

@@ -20,3 +20,5 @@ A second model found the first less strict than the script: it had no ruling, an
 **What was left.** An adoption of version 7 between the theft and the recovery, [since fixed](adoption-hides-what-fell-of-pages.md).
 
 **Wrong guesses.** At first a list of version 6 was drafted only if its pages had fallen too. When only the AS number falls they stand, and the notice then offered just the edit that the list had replaced. The writer now finds those pages in the log.
+
+**Checked** before 0.14.0, by a model that wrote neither fix nor test. `TestARulingListsASetWhosePageAStolenKeyHadSold` is as strict as the script. It fails once the findings leave out restored sets.

@@ -13,3 +13,5 @@
 **Test.** `TestARerunOfAFoldSettlesTheFirstChange`, seen failing. Its first forms, one of which was committed, failed with the fix too: they submitted the note itself, and had the colleague share the memory. Either ends the note.
 
 The find's script cannot run under version 7, since its relay waits for the bytes of a version 6 list. A second model checked the test against it: it has the same fold, colleague and rerun, and compares all members. It had been pinned to version 6, and now runs under 7 too.
+
+**Checked** before 0.14.0, by a model that wrote neither fix nor test. The test is as strict as the script, though a note stands for the broken link. With `Repeats` never true, it fails under both versions.

@@ -8,6 +8,6 @@
 
 **Fix.** A replica waits 2 s for its key files. The read goes on, one for each key, so a mount that is only slow still gives its key. A leader that cannot get the new key resigns. If the read hung, the request goes on to the next leader. If the key is missing, the operator is told so, and the next run finds another leader. The rotation that had failed took 3.5 s.
 
-**Not covered.** The operator's report at that replica lists its keys afresh, and still waits for the mount.
+**Not covered.** The operator's report at that replica lists its keys afresh, and still waits for the mount. That was fixed in 94e716ce: `TestAHungKeyFileDoesNotHangTheReport`.
 
 **Test.** `TestALeadersKeyFileThatHangsDoesNotStopARotation`.

@@ -8,7 +8,7 @@
 
 **Fix.** `Log.OnlyKept` asks a node for one entry of each tile, which an honest node serves only after checking the tile. If none passes, it reads the sources. An audit reports the damage. A recovery asks before its fence, and its seed carries those chunks. It asks again once writes have resumed, and adds what it finds to the seed, or exits 6 if that was delivered.
 
-**Left.** A lying node could pass by keeping one entry in 256, until [a later fix](own-copy-rests-on-one-nodes-word.md). The script known-k18-resumed-recovery-misses-damage wants the recovery refused, and so still fails: the entries are now handed on instead. The first test has its scene.
+**Left.** A lying node could pass by keeping one entry in 256, until [a later fix](own-copy-rests-on-one-nodes-word.md). The script known-k18-resumed-recovery-misses-damage wants the recovery refused, and so still fails: the entries are now handed on instead. `TestEntriesThatEverySourceLostAfterAnAuditReachAReplicaAndAVerifier` has its scene.
 
 **A wrong guess.** One tile of each block would not do. Blocks have no checksum, so a flipped bit can spoil a single tile.
 

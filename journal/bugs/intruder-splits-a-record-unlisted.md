@@ -16,4 +16,4 @@ Reading the whole record only once its stored form is large would be wrong: sale
 An intruder's transfers split a record too. Without the registrar's key they are `unapproved`. With it they are regular, and a ruling on that key lists them for review.
 That half has [a fix of its own](intruder-swells-a-path-unlisted.md).
 
-**Test.** `TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour`, `TestASkippedTransferPutsTooManyPartsInDoubt`, `TestEveryReplayFindsChangesThatSplitARecordPastItsLimit` and `TestWhatAnEarlierReleaseAdmittedSplitsNoRecordTooFar` in `internal/replay`.
+**Test.** `TestARecoveryUndoesTheSplittingOfARecordThatHidANeighbour`, `TestASkippedTransferPutsTooManyPartsInDoubt` ([since replaced](../tests-gone-since-0.11.md)), `TestEveryReplayFindsChangesThatSplitARecordPastItsLimit` and `TestWhatAnEarlierReleaseAdmittedSplitsNoRecordTooFar` in `internal/replay`.

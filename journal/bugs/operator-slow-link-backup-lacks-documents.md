@@ -13,3 +13,6 @@ A backup fails if its source could not be read, and exits with status 4 if it la
 
 **Test.** `TestRepliesThatAreCutShortStillBringEveryDocument`, `TestASecondSearchDoesNotFetchWhatTheFirstFound`, `TestASourceThatBreaksOffAtOnceIsNotAskedForEachDocument`,
 `TestALargeDocumentOnASlowLinkIsNoStallButAFloodIs`, `TestAStreamOutlastsItsServersLimitForAReply`, `TestABackupWhoseSourceBreaksOffIsNotPublished`, `TestABackupThatLacksADocumentIsKeptAndDoesNotExitWithZero`.
+
+**Checked** before 0.14.0, by a model that had no part in the fix. The script is outdated: no request for documents is now signed for its relay's URL. The tests above had the parts, and none a whole backup.
+`TestABackupHasEveryDocumentThoughTheyOutlastAReply` now compares 200 documents, after a server's time for a reply is up, and over replies that are cut. Each case fails without its half of the fix. It waits for no real 30 s.

@@ -9,4 +9,4 @@
 **Fix.** The recovery is also refused with `no-quorum` if a credible number of witnesses show a checkpoint from before the transfer, and too few show one from after it. Such witnesses did not join since, so more answers could date it.
 The audit still does not wait long for a slow witness, so the refusal can recur until the trustees decide.
 
-**Test.** `TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint` in `internal/recovery`.
+**Test.** `TestARecoveryDoesNotCertifyASaleAfterWhichTooFewWitnessesShowACheckpoint` in `internal/recovery`, [since replaced](../tests-gone-since-0.11.md).

@@ -1,4 +1,4 @@
-# A pause was lost when three replicas failed (open for a replacement)
+# A pause was lost when three replicas failed
 
 **Found by** a model that read the manual of 0.7.0, which admitted it in a page on consensus and listed it nowhere else.
 
@@ -10,7 +10,7 @@ A second way needs a leap of the term that 10 witnesses never heard of. The next
 **Cause.** Three replicas may go on if the witnesses have seen nothing that they lack. That protects every round, and the witnesses never see a pause or a replacement.
 
 **Fix.** A quorum of witnesses stores the pause before the operator is answered, and a new leader hears them before it admits a change. That closes both ways.
-[holds](../holds.md) has the design, and says why it does not help a replacement, which stays open.
+[holds](../holds.md) has the design, and says why it does not help a replacement.
 
 | Considered | Why not |
 |---|---|
@@ -20,4 +20,4 @@ A second way needs a leap of the term that 10 witnesses never heard of. The next
 | Have a quorum of witnesses store a count of such commands before the operator is answered | This is the missing fact, but with the holders gone the three know only that they lack something. They must then refuse transfers until an operator speaks, or the witnesses must store the command itself. The second is the fix. |
 
 **Test.** `TestPauseOutlastsTheThreeReplicasThatHeldIt` and `TestResumedPauseDoesNotComeBackWithOldReplicas` in `internal/replica`.
-For a replacement, `TestKnownIssueCommandThatNoWitnessSawIsLostWithThreeReplicas` is still expected to fail.
+A replacement was [fixed later](suspect-q06-replaced-key-comes-back.md): `TestReplacementOutlastsTheThreeReplicasThatHeldIt`.

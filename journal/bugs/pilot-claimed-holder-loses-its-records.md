@@ -13,3 +13,5 @@
 **Cost.** The trustees check one more list for each claim. If they pass over it, the records fall, as their ruling says.
 
 **Not taken.** Excepting the changes unasked, or offering them in the member's notice. The thief signs with the same key, and only the old database tells which are genuine, so a notice would ask a victim to sign the thief's route.
+
+**Checked** before 0.14.0, by a model that wrote neither fix nor test. The test demands the row, route and assignment, as the script does, and that the thief's route falls. It fails once `rule` names no claimed holder. It follows the new step, so it does not show that the old steps are safe: they are not.

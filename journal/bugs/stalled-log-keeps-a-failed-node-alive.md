@@ -8,6 +8,6 @@
 
 **Fix.** A failed fsync ends the process after 2 s, whether or not its line is written. Meanwhile no other fsync returns, since one may succeed though the data is lost. A node's last error goes through the queue. Other commands still wait for their reader, which may be a pager.
 
-**Not covered.** Under `--json` the last error also goes to standard output, with no time limit.
+**Not covered.** Under `--json` the last error also goes to standard output, with no time limit. That was [fixed later](cluster-failed-node-waits-for-its-json.md).
 
 **Test.** `TestAStalledLogDoesNotKeepAProcessAliveAfterAFailedFsync` and `TestANodeThatFailsExitsThoughNobodyReadsItsLog`.
