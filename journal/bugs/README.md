@@ -691,7 +691,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
-| [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed (open for a replacement) |
+| [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed |
 | [personal-columns-run-together](personal-columns-run-together.md) | Columns such as `PhoneNumber` went into the permanent log |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
 | [pilot-appointment-seizes-members-and-pool](pilot-appointment-seizes-members-and-pool.md) | Trustees who signed a custodian's appointment could be signing away members and the pool |
@@ -1009,6 +1009,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-export-delegates-a-zone-twice](spec-export-delegates-a-zone-twice.md) | An RPSL export had two `domain` objects for one zone |
 | [spec-import-drops-members-by-reference](spec-import-drops-members-by-reference.md) | An import dropped the members that join a set by `mbrs-by-ref` |
 | [spec-leading-zero-is-octal](spec-leading-zero-is-octal.md) | `--max-length 024` was saved as 20 |
+| [spec-mapped-prefix-stops-a-comparison](spec-mapped-prefix-stops-a-comparison.md) | One ROA for an IPv4-mapped prefix stops `route compare` (open) |
 | [spec-no-warning-of-invalid-part](spec-no-warning-of-invalid-part.md) | Nothing warned that a part becomes invalid when a more specific route stays |
 | [spec-rdap-domain-not-referred](spec-rdap-domain-not-referred.md) | RDAP and WHOIS did not say where a reverse zone had gone |
 | [spec-reconcile-empties-large-set-meanwhile](spec-reconcile-empties-large-set-meanwhile.md) | During a clean `reconcile`, a large AS set did not exist for seconds |
@@ -1017,6 +1018,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-reconcile-takes-new-ids-for-sales](spec-reconcile-takes-new-ids-for-sales.md) | `reconcile` took fresh opaque ids for a sale of every block |
 | [spec-several-keys-mean-the-first](spec-several-keys-mean-the-first.md) | A `.pub` file with several keys meant its first |
 | [spec-whois-proves-routes-absent](spec-whois-proves-routes-absent.md) | WHOIS "proved" that a block had no more specific routes when it had some |
+| [spec-zone-changes-under-one-serial](spec-zone-changes-under-one-serial.md) | A reverse zone changes under one serial (open) |
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
