@@ -37,7 +37,7 @@ type Change struct {
 	// AsSeen has the leader refuse a transfer that would drop an assignment or routing which was
 	// written after its stamp, unless it is an order. It is the submitter's choice, so a file has it only with InDoubt.
 	AsSeen bool
-	// Group is as in api.Submission, for neighbours in one call of SubmitMany that fit in one request. No file has it.
+	// Group is as in api.Submission, for neighbours in one call of SubmitMany that pass Check and fit in one request. No file has it.
 	Group uint32
 	// Keeps says that the drafter meant a creation or a new contact to take nothing from one that exists, and
 	// Replaces that it may. Neither is signed, and a program that signs a file may drop them: see MayReplace.

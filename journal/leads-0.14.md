@@ -36,3 +36,19 @@ From a model that tested them.
 | A follower that is still before version 7 answers `set:` with 400, which a client behind a balancer takes as lasting | Untried |
 | Pipelined lookups ignore a URL's user and password | Untried |
 | TLS, Varnish, report.html, `reconcile`, the Go load across a recovery, and most of the manual's examples | Untried by the tester |
+
+## Groups, names and exports
+
+From a model that tested the fixes to them.
+
+| Lead | Outcome |
+|---|---|
+| In a cluster that mixed 0.12.0 with this release, one replica stayed out of reach after a kill or a pause | Seen once, with no log kept, in a run that had also taken two directories back to 0.12.0. Not seen in 224 further faults on mixed clusters. |
+| Behind a proxy that passes only GET, a name that nobody has gives an error, where 0.13.0 gave its denial | Seen. `/v1/names` takes a POST. |
+| A claimed holder is not found by a key that a later dump gave it | Seen. It is [denied only as a handle](bugs/organisation-key-proven-absent.md), and no test asks for more now. |
+| No test fails if the `reconcile` command stops asking for groups | Seen by breaking it. The tests set `Plan.Groups` themselves. |
+| A group also goes on past a change that a replica finds too late, and is parted if its documents overfill a request | By reading |
+| A member of a group gets a lasting refusal if the search for an earlier one's copy was only busy | By reading |
+| `change show` can label a holder with its imported key after that has moved | By reading |
+| An id whose organisation has moved to it, and which then changes all its numbers in one dump, may be matched with the key's first holder | Untried |
+| A server that lacks a draft's original gives no date, where another gives one | By reading |

@@ -240,3 +240,13 @@ func TestAChangePastTheLimitOnConnectionsIsRefused(t *testing.T) {
 		t.Errorf("it gets status %d", resp.StatusCode)
 	}
 }
+
+func TestNothingOfAGroupFollowsAMalformedChange(t *testing.T) {
+	r := servertest.New(t)
+	change := r.Change(&entry.AddNumbers{Range: servertest.Range("AS1")}, "registrar")
+	group := []api.Submission{{Entry: []byte("junk"), Group: 1}, {Entry: change.Bytes(), Group: 1}}
+	status, body := exchange(dialFrom(t, 2, r.URL()), post(api.PathSubmit, string(must(json.Marshal(api.SubmitRequest{Changes: group})))))
+	if status != http.StatusBadRequest {
+		t.Errorf("got %d: %s", status, body)
+	}
+}

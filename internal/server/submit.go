@@ -63,7 +63,7 @@ func (s *Server) takeChanges(ctx *fasthttp.RequestCtx, decide decider) error {
 	})
 }
 
-// save always replies with results: once a change may be on its way, only its
+// save replies with results once a change may be on its way, since only its
 // own result may say what became of it. It calls release when the work has ended.
 func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api.Submission, decide decider, release func()) error {
 	reply := api.SubmitReply{Results: make([]api.Result, len(changes))}
@@ -73,6 +73,10 @@ func (s *Server) save(ctx *fasthttp.RequestCtx, arrived time.Time, changes []api
 		change, err := entry.ParseChange(sent.Entry)
 		if len(sent.Documents) > 0 && !s.mayCarryDocuments(ctx) {
 			err = direct.ErrPlainCall
+		}
+		if err != nil && sent.Group != 0 { // the rest of its group must not go on, and only a leader can tell that they are not saved
+			release()
+			return failure(api.CodeBadRequest, "no change was taken, since number %d is in a group, and: %v", i+1, err)
 		}
 		if err != nil {
 			reply.Results[i] = api.Result{Outcome: api.Refused, Reason: err.Error()}
