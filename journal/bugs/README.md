@@ -391,6 +391,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [gavel-upgrade-drops-the-progress-from-before-a-loss](gavel-upgrade-drops-the-progress-from-before-a-loss.md) | An upgrade dropped the progress from before a loss |
 | [gifted-victim-that-sells-is-not-listed](gifted-victim-that-sells-is-not-listed.md) | A victim that got a forged gift, and then sold its numbers, was not listed |
 | [given-up-entry-keeps-its-document](given-up-entry-keeps-its-document.md) | A document whose entry was given up could not be erased |
+| [group-goes-on-past-a-malformed-change](group-goes-on-past-a-malformed-change.md) | A group went on past a malformed change |
 | [group-member-keeps-a-pause-from-being-confirmed](group-member-keeps-a-pause-from-being-confirmed.md) | Any member could keep a pause or hold from being confirmed |
 | [group-moved-key-names-the-wrong-holder](group-moved-key-names-the-wrong-holder.md) | An organisation's key that had moved named its former holder |
 | [group-old-leader-ends-unsold-routes](group-old-leader-ends-unsold-routes.md) | During an upgrade, a pause made `reconcile` end the routes of unsold numbers |
