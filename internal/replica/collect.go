@@ -64,16 +64,14 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		}
 		return feed(ctx, to, term, round)
 	}
-	allowed := l.raft.Holds
-	if l.line.Load().base().epoch().Number < epoch.Number {
-		carried := l.keeper.Load().Carry(l.ctx)
-		allowed = func() bool { return carried() && l.raft.Holds() }
-	}
 	options := cosign.Options{
 		Prove: l.replica.archive.Log.ProveConsistency, Push: push, Client: l.replica.cosigners,
-		Allowed: allowed, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
+		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
 		CopyFirst: l.canBeLost,
 		StockLast: true, // unless push has the mirrors wait
+	}
+	if l.line.Load().base().epoch().Number < epoch.Number {
+		options.Ready = l.keeper.Load().Carry()
 	}
 	if line := *l.line.Load(); len(line) > 1 && line[len(line)-2].epoch().Number == epoch.Number {
 		options.Before = signer.Sign(line[len(line)-2].tree)

@@ -216,3 +216,32 @@ func (g *registry) fenceForNewWitnesses() *trust.Record {
 	}
 	return g.fenceFor(func(c *trust.Config) { c.Witnesses.Members = newcomers })
 }
+
+// A leader that knew of no fence would resign again and again, and never take the record that ends the outage.
+func TestALeaderThatCannotLeaveTheHoldsWithAnEpochHearsOfItsFence(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	record := g.fenceForNewWitnesses()
+	g.silence("w7", "w8", "mirror")
+	c := g.operator(0, operatorKey)
+	g.eventually("the record is logged", func() bool {
+		briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = c.Upkeep(briefly, record) // its epoch cannot open
+		return g.at(0).line.Load().tip().epoch().Number == record.Epoch
+	})
+	chain, w5 := g.at(0).line.Load().tip().chain, record.Config.Witnesses.Members[0]
+	order := chain.Current().Fence("upkeep")
+	order.Sign(trusteeKey)
+	check(t, g.at(0).cosigners.OpenEpoch(t.Context(), w5, chain))
+	_, err := g.at(0).cosigners.Fence(t.Context(), w5, chain, order)
+	check(t, err)
+	g.eventually("the leader has the order, and tells which witnesses answer", func() bool {
+		l := g.at(0).leader.Load()
+		if l == nil {
+			return false
+		}
+		a := l.asking.Load()
+		return a != nil && a.epoch == record.Epoch && a.Fence() != nil && a.Signers()[1].Signing && !a.Signers()[2].Signing
+	})
+}

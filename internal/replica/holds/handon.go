@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"meridian.example/cadastre/internal/sleep"
@@ -143,26 +142,33 @@ func (k *Keeper) offerToNext(ctx context.Context, list *gate.HoldList) error {
 
 // Carry makes sure that the witnesses of the keeper's own epoch, which an upkeep is opening, keep the list. They
 // may have refused it from HandOn. Once they have seen that epoch's first round, no leader asks the old witnesses,
-// so that round must wait for carried, which blocks. It reports false if ctx or the keeper ends first.
-func (k *Keeper) Carry(ctx context.Context) (carried func() bool) {
-	return sync.OnceValue(func() bool {
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		defer context.AfterFunc(k.ctx, stop)()
-		if k.AwaitHeard(ctx) != nil {
-			return false
+// so that round must wait until carried is closed.
+func (k *Keeper) Carry() (carried <-chan struct{}) {
+	done := make(chan struct{})
+	go func() {
+		if k.carry() == nil {
+			close(done)
 		}
-		c, witnesses := k.Copy(), k.epoch.Config.Witnesses
-		if c.edition().Number == 0 {
-			return true
-		}
-		// No edit is confirmed under number 1, so this edition undoes none.
-		list := gate.NewHoldList(k.epoch, 1, c.In(k.epoch.Number).marshal(), k.LogKey)
-		_, err := k.poll(ctx, witnesses, inAnyRound(witnesses), func(w trust.Cosigner) (*gate.HoldList, error) {
-			return nil, k.leaveWith(w, list)
-		})
-		return err == nil
+	}()
+	return done
+}
+
+func (k *Keeper) carry() error {
+	ctx, stop := context.WithCancel(k.ctx)
+	defer stop()
+	if err := k.AwaitHeard(ctx); err != nil {
+		return err
+	}
+	c, witnesses := k.Copy(), k.epoch.Config.Witnesses
+	if c.edition().Number == 0 {
+		return nil
+	}
+	// No edit is confirmed under number 1, so this edition undoes none.
+	list := gate.NewHoldList(k.epoch, 1, c.In(k.epoch.Number).marshal(), k.LogKey)
+	_, err := k.poll(ctx, witnesses, inAnyRound(witnesses), func(w trust.Cosigner) (*gate.HoldList, error) {
+		return nil, k.leaveWith(w, list)
 	})
+	return err
 }
 
 // leaveWith offers a list to a witness, unless that keeps the same in any edition.

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/witness/cosign/tally"
 	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
@@ -98,6 +99,8 @@ func (a *asker) run(ctx context.Context, l lane) {
 // awaitTurn reports whether the lane has something to ask for in r, once it may.
 func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 	switch {
+	case !a.awaitReady(ctx, r, l):
+		return false
 	case a.mirror: // at once, or a lost round would have no copy
 		return true
 	case a.to.Stock:
@@ -108,6 +111,32 @@ func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 		return !r.AwaitsCopy() && !r.has(tally.Escrowed)
 	}
 	return r.await(ctx, tally.Escrowed) && a.wants(r) != tally.Wants{}
+}
+
+// awaitReady waits for Options.Ready, and reports false if r or ctx ends first. That may never
+// come, so meanwhile it finds out what a call would have shown: the cosigner's health, and any fence.
+func (a *asker) awaitReady(ctx context.Context, r *Round, l lane) bool {
+	ready := a.collector.options.Ready
+	if ready == nil || isClosed(ready) || a.mirror && a.collector.plan.Escrows {
+		return true
+	}
+	if l != cosigning { // one lane is enough for the checks
+		select {
+		case <-ready:
+		case <-r.superseded:
+		case <-ctx.Done():
+		}
+		return isClosed(ready)
+	}
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for sleep.For(waiting, checkEvery) {
+			a.checkFence(ctx)
+		}
+	}()
+	a.checkHealthUntil(ctx, r, ready)
+	return isClosed(ready)
 }
 
 func (a *asker) wants(r *Round) tally.Wants {

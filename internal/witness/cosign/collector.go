@@ -41,6 +41,8 @@ type Options struct {
 	// Allowed, if set, is asked just before each request is written, and may
 	// block. If it says no, the request is not sent.
 	Allowed func() bool
+	// Ready, if set, holds every round back from the witnesses until it is closed, and from mirrors that need no votes.
+	Ready <-chan struct{}
 	// StockLast holds each new checkpoint back from stock witnesses until a quorum
 	// of mirrors has cosigned it, or Push waits for [Round.Witnessed]. An epoch that escrows has its own order.
 	StockLast bool
