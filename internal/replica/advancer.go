@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/codec"
 	"meridian.example/cadastre/internal/peer"
@@ -89,7 +91,7 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	i := l.find(rd.from)
 	switch {
 	case a.trail.leftBehind(rd.from, l) || l.find(rd.to) >= 0:
-		return nil
+		return a.keepDocuments(rd, l.base())
 	case i < 0 && rd.from.Size == l.base().size():
 		return invalid(rd.from.Size, "the round does not extend the saved checkpoint")
 	case i < 0:
@@ -128,6 +130,18 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	opened.openedAt = time.Now()
 	a.line.Store(l.with(i, &opened))
 	return nil
+}
+
+// keepDocuments stores those of a saved round that a catch-up has overtaken. That brought
+// only the entries, and Raft's log may have the last copy of the rest.
+func (a *advancer) keepDocuments(rd *round, saved *sealedState) error {
+	if len(rd.documents) == 0 || rd.to.Size > saved.size() || !startsWith(a.archive.Log, rd.to) {
+		return nil
+	}
+	return a.archive.Documents.Put(slices.DeleteFunc(rd.documents, func(d document.Document) bool {
+		i := d.Index - rd.from.Size
+		return i >= uint64(len(rd.entries)) || !d.Matches(d.Data) || a.archive.Erasures().Withholds(d.Key, rd.entries[i])
+	})...)
 }
 
 // chainOf returns the chain that ends with the epoch of a round that starts at place i.
