@@ -13,19 +13,20 @@ import (
 // fetches it, as saved history, when the next command shows the gap.
 type blanker struct {
 	erased func(document.Key) bool
-	// stored returns the size of the checkpoint on the archive's disk. Raft must keep whatever is not before that.
-	stored func() uint64
+	// stored returns the checkpoint on the archive's disk. Raft must keep a later round, or a rival of the same size.
+	stored func() checkpoint.Tree
 }
 
 // Command implements consensus.Blanker.
 func (b blanker) Command(command []byte) []byte {
-	in := codec.NewReader(command)
+	in, stored := codec.NewReader(command), b.stored()
 	// Most rounds are beyond the stored size, and need not be parsed.
-	if in.Byte() != commandRound || in.Uint() >= b.stored() {
+	if in.Byte() != commandRound || in.Uint() >= stored.Size {
 		return nil
 	}
 	rd, err := parseRound(command[1:])
-	if err != nil || rd.to.Size >= b.stored() || !slices.ContainsFunc(rd.documents, func(d document.Document) bool { return b.erased(d.Key) }) {
+	if err != nil || rd.to.Size >= stored.Size && rd.to != stored ||
+		!slices.ContainsFunc(rd.documents, func(d document.Document) bool { return b.erased(d.Key) }) {
 		return nil
 	}
 	return blankRound(len(command))

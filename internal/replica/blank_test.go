@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/durable"
@@ -108,9 +109,13 @@ func TestOnlyAStoredRoundWithAnErasedDocumentIsBlanked(t *testing.T) {
 	snapshot := appendList(nil, [][]byte{{commandHolds}, rd.command()})
 	for _, c := range []struct {
 		erased, want bool
-		stored       uint64
-	}{{true, true, 9}, {false, false, 9}, {true, false, 7}, {true, false, 5}} {
-		b := blanker{erased: func(document.Key) bool { return c.erased }, stored: func() uint64 { return c.stored }}
+		stored       checkpoint.Tree
+	}{
+		{true, true, checkpoint.Tree{Size: 9}}, {false, false, checkpoint.Tree{Size: 9}}, {true, false, checkpoint.Tree{Size: 5}},
+		{true, true, rd.to}, // the erasure's own checkpoint may have found no room
+		{true, false, checkpoint.Tree{Size: 7, Root: checkpoint.Hash{1}}},
+	} {
+		b := blanker{erased: func(document.Key) bool { return c.erased }, stored: func() checkpoint.Tree { return c.stored }}
 		got := b.Snapshot(snapshot)
 		if (got != nil) != c.want || c.want && (len(got) != len(snapshot) || bytes.Contains(got, details)) {
 			t.Errorf("%+v gives %q", c, got)

@@ -22,8 +22,8 @@ type persister struct {
 	log     *slog.Logger
 	stored  chan struct{} // wakes run for an open round
 
-	// size is that of the archive's checkpoint, for those who cannot wait for mu.
-	size atomic.Uint64
+	// tree is that of the archive's checkpoint, or nil, for those who cannot wait for mu.
+	tree atomic.Pointer[checkpoint.Tree]
 
 	mu        sync.Mutex
 	persisted checkpoint.Number // of the archive's checkpoint, once this process has written it
@@ -80,6 +80,13 @@ func (s *persister) persist(p *sealedState) error {
 		return err
 	}
 	s.persisted = p.number()
-	s.size.Store(p.size())
+	s.tree.Store(new(p.tree))
 	return nil
+}
+
+func (s *persister) storedTree() (tree checkpoint.Tree) {
+	if stored := s.tree.Load(); stored != nil {
+		return *stored
+	}
+	return tree
 }

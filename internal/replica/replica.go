@@ -247,7 +247,9 @@ func (r *Replica) assemble() {
 	r.lost = &lostRounds{archive: r.archive, group: group, web: r.web, dropped: r.dropped, limits: &r.limits, copyURLs: r.copies.urls}
 	r.fence = &fenceWatch{progress: progress, dir: cfg.Dir, write: durable.WriteFile, cosigners: r.cosigners, leader: &r.leader, limits: &r.limits, log: r.log}
 	r.persister = &persister{progress: progress, archive: r.archive, log: r.log, stored: make(chan struct{}, 1)}
-	r.persister.size.Store(r.known.Load().number().Size)
+	if note := r.known.Load().note; note != nil {
+		r.persister.tree.Store(new(note.Tree))
+	}
 	r.handover = &handover{
 		progress: progress, group: group, cosigners: r.cosigners, logKeys: &r.logKeys, archiveDisk: &r.archiveDisk,
 		node: &r.node, trouble: &r.trouble, raftStatus: r.raftStatus, log: r.log,
@@ -291,7 +293,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Replacements: r.surveyor.witnessedReplacements,
-		Blanker:      blanker{erased: r.archive.Documents.Erased, stored: r.persister.size.Load},
+		Blanker:      blanker{erased: r.archive.Documents.Erased, stored: r.persister.storedTree},
 		Overloaded:   r.outbox.isOverloaded,
 		Pressed:      func() bool { return r.roundTimes.Load().Pressed() },
 	})

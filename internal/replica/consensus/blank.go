@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -92,14 +93,24 @@ func (n *Node) BlankLog() error {
 		if !ok {
 			return nil
 		}
-		if blankRecord(n.cfg.Blanker, body) {
-			if _, err := file.WriteAt(appendBlock(nil, body), int64(contents.Len()-len(rest))); err != nil {
+		if blanked := slices.Clone(body); blankRecord(n.cfg.Blanker, blanked) {
+			if err := overwrite(file, int64(contents.Len()-len(rest)), rest[:len(rest)-len(after)], appendBlock(nil, blanked)); err != nil {
 				return err
 			}
 			durable.Sync(file)
 		}
 		rest = after
 	}
+}
+
+// overwrite first writes the old block over itself. A file system that copies on write then runs out of
+// room where that does no harm, and not in the middle of the new block, which would end the log there.
+func overwrite(file io.WriterAt, at int64, old, block []byte) error {
+	if _, err := file.WriteAt(old, at); err != nil {
+		return err
+	}
+	_, err := file.WriteAt(block, at)
+	return err
 }
 
 // blankRecord edits one block of the file, and reports whether it had erased data.
