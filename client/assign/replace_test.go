@@ -323,3 +323,14 @@ func TestALateStepDoesNotUndoASyncWhoseClockWasSetBack(t *testing.T) {
 	must(s.c.Pending().KeepBatch([]*entry.Change{late.Change}))
 	s.outlasts(late)
 }
+
+func TestALostRowThatTheNextFileCrossesFailsNoRun(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.match(Options{}, "10.1.0.0/27")
+	s.delay(s.plan(rowsOf("10.1.0.0/27", across), Options{Prune: true}))
+	s.match(Options{Prune: true}, lower)
+	if s.deliver(); len(s.records()) != 1 {
+		t.Errorf("the late row was saved: %q", s.records())
+	}
+}

@@ -171,7 +171,7 @@ func (u unsettled) overtake(piece state.Record, want map[string]string) map[stri
 }
 
 // unwanted returns the records that an unsettled step would create, and that the registry
-// lacks and the plan does not create. One that the leader would refuse even after pruning is left out.
+// lacks and the plan does not create. One that the leader would refuse once the rows are saved is left out.
 func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, standIns []standIn, found matching) (names []entry.Name) {
 	known := map[entry.Name]bool{}
 	for _, piece := range existing {
@@ -182,10 +182,8 @@ func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows [
 	}
 	staying := found.leftovers()
 	for _, row := range rows {
-		if len(found.pieces[row.Range]) == 0 {
+		if len(found.pieces[row.Range]) == 0 || found.isNamed(row) {
 			known[row.name()] = true
-		}
-		if found.isNamed(row) {
 			staying = append(staying, placed{Range: row.Range})
 		}
 	}
