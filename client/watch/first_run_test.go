@@ -163,11 +163,12 @@ func TestAHistoryThatNeverEndsLeavesTheWatchToTheLog(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	s.options.Trouble, s.options.Believes, s.options.BelieveHistory = func(error) {}, func(*state.Holder) {}, true
-	start := starter{client: c, options: &s.options, historyPatience: time.Millisecond}
-	m, err := start.start(ctx, Target{Holder: "ALICE"})
+	start, err := begin(ctx, c, &s.options, []Target{{Holder: "ALICE"}})
 	logtest.Must(t, err)
-	logtest.Must(t, start.settle(ctx))
-	if !m.filter.Contacts.Keys[key("ALICE")].Counts {
+	start.historyPatience = time.Millisecond
+	pasts, err := start.readPasts(ctx)
+	logtest.Must(t, err)
+	if start.settle(pasts, c.Chain()); len(pasts) != 1 || !start.members[0].filter.Contacts.Keys[key("ALICE")].Counts {
 		t.Error("the holder's key does not count")
 	}
 }

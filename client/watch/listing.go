@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -82,21 +81,19 @@ func thresholdThen(then, now, listed int) int {
 	return max(then, listed)
 }
 
-// settle gives each listed member its contacts.
-func (s *starter) settle(ctx context.Context) error {
-	pasts, err := s.readPasts(ctx)
-	if err != nil {
-		return fmt.Errorf("checking the registry's list of contacts against the log: %w", err)
-	}
+// settle gives each listed member its contacts. One that has no past gets the registry's list as it is.
+func (s *starter) settle(pasts map[entry.HolderID]*past, chain *trust.Chain) {
 	for _, l := range s.listings {
-		m, id, chain := l.member, l.member.filter.Holder, s.client.Chain()
-		then, now := pasts[id].powersBefore(m.next, id, chain), pasts[id].powersBefore(math.MaxUint64, id, chain)
+		m, id := l.member, l.member.filter.Holder
+		then, now := powers{Holder: &l.holder}, powers{Holder: &l.holder}
+		if p := pasts[id]; p != nil {
+			then, now = p.powersBefore(m.next, id, chain), p.powersBefore(math.MaxUint64, id, chain)
+		}
 		if l.known == nil || s.options.Relist {
 			s.takeContacts(l, then, now)
 		}
 		m.filter.Contacts.BelieveDemand(thresholdThen(then.demand, now.demand, rules.DemandIn(&entry.SetFields{Fields: entry.NewFields(l.holder.Fields)})), m.next)
 	}
-	return nil
 }
 
 // takeContacts counts the listed keys that the holder's past bears out, less those that have been

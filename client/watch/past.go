@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/keyring"
 	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 
@@ -40,9 +42,6 @@ func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
 // Any of a holder's fields can supersede a change to its demand.
 func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == entry.CodeSetFields }
 
-// longLog is the size from which the member is told why the watch is slow to start.
-const longLog = 1 << 22
-
 // readPasts reads the whole log once, for all the listed holders. Nothing less shows that no removal of a key is left out.
 func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, error) {
 	pasts, unread := map[entry.HolderID]*past{}, map[entry.HolderID]*past{}
@@ -64,9 +63,6 @@ func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, erro
 	}
 	if len(unread) == 0 {
 		return pasts, nil
-	}
-	if size := s.size(); size > longLog && !s.options.BelieveHistory {
-		s.options.Trouble(fmt.Errorf("the log's %d entries are read to check the contacts, and events are reported after that: --believe-history is quicker, and takes the replicas' word", size))
 	}
 	return pasts, s.readLog(ctx, unread)
 }
@@ -97,7 +93,7 @@ func (s *starter) readHistory(ctx context.Context, id entry.HolderID) (*past, er
 	return p, nil
 }
 
-// readLog fills in pasts up to the client's checkpoint.
+// readLog fills in pasts up to the client's checkpoint. That can take hours, so it keeps its place through an outage or a new epoch.
 func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) error {
 	ctx, cancel := context.WithCancel(ctx) // which ends the questions to slow mirrors
 	defer cancel()
@@ -111,10 +107,16 @@ func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) e
 	for id := range pasts {
 		filters = append(filters, &filter.Filter{Holder: id})
 	}
-	for next := uint64(1); next < head.Tree.Size; {
+	for next, failures := uint64(1), 0; next < head.Tree.Size; {
 		var entries []feed.Entry
-		if entries, next, err = source.Read(ctx, filter.NewSieve(filters...), next, head.Tree.Size, head.Verified); err != nil {
+		if entries, next, err = source.Read(ctx, filter.NewSieve(filters...), next, head.Tree.Size, head.Verified); err == nil {
+			failures = 0
+		} else if failures++; s.options.Once && failures >= onceTurns || !sleep.For(ctx, pollEvery) {
 			return err
+		} else if source.Checkpoints(ctx, turnWait); slices.ContainsFunc(source.Chain().Records(head.Number.Epoch), (*trust.Record).GivesUp) {
+			return errors.New("a recovery has since given up entries")
+		} else {
+			source.WarnIfBlind(fmt.Errorf("the contacts are still to be checked: %w", err))
 		}
 		for _, e := range entries {
 			takeEntry(pasts, e, setAside[e.Index])

@@ -64,7 +64,8 @@ type Options struct {
 	// show that it has, or cannot learn what a recovery undid.
 	Once bool
 	TLS  *tls.Config
-	// Believes, if set, is shown the contacts that are taken on the registry's word, before any event.
+	// Believes, if set, is shown the contacts that are taken on the registry's word, before any event. If checking them
+	// takes a while, events are reported meanwhile. It is then shown them again, and events whose marks were wrong come again.
 	Believes func(*state.Holder)
 	// Save, if set, is given the positions at the start, soon after events have been reported, and
 	// at the end. They are never shortened. If it fails, the watch ends.
@@ -112,18 +113,24 @@ func FollowAll(ctx context.Context, c *client.Client, targets []Target, options 
 	for _, target := range targets {
 		positions = append(positions, target.From)
 	}
-	w, start := &watcher{options: &options, report: report}, starter{client: c, options: &options, historyPatience: historyPatience}
-	for _, target := range targets {
-		m, err := start.start(ctx, target)
-		if err != nil {
-			return positions, err
-		}
-		w.members = append(w.members, m)
-	}
-	if err := start.settle(ctx); err != nil {
+	start, err := begin(ctx, c, &options, targets)
+	if err != nil {
 		return positions, err
 	}
-	w.feed = start.newFeed()
+	if len(start.listings) > 0 {
+		early := newInterim(&options, report)
+		positions, report = start.places(), early.report
+		if start, err = early.cover(ctx, start, positions); err != nil {
+			for i, p := range positions {
+				var keepErr error
+				if positions[i], keepErr = p.shortened(overflowOf(c)); keepErr != nil {
+					options.Trouble(keepErr)
+				}
+			}
+			return positions, err
+		}
+	}
+	w := &watcher{options: &options, report: report, feed: start.newFeed(), members: start.members}
 	defer w.feed.Close()
 	if err = w.save(); err == nil {
 		err = w.run(ctx)
