@@ -10,7 +10,7 @@
 
 **Test.** `TestAFirstWatchCountsNoKeyWhoseRemovalIsHidden`.
 
-**Cost.** It is large. A first run, `--relist`, and `--from` a bare index each read the log once, for all their holders, before they report. At the 107 bytes an entry of the drill's log, 600 million entries are 64 GB; that was not timed. No event is lost by the wait, but a run that is stopped starts over. A run from a position reads nothing more than before.
+**Cost.** It is large. A first run, `--relist`, and `--from` a bare index each read the log once, for all their holders. At the 107 bytes an entry of the drill's log, 600 million entries are 64 GB. As first made, the watch [was blind meanwhile](standin-first-watch-is-blind-while-it-reads.md).
 The drill's member starts from a bare index, where a real one has a position, so it gives `--believe-history`.
 
 **Rejected.** Opening the mirrors' search to members, and asking a quorum, puts a costly public call on the nodes that writes wait for. Reading only from the oldest listed key's addition saves little, since most holders keep their first key.
