@@ -61,3 +61,13 @@ From a model that tested the fixes to them.
 - Read: a leader that resigns does so before it looks for a waiting upkeep. If no cosigner shows it the fence, it may never take one.
 - Read: a dead round in a full majority's Raft logs is not blanked, if its document was saved at another index.
 - Not tried on the real programs: a mirror that declines a rival round, excused documents with hung peers, ZFS.
+
+## Stand-ins, first watches and notices
+
+From a model that tested those changes. All are from reading, and untried.
+
+- Many first watches at once each take the whole log from the mirrors, for which writes wait.
+- `notices` leaves out old drafts and wiped roles, with no warning, if one entry of the log cannot be read (`errUnread`).
+- `watch --once --exec` on a full disk fails before it pages anything.
+- A watch from a position without keys marks as foreign the changes of a true key that was removed after that position.
+- A stand-in is refused at the limit of 32 records in a bucket, or on a proof's size, where the row alone would pass.
