@@ -1024,6 +1024,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
 | [stalled-log-keeps-a-failed-node-alive](stalled-log-keeps-a-failed-node-alive.md) | With a stalled log, a node did not exit after a failed fsync |
+| [standin-first-watch-is-blind-while-it-reads](standin-first-watch-is-blind-while-it-reads.md) | A first watch was blind while it read the log |
+| [standin-sync-fails-after-a-killed-one](standin-sync-fails-after-a-killed-one.md) | A sync failed after a killed one, although all its rows were saved |
 | [starved-replica-refuses-late](starved-replica-refuses-late.md) | In an outage, a starved replica took over 2 s to refuse |
 | [stop-during-read-back-flags-own-keys](stop-during-read-back-flags-own-keys.md) | Stopping `watch` while it reads back flags the holder's own key |
 | [stopping-leader-drops-replies](stopping-leader-drops-replies.md) | A stopping leader left requests with no reply |
