@@ -15,7 +15,7 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 ## Leads from testing the fixes to erasures, backups and audits
 
 - (Fixed in 0.14.0.) Seen: a replica that rejoins within a minute of a document's entry is sent it from the leader's memory, even if it was erased. It is in `raft/wal` until the next compaction.
-- Read only: a daily pass on a full replica may release what it erased ahead of its state, and fetch it from a mirror. A lone replica, or all when full at once, keep erased data in the Raft log (this part is fixed in 0.14.0).
+- Read only: a daily pass on a full replica may release what it erased ahead of its state, and fetch it from a mirror. A lone replica, or all when full at once, keep erased data in the Raft log.
 - Read only: a peer that lists many false statements now has a mirror download them all, each minute.
 - Not tried: the daily mending on real programs, a million absent documents, a log key or auditor's key in a slow agent.
 - Two early scripts are outdated. `operator-slow-link-backup-lacks-documents` uses a URL that the node does not know as its own, and passes once the node's trust file has it. `known-k18-resumed-recovery-misses-damage` wants a refusal, but the seed alone now completes a replica, and `verify --log` passes. (Each now has a Go test from end to end, which its bug's file names.)

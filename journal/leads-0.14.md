@@ -55,12 +55,10 @@ From a model that tested the fixes to them.
 ## Raft logs, upkeeps and the last replica
 
 - Seen: two full followers both delete their Raft logs while the leader still depends on them, since it counts as current. Each then fetched the round again. With no mirrors, a lost leader's disk in between would lose it.
-- Read: a power cut in the middle of blanking cuts the log there. On a majority at once, with no mirrors and the leader's disk lost, that would lose a round.
 - Seen: a replica that starts alone, with the last round and not its note, answers from the round before for 4 to 8 s if the witnesses take 3 to 6 s. 0.13.0 answered 503 for longer, and then from the round before for good.
 - Seen: with a pause, and witnesses that take 1.5 s, an upkeep takes 14 s where 0.13.0 took 8.
 - Read: a leader that resigns does so before it looks for a waiting upkeep. If no cosigner shows it the fence, it may never take one.
-- Read: a dead round in a full majority's Raft logs is not blanked, if its document was saved at another index.
-- Not tried on the real programs: a mirror that declines a rival round, excused documents with hung peers, ZFS.
+- Not tried on the real programs: a mirror that declines a rival round, excused documents with hung peers.
 
 ## Stand-ins, first watches and notices
 

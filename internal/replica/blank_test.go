@@ -5,13 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/testenv"
 )
 
 func (g *registry) raftLogHas(i int, data []byte) bool {
@@ -47,48 +44,6 @@ func TestAReplicaThatRejoinsIsNotSentAnErasedDocument(t *testing.T) {
 	if g.raftLogHas(away, details) {
 		t.Error("its Raft log has the document")
 	}
-}
-
-func TestErasedDataLeavesTheRaftLogsOfAFullMajority(t *testing.T) {
-	testenv.Slow(t)
-	disks := []string{t.TempDir(), t.TempDir()}
-	for _, disk := range disks {
-		testenv.MountSmallDisk(t, disk, "4m")
-	}
-	g := newRegistry(t, 3)
-	g.compactEvery = time.Hour
-	for i := range 3 {
-		g.stop(i)
-	}
-	for i, disk := range disks {
-		dir := filepath.Join(g.data(i), "raft")
-		check(t, os.RemoveAll(dir))
-		check(t, os.Symlink(disk, dir))
-		g.start(i)
-	}
-	details := entry.NewDocument(bytes.Repeat([]byte("a home address"), 3000))
-	acme := g.save(0, g.enrol("ACME", details))
-	erasure := g.eraseAt(acme, details, 0, 1)
-	for i, disk := range disks {
-		g.stop(i)
-		free, err := durable.Free(disk)
-		check(t, err)
-		check(t, os.WriteFile(filepath.Join(disk, "filler"), make([]byte, free-20<<10), 0o600))
-		if !g.raftLogHas(i, details) {
-			t.Fatal("the Raft log never had the document")
-		}
-	}
-	g.start(0)
-	g.start(1)
-	g.eventually("no Raft log has the document", func() bool { return !g.raftLogHas(0, details) && !g.raftLogHas(1, details) })
-	for i, disk := range disks {
-		if !g.raftLogHas(i, erasure.Change.Signatures[0].Value[:]) {
-			t.Error("the rest of the Raft log is gone too")
-		}
-		check(t, os.Remove(filepath.Join(disk, "filler")))
-	}
-	g.start(2)
-	g.hold(acme, erasure, g.save(2, g.fresh()))
 }
 
 func TestABlankedRoundKeepsItsLengthAndParses(t *testing.T) {

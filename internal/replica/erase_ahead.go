@@ -66,15 +66,14 @@ func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 }
 
 // pass carries out the erasures that are known here or at a peer.
-func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) (failures error) {
+func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) error {
 	o := e.surveyor.newest(ctx, nil)
-	if o != nil {
-		failures = errors.Join(e.follow(ctx, o), e.erase())
+	if o == nil {
+		return nil
 	}
-	failures = errors.Join(failures, node.BlankLog())
-	// Blanking leaves the rounds that the archive has yet to store, and some file systems need room for it.
-	// But only while the others save without this replica can they spare its whole Raft log.
-	if o != nil && o.served >= e.savedSize() {
+	failures := errors.Join(e.follow(ctx, o), e.erase())
+	// Only while the others save without this replica can they spare its Raft log.
+	if o.served >= e.savedSize() {
 		failures = errors.Join(failures, node.DiscardLogIf(func(file []byte) bool { return namesAny(file, e.archive.Documents.Listed()) }))
 	}
 	return failures

@@ -8,10 +8,10 @@
 
 Another tester saw a replica that rejoined being sent an erased document, from the leader's memory.
 
-**Fix.** A saved round with an erased document gives way to a *blank* of the same length: a round from size 0, which every release skips. A replica that lacks the real round fetches it as saved history. Raft's store blanks all that it sends or rewrites, snapshots included, and a full replica overwrites its file in place. Only rounds before the archive's stored checkpoint are blanked.
+**That part is fixed.** A saved round with an erased document gives way to a *blank* of the same length: a round from size 0, which every release skips. A replica that lacks the real round fetches it as saved history. Raft's store blanks all that it sends or rewrites, snapshots included. Only rounds up to the archive's stored checkpoint are blanked.
 
 Zeroing only the document was rejected on paper: a follower that got such a round would stop, and blame the leader. Deleting the logs could lose a round that has votes.
 
-**Cost.** A crash in the middle of an overwrite cuts the log at that block, which every start allows for. A file system that copies on write may have no room to overwrite. There the log is still deleted only while the others go on. That was not tried.
+**Test.** `TestAReplicaThatRejoinsIsNotSentAnErasedDocument`.
 
-**Tests.** `TestErasedDataLeavesTheRaftLogsOfAFullMajority`, on tmpfs, and `TestAReplicaThatRejoinsIsNotSentAnErasedDocument`.
+**The rest is open** (`TestKnownIssueAFullMajorityKeepsErasedData`). A fix failed: in 44539db3 a full replica overwrote its file in place, which [could lose a saved change](wal-blanking-on-btrfs-loses-a-saved-change.md). Not tried: deleting a log whose rounds and documents are all in the archive.

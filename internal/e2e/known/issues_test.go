@@ -1,9 +1,6 @@
 package known
 
-import (
-	"os/exec"
-	"testing"
-)
+import "testing"
 
 func TestKnownIssueUpdatesPassTwoSeconds(t *testing.T) {
 	t.Parallel()
@@ -20,12 +17,9 @@ func TestKnownIssueACostHasNoBound(t *testing.T) {
 	)
 }
 
-func TestKnownIssueAFullMajorityThatCopiesOnWriteKeepsErasedData(t *testing.T) {
+func TestKnownIssueAFullMajorityKeepsErasedData(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("mkfs.btrfs"); err != nil { // Few test machines can mount one, so none is held to it.
-		t.Skip("known issue, whose script needs btrfs:", err)
-	}
 	expectToFail(t,
-		"wal-full-btrfs-keeps-erased-data",
+		"second-two-full-replicas-keep-erased-data",
 	)
 }

@@ -86,8 +86,6 @@ type Node struct {
 	disk    DiskTimer
 	vain    vainWaits
 
-	// reading keeps a new incarnation from reading a block that BlankLog is writing.
-	reading sync.Mutex
 	// endedFull is set if the last incarnation ended for lack of room.
 	endedFull atomic.Bool
 	// discarded is the length of a log file that was deleted for an erasure, until Run has seen to that.

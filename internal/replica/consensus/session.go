@@ -95,9 +95,7 @@ func (n *Node) newSession(parent context.Context, store *store) *session {
 }
 
 func (n *Node) runSession(parent context.Context) error {
-	n.reading.Lock()
 	store, err := openStore(n.cfg)
-	n.reading.Unlock()
 	if err != nil {
 		return err
 	}

@@ -48,10 +48,6 @@ func openStore(cfg Config) (*store, error) {
 		cfg.Logger.Warn("the Raft log is torn, damaged or from before a recovery; the other replicas will supply the rest",
 			"file", s.path, "ignored_bytes", rest)
 	}
-	// The ignored end of its own log may hold erased data, and a full disk has no room for the rewrite that drops it.
-	if 0 < rest && rest < len(data) {
-		_ = os.Truncate(s.path, int64(len(data)-rest)) // the next start tries again
-	}
 	// Every replica starts from the same made-up first entry, which names the voters.
 	first := &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &pb.ConfState{}}}
 	for id := range uint64(cfg.Group.Size()) {
