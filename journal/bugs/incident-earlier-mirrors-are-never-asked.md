@@ -6,7 +6,7 @@
 
 **Cause.** Only the newest epoch's mirrors were sources.
 
-**Fix.** While the answers show that no quorum of the new mirrors holds more than the upkeep's head, the dropped ones are sources like any mirror. If a document is still missing or unread at the end of a recovery, the mirrors of all earlier epochs get the new record, and those that take it are asked.
+**Fix.** While [the witnesses show](seed-long-retired-mirrors-block-a-cut.md) that the upkeep has not opened, the dropped ones are sources like any mirror. If a document is still missing or unread at the end of a recovery, the mirrors of all earlier epochs get the new record, and those that take it are asked.
 
 One that does not take it leaves no document unread. Retired mirrors should be gone, and each would otherwise need `--skip-mirror` for ever.
 

@@ -52,21 +52,25 @@ func (q *Search) locations(heard cosigners.Heard, p pass) (locations []string, s
 	return locations, silent
 }
 
-// unrelievedMirrors returns those that the latest upkeep dropped, if their successors show that they have yet to be given its head.
+// unrelievedMirrors returns those that the latest upkeep dropped, while its epoch has yet to open. The
+// witnesses tell that. The new mirrors cannot: they may be down, or have lost their disks long after.
 func (q *Search) unrelievedMirrors(heard cosigners.Heard) []trust.Cosigner {
 	e := q.Chain.Current()
 	if e.Record.Kind != trust.Upkeep {
 		return nil
 	}
-	var holding, lacking int
-	for _, m := range e.Config.Mirrors.Members {
-		if last, answered := heard.Last[m.Name]; answered && last.Size > e.Record.Head.Size {
-			holding++
-		} else if answered {
-			lacking++
+	count := func(g trust.Group) (atHead, pastHead int) {
+		for _, c := range g.Members {
+			if last, answered := heard.Last[c.Name]; answered && last.Size > e.Record.Head.Size {
+				pastHead++
+			} else if answered {
+				atHead++
+			}
 		}
+		return atHead, pastHead
 	}
-	if lacking == 0 || holding >= e.Config.Mirrors.Quorum {
+	_, holding := count(e.Config.Mirrors)
+	if atHead, pastHead := count(e.Config.Witnesses); pastHead >= atHead || holding >= e.Config.Mirrors.Quorum {
 		return nil
 	}
 	return cosigners.Dropped(q.Chain, q.Chain.Epoch(e.Number-1).Config.Mirrors.Members)
