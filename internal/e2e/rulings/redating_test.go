@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -48,6 +49,29 @@ func TestALaterStartLetsNoChangeStandThatAnEarlierStepsDisputeDisowned(t *testin
 	s.rule("--stolen", at(s.sellersKey, late))
 	s.wantStanding(disowned, false)
 	s.wantStanding(spared, true)
+}
+
+func TestAnEarlierStartVoidsNoChangeThatAnEarlierStepsDisputeConfirmed(t *testing.T) {
+	s := newInquest(t)
+	missed, confirmed, seen := s.sell(s.sellersKey), s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule(s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, seen), "--mine", confirmed))
+	s.rule("--stolen", at(s.sellersKey, missed))
+	s.wantStanding(missed, false)
+	s.wantStanding(confirmed, true)
+}
+
+func TestAStartThatIsEditedToALaterTimeLetsNoDisownedChangeStandUnasked(t *testing.T) {
+	s := newInquest(t)
+	disowned := s.sell(s.sellersKey)
+	// A time becomes the size of the last checkpoint that was cosigned before it, in whole seconds.
+	time.Sleep(2 * time.Second)
+	file := s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "since": "%s", "disowned": [%s]}]}`, s.sellersKey.Public(), time.Now().Format(time.RFC3339), disowned))
+	out, status := s.Text("audit", "--trust", s.Trust, "--dir", s.AuditDir, "--ruling", file)
+	if status == 1 {
+		s.Expect(out, "entry "+disowned+", which its holder disowned")
+	} else { // a slow witness has dated it early
+		s.wantStanding(disowned, false)
+	}
 }
 
 func TestARuleThatWasKilledBetweenItsFilesCanBeRunAgain(t *testing.T) {

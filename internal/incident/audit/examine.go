@@ -81,7 +81,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		return nil, err
 	}
 	if drafted == nil { // a record's ruling is past correcting
-		if err := a.Draft.CheckIndexes(tree); err != nil {
+		if err := a.Draft.CheckIndexes(tree, f.Ruling); err != nil {
 			return nil, err
 		}
 	}

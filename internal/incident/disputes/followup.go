@@ -27,12 +27,12 @@ func (all Statements) AddQuestions(found *leads.Leads) {
 }
 
 // ExceptAccepted excepts what the accepted statements confirm from the thefts that the same step has added to a draft.
+// The draft remembers what lies before a theft, since a step that dates it back may not be given them.
 func (all Statements) ExceptAccepted(draft *ruling.Draft) {
 	for _, st := range all {
 		for key, indexes := range st.genuine {
 			if theft := draft.TheftOf(key); theft != nil && theft.From != nil {
-				first, _ := slices.BinarySearch(indexes, *theft.From)
-				theft.AddExceptions(indexes[first:]...)
+				theft.AddGenuine(indexes...)
 			}
 		}
 	}

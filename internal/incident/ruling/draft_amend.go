@@ -22,23 +22,29 @@ func (d *Draft) SetStolen(key sig.PublicKey, from uint64) {
 	}
 	theft := d.TheftOf(key)
 	theft.From, theft.Since = &from, nil
-	theft.AddExceptions(theft.Genuine...)
-	first, _ := slices.BinarySearch(theft.Except, from)
-	theft.Genuine, theft.Except = slices.Clone(theft.Except[:first]), theft.Except[first:]
-	for _, index := range d.disownedAndLeft(theft) {
+	theft.AddGenuine()
+	for _, index := range d.disownedAndLeft(theft, from) {
 		d.Void = append(d.Void, DraftVoid{Index: &index})
 	}
 	theft.Disowned = slices.DeleteFunc(theft.Disowned, func(index uint64) bool { return index < from })
 }
 
-// disownedAndLeft returns the disowned changes that lie before a theft's start, and on which the draft says nothing else.
-func (d *Draft) disownedAndLeft(theft *DraftTheft) []uint64 {
-	if len(theft.Disowned) == 0 || theft.From == nil {
+// AddGenuine notes that some changes are to stand, wherever the theft begins. It sorts
+// all such changes into Genuine and Except by the start, which must be an entry.
+func (t *DraftTheft) AddGenuine(indexes ...uint64) {
+	t.AddExceptions(slices.Concat(t.Genuine, indexes)...)
+	first, _ := slices.BinarySearch(t.Except, *t.From)
+	t.Genuine, t.Except = slices.Clone(t.Except[:first]), t.Except[first:]
+}
+
+// disownedAndLeft returns the disowned changes that lie before a theft's start at entry from, and on which the draft says nothing else.
+func (d *Draft) disownedAndLeft(theft *DraftTheft, from uint64) []uint64 {
+	if len(theft.Disowned) == 0 {
 		return nil
 	}
 	named := d.voided()
 	return slices.DeleteFunc(slices.Clone(theft.Disowned), func(index uint64) bool {
-		return index >= *theft.From || named[index] || slices.Contains(theft.Genuine, index)
+		return index >= from || named[index] || slices.Contains(theft.Genuine, index)
 	})
 }
 

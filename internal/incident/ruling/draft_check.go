@@ -35,13 +35,13 @@ func refuseOpenRanges(file []byte) error {
 	return nil
 }
 
-// CheckIndexes refuses an index that cannot be what the ruling's author meant.
-func (d *Draft) CheckIndexes(tree *stitch.Tree) error {
-	for _, theft := range d.Stolen {
+// CheckIndexes refuses an index that cannot be what the ruling's author meant. resolved is what Resolve made of the draft.
+func (d *Draft) CheckIndexes(tree *stitch.Tree, resolved rules.Ruling) error {
+	for i, theft := range d.Stolen {
 		if err := cmp.Or(checkTheft(theft, tree), d.checkRepeats(theft)); err != nil {
 			return err
 		}
-		if left := d.disownedAndLeft(&theft); len(left) > 0 {
+		if left := d.disownedAndLeft(&theft, resolved.Stolen[i].From); len(left) > 0 {
 			return fmt.Errorf(`the theft of %s now begins after entry %d, which its holder disowned: move that from "disowned" to "void", or take it out`, theft.Key, left[0])
 		}
 	}
