@@ -22,7 +22,7 @@ Models acting as testers of 0.12.0, or of the fixes in 0.13.0, left these. Each 
 
 ## Rulings, recoveries and workers
 
-- Seen: if the trustees pass on an erasure that a later ruling voids, every audit and backup then exits 4 for that document. Once, in such a run, `recover` kept exiting 6 for 7 unread documents and three replicas stayed at 503; its data was not kept. ([Open](bugs/depot-voided-erasure-spoils-every-backup.md). The 503 was not reproduced.)
+- Seen: if the trustees pass on an erasure that a later ruling voids, every audit and backup then exits 4 for that document. Once, in such a run, `recover` kept exiting 6 for 7 unread documents and three replicas stayed at 503; its data was not kept. (The status is right, and [the audit now says why](bugs/depot-voided-erasure-spoils-every-backup.md). The 503 was not reproduced.)
 - Read: progress of 0.11.0 from before a loss still stands in for nothing.
 - Read: a false seal that 0.12.0 had found beyond entries since lost is forgotten on the upgrade.
 - Read: a hand-made forgery of version 6 that blanks only a set's edit is not listed after an adoption.

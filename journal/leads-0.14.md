@@ -69,3 +69,16 @@ From a model that tested those changes. All are from reading, and untried.
 - `watch --once --exec` on a full disk fails before it pages anything.
 - A watch from a position without keys marks as foreign the changes of a true key that was removed after that position.
 - A stand-in is refused at the limit of 32 records in a bucket, or on a proof's size, where the row alone would pass.
+
+## Rulings, and what a recovery hands on
+
+From a model that tested the changes of this release. None was repaired.
+
+- Seen, also in 0.13.0: a replica that restarts empty from an old seed logs `the archive is complete` for that seed, before it catches up. A backup in the next seconds exits 4 for later documents; one 10 s later is whole. The metric was not read.
+- Seen once, data not kept: two recoveries after all mirrors had lost their disks, a mirror that had logged `the archive is complete` gave a backup without a recovery's verdicts.
+- Seen: `--except` of a change that an accepted dispute disowns holds for that step only. If the next is given the dispute and not the flag, it voids the change by name.
+- Seen: a start that is moved past a disowned change voids it by name, and a later `--except` of it then does nothing, with status 0.
+- Seen: after a run in which no replica took the seed, one without `--deliver` still exits 6 for unsent documents. Its message gives the way on.
+- Seen: a retired mirror that hangs adds 20 s to a recovery with a missing document, after writes have resumed.
+- Read: a missing document raises an audit's status only if a source is blamed for it, or its erasure fell.
+- Untried: two unopened upkeeps in a row; `--deliver` with no mirrors; any of this at full size.

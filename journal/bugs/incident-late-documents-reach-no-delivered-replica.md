@@ -12,4 +12,4 @@
 
 **Test.** `TestAReplicaGetsTheDocumentsThatTheFirstRunRestoresAfterItsSeed` and `TestARunWithoutDeliverDoesNotForgetDocumentsThatNoReplicaHas`, both seen failing. The first at first proved nothing, since its replica could read the backup.
 
-**Left, and not tried.** If every directory has a document, the mirrors are not asked for it, so it is not seen to need sending. A listed directory [counts as in reach](../reach-of-new-nodes.md), and the manual says to mount it.
+**Left, and not tried.** If every directory has a document, the mirrors are not asked for it, so it is [not seen to need sending](seed-delivered-replica-lacks-a-directorys-document.md).

@@ -14,10 +14,11 @@
 
 **Left.** The same row has a busy worker that is taken for cut off, which cost 10 to 24 s of 73 [on separate machines](../shuffle.md). `TestKnownIssueABusyWorkerIsTakenForCutOff` shows it. No fix was tried.
 
-## Why no fix exists
+## Why no timeout is always right
 
-This is for the mistake itself, and not for how often it is made. In one history a worker answers the coordinator, and sends its fellows no byte for a time t, since it is busy. In the other it is cut off from them for good, as in
+In one history a worker answers the coordinator, and sends its fellows no byte for a time t, since it is busy. In the other it is cut off from them for good, as in
 `TestWorkerCutOffFromItsFellowsOneWayIsSetAside`. Until t, all see the same. A replay that is to finish in the second must do that worker's share again at some time, and then does so in the first for any larger t.
 A longer wait only moves that cost to real cuts. The result is right in both.
 
-To have a busy worker admit fewer reads at once should make such silences rarer. That needs separate machines to judge, and is untried.
+That does not show that the bug which was measured has no fix. There the busy worker was sending its fellows hundreds of reads, so it was not silent, and only its batches waited.
+To admit fewer reads at once, or to send batches first, should end that. Both need separate machines to judge, and are untried.

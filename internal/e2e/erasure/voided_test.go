@@ -55,9 +55,9 @@ func TestAnOrderEndsTheAlarmsOverAnErasureThatWasPassedOnAndThenVoided(t *testin
 	})
 }
 
-func TestKnownIssueAMirrorIsBlamedForAVoidedErasureThatItHadToObey(t *testing.T) {
+func TestAnAuditNamesAVoidedErasureAndBlamesNoMirrorThatHadToObeyIt(t *testing.T) {
 	s, _ := voidPassedErasure(t)
-	if text, _ := auditDocuments(s); strings.Contains(text, "lost or altered") {
-		t.Skip("known issue: the trustees' statement excuses nothing")
+	if text, status := auditDocuments(s); status != 4 || strings.Contains(text, "lost or altered") || !strings.Contains(text, "erase it again") {
+		t.Errorf("status %d: %s", status, text)
 	}
 }

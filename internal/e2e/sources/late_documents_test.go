@@ -50,6 +50,20 @@ func TestARunWithoutDeliverDoesNotForgetDocumentsThatNoReplicaHas(t *testing.T) 
 }
 
 func TestAReplicaGetsTheDocumentsThatTheFirstRunRestoresAfterItsSeed(t *testing.T) {
+	if err := deliverFromBackup(t, true); err != nil {
+		t.Errorf("the new replica lacks a document: %v", err)
+	}
+}
+
+func TestKnownIssueADeliveredReplicaLacksWhatOnlyTheDirectoriesHold(t *testing.T) {
+	if err := deliverFromBackup(t, false); err != nil {
+		t.Skipf("known issue: no mirror is asked for a document that every directory has: %v", err)
+	}
+}
+
+// deliverFromBackup recovers from a backup that the new replica cannot read, after the mirrors and the old replica's
+// disk have lost some documents. It returns the error of reading those at the new replica.
+func deliverFromBackup(t *testing.T, withOldDisk bool) error {
 	testenv.Slow(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
@@ -75,16 +89,21 @@ func TestAReplicaGetsTheDocumentsThatTheFirstRunRestoresAfterItsSeed(t *testing.
 	s.Check(s.ReplaceWithWaitingReplicas(s.Context(), "", s.NewLogKey))
 	awaitListening(s)
 	// By that path only the recovery sees the backup, as if the replica were on another machine.
-	run := s.Command(s.RecoverArgs("--source", s.Disk, "--source", "/proc/self/cwd/backup", deliverTo(s), "--timeout", "2m")...)
+	flags := []string{"--source", "/proc/self/cwd/backup", deliverTo(s), "--timeout", "2m"}
+	if withOldDisk {
+		flags = append([]string{"--source", s.Disk}, flags...)
+	}
+	run := s.Command(s.RecoverArgs(flags...)...)
 	run.Dir = home
 	if text, err := run.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, text)
 	}
 	for _, doc := range docs {
 		if _, err := document.NewDir(archive.DocumentDir(s.Replicas[0].Dir)).Get(doc); err != nil {
-			t.Fatalf("the new replica lacks a document: %v", err)
+			return err
 		}
 	}
+	return nil
 }
 
 func awaitListening(s *site.Site) {

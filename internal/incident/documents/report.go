@@ -87,6 +87,7 @@ func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 	var tally Tally
 	f.Documents, tally = d.settle(erased)
 	clearOfQuarantined(f, tally)
+	clearOfFallenErasures(f, tally)
 	f.Documents.Confirmed = d.confirmed.Load()
 	f.DocumentsRestored = tally.Restored
 	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
@@ -108,6 +109,24 @@ func clearOfQuarantined(f *findings.Findings, tally Tally) {
 				tally.Bad[name]--
 			}
 			f.Documents.Missing[i].BadIn = nil
+		}
+	}
+}
+
+// clearOfFallenErasures puts the loss of a document that no source has down to its quarantined erasure, if there
+// is one. Replicas obey an erasure at once, and mirrors once the trustees pass it on, before any ruling.
+func clearOfFallenErasures(f *findings.Findings, tally Tally) {
+	missing := f.Documents.Missing
+	if !slices.ContainsFunc(missing, func(doc findings.Document) bool { return len(doc.BadIn) > 0 }) {
+		return
+	}
+	for index, op := range f.SkippedErasures() {
+		i, named := slices.BinarySearchFunc(missing, findings.Document{Index: op.Index, Hash: op.Document}, byKey)
+		if named && len(missing[i].BadIn) > 0 {
+			for _, name := range missing[i].BadIn {
+				tally.Bad[name]--
+			}
+			missing[i].BadIn, missing[i].FallenErasure = nil, index
 		}
 	}
 }

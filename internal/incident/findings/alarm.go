@@ -120,6 +120,12 @@ func (f *Findings) Found(chain *trust.Chain) error {
 			return &Found{"source " + s.Describe()}
 		}
 	}
+	for _, doc := range f.Documents.Missing {
+		if doc.FallenErasure != 0 {
+			return &Found{fmt.Sprintf("no source has the document of entry %d, though its erasure at entry %d does not stand: "+
+				"restore it from an older backup, or erase it again by an order", doc.Index, doc.FallenErasure)}
+		}
+	}
 	if f.Closed {
 		return fmt.Errorf("epoch %d is fenced, and no node showed the next, so a later epoch may have gone unaudited: "+
 			"give a newer trust file or a present node as --source, or run again once the upkeep or recovery is complete", f.Audited)

@@ -339,6 +339,8 @@ type Document struct {
 	Hash  entry.Hash `json:"hash"`
 	// BadIn are the sources that should hold it and do not.
 	BadIn []string `json:"bad_in,omitempty"`
+	// FallenErasure is set for a missing one that sources lack after an erasure which does not stand. It is that entry's index.
+	FallenErasure uint64 `json:"fallen_erasure,omitempty"`
 	// Unread is set, in saved progress, if a source that may hold it could not be read.
 	Unread bool `json:"unread,omitempty"`
 }

@@ -24,6 +24,33 @@ func (f *Findings) Skipped(index uint64) *Change {
 	return nil
 }
 
+// SkippedErasures yields the quarantined erasures, listed or not, with their indexes.
+func (f *Findings) SkippedErasures() iter.Seq2[uint64, *entry.Erase] {
+	return func(yield func(uint64, *entry.Erase) bool) {
+		next := func(c Change) bool {
+			change, err := entry.ParseChange(c.Unsigned)
+			if err != nil {
+				return true
+			}
+			op, isErasure := change.Op.(*entry.Erase)
+			return !isErasure || yield(c.Index, op)
+		}
+		if f.lines == nil {
+			for _, c := range f.Quarantine {
+				if !next(c) {
+					return
+				}
+			}
+			return
+		}
+		for line := range f.lines.Lines(0) {
+			if line.Code() == entry.CodeErase && !next(DescribeLine(line)) {
+				return
+			}
+		}
+	}
+}
+
 // Where yields the quarantined changes that match, listed or not, in order. Of a
 // change, match may read only its ID, Parties and Range. All cores call it at once.
 func (f *Findings) Where(match func(*Change) bool) iter.Seq[*Change] { return f.where(match, true) }
