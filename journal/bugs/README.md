@@ -206,7 +206,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [depot-lost-erasure-is-undone](depot-lost-erasure-is-undone.md) | An erasure is lost with its entry (open) |
 | [depot-no-trustee-can-check-a-receipt](depot-no-trustee-can-check-a-receipt.md) | No trustee could check a record whose head needed a receipt |
 | [depot-recovery-revives-a-retired-custodian](depot-recovery-revives-a-retired-custodian.md) | A recovery gave a retired custodian's key its power back |
-| [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on (open) |
+| [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
@@ -949,6 +949,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [second-order-revives-a-long-deleted-record](second-order-revives-a-long-deleted-record.md) | An order to edit revived a record that was deleted long before |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [second-two-full-replicas-keep-erased-data](second-two-full-replicas-keep-erased-data.md) | A majority of full replicas keeps erased data in its Raft logs |
+| [seed-delivered-replica-lacks-a-directorys-document](seed-delivered-replica-lacks-a-directorys-document.md) | A document that only the directories hold reaches no replica of `--deliver` (open) |
+| [seed-earlier-start-voids-a-confirmed-sale](seed-earlier-start-voids-a-confirmed-sale.md) | Two more ways for a moved start to override an accepted dispute |
+| [seed-long-retired-mirrors-block-a-cut](seed-long-retired-mirrors-block-a-cut.md) | Mirrors that an upkeep had long retired kept a cut from being offered |
 | [sentry-assignments-push-the-keys-out-of-a-position](sentry-assignments-push-the-keys-out-of-a-position.md) | A few hundred assignments took the keys out of a watch's printed position |
 | [sentry-honest-drafts-page-the-member](sentry-honest-drafts-page-the-member.md) | The watch marked honest drafts, and passed an assignment that was logged again |
 | [sentry-one-replica-silences-a-new-watch](sentry-one-replica-silences-a-new-watch.md) | A hostile replica could keep a new watch from starting |
