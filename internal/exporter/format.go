@@ -50,6 +50,7 @@ func (v View) feed() feeds.Feed {
 
 // WriteFile replaces path whole or not at all, gzipped if it ends in .gz.
 func (format Format) WriteFile(path string, past Past, v View) (items int, err error) {
+	v.Feeds.Replaces = path
 	err = outfile.Stream(path, 0o644, func(w io.Writer) error {
 		if !strings.HasSuffix(path, ".gz") {
 			items, err = format.Write(w, past, v)

@@ -1,25 +1,6 @@
 package feeds
 
-import (
-	"strings"
-	"testing"
-)
-
-// See journal/bugs/spec-zone-changes-under-one-serial.md.
-func TestKnownIssueAZoneChangesUnderOneSerial(t *testing.T) {
-	index := NewIndex(newWorld("10.0.0.0/16").State)
-	serial := func(server string) string {
-		var file strings.Builder
-		if _, err := (Feed{Index: index, Options: Options{NameServers: []string{server}}}).WriteZone(&file, block("10.0.0.0/8")); err != nil {
-			t.Fatal(err)
-		}
-		_, soa, _ := strings.Cut(file.String(), " SOA ")
-		return strings.Fields(soa)[2]
-	}
-	if serial("a.example") == serial("b.example") {
-		t.Skip("known issue: zones with different name servers have one serial")
-	}
-}
+import "testing"
 
 // See journal/bugs/spec-mapped-prefix-stops-a-comparison.md.
 func TestKnownIssueOneMappedPrefixStopsAComparison(t *testing.T) {

@@ -108,7 +108,10 @@ func (l *Live) files() (files []*feedFile) {
 		return f.ofOrigins
 	}
 	zone := func(name string, apex number.Range) *feedFile {
-		write := func(f Feed, w io.Writer) (int, error) { return f.WriteZone(w, apex) }
+		write := func(f Feed, w io.Writer) (int, error) {
+			f.Replaces = filepath.Join(l.Dir, name)
+			return f.WriteZone(w, apex)
+		}
 		return &feedFile{name: name, write: write, revision: func(f Feed) int { return f.ofDelegations }}
 	}
 	for _, apex := range l.Zones {

@@ -31,6 +31,8 @@ type Options struct {
 	PoolAS0 bool
 	// NameServers are those of the registry's own zones. The first is the primary.
 	NameServers []string
+	// Replaces is the file that a zone will replace, if any. Its serial must not be used again.
+	Replaces string
 }
 
 // A Feed is one state, ready to be written.

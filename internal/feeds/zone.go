@@ -23,9 +23,7 @@ func (f Feed) WriteZone(w io.Writer, apex number.Range) (int, error) {
 		fmt.Fprintln(out, "; unsealed")
 	}
 	if apex.Valid() {
-		// A recovery that gives entries up can shorten the log, so each epoch moves the serial on too (RFC 1982).
-		serial := uint32(f.Checkpoint.Size + f.Checkpoint.Epoch<<24)
-		fmt.Fprintf(out, "%s %d IN SOA %s. hostmaster.%[3]s. %d 3600 600 1209600 %[2]d\n", routes.ZoneName(apex), ttl, f.NameServers[0], serial)
+		fmt.Fprintf(out, "%s %d IN SOA %s. hostmaster.%[3]s. %d 3600 600 1209600 %[2]d\n", routes.ZoneName(apex), ttl, f.NameServers[0], f.serial(apex))
 		writeDelegation(out, apex, routes.Data{NameServers: f.NameServers})
 	}
 	count := 0
