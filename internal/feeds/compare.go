@@ -2,9 +2,11 @@ package feeds
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -34,7 +36,7 @@ func ParseVRP(file []byte) ([]routes.Route, error) {
 	for i, roa := range parsed.ROAs {
 		origin, err := routes.ParseASN(strings.Trim(string(roa.ASN), `"`))
 		if err == nil {
-			list[i], err = routes.NewRoute(roa.Prefix, origin, roa.MaxLength)
+			list[i], err = publishedRoute(roa.Prefix, origin, roa.MaxLength)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("item %d of its roas: %w", i+1, err)
@@ -42,6 +44,28 @@ func ParseVRP(file []byte) ([]routes.Route, error) {
 	}
 	slices.SortFunc(list, routes.Route.Compare)
 	return slices.Compact(list), nil
+}
+
+// mappedBits is the length of ::ffff:0:0/96.
+const mappedBits = 96
+
+// publishedRoute also takes a prefix of IPv4-mapped addresses, which no holder can sign, but anybody's ROA may name.
+func publishedRoute(prefix number.Range, origin routes.ASN, maxLength int) (routes.Route, error) {
+	if prefix.Valid() && prefix.Family != number.ASN && prefix.IsPrefix() {
+		first, length := prefix.Family.Addr(prefix.First), prefix.CommonBits()
+		if longest := cmp.Or(maxLength, length); first.Is4In6() && length <= longest && longest <= first.BitLen() {
+			return routes.Route{Prefix: netip.PrefixFrom(first, length), Origin: origin, MaxLength: uint8(longest)}, nil
+		}
+	}
+	return routes.NewRoute(prefix, origin, maxLength)
+}
+
+// unmapped returns the IPv4 route that some programs take a mapped one for, and any other route as it is.
+func unmapped(r routes.Route) routes.Route {
+	if first := r.Prefix.Addr(); first.Is4In6() {
+		r.Prefix, r.MaxLength = netip.PrefixFrom(first.Unmap(), r.Prefix.Bits()-mappedBits), r.MaxLength-mappedBits
+	}
+	return r
 }
 
 // An Unsigned is a published route that allows more than its holder signed.
@@ -55,14 +79,15 @@ type Unsigned struct {
 // outside the registry, and those from AS0 for the free pool, and returns how many it compared.
 func Compare(s *state.State, published []routes.Route) (unsigned []Unsigned, compared int) {
 	unsigned = []Unsigned{}
-	for _, route := range published {
+	for _, written := range published {
+		route := unmapped(written)
 		for holding := range s.EachHolding(route.Range()) {
 			holder, _ := s.Holder(holding.Holder)
 			if isFree := holding.Holder == entry.Pool; isFree && route.Origin == 0 || !isFree && holder.OtherRegistry() != "" {
 				continue
 			}
 			if compared++; !route.IsAllowed(func(part routes.Route) bool { return isImplied(s, part) }) {
-				unsigned = append(unsigned, Unsigned{route, s.ShowHolding(holding).Handle})
+				unsigned = append(unsigned, Unsigned{written, s.ShowHolding(holding).Handle})
 			}
 			break
 		}

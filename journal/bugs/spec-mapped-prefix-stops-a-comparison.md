@@ -1,4 +1,4 @@
-# One ROA for an IPv4-mapped prefix stops `route compare` (open)
+# One ROA for an IPv4-mapped prefix stops `route compare`
 
 **Found by** a model acting as tester of outside formats in 0.11.0, as a lead. A model that checked the leads reproduced it on the programs before 0.14.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ParseVRP` reads each item as a route that a holder could sign, and no holder may sign one for a mapped prefix.
 
-**Untried.** Such an item should be named, and the rest compared. To drop it in silence would be wrong, since some programs take it for the IPv4 prefix.
+**Fix.** It is compared as the IPv4 route that some programs take it for, and listed as it was written. To drop it would have let a thief hide a route that way.
 
-**Test.** `TestKnownIssueOneMappedPrefixStopsAComparison`.
+**Test.** `TestAMappedPrefixNeitherStopsAComparisonNorHidesFromIt`.
