@@ -38,6 +38,9 @@ func (s *sender) attempt(ctx context.Context, t *failover, e *endpoint, open []*
 			cancel()
 		} else {
 			noteLoss(d, open)
+			for _, w := range open {
+				w.metOverload = w.metOverload || hasCode(d.err, api.CodeBusy)
+			}
 		}
 		if d.to == e && transport.IsTimeout(d.err) {
 			t.timeouts++
@@ -163,7 +166,7 @@ func (s *sender) takeRefusals(ctx context.Context, t *failover, reply api.Submit
 		if w.settled() || r.Outcome != api.Refused {
 			continue
 		}
-		w.last = reasonOf(r)
+		w.last, w.metOverload = reasonOf(r), w.metOverload || r.Busy
 		switch {
 		case r.Retry && r.Busy && !w.mayHaveLanded(): // asking again at once would feed the overload
 			s.giveUp(w, w.last, true)

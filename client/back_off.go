@@ -26,7 +26,7 @@ func isBusy(err error) bool {
 }
 
 // SubmitPatiently is SubmitMany for a job that would rather finish late than fail. While the registry
-// is overloaded, it backs off and sends the refused changes again, in order. It stops waiting
+// is overloaded, it backs off and sends the changes that it turned away again, in order. It stops waiting
 // once none has been saved for eight times Options.Timeout, which is 2 minutes by default.
 func (c *Client) SubmitPatiently(ctx context.Context, changes []*Change) []Result {
 	patience := busyPatience{send: c.sender.send, lasts: busyTimeouts * c.options.Timeout, since: time.Now()}
@@ -48,7 +48,8 @@ func (p *busyPatience) sendUntilTaken(ctx context.Context, writes []*write) {
 			switch outcome := OutcomeOf(w.result.Err); {
 			case outcome == api.Saved:
 				p.since = time.Now()
-			case isBusy(w.result.Err), again != nil && outcome == api.Refused: // it may build on one that found no room
+			case isBusy(w.result.Err), outcome == api.Unknown && w.metOverload, // a change in doubt is never called refused
+				again != nil && (outcome == api.Refused || w.change.InDoubt): // it may build on one that found no room
 				again = append(again, newWrite(w.change, w.result))
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
@@ -86,6 +87,37 @@ func TestLoneCallerPastTheRateLimitIsOnlySlowed(t *testing.T) {
 	for range 2 {
 		if holder := holderAt(t, c, "10.1.0.1"); holder != "ALICE" {
 			t.Errorf("got holder %q", holder)
+		}
+	}
+}
+
+func TestAChangeInDoubtWaitsOutAnOverloadLongerThanOneTimeout(t *testing.T) {
+	testenv.Slow(t)
+	const timeout = 2 * time.Second
+	for status, reply := range map[int]any{
+		http.StatusOK:              api.SubmitReply{Results: []api.Result{{Outcome: api.Refused, Retry: true, Busy: true}}},
+		http.StatusTooManyRequests: api.Error{Code: api.CodeBusy, Message: "slow down"},
+	} {
+		r, change := aliceWrites(t)
+		change.InDoubt = true
+		began := sync.OnceValue(time.Now)
+		var turnedAway, taken atomic.Int32
+		url := proxy(t, r.URL(), func(req *http.Request, forward func() (int, []byte)) (int, []byte) {
+			switch {
+			case req.URL.Path != api.PathSubmit:
+			case time.Since(began()) < timeout:
+				turnedAway.Add(1)
+				return status, must(json.Marshal(reply))
+			default:
+				taken.Add(1)
+			}
+			return forward()
+		})
+		c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{url}, Timeout: timeout}))
+		t.Cleanup(c.Close)
+		// On a starved machine a request may time out, for which no patience is promised.
+		if err := c.SubmitPatiently(t.Context(), []*client.Change{change})[0].Err; err != nil && turnedAway.Load() > 1 && taken.Load() == 0 {
+			t.Errorf("status %d: %v", status, err)
 		}
 	}
 }

@@ -36,6 +36,8 @@ type write struct {
 	result *Result
 	head   *Head // of its receipt
 	copy   *loggedCopy
+	// metOverload says that some attempt was turned away as busy.
+	metOverload bool
 	// earlier is the same change in a call that had not ended when this one began.
 	earlier *write
 	// Other calls may read refused and saved once ended is closed.
