@@ -735,6 +735,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [reader-lookalike-id-stops-all-notices](reader-lookalike-id-stops-all-notices.md) | One junk entry stopped every notice |
 | [reader-lookup-goes-back-behind-the-watch](reader-lookup-goes-back-behind-the-watch.md) | After `watch` had shown a sale, a lookup with the same memory showed the old holder |
 | [reader-old-checkpoints-hide-a-fence-from-followers](reader-old-checkpoints-hide-a-fence-from-followers.md) | Old checkpoints hid a fence from a follower |
+| [reader-resubmitted-bundle-does-not-wait](reader-resubmitted-bundle-does-not-wait.md) | A bundle that was submitted again did not wait out an overload |
 | [reader-stripped-copy-gets-a-clean-receipt](reader-stripped-copy-gets-a-clean-receipt.md) | A copy that lacked a needed signature got a clean receipt |
 | [reader-thief-takes-the-name-pool](reader-thief-takes-the-name-pool.md) | A thief with the registrar's key took the name `pool`, and got the numbers of a closure |
 | [reader-unsealed-rounds-freeze-followers](reader-unsealed-rounds-freeze-followers.md) | Rounds with no seal froze followers in silence |
@@ -1013,7 +1014,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-export-delegates-a-zone-twice](spec-export-delegates-a-zone-twice.md) | An RPSL export had two `domain` objects for one zone |
 | [spec-import-drops-members-by-reference](spec-import-drops-members-by-reference.md) | An import dropped the members that join a set by `mbrs-by-ref` |
 | [spec-leading-zero-is-octal](spec-leading-zero-is-octal.md) | `--max-length 024` was saved as 20 |
-| [spec-mapped-prefix-stops-a-comparison](spec-mapped-prefix-stops-a-comparison.md) | One ROA for an IPv4-mapped prefix stops `route compare` (open) |
+| [spec-mapped-prefix-stops-a-comparison](spec-mapped-prefix-stops-a-comparison.md) | One ROA for an IPv4-mapped prefix stops `route compare` |
 | [spec-no-warning-of-invalid-part](spec-no-warning-of-invalid-part.md) | Nothing warned that a part becomes invalid when a more specific route stays |
 | [spec-rdap-domain-not-referred](spec-rdap-domain-not-referred.md) | RDAP and WHOIS did not say where a reverse zone had gone |
 | [spec-reconcile-empties-large-set-meanwhile](spec-reconcile-empties-large-set-meanwhile.md) | During a clean `reconcile`, a large AS set did not exist for seconds |
@@ -1022,7 +1023,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [spec-reconcile-takes-new-ids-for-sales](spec-reconcile-takes-new-ids-for-sales.md) | `reconcile` took fresh opaque ids for a sale of every block |
 | [spec-several-keys-mean-the-first](spec-several-keys-mean-the-first.md) | A `.pub` file with several keys meant its first |
 | [spec-whois-proves-routes-absent](spec-whois-proves-routes-absent.md) | WHOIS "proved" that a block had no more specific routes when it had some |
-| [spec-zone-changes-under-one-serial](spec-zone-changes-under-one-serial.md) | A reverse zone changes under one serial (open) |
+| [spec-zone-changes-under-one-serial](spec-zone-changes-under-one-serial.md) | A reverse zone changes under one serial |
 | [spent-patience-calls-honest-sales-lapsed](spent-patience-calls-honest-sales-lapsed.md) | Once an audit had waited 30 s, honest sales were called lapsed |
 | [stale-checkpoint-postdates-a-theft](stale-checkpoint-postdates-a-theft.md) | The log key could postdate a theft, and `explain --until` then left it out |
 | [stale-open-round-spoils-the-next](stale-open-round-spoils-the-next.md) | The first incident's `open-round/` spoiled the fetch in a second recovery |
