@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -120,4 +122,39 @@ func TestSlowClockKeepsNoLaggingReplicaServing(t *testing.T) {
 	w.newest = w.current
 	go w.run(t.Context())
 	g.eventually("it leaves reads to its peers", w.behind.Load)
+}
+
+// A replica asks every second, and one record can have megabytes.
+func TestAPeerSendsNoRecordThatTheAskerHas(t *testing.T) {
+	g := newRegistry(t, 3)
+	founded := g.at(0).known.Load()
+	g.open(g.fenceForRotation())
+	g.save(0, g.fresh())
+	r := g.at(0)
+	g.eventually("it knows the upkeep", func() bool { return r.known.Load().chain.Current().Number == 2 })
+	var sent atomic.Int64
+	mux := http.NewServeMux()
+	mux.HandleFunc(newestPath, func(w http.ResponseWriter, req *http.Request) {
+		reply := httptest.NewRecorder()
+		r.readiness.serveNewest(reply, req)
+		var c claim
+		if json.Unmarshal(reply.Body.Bytes(), &c) == nil {
+			sent.Add(int64(len(c.Records)))
+		}
+		writeJSON(w, c)
+	})
+	g.stop(2)
+	g.standIn(1, mux)
+	hears := func(v *surveyor) func() bool {
+		return func() bool {
+			o := v.newest(t.Context(), nil)
+			return o != nil && o.number().Epoch == 2
+		}
+	}
+	if g.eventually("the peer answers", hears(r.surveyor)); sent.Load() > 0 {
+		t.Errorf("the peer has sent %d records", sent.Load())
+	}
+	behind := &surveyor{progress: new(progress), group: r.surveyor.group}
+	behind.known.Store(founded)
+	g.eventually("a replica that lacks the record gets it", hears(behind))
 }

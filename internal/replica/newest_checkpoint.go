@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -20,7 +21,7 @@ const (
 	newestTimeout = 500 * time.Millisecond
 )
 
-// A claim is a peer's newest checkpoint, with the records that lead to it.
+// A claim is a peer's newest checkpoint, with those of the records that lead to it which the asker may lack.
 type claim struct {
 	Note    *checkpoint.Signed `json:"note"`
 	Records []*trust.Record    `json:"records"`
@@ -57,10 +58,19 @@ func (v *surveyor) verify(c claim, from uint64) (*offer, error) {
 	return o, err
 }
 
-func (r *readiness) serveNewest(w http.ResponseWriter, _ *http.Request) {
-	vouches := r.vouches() // before the checkpoint is read, so that it is of one no older
-	c := r.known.Load().claim()
+// serveNewest takes the digest of the asker's latest record, or nothing. Peers ask every second, and a record can have megabytes.
+func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
+	var held trust.Hash
+	_, _ = io.ReadFull(req.Body, held[:]) // a short one is no record's
+	vouches := r.vouches()                // before the checkpoint is read, so that it is of one no older
+	known := r.known.Load()
+	c := known.claim()
 	c.Serving = vouches
+	for _, e := range known.chain.Epochs() {
+		if e.Digest == held {
+			c.Records = known.chain.Records(e.Number)
+		}
+	}
 	writeJSON(w, c)
 }
 
@@ -86,10 +96,11 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 		best.served = served
 	}
 	var wg sync.WaitGroup
+	held := v.known.Load().chain.Current().Digest
 	for _, id := range v.group.Others() {
 		wg.Go(func() {
 			var c claim
-			if reply, err := v.group.Client(id).Call(ctx, newestPath, nil); err == nil && bounded.JSON(reply, &c, nil) == nil {
+			if reply, err := v.group.Client(id).Call(ctx, newestPath, held[:]); err == nil && bounded.JSON(reply, &c, nil) == nil {
 				consider(c, id)
 			}
 		})

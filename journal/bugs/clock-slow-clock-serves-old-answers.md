@@ -9,6 +9,6 @@
 **Fix.** The shortcut is gone: the replica asks its peers every second. Taking the age's absolute value would have left the case where the lag about equals the clock's error.
 The probe for a full disk, which writes, now runs only once a lag has lasted a second.
 
-**Cost.** Each replica makes one small call to each peer every second, and verifies the checkpoint in the reply.
+**Cost.** Each replica makes one small call to each peer every second, and verifies the checkpoint in the reply. At first [the reply was not small](floor-peers-send-every-record-every-second.md).
 
 **Test.** `TestSlowClockKeepsNoLaggingReplicaServing` in `internal/replica`.
