@@ -71,3 +71,16 @@ func TestFollowersFastClockHidesNoHold(t *testing.T) {
 		g.eventually("every replica shows the hold", func() bool { return len(g.at(i).Status().Holds) == 1 })
 	}
 }
+
+// Or else ended holds would fill the list, and get a new one refused.
+func TestANewHoldDropsThoseThatHaveEnded(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.placeHold("AS7", time.Hour)
+	g.setWitnessesAhead(2 * time.Hour)
+	g.save(0, g.fresh())
+	g.eventually("the hold has ended", func() bool { return len(g.at(0).holdsShown()) == 0 })
+	g.placeHold("AS8", time.Hour)
+	if kept := g.at(0).holdsCopy.Load().Holds; len(kept) != 1 {
+		t.Errorf("the list has %v", kept)
+	}
+}
