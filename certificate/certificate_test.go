@@ -217,3 +217,28 @@ func TestACertificateSaysThatOnlyTheTrusteesRuleOutARivalWithOtherWitnesses(t *t
 		}
 	}
 }
+
+// Every answer is given up, and no mirrors escrowed the head, so only its note shows that it extends the floor.
+func TestACutPastALostFloorRestsOnItsCosignedHead(t *testing.T) {
+	founded, log := trusttest.Found(t, trusttest.Founding(40, 25, 3)), logOf("true", 100)
+	fenced := trusttest.Extend(t, founded, trusttest.Recovery(founded.Current(), treeOf(log, 20)))
+	e, head := fenced.Current(), treeOf(log, 50)
+	record := trusttest.Recovery(e, treeOf(log, 100))
+	record.Head, record.Abandoned, record.Escrow = head, []checkpoint.Tree{record.Head}, nil
+	hash, _ := log.Hash(4, 1)
+	record.Lost, record.QuarantineRoot = []trust.Hole{{First: 16, End: 32, Hash: hash}}, verdict.List{}.Root()
+	chain := trusttest.Extend(t, fenced, record)
+	c, err := New(chain, log, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	opening, _ := Opening(record, c.Edge)
+	cosign(c, chain.Current(), opening, 25, 2)
+	c.Prefixes = nil
+	for witnesses, want := range map[int]bool{24: false, 25: true} {
+		c.Cosigned = trusttest.Cosign(trusttest.Sign(e, head), time.Unix(1e9, 0), e.Config.Witnesses.Members[:witnesses]...)
+		if _, err := verify(c, founded); (err == nil) != want {
+			t.Errorf("with %d cosignatures: %v", witnesses, err)
+		}
+	}
+}

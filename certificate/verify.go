@@ -115,11 +115,6 @@ func (c *Certificate) checkVerdicts(v *Verified, apart io.Reader) (err error) {
 // checkHead checks what the head contains, and notes who vouches for its end.
 func (c *Certificate) checkHead(fenced *trust.Epoch, v *Verified) error {
 	record := v.Record
-	within, err := fenced.CheckHead(record, c.Prefixes)
-	if err != nil {
-		return err
-	}
-	v.Witnesses, v.Mirrors = within.Witnesses, within.Mirrors
 	shown := *record
 	if c.Cosigned != nil {
 		tally, err := fenced.Tally(c.Cosigned)
@@ -128,6 +123,11 @@ func (c *Certificate) checkHead(fenced *trust.Epoch, v *Verified) error {
 		}
 		shown.Cosigned = c.Cosigned
 	}
+	within, err := fenced.CheckHead(&shown, c.Prefixes)
+	if err != nil {
+		return err
+	}
+	v.Witnesses, v.Mirrors = within.Witnesses, within.Mirrors
 	v.Weight, err = fenced.WeighHead(&shown, c.Prefixes)
 	v.Vouched = v.Weight.Standing == trust.Vouched
 	return err

@@ -97,3 +97,23 @@ func TestOnlyALostFloorNeedsNoProof(t *testing.T) {
 		}
 	}
 }
+
+// A cut may leave out every answer, so only notes show what its head extends.
+func TestANoteShowsALostFloorOnlyIfAnHonestCosignerIsOnIt(t *testing.T) {
+	floor, head := log.Tree(20), log.Tree(50)
+	for name, c := range map[string]struct {
+		trust.Testimony
+		want bool
+	}{
+		"no note":                     {trust.Testimony{MirrorQuorum: 2}, false},
+		"two mirrors":                 {trust.Testimony{MirrorQuorum: 2, Escrowed: head}, true},
+		"one mirror":                  {trust.Testimony{MirrorQuorum: 1, Escrowed: head}, false},
+		"witnesses":                   {trust.Testimony{Cosigned: head}, true},
+		"witnesses, outside the head": {trust.Testimony{Cosigned: log.Tree(60)}, false},
+	} {
+		c.Floor, c.FloorLost, c.Credible = floor, true, 10
+		if _, err := c.Weigh(head, nil, nil); (err == nil) != c.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (t *Testimony) ShowsFloor(contains func(checkpoint.Tree) bool) bool {
 		return true
 	}
 	// Of two mirrors one is honest, and has counted a quorum's votes.
-	return t.FloorLost && (t.MirrorQuorum >= 2 && isLater(t.Escrowed) || count(t.Witnesses, isLater) >= t.Credible)
+	return t.FloorLost && (t.MirrorQuorum >= 2 && isLater(t.Escrowed) || isLater(t.Cosigned) || count(t.Witnesses, isLater) >= t.Credible)
 }
 
 // A stance is what the proofs show of one answer.

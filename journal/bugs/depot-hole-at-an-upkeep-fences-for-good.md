@@ -8,7 +8,7 @@
 
 **Fix.** `Testimony.ShowsFloor` is the one judgement for all three. An honest witness votes for and cosigns nothing in an epoch without that very proof. So if the floor ends inside a hole, it is enough that the head contains later answers of more witnesses than may lie, or that two or more mirrors escrowed it. A record must give that hole up in public, so a drafter cannot just withhold the proof. Hashes that show another floor still refuse the head. An upkeep gives nothing up, so it is still refused, before its fence.
 
-**Cost.** Programs up to 0.13.0 reject the draft and the certificate of such a recovery. Witnesses and mirrors do not make this check.
+**Cost.** Programs up to 0.13.0 reject the draft and the certificate of such a recovery. Mirrors of those releases cosign its opening, but then refuse its certificate, so `certificate get` fails until one is upgraded and `certificate publish` is run.
 
 **Tests.** `TestAHoleAtTheFloorLeavesAHeadAndCuts`, `TestOnlyALostFloorNeedsNoProof`.
 

@@ -136,6 +136,9 @@ func (ev *Evidence) testimony(head *stitch.Tree) *trust.Testimony {
 	if ev.Escrow && ev.escrowOf(treeOf(head)) != nil {
 		t.Escrowed = treeOf(head)
 	}
+	if slices.ContainsFunc(ev.Cosigned, func(c Cosigned) bool { return c.Note.Tree == treeOf(head) }) {
+		t.Cosigned = treeOf(head)
+	}
 	return t
 }
 

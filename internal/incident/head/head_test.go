@@ -226,6 +226,12 @@ func TestAHoleAtTheFloorLeavesAHeadAndCuts(t *testing.T) {
 		t.Errorf("with the end lost too, the cuts are %v", cuts)
 	}
 
+	ev = evidence().answer(25, longer).cosign(saved, names(0, 25))
+	ev.MayGiveUp = true
+	if cuts := Cuts(*ev, pool); len(cuts) != 1 || cuts[0].Tree != saved.tree() {
+		t.Errorf("with the end lost too, and no escrow, the cuts are %v", cuts)
+	}
+
 	fork := history{}.grow("fork", 12)
 	ev = evidence().answer(25, fork)
 	ev.MayGiveUp = true

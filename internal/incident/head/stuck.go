@@ -70,7 +70,7 @@ func (ev *Evidence) stuck(pool *stitch.Pool, effort stitch.Effort) *Stuck {
 	if escrowed := ev.escrowOf(*e.Missing); ev.Escrow && escrowed != nil {
 		e.Mirrors = escrowed.Mirrors
 	}
-	e.Held = min(ev.Floor.Size, e.Missing.Size)
+	e.Held = min(floor.Size(), e.Missing.Size)
 	for _, b := range reported {
 		if b.Cosigned && b.Size < e.Missing.Size && !slices.ContainsFunc(lacking, func(other Branch) bool { return other.Tree == b.Tree }) {
 			e.Held = max(e.Held, b.Size)

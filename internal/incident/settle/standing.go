@@ -106,8 +106,8 @@ func (s *Standing) Prove(fenced *trust.Epoch, record *trust.Record) {
 	}
 	record.Cosigned = nil
 	record.Proofs = fenced.ProveHead(record, s.Head.Tree)
-	// A note is long, and the answers alone usually do.
-	if weight, err := fenced.WeighHead(record, record.Proofs); err == nil && note != nil && note.Size > weight.Witnessed {
+	// A note is long, and the answers alone usually do. After a cut, it may be all that shows a lost floor.
+	if weight, err := fenced.WeighHead(record, record.Proofs); note != nil && (err != nil || note.Size > weight.Witnessed) {
 		record.Cosigned = note
 		record.Proofs = fenced.ProveHead(record, s.Head.Tree)
 	}
