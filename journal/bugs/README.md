@@ -370,6 +370,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
+| [floor-no-cut-past-a-lost-floor-with-few-mirrors](floor-no-cut-past-a-lost-floor-with-few-mirrors.md) | With one mirror or none, a hole at the latest record left no cut |
+| [floor-peers-send-every-record-every-second](floor-peers-send-every-record-every-second.md) | Replicas sent each other every record, every second |
 | [follower-is-silent-in-an-outage](follower-is-silent-in-an-outage.md) | A follower that started or thawed in an outage was silent for 15 to 35 s (partly open) |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
