@@ -63,6 +63,13 @@ func (l *Leadership) Propose(mark uint64, command []byte) error {
 
 // Replace gives the place of the replica with key old to next, on every replica.
 func (l *Leadership) Replace(old sig.PublicKey, next peer.Member) error {
+	// A key loses its place before its replacement is stored and listed. An empty entry waits for that.
+	placed := l.s.Group.Number(old) != 0
+	if !placed {
+		if err := l.propose(nil); err != nil {
+			return err
+		}
+	}
 	made := l.s.replacementsMade().List
 	replacing := func(key sig.PublicKey) int {
 		return slices.IndexFunc(made, func(r replacement) bool { return r.Old == key })
@@ -72,7 +79,9 @@ func (l *Leadership) Replace(old sig.PublicKey, next peer.Member) error {
 		return nil // already done
 	case earlier >= 0 && group.Number(old) == 0:
 		return fmt.Errorf("key %s was replaced before, by %s: to change that, make another key and replace %s with it", old, made[earlier].New, made[earlier].New.Key)
-	case group.Number(old) == 0:
+	case placed && group.Number(old) == 0: // it lost that just now
+		return ErrNotProposed
+	case !placed:
 		return fmt.Errorf("no replica has key %s", old)
 	case replacing(next.Key) >= 0: // every start repeats the replacements, and would lock it out again
 		return fmt.Errorf("key %s was replaced, and can have no place again: make a new key for the new replica", next.Key)
