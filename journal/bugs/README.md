@@ -1176,6 +1176,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [wal-blanking-on-btrfs-loses-a-saved-change](wal-blanking-on-btrfs-loses-a-saved-change.md) | Blanking a Raft log in place lost a saved change |
 | [wal-catch-up-drops-the-last-copy-of-a-document](wal-catch-up-drops-the-last-copy-of-a-document.md) | A replica that caught up dropped the last copy of a saved document |
+| [wal-repeated-replacement-is-refused](wal-repeated-replacement-is-refused.md) | A replacement that had taken effect was refused with "no replica has key" |
 | [wal-unopened-epoch-cannot-be-replaced](wal-unopened-epoch-cannot-be-replaced.md) | No upkeep could replace an epoch whose witnesses were out of reach |
 | [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
 | [watch-believes-thresholds-beside-fingerprints](watch-believes-thresholds-beside-fingerprints.md) | From fingerprints alone, `watch` counted a key that one manager added under a false threshold |
