@@ -11,3 +11,7 @@
 **Cost.** An audit that meets an unexpired transfer which the witnesses have not yet cleared waits up to half a second for slow witnesses. A monitor looks at the time every five seconds, so with a slow clock it can pass a sale that lapsed within those. An audit lists that one.
 
 **Test.** `TestASlowClockHidesNoLapsedSale`.
+
+## A monitor's first seconds
+
+A model that tested this fix found that a monitor with a slow clock still passed a lapsed sale in its first 5 s, when it had seen no checkpoint's time. It now asks the witnesses until it has. `TestASlowClockHidesNoLapsedSale` covers that too.

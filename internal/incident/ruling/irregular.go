@@ -195,9 +195,13 @@ func countIrregular(n *findings.Irregulars, c irregular, decision findings.Decis
 
 // FirstIrregular returns the first irregular change of a replay, from index first on, that is cause for alarm, or an earlier one that only
 // those entries show, or nil. It also counts the transfers before it that may have lapsed, and are no such cause. It takes every seal for true.
-// cosigned is the time of the freshest checkpoint that the caller has verified, or zero.
+// cosigned is the time of the freshest checkpoint that the caller has verified. If it is zero, the witnesses are asked.
 func FirstIrregular(ctx context.Context, witnesses *snapshots.Set, cosigned time.Time, r *replay.Result, first uint64, scratch string) (_ *findings.Change, quiet int) {
-	timings, _ := findLapsed(ctx, witnesses, func() time.Time { return cosigned }, r, first, scratch)
+	witnessed := func() time.Time { return cosigned }
+	if cosigned.IsZero() {
+		witnessed = clockOf(ctx, witnesses)
+	}
+	timings, _ := findLapsed(ctx, witnesses, witnessed, r, first, scratch)
 	for found := range findIrregular(r, first, timings) {
 		if !found.noAlarm {
 			return describeIrregular(r, found), quiet

@@ -45,7 +45,9 @@ func TestASlowClockHidesNoLapsedSale(t *testing.T) {
 		t.Errorf("want only the sale at entry %d, and an audit lists %v, with %d undated", first, lapsed, undated)
 	}
 	cosigned := incidenttest.Dawn.Add(time.Duration(tomorrow+100) * time.Second)
-	if c, quiet := FirstIrregular(t.Context(), up.SnapshotsFrom(first), cosigned, r, first, t.TempDir()); c == nil && quiet == 0 {
-		t.Error("a monitor passes the sale")
+	for _, seen := range []time.Time{cosigned, {}} { // one that has just started has seen none
+		if c, quiet := FirstIrregular(t.Context(), up.SnapshotsFrom(first), seen, r, first, t.TempDir()); c == nil && quiet == 0 {
+			t.Errorf("a monitor whose last checkpoint is of %v passes the sale", seen)
+		}
 	}
 }
