@@ -267,3 +267,15 @@ func TestARecoveryGivesAFormerCustodianNoPower(t *testing.T) {
 	s.run(0, "custodian bind"+trustees)
 	s.run(0, "holder set ALPHA remarks=mine --key second.key")
 }
+
+func TestCustodialHoldersAreAskedForNeitherAKeyNorADispute(t *testing.T) {
+	s := newScene(t)
+	first := regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(s.run(0, "transfer 10.3.0.0/22 --to BETA"+custodian+registrar))[1]
+	s.run(0, "transfer 10.1.0.0/22 --to BETA"+custodian+registrar)
+	s.StopReplicas()
+	s.run(0, "audit --dir audit")
+	s.run(0, "rule --dir audit --ruling ruling.json --questions questions.txt --void "+first)
+	s.Expect(string(site.Must(os.ReadFile(filepath.Join(s.Dir, "questions.txt")))), `"ALPHA" \(it cannot dispute what the CUSTODIAN signed`)
+	stolen := site.Must(cluster.ReadKeys(s.Keys.Custodian))[0].Public().String()
+	s.run(0, "rule --dir audit --ruling stolen.json --stolen "+stolen+"@"+first, `"GAMMA".*cadastre custodian bind`, "!needs a new key")
+}

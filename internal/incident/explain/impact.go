@@ -323,6 +323,8 @@ func (t *Touched) Outcome() string {
 	switch {
 	case !t.Exists:
 		parts = append(parts, "is not enrolled")
+	case t.Keyless && t.LostKeys > 0 && t.Custodial:
+		parts = append(parts, "is custodial, so `cadastre custodian bind` gives it the new custodian")
 	case t.Keyless && t.LostKeys > 0:
 		parts = append(parts, "needs a new key")
 	case t.Keyless: // as are all imported holders, until the trustees bind one

@@ -314,6 +314,8 @@ type Holder struct {
 	// left to manage it. Both are given only if it loses a key or is party to a verdict.
 	LostKeys int  `json:"lost_keys,omitempty"`
 	Keyless  bool `json:"keyless,omitempty"`
+	// Custodial says that only the custodian signs for it, so that it has no key to send. It is given with those two.
+	Custodial bool `json:"custodial,omitempty"`
 }
 
 // Documents is the state of the evidence and personal data that changes name.

@@ -110,5 +110,9 @@ func (f *Findings) keysLeft(s *state.State, id entry.HolderID, h rules.Holder) H
 	}
 	// The record itself gives the pool its new keys.
 	described.Keyless = id != entry.Pool && managers < h.Need(entry.RoleManage)
+	if h.Custodial() {
+		custodians := rules.Custodians(s)
+		described.Custodial = len(custodians) > 0 && rules.InCustody(s, id, h, custodians)
+	}
 	return described
 }

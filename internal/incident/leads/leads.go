@@ -96,6 +96,8 @@ type Question struct {
 	Direct bool `json:"direct"`
 	// Suspect says that to ask may warn the thief. It is listed all the same, or a forged gift would silence a robbed holder.
 	Suspect bool `json:"suspect,omitempty"`
+	// ByCustodian says that a custodian's key is among the keys. The holder cannot dispute what that signed.
+	ByCustodian bool `json:"by_custodian,omitempty"`
 	// Held are the disputes in the holder's name that wait for its word.
 	Held []HeldFile `json:"held,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
@@ -93,6 +94,7 @@ func (sum *summary) ask(id entry.HolderID, direct bool, keys []sig.PublicKey, in
 	for _, key := range keys {
 		if !slices.Contains(q.Keys, key) {
 			q.Keys = append(q.Keys, key)
+			q.ByCustodian = q.ByCustodian || slices.Contains(rules.Custodians(sum.s), key)
 		}
 	}
 }

@@ -105,10 +105,14 @@ func (k *Key) writeText(w io.Writer) {
 }
 
 func (q *Question) label() string {
+	label := q.Name
 	if q.Suspect {
-		return q.Name + " (itself a SUSPECT)"
+		label += " (itself a SUSPECT)"
 	}
-	return q.Name
+	if q.ByCustodian {
+		label += " (it cannot dispute what the CUSTODIAN signed, so have the registry's staff check that with the old database)"
+	}
+	return label
 }
 
 // Questions gives each holder to ask one line, which begins with its identity and leaves nothing out.

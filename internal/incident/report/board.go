@@ -71,7 +71,7 @@ func newBoard(c explain.Case) *board {
 	}
 	b.Headline = headline(c, b.Impact)
 	b.addTimeline(c)
-	b.addGroup("Left without a key", "The ruling removes keys that they need. Each must send a new one, for the trustees to order.", b.Keyless)
+	b.addGroup("Left without a key", "The ruling removes keys that they need. Each must send a new one, for the trustees to order, unless it is custodial.", b.Keyless)
 	b.addGroup("Victims", "Numbers were taken from them, or changes were made in their name. Tell them what a recovery puts back.", b.Victims)
 	b.addGroup("Later buyers and others caught up", "They dealt in what had been taken, and may well be innocent. Tell them what they lose.", b.Caught)
 	b.addGroup("Gained by a forged or voided change", "The intruder's own accounts are likely to be among these. The log proves the gain, and not who was behind it. Take advice before writing.", b.Gainers)
