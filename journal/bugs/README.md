@@ -711,6 +711,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [pilot-reconciled-organisation-proven-absent](pilot-reconciled-organisation-proven-absent.md) | An organisation that `reconcile` brought in was proven not to exist |
 | [pilot-refused-reconcile-deletes-records](pilot-refused-reconcile-deletes-records.md) | `reconcile` deleted records whose replacements were then refused |
 | [pilot-unfinished-claim-speaks-for-the-registry](pilot-unfinished-claim-speaks-for-the-registry.md) | A member that kept its custody mark was exported as the registry's word |
+| [pilot-wrong-advice-for-custodial-holders](pilot-wrong-advice-for-custodial-holders.md) | `rule` and `questions.txt` gave custodial holders wrong advice |
 | [plain-audit-passes-an-unsealed-head](plain-audit-passes-an-unsealed-head.md) | A plain audit passed a head that ends in no seal |
 | [pools-id-reads-as-as0](pools-id-reads-as-as0.md) | The pool's id was read as AS0 |
 | [ports-full-intake-refuses-saved-changes](ports-full-intake-refuses-saved-changes.md) | A leader whose room for parcels was full called saved changes refused |
