@@ -60,6 +60,14 @@ func TestAnEarlierStartVoidsNoChangeThatAnEarlierStepsDisputeConfirmed(t *testin
 	s.wantStanding(confirmed, true)
 }
 
+func TestADisputeThatDatesATheftBackTellsOfWhatAnEarlierOneStillConfirms(t *testing.T) {
+	s := newInquest(t)
+	confirmed, seen := s.sell(s.sellersKey), s.sell(s.sellersKey)
+	s.rule(s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, seen), "--mine", confirmed))
+	corrected := s.accept("SELLER", s.sellersKey, "--stolen", at(s.sellersKey, confirmed))
+	s.Expect(s.must("rule", "--dir", s.AuditDir, "--ruling", s.ruling, corrected), "count in entry "+confirmed+", which this does not confirm")
+}
+
 func TestAStartThatIsEditedToALaterTimeLetsNoDisownedChangeStandUnasked(t *testing.T) {
 	s := newInquest(t)
 	disowned := s.sell(s.sellersKey)

@@ -98,7 +98,7 @@ func (e *evidence) unconfirmedExceptions(st *Statement, theft rules.Theft) []uin
 	if ruled == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(ruled.Except), func(index uint64) bool {
+	return slices.DeleteFunc(slices.Concat(ruled.Genuine, ruled.Except), func(index uint64) bool {
 		return index < theft.From || e.confirms(st, index) || slices.ContainsFunc(st.Ruling.Void, func(v rules.Void) bool { return v.Index == index })
 	})
 }
