@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/internal/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -187,5 +190,51 @@ func TestAFollowerThatNamesNoLeaderDoesNotShowThatWritesAreRefused(t *testing.T)
 		if (s.Problem == "") != (age < 0) || strings.Contains(s.Problem, "no replica leads") {
 			t.Errorf("with a checkpoint %s old, the problem is %q", age, s.Problem)
 		}
+	}
+}
+
+func TestAServerFromBeforeVersion7DoesNotRefuseASetForGood(t *testing.T) {
+	r, memory := servertest.NewUnder(t, rules.SetsVersion-1), t.TempDir()
+	founding, old := r.Trust, r.Clone().URL()
+	r.Clock = func() time.Time { return time.Now().Add(-time.Minute) } // so that the client leaves out its checkpoint
+	r.Recover(func(record *trust.Record) { record.Config.Rules = rules.SetsVersion })
+	current := r.URL()
+	must(open(t, founding, memory, current).Refresh(t.Context()))
+	c := open(t, founding, memory, balancer(t, func(request *http.Request) string {
+		if request.URL.Path == api.PathLookup && request.URL.Query().Get("min") == "" {
+			return old
+		}
+		return current
+	}))
+	if _, err := c.Find(t.Context(), "set:AS64496:AS-X"); err != nil {
+		t.Error(err)
+	}
+}
+
+type stopped struct{ *servertest.Registry }
+
+func (stopped) View() *server.View { return nil }
+
+func TestAClientLeavesTheConnectionsThatABalancerDealtToAStoppedServer(t *testing.T) {
+	r := servertest.New(t)
+	type dealt struct{}
+	var next atomic.Value
+	next.Store(servertest.Serve(t, stopped{r}, server.Config{}))
+	front := httptest.NewUnstartedServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(must(url.Parse(r.In.Context().Value(dealt{}).(string))))
+	}})
+	front.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, dealt{}, next.Load())
+	}
+	front.Start()
+	t.Cleanup(front.Close)
+	c := open(t, r.Trust, t.TempDir(), front.URL)
+	if _, err := c.Find(t.Context(), "10.1.0.1"); err == nil {
+		t.Fatal("a stopped server answered")
+	}
+	next.Store(r.URL())
+	_, _ = c.Find(t.Context(), "10.1.0.1")
+	if _, err := c.Find(t.Context(), "10.1.0.1"); err != nil {
+		t.Error(err)
 	}
 }

@@ -19,6 +19,8 @@ type endpoint struct {
 	usual atomic.Int64
 	// shunned is when a node that failed is next in turn, or 0.
 	shunned sharedMoment
+	// nextHangUp is the earliest time for hangUp.
+	nextHangUp sharedMoment
 	// heard is when it last answered a write or a probe.
 	heard sharedMoment
 	// stalled is set if it then said that checkpoints had stopped coming.

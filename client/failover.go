@@ -108,6 +108,14 @@ func (t *failover) fail(e *endpoint, err error) {
 // shun puts e last for other calls, until it answers one.
 func (e *endpoint) shun() { e.shunned.Store(momentOf(time.Now().Add(shunTime))) }
 
+// hangUp closes e's idle connections, at most once a second. A balancer may have dealt them to a server that has since stopped.
+func (e *endpoint) hangUp() {
+	now := time.Now()
+	if next := e.nextHangUp.Load(); next <= momentOf(now) && e.nextHangUp.CompareAndSwap(next, momentOf(now.Add(time.Second))) {
+		e.Close()
+	}
+}
+
 // forgive lets e be asked again in this round.
 func (t *failover) forgive(e *endpoint) {
 	t.failed = slices.DeleteFunc(t.failed, func(f failure) bool { return f.replica == e })
@@ -122,6 +130,11 @@ func (t *failover) succeed(e *endpoint) {
 // again starts another round after a pause, unless patience has run out.
 func (t *failover) again(ctx context.Context, patience time.Duration) bool {
 	t.rounds++
+	for _, f := range t.failed {
+		if hasCode(f.err, api.CodeBehind) {
+			f.replica.hangUp()
+		}
+	}
 	if !t.inDoubt && t.pastLimits() {
 		// One call at a time waits, so a program that asks in turn is only slowed.
 		// A crowd of retries would use up the allowance that they were waiting for.

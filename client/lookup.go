@@ -125,8 +125,9 @@ func (c *Client) readAnswer(ctx context.Context, q state.Query) (*Answer, error)
 	}
 	return readShort(ctx, c, short, func(ctx context.Context, e *endpoint, floor *Head, patience time.Duration) (*Answer, *Head, error) {
 		answer, head, err := ask(ctx, e, floor, patience, false)
-		// Neither is a fault of a cache or a load balancer, so it is asked again at once.
-		if err != nil && (errors.Is(err, ErrStale) || errors.Is(err, errHeadGone)) {
+		// None of these is a fault of a cache or a load balancer, so it is asked again at once.
+		// A server that is behind may refuse a query that only later rules can answer.
+		if err != nil && (errors.Is(err, ErrStale) || errors.Is(err, errHeadGone) || q.CheckVersion(0) != nil && hasCode(err, api.CodeBadRequest)) {
 			return ask(ctx, e, c.Head(), patience, true)
 		}
 		return answer, head, err

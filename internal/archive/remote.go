@@ -238,7 +238,7 @@ func (r *Remote) records(ctx context.Context, named uint64) (records [][]byte, u
 	for room := int64(maxRecords); len(records) < maxEpochs; {
 		var b []byte
 		var err error
-		retry.AmongServers(ctx, func() bool {
+		retry.AmongServersBriefly(ctx, func() bool {
 			b, err = r.Get(ctx, fmt.Sprintf("%s%d", recordsPath, len(records)+1), room)
 			return fetch.IsAbsent(err) && uint64(len(records)) < named
 		})

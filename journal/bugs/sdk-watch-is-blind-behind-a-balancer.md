@@ -10,6 +10,6 @@
 
 **Tests.** `TestAStoppedServerBehindABalancerDoesNotBlindAWatch` and `TestAStoppedServerBehindABalancerHidesNothingOfACopy`.
 
-**Cost.** A lone node that has no checkpoint, or has lost what it showed, gets up to 16 requests for one, begun within 5 s. That can slow the opening of an empty, distant source in an audit. After one tile that no server has, a reader repeats no more tiles.
+**Cost.** A lone node that has no checkpoint, or has lost what it showed, gets up to 16 requests for one, begun within 5 s. That [failed the opening](relay-far-empty-source-is-unusable.md) of an empty, distant source in an audit, so it now gets fewer. After one tile that no server has, a reader repeats no more tiles.
 
-**Left as it was.** A watch's requests for a recovery's verdicts are not repeated, since they also go to the replicas. Not tried: a balancer of TCP connections, which sends each repeat to the same server.
+**Left as it was.** A watch's requests for a recovery's verdicts are not repeated, since they also go to the replicas. A balancer of TCP connections needed [another fix](relay-tcp-balancer-keeps-a-stopped-follower.md).

@@ -58,7 +58,7 @@ func isReply(err error, body string) bool {
 
 // AskCheckpoint returns what get fetches of a log's checkpoint, from a server at that URL that has one.
 func AskCheckpoint(ctx context.Context, get func() ([]byte, error)) (note []byte, err error) {
-	retry.AmongServers(ctx, func() bool {
+	retry.AmongServersBriefly(ctx, func() bool {
 		note, err = get()
 		return isReply(err, noCheckpointReply)
 	})
@@ -149,7 +149,7 @@ func Dial(ctx context.Context, prefix string, client *http.Client) (*Client, err
 
 // DialShown is Dial for a URL that has shown a checkpoint of some size. If none of its servers has that much, the log is shorter.
 func DialShown(ctx context.Context, prefix string, client *http.Client, size uint64) (c *Client, err error) {
-	retry.AmongServers(ctx, func() bool {
+	retry.AmongServersBriefly(ctx, func() bool {
 		next, failed := Dial(ctx, prefix, client)
 		if failed == nil || c == nil {
 			c, err = next, failed
@@ -171,7 +171,23 @@ func (c *Client) Until(ctx context.Context) *Client {
 
 // Checkpoint fetches the signed checkpoint.
 func (c *Client) Checkpoint() ([]byte, error) {
-	return AskCheckpoint(c.ctx, func() ([]byte, error) { return c.Get("checkpoint", checkpoint.MaxNoteBytes) })
+	note, err := AskCheckpoint(c.ctx, func() ([]byte, error) { return c.Get("checkpoint", checkpoint.MaxNoteBytes) })
+	if !isReply(err, noCheckpointReply) {
+		return note, err
+	}
+	// A balancer of connections sends each repeat to the same server, for as long as the connection is kept.
+	last, client := *c, *c.http
+	last.http, client.Transport = &client, hangingUp{cmp.Or(client.Transport, http.DefaultTransport)}
+	return last.Get("checkpoint", checkpoint.MaxNoteBytes)
+}
+
+// hangingUp closes the connection of each request.
+type hangingUp struct{ http.RoundTripper }
+
+func (h hangingUp) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Close = true
+	return h.RoundTripper.RoundTrip(r)
 }
 
 // Get fetches another resource under the prefix, of at most limit bytes.
