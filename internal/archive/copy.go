@@ -53,6 +53,11 @@ func OpenCopy(ctx context.Context, location string, key *sig.PrivateKey) (*Copy,
 
 // OpenCopyOf is OpenCopy for a registry whose own nodes may also be behind proxies.
 func OpenCopyOf(ctx context.Context, chain *trust.Chain, location string, key *sig.PrivateKey) (*Copy, error) {
+	return OpenShown(ctx, chain, location, key, 0)
+}
+
+// OpenShown is OpenCopyOf for a location that has shown a checkpoint of some size, perhaps from another of its servers.
+func OpenShown(ctx context.Context, chain *trust.Chain, location string, key *sig.PrivateKey, size uint64) (*Copy, error) {
 	if !IsURL(location) {
 		return openDirectory(location)
 	}
@@ -68,7 +73,7 @@ func OpenCopyOf(ctx context.Context, chain *trust.Chain, location string, key *s
 	if signed, err := checkpoint.Parse(note); err == nil {
 		shown = trust.NumberOf(signed.Checkpoint)
 	}
-	log, err := tiles.DialShown(ctx, r.URL+logPrefix, r.client, shown.Size)
+	log, err := tiles.DialShown(ctx, r.URL+logPrefix, r.client, max(shown.Size, size))
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const lastRoundTimeout = 30 * time.Second
 // heardAReplica reports whether a replica of the newest epoch has shown a checkpoint of it.
 func (l *Log) heardAReplica() bool {
 	newest := l.ahead.Current()
-	return slices.ContainsFunc(newest.Config.Replicas, func(url string) bool { return l.epochShown[url] == newest.Number })
+	return slices.ContainsFunc(newest.Config.Replicas, func(url string) bool { return l.shown[url].Epoch == newest.Number })
 }
 
 // seekLastRound moves the head to the last checkpoint that the cosigners can put together.

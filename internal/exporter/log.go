@@ -36,8 +36,8 @@ type Log struct {
 	recovered bool
 	// quorumReplied says that the witnesses were in reach when they were asked for later epochs.
 	quorumReplied bool
-	// epochShown has the newest epoch of which each copy has shown a checkpoint.
-	epochShown map[string]uint64
+	// shown has the newest checkpoint that each copy has shown.
+	shown map[string]checkpoint.Number
 	// known is the longest replay so far, from which the next goes on.
 	known *replay.Result
 }
@@ -48,7 +48,7 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	if err := (provenlog.Sources{Locations: copies}).Check(); err != nil {
 		return nil, err
 	}
-	l := &Log{chain: chain, ahead: chain, progress: log, epochShown: map[string]uint64{}}
+	l := &Log{chain: chain, ahead: chain, progress: log, shown: map[string]checkpoint.Number{}}
 	locations := func() []string {
 		if len(copies) > 0 {
 			return copies
@@ -90,7 +90,7 @@ func Open(ctx context.Context, chain *trust.Chain, copies []string, log *progres
 	case unread != nil:
 		log.Printf("WARNING: these nodes were not read, and may hold a newer checkpoint: %v", unread)
 	}
-	if err := l.prove(ctx, provenlog.Sources{Locations: locations(), Patient: patient}); err != nil {
+	if err := l.prove(ctx, provenlog.Sources{Locations: locations(), Shown: l.shown, Patient: patient}); err != nil {
 		return nil, err
 	}
 	return l, nil
@@ -172,8 +172,8 @@ func (l *Log) survey(ctx context.Context, locations []string, patient bool) (sil
 			}
 			if err := l.consider(signed, records); err != nil {
 				failures = errors.Join(failures, fmt.Errorf("%s: %w", locations[i], err))
-			} else {
-				l.epochShown[locations[i]] = max(l.epochShown[locations[i]], trust.NumberOf(signed.Checkpoint).Epoch)
+			} else if n := trust.NumberOf(signed.Checkpoint); l.shown[locations[i]].Less(n) {
+				l.shown[locations[i]] = n
 			}
 		}
 	}

@@ -29,6 +29,8 @@ type Sources struct {
 	// Locations are the directories of replicas, mirrors, backups and seeds, and
 	// the URLs of replicas and mirrors.
 	Locations []string
+	// Shown has the checkpoint that a location has just shown, if that is known.
+	Shown map[string]checkpoint.Number
 	// Attached are directories on workers.
 	Attached []archive.Attached
 	Receipts []*receipt.Receipt
@@ -155,7 +157,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 				// The copy goes on using ctx, so only the opening is timed.
 				ctx, cancel := context.WithCancelCause(ctx)
 				defer time.AfterFunc(timeout, func() { cancel(errors.New("it did not answer in time")) }).Stop()
-				opened[i], err = archive.OpenCopyOf(ctx, chain, location, s.Key)
+				opened[i], err = archive.OpenShown(ctx, chain, location, s.Key, s.Shown[location].Size)
 				return err
 			})
 		})
