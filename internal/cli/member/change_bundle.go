@@ -155,6 +155,7 @@ func submitBundle(cmd *cobra.Command, c *client.Client, b, given client.Bundle, 
 			sent, ids, places = append(sent, change), append(ids, change.ID()), append(places, i)
 		}
 	}
+	precheck.PutApprovalsLast(cmd.Context(), c, sent)
 	if err := c.Pending().KeepIDs(ids); err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ func (s *sending) run(objection error) error {
 		}
 		return s.report(nil, &client.UnknownError{Cause: fmt.Errorf("it was sent before, and is held back this time: %w", objection), Change: s.change})
 	}
+	precheck.PutApprovalsLast(s.cmd.Context(), s.client, client.Bundle{s.change})
 	if err := s.client.Pending().Keep(s.request, s.change); err != nil {
 		return err
 	}
