@@ -4,7 +4,7 @@
 
 **Cause.** Commas part the words of a list, so a spreadsheet's column with thousands separators gave other numbers. Files of entries' indexes did the same.
 
-**Fix.** A file of several lines is refused if one line is just such a number. The error says how to write either meaning.
+**Fix.** A file of several lines is refused if one line is just such a number, with commas or, as a later tester found in other locales, with spaces that do not break. The error says how to write either meaning.
 
 **Test.** `TestAColumnWithThousandsSeparatorsIsNotReadAsMoreNumbers`.
 

@@ -29,13 +29,13 @@ func ReadList(values []string) (words []string, err error) {
 }
 
 // groupedRow is a row of a spreadsheet's column that has thousands separators.
-var groupedRow = regexp.MustCompile(`(?im)^[ \t]*(?:AS)?[1-9]\d{0,2}(?:,\d{3})+[ \t\r]*$`)
+var groupedRow = regexp.MustCompile(`(?im)^[ \t]*(?:AS)?[1-9]\d{0,2}(?:[,\x{a0}\x{202f}]\d{3})+[ \t\r]*$`)
 
-// asList refuses a column in which a comma may be part of a number.
+// asList refuses a column in which a comma, or a space that does not break, may be part of a number.
 func asList(file []byte) (string, error) {
 	text, err := asText(file)
 	if row := groupedRow.FindString(text); row != "" && strings.Contains(strings.TrimSpace(text), "\n") {
-		return "", fmt.Errorf("%.40q may be one number or several: remove each comma, or put a blank after it", strings.TrimSpace(row))
+		return "", fmt.Errorf("%.40q may be one number or several: remove each separator, or put a blank after it", strings.TrimSpace(row))
 	}
 	return text, err
 }

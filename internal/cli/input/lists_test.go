@@ -25,7 +25,7 @@ func TestIndexesMayComeFromAFile(t *testing.T) {
 func TestAColumnWithThousandsSeparatorsIsNotReadAsMoreNumbers(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "members")
 	for file, want := range map[string]int{
-		"174\r\n1,234\r\n": 0, "AS64,496\nAS174\n": 0, "4,200,000,000\n7": 0,
+		"174\r\n1,234\r\n": 0, "AS64,496\nAS174\n": 0, "4,200,000,000\n7": 0, "174\n1\u00a0234\n": 0, "174\n1\u202f234\n": 0,
 		"174,701\n": 2, "174, 701\n3356\n": 3, "AS174,AS701\n64496,64497\n": 4,
 	} {
 		if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
