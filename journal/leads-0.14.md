@@ -27,13 +27,13 @@ From a model that tested them.
 | `UnknownError.Change.Marshal` drops `AsSeen` | Reproduced, and [fixed](bugs/sdk-file-of-a-transfer-in-doubt-drops-its-guard.md) |
 | A balancer that adds no `Server` or `Via` gets no repeats | Reproduced with a mock, and [fixed](bugs/sdk-far-reader-fails-behind-a-balancer.md) |
 | After an alarm, nothing shows that a follower's feeds are frozen | [Fixed](bugs/sdk-full-follower-freezes-feeds-with-no-problem.md): `problem` says so. `/healthz` stays at 200, as it should. |
-| One holder's notice drafts of one record conflict if their first signatures differ | Seen once by the tester, and not followed up here |
+| One holder's notice drafts of one record conflict if their first signatures differ | Reproduced, and [fixed](bugs/relay-registrar-first-loses-an-update.md) where the registrar signed first. Between two contacts it is an [open bug](bugs/letter-sellers-draft-gets-the-buyers-refused.md). |
 | A paused follower died with no log line | The same; probably the tester's shell ended it |
-| About 120 of 438,000 reads failed under faults, most behind nginx | Seen by the tester. Not run again after the fixes for balancers. |
-| Two changes whose first signer is the registrar count as one key's, so one may overwrite the other's unseen write | Untried |
+| About 120 of 438,000 reads failed under faults, most behind nginx | Seen by the tester. After the fixes for balancers, 28 of 78,000 and 46 of 48,000 did, on a starved machine. Most read their own writes. They were not traced. |
+| Two changes whose first signer is the registrar count as one key's, so one may overwrite the other's unseen write | Reproduced, and [fixed](bugs/relay-registrar-first-loses-an-update.md) in the commands |
 | `Held` and `Holder` drop `Span`, so a first watch of over 1,000 holdings can miss numbers bought between two pages | The watch: reproduced, and [fixed](bugs/sdk-first-watch-misses-numbers-bought-between-pages.md). Other callers: untried. |
 | Nothing removes `.tmp-*` files from `--feeds` after a kill | Untried |
-| A follower that is still before version 7 answers `set:` with 400, which a client behind a balancer takes as lasting | Untried |
+| A follower that is still before version 7 answers `set:` with 400, which a client behind a balancer takes as lasting | Reproduced, and [fixed](bugs/relay-old-follower-refuses-a-set.md) |
 | Pipelined lookups ignore a URL's user and password | Untried |
 | TLS, Varnish, report.html, `reconcile`, the Go load across a recovery, and most of the manual's examples | Untried by the tester |
 
@@ -92,3 +92,15 @@ From a model that tested those changes.
 - Seen: with no mirrors, no node serves a certificate, since only mirrors take one. `recover` says so, but advises `certificate publish`.
 - Read: a leader that was suspended, and then gets no quorum, dates a hold by its last reading of the witnesses' clocks. That is early by the time that it slept.
 - Read: a lying mirror that alone has the last rounds can withhold the hashes around the floor. The only cut on offer is then its head, with a hole that may reach the log's start. `--skip-mirror` brings back the shorter cut.
+
+## The changes for balancers and exports
+
+From a model that tested them.
+
+| Lead | Outcome |
+|---|---|
+| Behind a balancer of connections, a command that meets a trailing follower can fail as it would at that follower alone | Seen in 9 of about 1,000 runs under faults, and not followed up |
+| A source that answers 404 for every tile adds about 4 s to an audit | Seen, 300 ms away. The verdict is the same. |
+| `1 234` with a plain blank, and `1,234` alone in a file or in a table, are still read as two members | Seen. Each is also a good list. |
+| The Go client's `Submit` leaves the order of signatures to its caller, so the registrar's can still come first | Untried |
+| Balancers with TLS; the repeats against a rate limit | Untried |
