@@ -838,6 +838,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [refused-upload-hides-a-disks-sale](refused-upload-hides-a-disks-sale.md) | An upload that a mirror refused hid the saved sale on its disk |
 | [registrar-quorum-defaults-to-one](registrar-quorum-defaults-to-one.md) | With several registrars, any one key could empty the pool |
 | [reimport-turns-an-as-row-into-assignments](reimport-turns-an-as-row-into-assignments.md) | Importing an export gave a row of AS numbers an assignment for each number |
+| [relay-export-loses-the-server-with-its-checkpoint](relay-export-loses-the-server-with-its-checkpoint.md) | Behind a load balancer, an export lost the server that had shown its checkpoint |
+| [relay-far-empty-source-is-unusable](relay-far-empty-source-is-unusable.md) | An audit called a distant, empty mirror unusable |
+| [relay-old-follower-refuses-a-set](relay-old-follower-refuses-a-set.md) | A follower from before version 7 failed a lookup of a set that the client had just written |
+| [relay-registrar-first-loses-an-update](relay-registrar-first-loses-an-update.md) | If the registrar signed first, one contact overwrote another's unseen write |
+| [relay-tcp-balancer-keeps-a-stopped-follower](relay-tcp-balancer-keeps-a-stopped-follower.md) | Behind a balancer of connections, readers stayed with a follower that had stopped |
 | [replay-filled-hole-applies-a-forgery](replay-filled-hole-applies-a-forgery.md) | A resumed recovery applied a transfer whose signatures were never checked |
 | [replay-junk-blocks-stall-the-mender](replay-junk-blocks-stall-the-mender.md) | Junk blocks cost a recovery over a minute for each chunk |
 | [replay-junk-tails-exhaust-memory](replay-junk-tails-exhaust-memory.md) | Junk tails took unbounded memory when a source was opened |
