@@ -104,3 +104,18 @@ From a model that tested them.
 | `1 234` with a plain blank, and `1,234` alone in a file or in a table, are still read as two members | Seen. Each is also a good list. |
 | The Go client's `Submit` leaves the order of signatures to its caller, so the registrar's can still come first | Untried |
 | Balancers with TLS; the repeats against a rate limit | Untried |
+
+## Older suspicions that had no test
+
+A model ran what it could of these. Those that showed are in the README's known issues. The rest:
+
+| Suspicion | Outcome |
+|---|---|
+| Q15: pages stay cached after a failed fsync, and the check for bit rot reads the page cache | Untried: it takes a block device that fails its writes |
+| Q21: the list of untried changes may miss a revived forgery | Untried. With `clearances.next` made to answer no, the ruling's and the recovery's tests that are named for revivals still passed, so none of those guards it. |
+| Q89: votes split with no quorum | `TestHeldUpRequestsCannotSplitTheWitnesses` passes, which refutes the delayed request. Untried: a lost first round after a leap with stock witnesses, and cosigners that lose their disks just then. |
+| Q95: changes end as unknown at a follower replica that lags | Untried |
+| Q98: one large document stops writes for a minute behind a proxy with a small limit, and a proxy that swallows a body is not detected | Untried. docs/tls.md states the first. |
+| Q101: programs of 0.9.0 and 0.10.0 refuse a set whose page was moved aside | Untried |
+| Searches for refused changes use up the leader; Q96's reset in place of 429; reads after Q88; an IRR reply that finds no room | Untried |
+| A holder's key stops an order by submitting its draft first; `explain` lists an innocent purchase as a forgery | Untried. docs/members.md states the first. |

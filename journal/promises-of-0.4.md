@@ -10,7 +10,7 @@ private metrics, idle connections, the 32 KiB of a cosigner's reply in a round, 
 |---|---|---|---|
 | `cadastre` keeps within its memory | The collector aims at nine tenths of it. An audit or `export --since` can pass it. | `memory.Confine`, `TestKnownIssueACostHasNoBound` | Bug, known |
 | `operator replace` locks out the old key | Also if every disk is lost, but not always while `--peer` names the key | `TestReplacedKeyStaysOutThoughEveryDiskIsLost`*, `TestKnownIssueAnOldPeerListRevivesAReplacedKey` | Bug, known |
-| The JavaScript example makes all five checks | It forgets its checkpoint at a restart. api.md does not say so. | `examples/javascript/client.mjs` | Suspected bug |
+| The JavaScript example makes all five checks | It forgets its checkpoint at a restart. api.md says so. | `TestKnownIssueTheJavaScriptExampleGoesBackAfterARestart` | Bug, known |
 | Processes may share a memory; a bad replica costs 2 s a read | A stopped process with the lock times out the others' calls. A refusal waits for open requests. | `TestStoppedProcessOnTheSameMemoryHoldsNoCallPastItsTimeout`*; api.md | Trade: passing the lock could show an older checkpoint |
 | A round holds at most 16 MiB | About that: the change that crosses it still fits. consensus.md gives the limit. | `maxRoundBytes` | Trade, which costs users nothing |
 | A witness has a checkpoint on disk before it replies | Its standing is. A power cut can cost the rings their last seconds. | `internal/witness/start.go` | Trade: one `fsync` a call, for coarser dates after a power cut |
@@ -24,7 +24,7 @@ private metrics, idle connections, the 32 KiB of a cosigner's reply in a round, 
 | `explain` lists no innocent purchase as a forgery | Unknown: no test of that listing was found | Not checked | Open, so not restored |
 | A notice says only what the signed roots bear out | That a `MOVED` range had another holder is the writer's word | Guide only: watching.md | Trade: the entries that would prove it are lost |
 | Junk crowds out no forgery; memory stays near 2 GiB | None of another kind; a few GiB. `verdicts` has all. | Guide only: recovery-reference.md | The list is a trade. Wide changes are a known bug. |
-| Importing an export gives the same registry | A held row with no object gains two fields | Guide only: import-export.md | Suspected bug, small |
+| Importing an export gives the same registry | A held row with no object gains two fields | `TestKnownIssueASecondImportGainsFields` | Bug, known |
 | A saved change comes back `saved`, however old | It can end as unknown while the replica searches; sending it again goes on | Guide only: replica.md | Trade: bounded work for a request |
 | A refusal within 2 s in an outage | Later where rounds are slow | Guide only: replica.md | Trade: slow witnesses must not stop writes |
 | Cosigners keep the first record for an epoch | One may follow a rival's chain | Guide only: refusals.md | Trade: a split would stop writes for good |

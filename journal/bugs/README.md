@@ -408,6 +408,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [history-needs-the-whole-archive](history-needs-the-whole-archive.md) | A node that lacks the log, and has nobody to search for it, refuses `history` (open) |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
+| [history-sale-outside-a-hold-ends-its-route](history-sale-outside-a-hold-ends-its-route.md) | A sale outside a held range ends its route (open) |
 | [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
 | [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
@@ -446,6 +447,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [intent-one-slow-mirror-holds-up-the-fence](intent-one-slow-mirror-holds-up-the-fence.md) | One slow mirror held up a prepared audit, and the fence |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
+| [javascript-example-forgets-its-checkpoint](javascript-example-forgets-its-checkpoint.md) | The JavaScript example goes back after a restart (open) |
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
 | [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
 | [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
@@ -1056,6 +1058,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [stress-q98-proxy-refusal-stops-writes-for-good](stress-q98-proxy-refusal-stops-writes-for-good.md) | A proxy that refused a large body with anything but 413 stopped all writes |
 | [stress-redated-note-stops-writes](stress-redated-note-stops-writes.md) | A stranger who posted a mirror's checkpoint back with later times stopped all writes |
 | [stress-resent-changes-exhaust-memory](stress-resent-changes-exhaust-memory.md) | Saved changes that were sent again were read from the log with no turn |
+| [stress-two-gaps-in-sharing-out-an-overload](stress-two-gaps-in-sharing-out-an-overload.md) | Two gaps in sharing out an overload (open) |
+| [stress-two-requests-are-refused-badly](stress-two-requests-are-refused-badly.md) | Two oversized requests are refused badly (open) |
 | [stress-whois-queue-exhausts-memory](stress-whois-queue-exhausts-memory.md) | WHOIS queries that waited for a turn each held a full-size buffer |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [suspect-bind-restores-an-enrolment-key](suspect-bind-restores-an-enrolment-key.md) | `holder bind` restored an enrolment's key that `contact replace` had removed |
@@ -1065,16 +1069,21 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q06-replaced-key-comes-back](suspect-q06-replaced-key-comes-back.md) | A replaced replica's key voted again after three disks were lost |
 | [suspect-q07-sale-drops-an-uncounted-assignment](suspect-q07-sale-drops-an-uncounted-assignment.md) | A sale deleted an assignment that was saved while it was on its way |
 | [suspect-q10-honest-change-is-unauthorized](suspect-q10-honest-change-is-unauthorized.md) | A member who relied on a false seal was told only "unauthorized" |
+| [suspect-q101-two-pages-hold-up-a-recovery](suspect-q101-two-pages-hold-up-a-recovery.md) | Under version 6, two pages at one address make an honest change irregular (open) |
+| [suspect-q12-outdated-witnesses-lose-a-pause](suspect-q12-outdated-witnesses-lose-a-pause.md) | Under a record of version 1, outdated witnesses can lose a pause (open) |
 | [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |
 | [suspect-q17-sale-ends-an-unrelated-set](suspect-q17-sale-ends-an-unrelated-set.md) | A sale of addresses ended the seller's AS set |
 | [suspect-q18-cut-dump-deletes-records](suspect-q18-cut-dump-deletes-records.md) | `reconcile` deleted the routes that a cut dump lacked |
 | [suspect-q23-broken-set-shortens-a-filter](suspect-q23-broken-set-shortens-a-filter.md) | A set that had lost a page silently shortened the filters that included it |
 | [suspect-q24-watch-judges-by-todays-demand](suspect-q24-watch-judges-by-todays-demand.md) | A watch from an index judged by today's demand |
 | [suspect-q25-first-watch-counts-a-planted-key](suspect-q25-first-watch-counts-a-planted-key.md) | A first watch counted a key that an intruder had planted |
+| [suspect-q25-first-watch-misses-stolen-numbers](suspect-q25-first-watch-misses-stolen-numbers.md) | A first watch misses numbers that were stolen before it (open) |
 | [suspect-q26-watch-passes-a-replayed-route](suspect-q26-watch-passes-a-replayed-route.md) | A withdrawn route that was logged again had no mark |
 | [suspect-q31-follower-feeds-an-irregular-route](suspect-q31-follower-feeds-an-irregular-route.md) | A follower fed a route that lacked its second key |
+| [suspect-q32-old-rules-raise-no-alarm](suspect-q32-old-rules-raise-no-alarm.md) | Before version 5, an unapproved change of facts raises no alarm (open) |
 | [suspect-q34-sale-is-saved-after-its-expiry](suspect-q34-sale-is-saved-after-its-expiry.md) | An outage of the witnesses made a timely sale raise an alarm |
 | [suspect-q35-void-takes-the-innocent-handle](suspect-q35-void-takes-the-innocent-handle.md) | `--irregular void` gave an honest member's handle to the intruder |
+| [suspect-q42-one-dump-gives-two-registries](suspect-q42-one-dump-gives-two-registries.md) | The same data gives different fields by different ways in (open) |
 | [suspect-q42-one-sale-renames-the-export](suspect-q42-one-sale-renames-the-export.md) | One sale changed the registry's name in its exports |
 | [suspect-q44-pools-id-reads-as-as0](suspect-q44-pools-id-reads-as-as0.md) | A lookup read the pool's id as AS0 |
 | [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |

@@ -23,3 +23,5 @@ That costs a missed name one more request. `verify` gives status 3 to a name's d
 Under rules 1 to 7 such a name lies only in a leaf whose place does not depend on it, so a proof that no holder has it must open every holder. A server can withhold its suggestion unseen.
 
 Nor is a claimed holder found by a key that a later dump gave it. A first idea was to compare the field's stamp with that of the custodian's removal, or of the member's first key. But the member chooses the former, and overwrites the latter by changing keys. So one that wrote another's key leaves the same state. The member and the registrar can make the key its handle.
+
+That stays open, as `TestKnownIssueAClaimEndsALaterOrganisationsKey`.

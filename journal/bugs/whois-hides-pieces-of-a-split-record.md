@@ -14,3 +14,5 @@
 unedited piece between them that hides the customer's assignment there, and WHOIS would disagree with `lookup`. The guide now gives the order.
 
 **Test.** `TestAPieceIsListedThoughItsRecordReachesOutOfTheRange`, `TestEveryObjectInsideARangeIsListedOnce`, `TestListsUnderAHugeRecordComeToAnEnd`.
+
+The ranking stays open, as `TestKnownIssueWhoisRanksAPieceBehindALargerAssignment`. No fix of it was tried.
