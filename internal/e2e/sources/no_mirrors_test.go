@@ -68,6 +68,7 @@ func TestWithNoMirrorsADocumentThatTheOldReplicasLackIsMissingAndNotUnread(t *te
 	s.Person(s.Client())
 	s.Check(s.Stop(s.Replicas...))
 	s.Check(os.RemoveAll(archive.DocumentDir(s.Replicas[0].Dir)))
+	s.Check(os.RemoveAll(filepath.Join(s.Replicas[0].Dir, "raft"))) // whose log would bring the document back
 	s.Check(s.Start(t.Context(), s.Replicas...))
 	s.Check(s.Wait(t.Context(), s.Replicas...))
 	if text, status := s.Text(s.RecoverArgs("--source", s.Replicas[0].URL, "--document-key", s.Keys.Trustees[0])...); status != 0 || !strings.Contains(text, "1 missing") {
