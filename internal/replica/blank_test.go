@@ -68,7 +68,7 @@ func TestOnlyAStoredRoundWithAnErasedDocumentIsBlanked(t *testing.T) {
 	}{
 		{true, true, checkpoint.Tree{Size: 9}}, {false, false, checkpoint.Tree{Size: 9}}, {true, false, checkpoint.Tree{Size: 5}},
 		{true, true, rd.to}, // the erasure's own checkpoint may have found no room
-		{true, false, checkpoint.Tree{Size: 7, Root: checkpoint.Hash{1}}},
+		{true, false, checkpoint.Tree{Size: 6}}, {true, false, checkpoint.Tree{Size: 7, Root: checkpoint.Hash{1}}},
 	} {
 		b := blanker{erased: func(document.Key) bool { return c.erased }, stored: func() checkpoint.Tree { return c.stored }}
 		got := b.Snapshot(snapshot)

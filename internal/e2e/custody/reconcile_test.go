@@ -1,11 +1,18 @@
 package custody
 
 import (
+	"bytes"
+	"encoding/json"
+	"io"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/testenv"
@@ -59,8 +66,24 @@ func TestAHolderThatGetsAnOrganisationIsFoundByBothNames(t *testing.T) {
 	s.rdap("/entity/org-a1", http.StatusNotFound, "may still have that")
 }
 
-func TestReplicasSayThatTheyHeedGroups(t *testing.T) {
-	if s := newScene(t); !s.Client().Status(s.Context()).Groups {
-		t.Error("reconcile would send none")
+// Without one, a hold could begin between a sale and the route that the buyer gets after it.
+func TestReconcilingSendsASaleInAGroup(t *testing.T) {
+	s := newScene(t)
+	proxy := httputil.NewSingleHostReverseProxy(site.Must(url.Parse(s.Replicas[0].URL)))
+	var grouped atomic.Bool
+	front := s.Mock("127.0.0.1:0", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var sent api.SubmitRequest
+		if json.Unmarshal(body, &sent) == nil && len(sent.Changes) > 1 && sent.Changes[0].Group != 0 && sent.Changes[0].Group == sent.Changes[1].Group {
+			grouped.Store(true)
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(w, r)
+	})
+	s.dump("allocated|BETA", "allocated|ALPHA", "20240101", "20990101")
+	s.write("db", "route: 10.2.0.0/22\norigin: AS64500\n\n% end of dump\n")
+	s.run(0, "reconcile later db --accept-loss large --replica "+front+custodian+registrar, "1 transfer")
+	if !grouped.Load() {
+		t.Error("no request begins with a group")
 	}
 }
