@@ -54,7 +54,7 @@ From a model that tested the fixes to them.
 | A server that lacks a draft's original gives no date, where another gives one | By reading |
 ## Raft logs, upkeeps and the last replica
 
-- Seen: two full followers both delete their Raft logs while the leader still depends on them, since it counts as current. Each then fetched the round again. With no mirrors, a lost leader's disk in between would lose it.
+- Seen: two full followers both delete their Raft logs while the leader still depends on them, since it counts as current. With no mirrors, a lost leader's disk then lost a saved document. [Fixed](bugs/redo-full-followers-delete-a-saved-change.md).
 - Seen: a replica that starts alone, with the last round and not its note, answers from the round before for 4 to 8 s if the witnesses take 3 to 6 s. 0.13.0 answered 503 for longer, and then from the round before for good.
 - Seen: with a pause, and witnesses that take 1.5 s, an upkeep takes 14 s where 0.13.0 took 8.
 - Read: a leader that resigns does so before it looks for a waiting upkeep. If no cosigner shows it the fence, it may never take one.

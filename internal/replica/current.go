@@ -28,6 +28,7 @@ type readiness struct {
 	advancer *advancer
 	lost     *lostRounds
 	lag      *lagWatch
+	isStuck  func() bool
 	started  time.Time
 	log      *slog.Logger
 

@@ -72,8 +72,9 @@ func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) error {
 		return nil
 	}
 	failures := errors.Join(e.follow(ctx, o), e.erase())
-	// Only while the others save without this replica can they spare its Raft log.
-	if o.served >= e.savedSize() {
+	// Only while the others save without this replica can they spare its Raft log. A leader that serves does not
+	// show that, since a full replica can still have room to acknowledge its rounds.
+	if o.served >= e.savedSize() && o.sound > e.group.Size()/2 {
 		failures = errors.Join(failures, node.DiscardLogIf(func(file []byte) bool { return namesAny(file, e.archive.Documents.Listed()) }))
 	}
 	return failures

@@ -2,6 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,7 +39,7 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	followTo := func(saved savedChange) (inPack, inRaftLog bool) {
 		g.eventually("it follows the erasure", func() bool {
 			o := r.surveyor.newest(t.Context(), nil)
-			return o != nil && o.served > uint64(saved.index) && eraser.pass(t.Context(), node) == nil && eraser.edge.Size() > uint64(saved.index)
+			return o != nil && o.served > uint64(saved.index) && o.sound == 2 && eraser.pass(t.Context(), node) == nil && eraser.edge.Size() > uint64(saved.index)
 		})
 		file, _ := os.ReadFile(wal)
 		return r.archive.Documents.OnDisk(erased), bytes.Contains(file, details)
@@ -52,6 +55,36 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	if inPack, inRaftLog = followTo(g.save(0, g.sign(erase(erased), testKey("ACME")))); inPack || inRaftLog {
 		t.Errorf("the erased document is in its pack: %t, and in the Raft log: %t", inPack, inRaftLog)
 	}
+
+	// If the other follower were full too, and did the same, only the leader would have the rounds that they acknowledged.
+	check(t, os.WriteFile(wal, (&round{documents: documents}).command(), 0o600))
+	current := g.at(0).known.Load().claim()
+	current.Serving = true
+	for i := range 2 {
+		mux, c := http.NewServeMux(), current
+		c.Stuck = i == 1
+		mux.HandleFunc(newestPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, c) })
+		g.standIn(i, mux)
+	}
+	g.eventually("the leader answers", func() bool {
+		o := r.surveyor.newest(t.Context(), nil)
+		return o != nil && o.sound > 0 && eraser.pass(t.Context(), node) == nil
+	})
+	if _, err := os.Stat(wal); err != nil {
+		t.Errorf("it deletes a log that the leader depends on: %v", err)
+	}
+}
+
+func TestAReplicaThatCannotApplyACommandTellsItsPeers(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	g.eventually("it says that it is stuck", func() bool {
+		g.at(0).trouble.Store(new("no space left on device"))
+		reply := httptest.NewRecorder()
+		g.at(0).readiness.serveNewest(reply, httptest.NewRequest(http.MethodPost, newestPath, nil))
+		var c claim
+		return json.Unmarshal(reply.Body.Bytes(), &c) == nil && c.Stuck
+	})
 }
 
 func TestErasedDataLeavesARaftLogThatHasNoRoomToBeRewritten(t *testing.T) {

@@ -27,6 +27,8 @@ type claim struct {
 	Records []*trust.Record    `json:"records"`
 	// Serving means that the peer has made sure that it is not behind the witnesses.
 	Serving bool `json:"serving,omitempty"`
+	// Stuck means that the peer is out of Raft, or cannot apply a command. It may still serve what it catches up with.
+	Stuck bool `json:"stuck,omitempty"`
 }
 
 // An offer is a verified claim, and the peer that made it, or 0.
@@ -35,6 +37,8 @@ type offer struct {
 	from uint64
 	// served is the size of the newest checkpoint that a serving peer showed, this or an older one, or else 0.
 	served uint64
+	// sound counts the peers that serve and are not stuck.
+	sound int
 }
 
 func (c *cosigned) number() checkpoint.Number {
@@ -65,7 +69,7 @@ func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
 	vouches := r.vouches()                // before the checkpoint is read, so that it is of one no older
 	known := r.known.Load()
 	c := known.claim()
-	c.Serving = vouches
+	c.Serving, c.Stuck = vouches, r.isStuck()
 	for _, e := range known.chain.Epochs() {
 		if e.Digest == held {
 			c.Records = known.chain.Records(e.Number)
@@ -82,6 +86,7 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 	var mu sync.Mutex
 	var best *offer
 	var served uint64
+	var sound int
 	consider := func(c claim, from uint64) {
 		o, err := v.verify(c, from)
 		mu.Lock()
@@ -90,10 +95,13 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 			return
 		}
 		served = max(served, o.served)
+		if c.Serving && !c.Stuck {
+			sound++
+		}
 		if best == nil || best.number().Less(o.number()) {
 			best = o
 		}
-		best.served = served
+		best.served, best.sound = served, sound
 	}
 	var wg sync.WaitGroup
 	held := v.known.Load().chain.Current().Digest

@@ -274,7 +274,10 @@ func (r *Replica) assemble() {
 		progress: progress, cfg: &r.cfg, archive: r.archive, group: group, copies: r.copies, surveyor: r.surveyor,
 		advancer: r.advancer, transfer: r.transfer, snapshots: r.snapshots, log: r.log,
 	}
-	r.readiness = &readiness{progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log}
+	r.readiness = &readiness{
+		progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log,
+		isStuck: func() bool { return r.trouble.Load() != nil || r.raftStatus().Role == "joining" },
+	}
 	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, raftStatus: r.raftStatus, log: r.log}
 }
 
