@@ -834,6 +834,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-waits-for-a-silent-witness](recovery-waits-for-a-silent-witness.md) | One silent witness held a signed recovery three times over |
 | [recovery-withdrawn-ruling-comes-back](recovery-withdrawn-ruling-comes-back.md) | A ruling that was deleted with its draft came back unannounced |
 | [recovery-zeroed-ledger-signs-twice](recovery-zeroed-ledger-signs-twice.md) | A ledger whose end was zeroed let a trustee sign a second record |
+| [redo-full-followers-delete-a-saved-change](redo-full-followers-delete-a-saved-change.md) | Two full followers deleted the Raft logs that the leader depended on |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
