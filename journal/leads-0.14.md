@@ -118,4 +118,5 @@ A model ran what it could of these. Those that showed are in the README's known 
 | Q98: one large document stops writes for a minute behind a proxy with a small limit, and a proxy that swallows a body is not detected | Untried. docs/tls.md states the first. |
 | Q101: programs of 0.9.0 and 0.10.0 refuse a set whose page was moved aside | Untried |
 | Searches for refused changes use up the leader; Q96's reset in place of 429; reads after Q88; an IRR reply that finds no room | Untried |
-| A holder's key stops an order by submitting its draft first; `explain` lists an innocent purchase as a forgery | Untried. docs/members.md states the first. |
+| A holder's key stops an order by submitting its draft first | Refuted under version 7 for a record and a holder's fields: `TestAHolderThatSubmitsAnOrdersDraftFirstDoesNotStopIt`. Other changes and older rules are untried, so docs/members.md keeps its warning. |
+| `explain` lists an innocent purchase as a forgery | Untried |
