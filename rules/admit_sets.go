@@ -38,7 +38,7 @@ func admitSet(d *meter, a *Act) error {
 	m := admission{d, a, t.Order}
 	err := checkSetValues(t.SetChange, a.Op.Parties()[0])
 	if err == nil && !m.order {
-		err = cmp.Or(m.setAsSeen(&t), m.setExists(&t), m.setFits(&t), m.meets(demandOn(keyringOf(d), a.Op, nil)))
+		err = cmp.Or(m.setAsSeen(&t), m.setExists(&t), m.setFits(&t), m.meets(demandOn(keyringOf(d), a.Op, nil)), m.custodianStillActs())
 	}
 	if d.exhausted() {
 		return ErrTooWide

@@ -129,6 +129,10 @@ func (m admission) custody() error {
 			return refuse(RefusedCustody, "only a custodial holder has a %s, or a custodian's key as its contact", fields.CustodyID)
 		}
 		return nil
+	case *entry.SetFields:
+		if err := m.keepsCustodian(op); err != nil {
+			return err
+		}
 	case *entry.BindKeys:
 		return cmp.Or(m.appointsCustodian(op), m.givesCustody(op.Bindings...))
 	case *entry.RemoveContact:
@@ -154,6 +158,20 @@ func hidesCustody(r Reader, op *entry.Enrol) bool {
 	custodians := Custodians(r)
 	isCustodian := func(c entry.Contact) bool { return slices.Contains(custodians, c.Key) }
 	return !fields.IsCustodyMark(mark) && (id != "" || slices.ContainsFunc(op.Setup.Contacts, isCustodian))
+}
+
+// keepsCustodian refuses an appointment that was drafted before the present one was saved. The
+// key that it leaves out would count as each holder's own, and so outlast every later appointment.
+func (m admission) keepsCustodian(op *entry.SetFields) error {
+	keys, _ := fieldIn(op.Fields, fields.CustodianKeys)
+	named := fields.Custodians(keys)
+	if op.Holder != entry.Pool || len(named) == 0 {
+		return nil
+	}
+	if custodians := Custodians(m.d); len(custodians) > 0 && !slices.Contains(named, custodians[0]) {
+		return refuse(RefusedCustody, "its list of custodians lacks the present one, %s: draft it again with `cadastre custodian bind`", custodians[0])
+	}
+	return nil
 }
 
 // appointsCustodian refuses an appointment's order until its key is named as the custodian. Or else

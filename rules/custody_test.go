@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -118,4 +119,42 @@ func TestAnEnrolmentThatHidesItsCustodyIsIrregular(t *testing.T) {
 		t.Errorf("if a leader logs it all the same, it is %s", kind)
 	}
 	l.logUnchecked(hidden)
+}
+
+// The key that it left out would count as each holder's own, and no appointment takes a holder from that.
+func TestAnAppointmentCannotForgetTheOneBeforeIt(t *testing.T) {
+	l, second, third := newLeader(t), sig.PublicKey{0xc1}, sig.PublicKey{0xc2}
+	l.withWard()
+	naming := func(format string, keys ...any) *rules.Act {
+		return l.draft(setField(entry.Pool, fields.CustodianKeys, fmt.Sprintf(format, keys...)), trustee)
+	}
+	first := naming("%s\n%s", second, custodian)
+	l.want("", l.draft(setField(l.a, "remarks", "meanwhile"), alice))
+	stale := naming("%s\n%s", third, custodian)
+	l.want("", first)
+	l.want(rules.RefusedCustody, stale)
+	l.want("", naming("%s\n%s\n%s", third, second, custodian))
+	l.want("", naming("%s", third))
+	l.want("", naming(""))
+}
+
+func TestACustodianWhosePowerHasEndedWritesNoSet(t *testing.T) {
+	for name, end := range map[string]func(*leader) *rules.Act{
+		"a successor": func(l *leader) *rules.Act {
+			return l.draft(setField(entry.Pool, fields.CustodianKeys, fmt.Sprintf("%s\n%s", sig.PublicKey{0xc1}, custodian)), trustee)
+		},
+		"a claim": func(l *leader) *rules.Act { return l.draft(addKey(l.a, bob), bob, custodian, registrar) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t).under(rules.SetsVersion)
+			l.a = l.withWard()
+			l.want("", l.draft(&entry.AddNumbers{Range: block(setOwner)}, registrar))
+			l.want("", l.draft(&entry.Transfer{From: entry.Pool, To: l.a, Range: block(setOwner)}, registrar, custodian))
+			l.want("", l.edit(rules.SetAdd, "AS1", custodian))
+			l.want("", end(l))
+			l.want(rules.RefusedCustody, l.edit(rules.SetAdd, "AS666", custodian))
+			l.want(rules.RefusedCustody, l.edit(rules.SetEnd, "", custodian))
+			l.want("", l.edit(rules.SetAdd, "AS2", trustee))
+		})
+	}
 }
