@@ -179,7 +179,11 @@ func (f *recoverFlags) finalGuide(o *recovery.Outcome, order client.Bundle) (*gu
 		}
 		g.add("You", "give the members their new keys, once the replicas serve.", output.CommandLine("change", "submit", path, "--trust", trustFile))
 	}
-	if o.Findings != nil && o.Findings.WithFormerCustodian > 0 {
+	found := o.Findings
+	if found == nil {
+		found, _ = findings.Skim(f.dir) // the other steps do not need them
+	}
+	if found != nil && found.WithFormerCustodian > 0 {
 		g.add("The trustees", "give the custodian the holders that are custodial again, once the replicas serve. If its key was stolen, name a new one.",
 			output.CommandLine("custodian", "bind", "--out", "appointment", "--trust", trustFile))
 	}

@@ -17,6 +17,8 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
+const giveSources = "give each --source and --receipt that recover was given, or as a --source the `copy` in its directory"
+
 // Recovered returns the state that a recovery's record opens its epoch with, given
 // the legitimate state at its head.
 func Recovered(atHead *state.State, record *trust.Record) *state.State {
@@ -37,14 +39,14 @@ func ExamineRecord(ctx context.Context, a *audit.Auditor, record *trust.Record) 
 	weight, _ := a.Chain.Current().WeighHead(record, record.Proofs) // without its proofs, any head is in doubt
 	s, err := a.Search().Repin(ctx, record, weight.Standing != trust.Vouched)
 	if err != nil {
-		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so give each --source and --receipt that recover was given: %w", record.Head.Size, err)
+		return nil, fmt.Errorf("no copy that could be read holds the record's %d entries, so %s: %w", record.Head.Size, giveSources, err)
 	}
 	r, err := a.Examine(ctx, s, record)
 	if err != nil {
 		return nil, err
 	}
 	if refusal := r.Findings.Refusal; refusal != nil {
-		return nil, fmt.Errorf("the record cannot be recomputed from these copies, so give each --source and --receipt that recover was given: %s", refusal.Reason)
+		return nil, fmt.Errorf("the record cannot be recomputed from these copies, so %s: %s", giveSources, refusal.Reason)
 	}
 	r.Findings.NoteUntold(a.Chain, record)
 	r.AddAccount(ctx) // and no list of routes, since writes wait for this check
