@@ -120,3 +120,13 @@ A model ran what it could of these. Those that showed are in the README's known 
 | Searches for refused changes use up the leader; Q96's reset in place of 429; reads after Q88; an IRR reply that finds no room | Untried |
 | A holder's key stops an order by submitting its draft first | Refuted under version 7 for a record and a holder's fields: `TestAHolderThatSubmitsAnOrdersDraftFirstDoesNotStopIt`. Other changes and older rules are untried, so docs/members.md keeps its warning. |
 | `explain` lists an innocent purchase as a forgery | Untried |
+| A holder's key stops an order by submitting its draft first; `explain` lists an innocent purchase as a forgery | Untried. docs/members.md states the first. |
+## Custodians and trustees' checks
+
+From a model that tested those changes.
+
+- Seen: a claim that is saved while an appointment is being signed gets one order refused, for up to 450 holders. Up to 0.13.0 the old key went on signing for those. Now none does until the trustees sign again, so the manual says to stop claims meanwhile.
+- Seen: `custodian submit` exits 0 though a holder that was enrolled meanwhile keeps the old key. The next `reconcile` says so. That key can still fetch the holder's documents.
+- Seen: `rule` and the report do not count the holders that are left with a former key. If the present key is ruled stolen, the last steps of `recover` do not mention `custodian bind`; the manual does.
+- Read: two appointments that both find a holder with no contact can give it both keys. `bind` then passes over it, and the former key may remove the present one.
+- Untried: a hole that takes the order which names a custodian; an appointment of 30,000 holders.

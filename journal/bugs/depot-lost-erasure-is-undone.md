@@ -8,7 +8,16 @@
 
 **Test.** `TestKnownIssueAnErasureIsLostWithItsEntry`.
 
+## If the trustees had passed it on
+
+A model that tested this proof found a case that it does not cover. The mirrors keep the trustees' signed statement, which names the lost entry and the document. A recovery still restores the document from a backup, or from a mirror that was down, and it is served. 0.13.0 does the same.
+
+A fix exists there, and is untried: `recover` could fetch those statements, and draft an order to erase each document whose erasure it gives up. The trustees would have to judge those of a holder whose key is ruled stolen. The test is `TestKnownIssueABackupUndoesALostErasureThatWasPassedOn`.
+A directory that audited before the loss has also seen the erasure, and a recovery there makes no use of that.
+
 ## Why no fix exists
+
+This holds only if no statement and no trusted directory names the erasure.
 
 Take two histories. In one, the lost entry erased the document. In the other it was some other change, and an intruder with root on every replica deleted the document and added it to their lists of erasures.
 The log has only a hash for that entry, and the mirrors hold the document in both. The replicas' disks are whatever the intruder likes. So a recovery sees the same in both, and must withhold the document in the first and restore it in the second.

@@ -8,6 +8,8 @@
 
 **Fix.** The three commands share one `--receipt` flag. The commands that `recover` prints for the trustees have its receipts, and a check that lacks entries names the flag.
 
+A second tester met the same failure when only the `copy` in the recovery's directory had the entry. The check now names that too (`TestATrusteeIsToldOfTheCopyInTheRecoverysDirectory`).
+
 **Cost.** A waiting check reads receipts only as it starts, so one that turns up later takes a restart, which resumes from `--dir`.
 
 **Test.** `TestATrusteeCanCheckARecordThatNeededAReceipt`, seen failing.

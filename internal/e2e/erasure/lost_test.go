@@ -18,19 +18,31 @@ import (
 	"meridian.example/cadastre/internal/testenv"
 )
 
-func TestKnownIssueAnErasureIsLostWithItsEntry(t *testing.T) {
+func TestKnownIssueAnErasureIsLostWithItsEntry(t *testing.T) { loseErasure(t, false) }
+
+func TestKnownIssueABackupUndoesALostErasureThatWasPassedOn(t *testing.T) { loseErasure(t, true) }
+
+func loseErasure(t *testing.T, isPassedOn bool) {
 	testenv.Slow(t)
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
 	member := s.Client()
 	holder, key, doc := s.Person(member)
 	s.Enrol(member, "BEFORE")
+	var flags []string
+	if isPassedOn {
+		backup := filepath.Join(t.TempDir(), "backup")
+		s.JSON(0, "backup", "--from", s.Replicas[0].Dir, "--to", backup, "--key", s.Keys.Registrars[0], "--trust", s.Trust)
+		flags = []string{"--source", backup}
+	}
 	erase := &entry.Erase{Holder: holder, Index: doc.Index, Document: doc.Hash}
 	erased := site.Must(member.Do(t.Context(), erase, site.Keys{key}))
-	var flags []string
 	for _, block := range []string{"10.200.0.0/24", "10.201.0.0/24"} {
 		file := filepath.Join(t.TempDir(), "receipt")
 		s.Check(os.WriteFile(file, s.Allocate(member, holder, key, block).Marshal(), 0o644))
 		flags = append(flags, "--receipt", file)
+	}
+	if isPassedOn {
+		passOn(t, s)
 	}
 	recoverGivingUp(s, append(flags, s.LoseEntry(erased.Entry)...))
 	s.Serve()
@@ -39,7 +51,7 @@ func TestKnownIssueAnErasureIsLostWithItsEntry(t *testing.T) {
 	for range 100 { // the replica fetches documents after it begins to serve
 		if _, err := reader.Document(t.Context(), doc.Index, doc.Hash, key); err == nil {
 			site.Must(reader.Do(t.Context(), erase, site.Keys{key}))
-			t.Skip("known issue: nothing shows that the lost entry was an erasure, so the member must erase again")
+			t.Skip("known issue: the erasure is given up with its entry, so the member must erase again")
 		}
 		time.Sleep(100 * time.Millisecond)
 	}

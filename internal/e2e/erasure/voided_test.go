@@ -19,6 +19,16 @@ func voidPassedErasure(t *testing.T) (*site.Site, *entry.Erase) {
 	holder, key, doc := s.Person(s.Client())
 	erase := &entry.Erase{Holder: holder, Index: doc.Index, Document: doc.Hash}
 	erased := site.Must(s.Client().Do(t.Context(), erase, site.Keys{key}))
+	passOn(t, s)
+
+	ruling := s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, erased.Index))
+	s.Recover(0, "--ruling", ruling, "--source", s.Replicas[0].URL)
+	s.Serve()
+	return s, erase
+}
+
+// passOn has the trustees send the mirrors the one erasure that waits.
+func passOn(t *testing.T, s *site.Site) {
 	file := filepath.Join(t.TempDir(), "erasures")
 	run := func(args ...string) (string, int) { return s.Text(append(args, "--trust", s.Trust)...) }
 	within(t, "every mirror lists the erasure", func() bool {
@@ -29,11 +39,6 @@ func voidPassedErasure(t *testing.T) (*site.Site, *entry.Erase) {
 		s.JSON(0, "erasures", "sign", file, "--key", trustee, "--trust", s.Trust)
 	}
 	within(t, "every mirror takes it", func() bool { _, status := run("erasures", "send", file); return status == 0 })
-
-	ruling := s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, erased.Index))
-	s.Recover(0, "--ruling", ruling, "--source", s.Replicas[0].URL)
-	s.Serve()
-	return s, erase
 }
 
 func auditDocuments(s *site.Site) (string, int) {
