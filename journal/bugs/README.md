@@ -1195,6 +1195,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [wal-catch-up-drops-the-last-copy-of-a-document](wal-catch-up-drops-the-last-copy-of-a-document.md) | A replica that caught up dropped the last copy of a saved document |
 | [wal-repeated-replacement-is-refused](wal-repeated-replacement-is-refused.md) | A replacement that had taken effect was refused with "no replica has key" |
 | [wal-unopened-epoch-cannot-be-replaced](wal-unopened-epoch-cannot-be-replaced.md) | No upkeep could replace an epoch whose witnesses were out of reach |
+| [ward-retired-custodian-still-writes-as-sets](ward-retired-custodian-still-writes-as-sets.md) | A custodian whose power had ended still wrote AS sets |
+| [ward-second-appointment-strands-every-holder](ward-second-appointment-strands-every-holder.md) | A second appointment left every holder to a retired custodian |
 | [watch-accuses-orders-and-buyers](watch-accuses-orders-and-buyers.md) | `watch` showed an order as a stranger's change, and `watch POOL` read as accusing buyers |
 | [watch-believes-thresholds-beside-fingerprints](watch-believes-thresholds-beside-fingerprints.md) | From fingerprints alone, `watch` counted a key that one manager added under a false threshold |
 | [watch-calls-a-sale-after-an-order-dead](watch-calls-a-sale-after-an-order-dead.md) | `watch` calls an honest resale dead, if trustees signed a purchase from a seller without last resort |
