@@ -118,3 +118,14 @@ func TestAWatchTellsOfSalesAndRecoveriesWhileItChecksTheContacts(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchThatIsStoppedWhileItChecksTheContactsFollowsAReplacedKey(t *testing.T) {
+	t.Parallel()
+	s := newSlowStart(newScene(t))
+	s.begin()
+	s.position, _ = s.stop()
+	s.Do(s.add("new", entry.AllRoles), "ALICE")
+	s.Do(s.remove("ALICE"), "new")
+	s.editBy("new")
+	s.wantForeign(s.editBy("ALICE"))
+}

@@ -108,6 +108,13 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 		need := p.vouchedThreshold(listed)
 		contacts.Transfer.Need, contacts.Manage.Need = max(contacts.Transfer.Need, need), max(contacts.Manage.Need, need)
 	}
+	// A run that was stopped during the check left no keys. Those that were edited or removed since are as the past had them there.
+	wasStopped := p.Holder != "" && p.Next > 0 && p.Keys == ""
+	for _, contact := range then.Contacts {
+		if _, live := now.rolesOf(contact.Key); wasStopped && !live {
+			contacts.Believe(contact.Key, contact.Roles, m.next-1)
+		}
+	}
 	holder.Contacts = nil
 	for _, contact := range listed {
 		believed := contact.Index < m.next || p.Next == 0 || l.known != nil && l.known.Keys[contact.Key].Counts
@@ -115,6 +122,9 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 			contact.Roles, believed = p.vouchedRoles(contact, &l.holder)
 		}
 		roles, added := now.rolesOf(contact.Key)
+		if earlier, live := then.rolesOf(contact.Key); wasStopped && live && !believed {
+			contact.Roles, roles, believed = earlier, earlier, true
+		}
 		switch contact.Roles &= roles; {
 		case !added:
 			s.options.Trouble(fmt.Errorf("the registry lists %s as a contact of holder %s, but the log does not show that enough of its keys or the trustees added it: "+
