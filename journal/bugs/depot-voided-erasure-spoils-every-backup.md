@@ -24,3 +24,5 @@ This is for the rest: until someone acts, no replica is complete, and audits and
 Every node holds the same log and the same statement of the trustees in both. In the second the alarms should end. In the first they must not: operators throw old backups away on the word "complete", and that would finish the thief's erasure.
 
 Only a person can tell the two apart, and the order to erase again is that person's word. To let the trustees' statement excuse the document would choose the second history for all.
+
+It stays open, as `TestKnownIssueAVoidedErasureSpoilsEveryBackup`.
