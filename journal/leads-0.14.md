@@ -89,7 +89,7 @@ From a model that tested those changes.
 
 - Seen, as the journal allows: if the witnesses' proxies all share a new leader's wrong clock, it confirms a hold that is over. If they send no `Date`, it confirms none before its first quorum.
 - Seen: with no mirrors, a later `recover` with an old operator's `--document-key` exits 6 for a missing document once new replicas have the old URLs. Without that key it exits 0, though an old replica was never read.
-- Seen: with no mirrors, no node serves a certificate, since only mirrors take one. `recover` says so, but advises `certificate publish`.
+- Seen: with no mirrors, no node serves a certificate, since only mirrors take one. `recover` says so, but advises `certificate publish`. It is an [open bug](bugs/first-no-mirrors-serve-no-certificate.md).
 - Read: a leader that was suspended, and then gets no quorum, dates a hold by its last reading of the witnesses' clocks. That is early by the time that it slept.
 - Read: a lying mirror that alone has the last rounds can withhold the hashes around the floor. The only cut on offer is then its head, with a hole that may reach the log's start. `--skip-mirror` brings back the shorter cut.
 
@@ -102,7 +102,7 @@ From a model that tested them.
 | Behind a balancer of connections, a command that meets a trailing follower can fail as it would at that follower alone | Seen in 9 of about 1,000 runs under faults, and not followed up |
 | A source that answers 404 for every tile adds about 4 s to an audit | Seen, 300 ms away. The verdict is the same. |
 | `1 234` with a plain blank, and `1,234` alone in a file or in a table, are still read as two members | Seen. Each is also a good list. |
-| The Go client's `Submit` leaves the order of signatures to its caller, so the registrar's can still come first | Untried |
+| The Go client's `Submit` leaves the order of signatures to its caller, so the registrar's can still come first | Reproduced: an [open bug](bugs/first-program-with-registrar-first-loses-an-update.md) |
 | Balancers with TLS; the repeats against a rate limit | Untried |
 
 ## Older suspicions that had no test

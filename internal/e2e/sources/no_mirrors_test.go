@@ -75,3 +75,18 @@ func TestWithNoMirrorsADocumentThatTheOldReplicasLackIsMissingAndNotUnread(t *te
 		t.Errorf("status %d: %s", status, text)
 	}
 }
+
+func TestKnownIssueWithNoMirrorsNobodyServesACertificate(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	s.Recover(0, "--source", s.Disk)
+	s.Serve()
+	text, status := s.Text("certificate", "get", "--trust", s.Trust, "--out", filepath.Join(s.TempDir(), "certificate"))
+	if status != 0 && strings.Contains(text, "no replica or mirror has sent the certificate") {
+		t.Skip("known issue: only mirrors take a certificate")
+	}
+	if status != 0 {
+		t.Errorf("status %d: %s", status, text)
+	}
+}
