@@ -365,6 +365,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [fenced-slow-peer-starves-a-new-mirror](fenced-slow-peer-starves-a-new-mirror.md) | One slow peer kept a new mirror from being fed |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
+| [first-no-mirrors-serve-no-certificate](first-no-mirrors-serve-no-certificate.md) | With no mirrors, no node serves a certificate (open) |
+| [first-program-with-registrar-first-loses-an-update](first-program-with-registrar-first-loses-an-update.md) | A program that puts the registrar's signature first can lose an update (open) |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counted a key whose removal a replica hides |
