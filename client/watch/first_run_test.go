@@ -168,7 +168,7 @@ func TestAHistoryThatNeverEndsLeavesTheWatchToTheLog(t *testing.T) {
 	start.historyPatience = time.Millisecond
 	pasts, err := start.readPasts(ctx)
 	logtest.Must(t, err)
-	if start.settle(pasts, c.Chain()); len(pasts) != 1 || !start.members[0].filter.Contacts.Keys[key("ALICE")].Counts {
+	if start.settle(pasts, c.Chain()); pasts[s.alice] == nil || !start.members[0].filter.Contacts.Keys[key("ALICE")].Counts {
 		t.Error("the holder's key does not count")
 	}
 }
