@@ -1,6 +1,7 @@
 package giveup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +9,8 @@ import (
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/receipt"
 )
 
 func TestATrusteeCanCheckARecordThatNeededAReceipt(t *testing.T) {
@@ -40,6 +43,37 @@ func TestATrusteeIsToldOfTheCopyInTheRecoverysDirectory(t *testing.T) {
 	failure, _ := s.Text(check...)
 	s.Expect(failure, "the `copy` in its directory")
 	s.JSON(0, append(check, "--source", filepath.Join(s.AuditDir, "copy"))...)
+}
+
+// The receipt's proof has one hash for the subtree in which the backup ends.
+func TestTheTrusteesAreToldOfABackupThatEndsAmongWhatTheyWouldGiveUp(t *testing.T) {
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
+	member, blocks := s.Client(), 0
+	acme, key := s.Enrol(member, "ACME")
+	allocate := func() *receipt.Receipt {
+		blocks++
+		return s.Allocate(member, acme, key, fmt.Sprintf("10.200.%d.0/24", blocks))
+	}
+	kept := allocate()
+	for (kept.Index+2)%16 == 0 { // with its seal, it would end a subtree
+		kept = allocate()
+	}
+	s.StopReplicas()
+	backup := s.Clone(s.Replicas[0].Dir)
+	s.StartReplicas()
+	later := allocate()
+	for later.Index < (kept.Index+2)/16*16+16 {
+		later = allocate()
+	}
+	s.StopReplicas()
+	file := filepath.Join(t.TempDir(), "receipt")
+	s.Check(os.WriteFile(file, later.Marshal(), 0o644))
+	flags := []string{"--source", backup, "--receipt", file}
+	for _, m := range s.Mirrors {
+		flags = append(flags, "--skip-mirror", m.Name)
+	}
+	s.Refused(findings.MissingEntries, nil, flags...)
+	s.Refused(findings.MissingEntries, []string{backup + " ends among them"}, append(flags, s.Cut())...)
 }
 
 // draftRecord fences the epoch, and returns what recover then says.

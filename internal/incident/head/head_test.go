@@ -240,6 +240,27 @@ func TestAHoleAtTheFloorLeavesAHeadAndCuts(t *testing.T) {
 	}
 }
 
+// The receipt's proof has one hash for the first eight entries, so the backup's six cannot be proven under it.
+func TestKnownIssueALaterReceiptHidesTheCutAtABackupsEnd(t *testing.T) {
+	backup := founding.grow("true", 3)
+	later := backup.grow("true", 3)
+	receipt := stitch.NewSparse("receipt")
+	receipt.AddHash(stitch.Span{End: 8}, later[:8].tree().Root)
+	receipt.AddEntries(8, later[8])
+	whole := stitch.NewSparse("backup")
+	whole.AddEntries(0, backup...)
+
+	ev := evidence().answer(25, later.grow("true", 5)).cosign(backup, names(0, 25)).cosign(later, names(0, 25))
+	ev.MayGiveUp = true
+	cuts := Cuts(*ev, stitch.NewPool(t.Context(), whole, receipt))
+	if len(cuts) == 0 {
+		t.Fatal("there is no cut")
+	}
+	if cuts[0].Tree != backup.tree() {
+		t.Skipf("known issue: the only cuts are %v", cuts)
+	}
+}
+
 func TestKnownIssueNoCutGoesBehindTheLatestRecord(t *testing.T) {
 	ev := evidence().answer(25, founding.grow("true", 9)).mirrors(founding[:2])
 	ev.MayGiveUp = true

@@ -182,6 +182,12 @@ func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.G
 		refusal.Reason = fmt.Sprintf("these were witnessed, but could not be pieced together: %s; %s",
 			findings.FirstFewSpans(missing), tooMany(stitch.Join(crowded)...))
 	}
+	for _, src := range s.Copies.Opened {
+		if slices.ContainsFunc(missing, func(m stitch.Span) bool { return m.First < src.Size() && src.Size() < m.End }) {
+			refusal.Reason += fmt.Sprintf("; but %s ends among them, and may hold some that cannot be proven under this head, so see first what is offered without the later receipts", src.Name())
+			break
+		}
+	}
 	if len(givenUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
 	}
