@@ -130,3 +130,12 @@ From a model that tested those changes.
 - Seen: `rule` and the report do not count the holders that are left with a former key. If the present key is ruled stolen, the last steps of `recover` do not mention `custodian bind`; the manual does.
 - Read: two appointments that both find a holder with no contact can give it both keys. `bind` then passes over it, and the former key may remove the present one.
 - Untried: a hole that takes the order which names a custodian; an appointment of 30,000 holders.
+
+## Cuts, dropped mirrors and voided erasures
+
+From a model that tested the repairs of those.
+
+- Seen: while one mirror is down, an audit still blames the others for the document of an erasure that was passed on and voided. Its status is 4 either way.
+- Read: in an epoch of the old kind, witnesses cosign before mirrors hold. An upkeep whose new mirrors never took its head then looks opened, so the dropped ones are read only as a `--source`.
+- Read: nor are they read after an unopened upkeep to no mirrors at all.
+- Read: with one mirror and a lost floor, no cut is offered at an escrowed round whose cosigned note no source has.
