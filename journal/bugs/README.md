@@ -10,6 +10,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [adoption-hides-what-fell-of-pages](adoption-hides-what-fell-of-pages.md) | After an adoption of version 7, a recovery did not know which set had which page |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [anew-earlier-dispute-silently-spares-a-disowned-sale](anew-earlier-dispute-silently-spares-a-disowned-sale.md) | A dispute that dated a theft back left a sale standing, with no caution |
+| [anew-receipt-hides-the-backups-cut](anew-receipt-hides-the-backups-cut.md) | A later receipt hides the cut at a backup's end (open) |
 | [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-only-cut-drops-a-proven-backup](audit-only-cut-drops-a-proven-backup.md) | The only cut on offer was marked, and emptied the registry, though the witnesses vouched for a whole backup |
