@@ -196,11 +196,10 @@ func (m admission) outgrown() error {
 // Only the last write is known, and highest, the object's highest stamp. The signer's own write
 // shows that nobody else wrote since, but only if it was drafted no later than this change.
 func (m admission) unseen(last Write, highest entry.Stamp) error {
-	pipelined := last.isBy(m.a) && highest.Seen <= m.a.Stamp.Seen
-	if !m.order && last != (Write{}) && last.Index >= m.a.Stamp.Seen && !pipelined {
-		return refuse(RefusedConflict, "entry %d changed the same object after this change was drafted: look again and sign afresh", last.Index)
+	if m.order || last == (Write{}) || last.Index < m.a.Stamp.Seen || highest.Seen <= m.a.Stamp.Seen && m.isOwn(last) {
+		return nil
 	}
-	return nil
+	return refuse(RefusedConflict, "entry %d changed the same object after this change was drafted: look again and sign afresh", last.Index)
 }
 
 // approved requires the signature of one of the registrar's keys.

@@ -86,7 +86,7 @@ func (m admission) setAsSeen(t *setTrial) error {
 		return nil
 	}
 	isEdit := t.Action == SetAdd || t.Action == SetRemove
-	if isEdit && last.isBy(m.a) && isEmpty(m.d.SetLists(t.id, m.a.Stamp)) {
+	if isEdit && m.isOwn(last) && isEmpty(m.d.SetLists(t.id, m.a.Stamp)) {
 		return nil
 	}
 	return refuse(RefusedConflict, "entry %d changed %s after this change was drafted: look again and sign afresh", last.Index, t.Name)

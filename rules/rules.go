@@ -65,6 +65,9 @@ type Act struct {
 	NoAssignments bool
 	// Overlooked is the leader's, and may be nil. Only admission reads it.
 	Overlooked Overlooked
+	// Logged returns the change at an earlier index, or nil if it is not at hand. Only admission
+	// calls it. A planner, whose earlier writes are all its own, may leave it nil.
+	Logged func(index uint64) *entry.Change
 
 	// Only a replay sets the rest. Voided says that a ruling voids the change,
 	// and Discounted are the keys that one took from Signers. Barred are the

@@ -141,10 +141,12 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 		limit = unlimitedReads
 		act.RanksSharedFrom = rules.RanksSharedFrom(m.sealed.chain.Effects())
 	}
+	earlier := &earlierChanges{m: m, inTurn: limit == unlimitedReads}
+	act.Logged = earlier.at
 	reads, err := rules.AdmitWithin(m.txn, act, m.witnessedNow(), limit)
 	allowed.reads += reads
-	if errors.Is(err, rules.ErrTooWide) {
-		return place{}, err
+	if errors.Is(err, rules.ErrTooWide) || err != nil && earlier.needsTurn {
+		return place{}, rules.ErrTooWide
 	}
 	if err != nil {
 		return place{}, m.blame(act, err)

@@ -12,5 +12,5 @@
 
 **Tests.** `TestTheRegistrarsSignatureDoesNotMakeTwoContactsOne` and `TestTheRegistrarsSignatureDoesNotMakeOneContactTwo`.
 
-**Cost.** One lookup for a change with several signatures; if it fails, the order stays. Earlier commands, and programs that submit for themselves, must sign in that order: an [open bug](first-program-with-registrar-first-loses-an-update.md).
+**Cost.** One lookup for a change with several signatures; if it fails, the order stays. Earlier commands, and programs that submit for themselves, needed [a fix in the leader](first-program-with-registrar-first-loses-an-update.md).
 Drafts of one record that two contacts sign still conflict, [as a seller's and a buyer's do](letter-sellers-draft-gets-the-buyers-refused.md).

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -27,35 +28,44 @@ func TestTheRegistrarsSignatureDoesNotMakeOneContactTwo(t *testing.T) {
 	d.must("change submit phone.change")
 }
 
-func TestKnownIssueAProgramThatPutsTheRegistrarFirstLosesAnUpdate(t *testing.T) {
-	d := newDesk(t)
-	d.must("contact add ALICE second.key --roles edit --key ALICE.key")
-	d.must("holder set ALICE name=One --out one.change --key registrar.key --key ALICE.key")
-	d.must("holder set ALICE name=Two --out two.change --key registrar.key --key second.key")
-	c, err := client.New(d.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{d.replica}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	submit := func(name string) error {
-		file, err := os.ReadFile(d.path(name))
-		if err != nil {
-			t.Fatal(err)
-		}
-		change, err := client.ParseChange(file)
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, err = c.Submit(t.Context(), change)
-		return err
-	}
-	if err := submit("one.change"); err != nil {
-		t.Fatal(err)
-	}
-	if err = submit("two.change"); err == nil {
-		t.Skip("known issue: the second contact overwrote a name that it had not seen")
-	}
-	if !strings.Contains(err.Error(), "changed the same object") {
-		t.Error(err)
+// The commands would put the registrar's signature last, so these go through the Go client.
+func TestAProgramThatPutsTheRegistrarFirstLosesNoUpdate(t *testing.T) {
+	const first, second = " --key registrar.key --key ALICE.key", " --key registrar.key --key second.key"
+	for name, c := range map[string]struct {
+		commands  []string
+		conflicts bool
+	}{
+		"two contacts": {[]string{"holder set ALICE name=One" + first, "holder set ALICE name=Two" + second}, true},
+		"one contact":  {[]string{"holder set ALICE name=One" + first, "holder set ALICE name=Two" + first}, false},
+		"a threshold between": {
+			[]string{"holder set ALICE name=One" + first, "holder threshold ALICE transfer 1" + second, "holder set ALICE name=Two" + second}, true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			d.must("contact add ALICE second.key --roles edit,manage --key ALICE.key")
+			for i, command := range c.commands {
+				d.must(fmt.Sprintf("%s --out %d.change", command, i))
+			}
+			program, err := client.New(d.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{d.replica}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer program.Close()
+			for i := range c.commands {
+				file, err := os.ReadFile(d.path(fmt.Sprint(i, ".change")))
+				if err != nil {
+					t.Fatal(err)
+				}
+				change, err := client.ParseChange(file)
+				if err != nil {
+					t.Fatal(err)
+				}
+				_, err = program.Submit(t.Context(), change)
+				if conflicts := c.conflicts && i == len(c.commands)-1; conflicts != (err != nil) || conflicts && !strings.Contains(err.Error(), "changed the same object") {
+					t.Errorf("%s: got %v, want a conflict: %v", c.commands[i], err, conflicts)
+				}
+			}
+		})
 	}
 }

@@ -289,6 +289,10 @@ func (r *Registry) admit(s server.Submission) (int64, error) {
 	}
 	act := rules.NewAct(uint64(index), id, s.Change, func(int) bool { return true })
 	act.AsSeen, act.NoAssignments, act.Overlooked = s.AsSeen, s.NoAssignments, r.overlooked
+	act.Logged = func(index uint64) *entry.Change {
+		c, _ := entry.ParseChange(r.entries[index]) // nil for any other entry
+		return c
+	}
 	if err := rules.Admit(r.txn, act, r.Clock()); err != nil {
 		return 0, err
 	}
