@@ -47,6 +47,7 @@ func TestUnderAHoldARouteEndsOnlyIfNoSuccessorWaits(t *testing.T) {
 		isLate                   bool
 	}{
 		"a sale":                   {joined, sold, "10.0.1.0/24 AS1", joined, false},
+		"a sale, and no successor": {joined, sold, "10.0.0.0/24 AS2", joined, false},
 		"a row's route, late":      {halves, twoAlike, joined, halves, true},
 		"a split row's, late":      {halves, recut, joined, halves, true},
 		"a withdrawn origin":       {halves + " 10.0.0.0/24 AS666", twoAlike, joined, halves, false},
@@ -182,7 +183,9 @@ func (l *groupLeader) SubmitPatiently(ctx context.Context, changes []*client.Cha
 		if l.unheld > 0 {
 			list = holds.List{}
 		}
-		isHeld := func(c *client.Change) bool { return list.Refusal(c.Change, time.Time{}) != nil }
+		isHeld := func(c *client.Change) bool {
+			return list.Refusal(c.Change, time.Time{}, rules.RoutingEnded(l.txn, c.Op)...) != nil
+		}
 		isRefused := slices.ContainsFunc(changes[:size], isHeld)
 		for _, c := range changes[:size] {
 			result := client.Result{Err: &client.RefusedError{Reason: api.ReasonGroup}}

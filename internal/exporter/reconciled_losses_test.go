@@ -148,7 +148,7 @@ func (l heldLeader) SubmitPatiently(_ context.Context, changes []*client.Change)
 	var entries [][]byte
 	for _, c := range changes {
 		act := rules.NewAct(l.tree.Size+uint64(len(entries)), c.ID(), c.Change, func(int) bool { return true })
-		if err := cmp.Or(l.list.Refusal(c.Change, time.Time{}), rules.Admit(l.txn, act, time.Time{})); err != nil {
+		if err := cmp.Or(l.list.Refusal(c.Change, time.Time{}, rules.RoutingEnded(l.txn, c.Op)...), rules.Admit(l.txn, act, time.Time{})); err != nil {
 			results = append(results, client.Result{Err: &client.RefusedError{Reason: err.Error()}})
 			continue
 		}

@@ -94,7 +94,7 @@ func (p *Plan) withdrawal(s Step, isStuck func(tie) bool) (Step, bool) {
 		op = s.rewrite(entry.CodeDeleteRecord, nil)
 	}
 	ties := slices.DeleteFunc(slices.Clone(s.ties), func(t tie) bool { return t.layer != lostLayer || isStuck(t) })
-	return Step{p.drafter.Draft(op)[0], 1, ties, s.was}, true
+	return Step{Change: p.drafter.Draft(op)[0], Signers: 1, ties: ties, was: s.was}, true
 }
 
 // undo returns what writes again all that a saved step ended in vain, and what writes only

@@ -53,6 +53,8 @@ type Step struct {
 	ties    []tie
 	// was has the fields of the whole record that a step with ties edits or deletes from. It is nil if there is none.
 	was entry.Fields
+	// unrouted is its rules.RoutingEnded before the plan, since an earlier step that ends the same route may be held.
+	unrouted []number.Range
 }
 
 // Signers puts the custodian's key first, and refuses any that is neither it nor the registrar's.
@@ -162,7 +164,7 @@ func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
 	for _, signers := range []int{1, len(t.keys)} {
 		act := t.actOf(change.Change, signers)
 		if err = rules.Admit(t.Txn, act, t.now); err == nil {
-			step := Step{Change: change, Signers: signers, ties: t.tiesOf(op)}
+			step := Step{Change: change, Signers: signers, ties: t.tiesOf(op), unrouted: rules.RoutingEnded(t.before, op)}
 			if len(step.ties) > 0 {
 				step.was = t.recordBefore(op)
 			}

@@ -221,7 +221,7 @@ func (p *Plan) withhold(refused []tie, waits []bool, isRefused map[int]bool) {
 
 // Holds are the operators' pause and holds, of which the state knows nothing.
 type Holds interface {
-	Refusal(c *entry.Change, now time.Time) error
+	Refusal(c *entry.Change, now time.Time, unrouted ...number.Range) error
 }
 
 // Heed counts as refused the steps that the operators hold back, and has those wait that are tied to them.
@@ -233,7 +233,7 @@ func (p *Plan) Heed(holds Holds, keys []*sig.PrivateKey, now time.Time) {
 	var ties []tie
 	isRefused := map[int]bool{}
 	for i, step := range p.Steps {
-		if err := holds.Refusal(&entry.Change{Op: step.Op, Signatures: signatures[:step.Signers]}, now); err != nil {
+		if err := holds.Refusal(&entry.Change{Op: step.Op, Signatures: signatures[:step.Signers]}, now, step.unrouted...); err != nil {
 			p.Refused = append(p.Refused, describeRefusal(step.Op, err))
 			ties, isRefused[i] = append(ties, step.ties...), true
 		}

@@ -28,7 +28,7 @@ func (m *admitter) heldBack(c *entry.Change, act *rules.Act) error {
 	if list.IsEmpty() {
 		return nil
 	}
-	if refusal := list.Refusal(c, m.witnessedNow()); refusal != nil && !rules.IsOrder(m.txn, act) {
+	if refusal := list.Refusal(c, m.witnessedNow(), rules.RoutingEnded(m.txn, c.Op)...); refusal != nil && !rules.IsOrder(m.txn, act) {
 		return refusal
 	}
 	return nil
@@ -246,9 +246,12 @@ func (m *admitter) awaitsCovered(list holds.List) func() bool {
 	defer m.mu.Unlock()
 	earlier := maps.Clone(m.cleared)
 	return func() bool {
-		return slices.ContainsFunc(m.unsaved(earlier), func(b []byte) bool {
+		// A route that the saved state lacks comes from an unsaved change, which is covered itself. So the state is read second.
+		entries := m.unsaved(earlier)
+		saved := m.line.Load().base().state
+		return slices.ContainsFunc(entries, func(b []byte) bool {
 			c, err := entry.ParseChange(b)
-			return err == nil && list.Refusal(c, time.Time{}) != nil
+			return err == nil && list.Refusal(c, time.Time{}, rules.RoutingEnded(saved, c.Op)...) != nil
 		})
 	}
 }

@@ -51,7 +51,7 @@ func holdCommand() *cobra.Command {
 		Use: "hold WHAT", Short: "Refuse the changes to one range, for one holder or by one key", Args: cobra.ExactArgs(1),
 		Long: `Have the leader refuse some changes while you investigate. Everyone else goes on. WHAT is one of:
 
-  192.0.2.0/24, AS64496   transfers, records and evidence that overlap the range
+  192.0.2.0/24, AS64496   transfers, records and evidence that overlap the range, or end its routes
   holder:HANDLE           all changes for that holder, and transfers to it; it may withdraw a sale
   key:HEX                 all changes that the key signs, with others or alone
 

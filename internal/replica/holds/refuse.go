@@ -12,6 +12,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -36,7 +37,8 @@ func (l List) At(now time.Time) List {
 }
 
 // Refusal returns why the leader may not admit a change now, or nil. The caller exempts the trustees' orders.
-func (l List) Refusal(c *entry.Change, now time.Time) error {
+// unrouted is the change's rules.RoutingEnded, which a hold on a range covers as it does the change's own numbers.
+func (l List) Refusal(c *entry.Change, now time.Time, unrouted ...number.Range) error {
 	const again = "%s: submit this change again when cadastre status no longer says so"
 	if l.Pause != nil && c.Op.Code() == entry.CodeTransfer {
 		return &rules.Refusal{Code: "paused", Reason: fmt.Sprintf(again, l.Pause)}
@@ -52,7 +54,8 @@ func (l List) Refusal(c *entry.Change, now time.Time) error {
 	for i := range l.Holds {
 		switch h := &l.Holds[i]; {
 		case !now.Before(h.Until):
-		case h.Range != nil && hasNumbers && h.Range.Overlaps(numbers), h.Holder != nil && slices.Contains(parties, *h.Holder):
+		case h.Range != nil && hasNumbers && (h.Range.Overlaps(numbers) || slices.ContainsFunc(unrouted, h.Range.Overlaps)),
+			h.Holder != nil && slices.Contains(parties, *h.Holder):
 			return &rules.Refusal{Code: "held", Reason: fmt.Sprintf(again, h)}
 		// Even where the other signers would do: a ruling that discounts the key need then not be weighed against this change.
 		case h.Key != nil && slices.ContainsFunc(c.Signatures, func(s entry.Signature) bool { return s.Key == *h.Key }):
