@@ -171,13 +171,13 @@ func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
 	}
 }
 
-// A groupLeader is a lateLeader that reads the holds once for each group.
+// A groupLeader is a lateLeader that reads the holds once for each group. As in the client, a change with pages begins a new request.
 type groupLeader struct{ lateLeader }
 
 func (l *groupLeader) SubmitPatiently(ctx context.Context, changes []*client.Change) (results []client.Result) {
 	for len(changes) > 0 {
 		size, list := 1, l.list
-		for size < len(changes) && changes[0].Group != 0 && changes[size].Group == changes[0].Group {
+		for size < len(changes) && changes[0].Group != 0 && changes[size].Group == changes[0].Group && len(changes[size].Pages) == 0 {
 			size++
 		}
 		if l.unheld > 0 {
@@ -261,6 +261,14 @@ func TestNoHoldPartsASuccessorFromWhatMadeWayForIt(t *testing.T) {
 	route := routeObjects("10.0.0.0/24 AS9")
 	buyerBeside := delegatedFile("ipv4|10.0.0.0|256|20200101|allocated|A", "ipv4|10.0.1.0|256|20200101|allocated|B")
 	const assignment = "inetnum: %s\nnetname: CAFE\n"
+	autNums := func(holder string) string {
+		return delegatedFile("asn|1|1|20200101|allocated|"+holder, "asn|3|1|20200101|allocated|B", "asn|5|1|20200101|allocated|A")
+	}
+	var pagedSet strings.Builder
+	pagedSet.WriteString("as-set: AS1:AS-LARGE\n")
+	for i := range 12_000 {
+		fmt.Fprintf(&pagedSet, "members: AS%d\n", 100_000+i)
+	}
 	for name, c := range map[string]struct {
 		version      uint64
 		first, later []string
@@ -273,6 +281,7 @@ func TestNoHoldPartsASuccessorFromWhatMadeWayForIt(t *testing.T) {
 		"an assignment that crosses the old one": {
 			rules.Version, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.0 - 10.0.1.99")}, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.50 - 10.0.1.150")}, "10.0.1.64/27", "CAFE",
 		},
+		"the buyer's set, with pages": {rules.Version, []string{autNums("A"), pagedSet.String()}, []string{autNums("B"), pagedSet.String()}, "AS1", "AS111999"},
 		"a record that gains and loses routes": {
 			6, []string{transitRows, routeObjects("10.0.0.0/23 AS9 10.0.1.0/24 AS2")}, []string{transitRows, routeObjects("10.0.1.0/24 AS9")}, "10.0.1.0/25", "AS9",
 		},

@@ -147,13 +147,17 @@ type heldLeader struct {
 func (l heldLeader) SubmitPatiently(_ context.Context, changes []*client.Change) (results []client.Result) {
 	var entries [][]byte
 	for _, c := range changes {
-		act := rules.NewAct(l.tree.Size+uint64(len(entries)), c.ID(), c.Change, func(int) bool { return true })
-		if err := cmp.Or(l.list.Refusal(c.Change, time.Time{}, rules.RoutingEnded(l.txn, c.Op)...), rules.Admit(l.txn, act, time.Time{})); err != nil {
-			results = append(results, client.Result{Err: &client.RefusedError{Reason: err.Error()}})
-			continue
+		var result client.Result
+		for _, part := range append(slices.Clone(c.Pages), c.Change) {
+			act := rules.NewAct(l.tree.Size+uint64(len(entries)), part.ID(), part, func(int) bool { return true })
+			if err := cmp.Or(l.list.Refusal(part, time.Time{}, rules.RoutingEnded(l.txn, part.Op)...), rules.Admit(l.txn, act, time.Time{})); err != nil {
+				result.Err = &client.RefusedError{Reason: err.Error()}
+				break
+			}
+			rules.Apply(l.txn, act)
+			entries = append(entries, part.Bytes())
 		}
-		rules.Apply(l.txn, act)
-		entries, results = append(entries, c.Bytes()), append(results, client.Result{})
+		results = append(results, result)
 	}
 	l.seal(entries...)
 	return results

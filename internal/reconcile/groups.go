@@ -20,18 +20,18 @@ func (s *sender) sendGroups(ctx context.Context) error {
 	for groups := groupsOf(s.steps, s.plan.preparations); len(groups) > 0; {
 		tied := tiedTo(s.refused, s.steps)
 		var batch []Step
-		var indexes []int
-		for ; len(groups) > 0 && len(batch)+len(groups[0]) <= batchSteps; groups = groups[1:] {
+		var indexes, places []int
+		for room := new(request); len(groups) > 0 && room.take(s.steps, groups[0]) == len(groups[0]); groups = groups[1:] {
 			for _, i := range groups[0] {
 				if s.isDue(i, tied) {
-					step, grouped := s.steps[i], *s.steps[i].Change
-					grouped.Group, step.Change = uint32(len(groups)), &grouped
-					batch, indexes = append(batch, step), append(indexes, i)
+					batch = append(batch, s.steps[i].inGroup(uint32(len(groups)))...)
+					indexes, places = append(indexes, i), append(places, len(batch)-1)
 				}
 			}
 		}
 		results, err := s.submit(ctx, batch)
-		for i, result := range results {
+		for i := 0; results != nil && i < len(places); i++ {
+			result := results[places[i]]
 			if refusal, ok := errors.AsType[*client.RefusedError](result.Err); !ok || api.SaysHeld(refusal.Reason) {
 				s.note(indexes[i], result)
 			}
@@ -43,8 +43,38 @@ func (s *sender) sendGroups(ctx context.Context) error {
 	return nil
 }
 
+// inGroup returns the step's pages, and then the step. The client would send those in a request of their own, and so
+// part the group. Here a page that is refused takes its list with it.
+func (s Step) inGroup(group uint32) (parts []Step) {
+	for _, page := range s.Pages {
+		parts = append(parts, Step{Change: &client.Change{Change: page, Group: group}, Signers: s.Signers})
+	}
+	grouped := *s.Change
+	grouped.Group, grouped.Pages = group, nil
+	return append(parts, Step{Change: &grouped, Signers: s.Signers})
+}
+
+// requestBytes leaves room for signatures in a leader's round, which takes less than the client's request does.
+const requestBytes = 11 << 20
+
+// A request counts what is to be sent at once.
+type request struct{ changes, bytes int }
+
+// take adds the steps of a group, and returns how many of them fit.
+func (r *request) take(steps []Step, group []int) int {
+	for taken, i := range group {
+		for _, c := range append(slices.Clip(steps[i].Pages), steps[i].Change.Change) {
+			r.changes, r.bytes = r.changes+1, r.bytes+len(c.Bytes())
+		}
+		if r.changes > batchSteps || r.bytes > requestBytes {
+			return taken
+		}
+	}
+	return len(group)
+}
+
 // groupsOf returns the indexes of the steps, from first on, that work on overlapping numbers. A group keeps the
-// plan's order, and so ends where one request must: when that is full, or at a set whose pages go by themselves.
+// plan's order, and ends where one request is full.
 func groupsOf(steps []Step, first int) (groups [][]int) {
 	var reaches []number.Range
 	for _, step := range steps[first:] {
@@ -89,10 +119,7 @@ func groupsOf(steps []Step, first int) (groups [][]int) {
 		}
 	}
 	for g, group := range groups {
-		if paged := slices.IndexFunc(group, func(i int) bool { return len(steps[i].Pages) > 0 }); paged >= 0 {
-			group = group[:paged]
-		}
-		groups[g] = group[:min(len(group), batchSteps)]
+		groups[g] = group[:new(request).take(steps, group)]
 	}
 	return slices.DeleteFunc(groups, func(group []int) bool { return len(group) < 2 })
 }

@@ -26,4 +26,16 @@ A transfer drops every holding's record in its numbers, so the buyer's must foll
 
 **Cost.** One more round of writes in a run. A hold's confirmation can wait for a request that is under way, and the rest of that request's group is saved although it is covered.
 
-**Left, and untried.** A group is one request's. Changes past its first 1,000, or from an AS set with pages on, follow in later ones, which a hold can refuse (`TestKnownIssueAHoldPartsAGroupThatOverfillsARequest`). To close that, a hold would have to wait for requests that have not come, and so for whoever sends them, perhaps a thief. A group is also judged anew if its leader is lost or full partway.
+**A set with pages** ended its group, since the client sends pages in a request of their own. `reconcile` now puts them in the group as plain changes, and counts bytes, so that the client splits no group. The scene "the buyer's set, with pages" was seen failing.
+
+## Why the rest has no fix
+
+A group is one request's. Changes past its first 1,000 follow in later ones, which a hold can refuse (`TestKnownIssueAHoldPartsAGroupThatOverfillsARequest`). A group is also judged anew if its leader is lost or full partway.
+
+The rules drop a sale's records, and take the buyer's only after it. Their number has no bound, and what a leader takes in or a round saves has one. So for some sale there is a moment at which it is saved, and a successor is known only to its sender. A hold that begins then has three choices:
+
+1. Refuse the successor. That is this bug, which the next run after the hold mends.
+2. Admit it after the hold is confirmed. A thief could then announce a group, and write under any later hold.
+3. Stay unconfirmed until it comes. A thief could then keep any hold from being confirmed, or if that wait ends, a slow sender meets the first choice.
+
+A larger request only moves the bound. Selling in parts logs transfers that never happened, and cannot part one AS number or one route's prefix. Only a transfer that carries its records would do, which is a new version of the rules.
