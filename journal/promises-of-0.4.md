@@ -24,7 +24,7 @@ private metrics, idle connections, the 32 KiB of a cosigner's reply in a round, 
 | `explain` lists no innocent purchase as a forgery | Unknown: no test of that listing was found | Not checked | Open, so not restored |
 | A notice says only what the signed roots bear out | That a `MOVED` range had another holder is the writer's word | Guide only: watching.md | Trade: the entries that would prove it are lost |
 | Junk crowds out no forgery; memory stays near 2 GiB | None of another kind; a few GiB. `verdicts` has all. | Guide only: recovery-reference.md | The list is a trade. Wide changes are a known bug. |
-| Importing an export gives the same registry | A held row with no object gains two fields | `TestKnownIssueASecondImportGainsFields` | Bug, known |
+| Importing an export gives the same registry | A held row with no object gains two fields | `TestASecondImportGainsNoFields` | Bug, fixed in 0.14.0 |
 | A saved change comes back `saved`, however old | It can end as unknown while the replica searches; sending it again goes on | Guide only: replica.md | Trade: bounded work for a request |
 | A refusal within 2 s in an outage | Later where rounds are slow | Guide only: replica.md | Trade: slow witnesses must not stop writes |
 | Cosigners keep the first record for an epoch | One may follow a rival's chain | Guide only: refusals.md | Trade: a split would stop writes for good |

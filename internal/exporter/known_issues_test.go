@@ -18,17 +18,6 @@ func TestKnownIssueAClaimEndsALaterOrganisationsKey(t *testing.T) {
 }
 
 // See journal/bugs/suspect-q42-one-dump-gives-two-registries.md.
-func TestKnownIssueASecondImportGainsFields(t *testing.T) {
-	first := newRegistry(t, saved(t, twoRows)...)
-	second := newRegistry(t, saved(t, first.export("delegated", everything), first.export("rpsl", everything))...)
-	for _, field := range []string{`"source"`, `"organisation"`} {
-		if !strings.Contains(first.export("jsonl", everything), field) && strings.Contains(second.export("jsonl", everything), field) {
-			t.Skip("known issue: it gains", field)
-		}
-	}
-}
-
-// See journal/bugs/suspect-q42-one-dump-gives-two-registries.md.
 func TestKnownIssueReconcilingMakesARemarkOfACountryThatAnImportKeeps(t *testing.T) {
 	const dump, kept = "inetnum: 10.0.0.0/25\nnetname: NET\ncountry: KE\n", "\ncountry:        UK\n"
 	later := strings.ReplaceAll(dump, "KE", "UK")

@@ -31,6 +31,8 @@ type rpslWriter struct {
 	attrs   []attribute
 	line    []byte
 	objects int
+	// madeUp says that the next objects stand for none that the registry has.
+	madeUp bool
 }
 
 // writeRPSL writes an RPSL dump in UTF-8, and returns its count of objects.
@@ -135,7 +137,9 @@ func (p *rpslWriter) organisations(v View) {
 		described := h.Fields.Get(rpsl.FieldOrganisation) != ""
 		p.load(p.holderSource(id, h), append(p.standingFields(id, h), entry.FieldHandle, rpsl.FieldOrganisation)...)
 		if len(p.attrs) > 0 || described || referred[id] {
+			p.madeUp = len(p.attrs) == 0 && !described && p.orgs[id] == p.ids[id]
 			p.object("organisation", p.orgs[id])
+			p.madeUp = false
 		}
 	}
 }
@@ -153,7 +157,9 @@ func (p *rpslWriter) row(r row) {
 		return
 	}
 	p.loadHeld(r)
+	p.madeUp = r.asImported && !slices.ContainsFunc(p.attrs, func(a attribute) bool { return !rpsl.FromColumns(string(a.Name)) })
 	p.ownNumbers(r)
+	p.madeUp = false
 }
 
 // loadHeld sets the attributes of a row that is not the pool's.
@@ -285,6 +291,9 @@ func (p *rpslWriter) object(class, key string) {
 	if n := len(p.attrs); n == 0 || string(p.attrs[n-1].Name) != "source" {
 		p.attrs = append(p.attrs, p.source)
 	}
-	p.line = rpsl.AppendObject(p.line[:0], class, key, p.attrs)
+	if p.line = p.line[:0]; p.madeUp {
+		p.line = append(p.line, rpsl.MadeUp+"\n\n"...) // some readers skip a whole paragraph that begins with a comment
+	}
+	p.line = rpsl.AppendObject(p.line, class, key, p.attrs)
 	_, _ = p.out.Write(p.line) // writeRPSL reports the error
 }

@@ -22,6 +22,8 @@ func (l *loader) readComment(in *lines) {
 		in.endPromised, in.atEnd = false, true
 	case string(in.text) == otherEndMark:
 		in.atEnd = true
+	case string(in.text) == rpsl.MadeUp:
+		in.madeUp = true
 	case producerError.Match(in.text):
 		l.lose(LossIncomplete, in.at, Note, "the program that wrote this file reported %.80q, so it may be incomplete", in.text)
 	}

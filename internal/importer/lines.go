@@ -41,7 +41,9 @@ type lines struct {
 	// endPromised says that the file has announced an end mark, which has not come yet.
 	endPromised bool
 	// atEnd says that an end mark has come, and no object since.
-	atEnd   bool
+	atEnd bool
+	// madeUp says that rpsl.MadeUp has come, and its object has yet to end.
+	madeUp  bool
 	scanner *bufio.Scanner
 }
 

@@ -21,6 +21,8 @@ type paragraph struct {
 	attrs []attribute
 	// autNum is what the lines of an aut-num say about sets.
 	autNum autNum
+	// madeUp says that rpsl.MadeUp came before it.
+	madeUp bool
 }
 
 func (p *paragraph) name(a attribute) []byte  { return p.text[a.name:a.value] }
@@ -128,6 +130,7 @@ func (l *loader) readRPSL(in *lines) error {
 		hasSource := p.has("source")
 		suspect = sourced && len(previous.attrs) > 0 && (!hasSource || in.unended && p.cutLike(previous))
 		sourced = sourced && hasSource
+		p.madeUp, in.madeUp = in.madeUp, false
 		l.addParagraph(p)
 		p, previous = previous, p
 		*p = paragraph{text: p.text[:0], attrs: p.attrs[:0]}

@@ -17,6 +17,12 @@ import (
 // for each. A longer one is an as-block.
 const MaxAutNums = 1024
 
+// MadeUp is the comment before an object that an export wrote for a row, or a holder, that has none.
+const MadeUp = "% the next object is made up from the delegated file"
+
+// FromColumns reports whether an import gives this attribute to a row that has no object.
+func FromColumns(name string) bool { return name == "org" || name == "status" || name == "country" }
+
 // An export starts with EndPromise and ends with EndMark, so that an import can tell
 // if it was cut. To other programs they are comments.
 const (

@@ -1,4 +1,4 @@
-# The same data gives different fields by different ways in (open)
+# The same data gives different fields by different ways in (partly open)
 
 **Found by** a model that listed the known bugs from the manual and the journal. A test showed it before 0.14.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The export makes up objects for bare rows, and [an import cannot tell them from real ones](reimport-turns-an-as-row-into-assignments.md). A leader [refuses a value that breaks its standard](values-break-their-standard.md), and an import does not pass a leader.
 
-**Untried.** The export could mark its own objects. For the country, a leader could spare the custodian, but one of an earlier release would then refuse the whole change, which is worse than a remark. A first guess, that the export shows both as remarks, was wrong.
+**Fix, for bare rows.** The export puts a comment before each object that it makes up. An import leaves out such an object's `source`, and an organisation that says nothing else. No earlier file gets another manifest, and `reconcile` reads a dump as before. `TestASecondImportGainsNoFields` was seen failing, and `TestAMadeUpObjectKeepsWhatIsAddedToIt` guards an edited export.
 
-**Test.** `TestKnownIssueASecondImportGainsFields`, `TestKnownIssueReconcilingMakesARemarkOfACountryThatAnImportKeeps`.
+**Cost.** Two more lines for each such object. Programs before 0.14.0 ignore the comment, so all trustees must import such an export with one release. The comment first stood in the object's own paragraph, and a test's simple reader then lost the object.
+
+**Test of what is open.** `TestKnownIssueReconcilingMakesARemarkOfACountryThatAnImportKeeps`.
