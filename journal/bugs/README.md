@@ -367,7 +367,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [first-no-mirrors-serve-no-certificate](first-no-mirrors-serve-no-certificate.md) | With no mirrors, no node serves a certificate (open) |
-| [first-program-with-registrar-first-loses-an-update](first-program-with-registrar-first-loses-an-update.md) | A program that puts the registrar's signature first can lose an update (open) |
+| [first-program-with-registrar-first-loses-an-update](first-program-with-registrar-first-loses-an-update.md) | A program that put the registrar's signature first could lose an update |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counted a key whose removal a replica hides |
@@ -411,7 +411,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [history-needs-the-whole-archive](history-needs-the-whole-archive.md) | A node that lacks the log, and has nobody to search for it, refuses `history` (open) |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
-| [history-sale-outside-a-hold-ends-its-route](history-sale-outside-a-hold-ends-its-route.md) | A sale outside a held range ends its route (open) |
+| [history-sale-outside-a-hold-ends-its-route](history-sale-outside-a-hold-ends-its-route.md) | A sale outside a held range ended its route |
 | [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
 | [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
@@ -1087,7 +1087,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q32-old-rules-raise-no-alarm](suspect-q32-old-rules-raise-no-alarm.md) | Before version 5, an unapproved change of facts raises no alarm (open) |
 | [suspect-q34-sale-is-saved-after-its-expiry](suspect-q34-sale-is-saved-after-its-expiry.md) | An outage of the witnesses made a timely sale raise an alarm |
 | [suspect-q35-void-takes-the-innocent-handle](suspect-q35-void-takes-the-innocent-handle.md) | `--irregular void` gave an honest member's handle to the intruder |
-| [suspect-q42-one-dump-gives-two-registries](suspect-q42-one-dump-gives-two-registries.md) | The same data gives different fields by different ways in (open) |
+| [suspect-q42-one-dump-gives-two-registries](suspect-q42-one-dump-gives-two-registries.md) | The same data gives different fields by different ways in (partly open) |
 | [suspect-q42-one-sale-renames-the-export](suspect-q42-one-sale-renames-the-export.md) | One sale changed the registry's name in its exports |
 | [suspect-q44-pools-id-reads-as-as0](suspect-q44-pools-id-reads-as-as0.md) | A lookup read the pool's id as AS0 |
 | [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |
