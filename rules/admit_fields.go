@@ -14,13 +14,6 @@ const RefusedValue = "bad-value"
 // admitFields judges what a valid change would write to public fields, or do with them.
 func admitFields(d *meter, a *Act, order bool) error {
 	var needsApproval string
-	checkValues := func(written entry.Fields, stored func(name, value string) bool) error {
-		// The custodian copies the old database, as the import did.
-		if custodians := Custodians(d); len(custodians) > 0 && a.Signers[0] == custodians[0] {
-			return nil
-		}
-		return checkValues(written, stored)
-	}
 	switch op := a.Op.(type) {
 	case *entry.Enrol:
 		return checkValues(op.Fields, func(string, string) bool { return false })

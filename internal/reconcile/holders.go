@@ -56,7 +56,7 @@ func matchHolders(t *trial, d *dump) *holders {
 			continue
 		}
 		described[fields.CustodyID] = described[entry.FieldHandle]
-		if id, ok := h.enrol(described); ok {
+		if id, ok := h.enrol(admissible(described, nil)); ok {
 			h.matched[item.Holder] = id
 		}
 	}
@@ -245,7 +245,7 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 		holder, _ := h.t.Holder(id)
 		last := lastWrite(holder)
 		stored, wanted := holder.Fields.Map(), item.Fields.Map()
-		edits := difference(stored, wanted)
+		edits := difference(stored, admissible(wanted, stored))
 		delete(edits, fields.Custody)
 		delete(edits, fields.CustodyID)
 		delete(edits, entry.FieldHandle)

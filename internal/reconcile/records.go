@@ -244,7 +244,7 @@ func (w *recordWriter) change(item entry.Imported) entry.Op {
 		return nil
 	}
 	stored := cell.Fields.Map()
-	edits := difference(stored, item.Fields.Map())
+	edits := difference(stored, admissible(item.Fields.Map(), stored))
 	if w.isDisputed(name.Range) {
 		w.dropExported(item, edits)
 		if !whole && (len(edits) > 0 || len(item.Fields) == 0) {
