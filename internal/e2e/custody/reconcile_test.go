@@ -3,12 +3,14 @@ package custody
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -85,5 +87,21 @@ func TestReconcilingSendsASaleInAGroup(t *testing.T) {
 	s.run(0, "reconcile later db --accept-loss large --replica "+front+custodian+registrar, "1 transfer")
 	if !grouped.Load() {
 		t.Error("no request begins with a group")
+	}
+}
+
+func TestALeaderTakesASetsPagesInTheGroupOfItsSale(t *testing.T) {
+	s := newScene(t)
+	var set strings.Builder
+	set.WriteString("as-set: AS64500:AS-LARGE\n")
+	for i := range 12_000 {
+		fmt.Fprintf(&set, "members: AS%d\n", 100_000+i)
+	}
+	s.write("db", set.String()+"\n% end of dump\n")
+	for _, holder := range []string{"ALPHA", "BETA"} {
+		s.dump("|1|4|", "|1|5|", "afrinic|ZZ", "afrinic|KE|asn|64500|1|20200101|allocated|"+holder+"\nafrinic|ZZ")
+		s.run(0, "reconcile later db --accept-loss large"+custodian+registrar, "1 transfer")
+		s.run(0, "route as-set show AS64500:AS-LARGE", "AS111999")
+		s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")
 	}
 }
