@@ -26,7 +26,7 @@ A transfer drops every holding's record in its numbers, so the buyer's must foll
 
 **Cost.** One more round of writes in a run. A hold's confirmation can wait for a request that is under way, and the rest of that request's group is saved although it is covered.
 
-**A set with pages** ended its group, since the client sends pages in a request of their own. `reconcile` now puts them in the group as plain changes, and counts bytes, so that the client splits no group. The scene "the buyer's set, with pages" was seen failing.
+**A set with pages** ended its group, since the client sends pages in a request of their own. `reconcile` now puts them in the group as plain changes, and counts bytes, so that the client splits no group. The scene "the buyer's set, with pages" was seen failing, and `TestALeaderTakesASetsPagesInTheGroupOfItsSale` runs the real programs.
 
 ## Why the rest has no fix
 

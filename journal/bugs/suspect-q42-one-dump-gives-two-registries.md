@@ -10,4 +10,11 @@
 
 **Cost.** Two more lines for each such object. Programs before 0.14.0 ignore the comment, so all trustees must import such an export with one release. The comment first stood in the object's own paragraph, and a test's simple reader then lost the object.
 
+**A failed attempt, for the country** (`eade9153`, reverted). The leader spared the custodian, and `reconcile` wrote the value as it came. The known issue's test passed, but it was worse than the bug:
+
+- A real replica of 0.13.0 refused the whole record in every run, where today it saves it with a remark.
+- The RPSL export believes the custodian's values, so it gave `country: Kenya` as a fact, and `TestReconcilingKeepsABadValueAsARemarkAndRenamesAHolder` failed. An online key could then publish any value that today takes the trustees' import.
+
+Having the import make the remark would change the manifests of real dumps, which would no longer come out as they went in.
+
 **Test of what is open.** `TestKnownIssueReconcilingMakesARemarkOfACountryThatAnImportKeeps`.
