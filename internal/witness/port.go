@@ -62,7 +62,11 @@ func NewPort(uploadRoom int, tables ...Table) http.Handler {
 			mux.Handle(route.Pattern, route.bounded(bodies, replies))
 		}
 	}
-	return port
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Some caches keep a reply that says nothing for minutes, which would hide a fence or a new epoch.
+		w.Header().Set("Cache-Control", "no-cache")
+		port.ServeHTTP(w, r)
+	})
 }
 
 func (r Route) bounded(bodies, replies *Uploads) http.Handler {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -51,5 +52,23 @@ func TestEachCostBoundsAFloodAndLetsAnotherHostIn(t *testing.T) {
 				t.Errorf("cost %d: another host waits behind the flood", cost)
 			}
 		})
+	}
+}
+
+func TestNoReplyLeavesItsCachingToAProxy(t *testing.T) {
+	table := Table{{"/own", Slight, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Cache-Control", "no-store") })}}
+	want := map[string]string{"/own": "no-store", "/absent": "no-cache"}
+	for cost := Slight; cost <= Signed; cost++ {
+		path := "/" + strconv.Itoa(int(cost))
+		table.Add(path, cost, Handler(func(http.ResponseWriter, *http.Request) ([]byte, error) { return []byte("a reply"), nil }))
+		want[path] = "no-cache"
+	}
+	port := NewPort(UploadRoom, table)
+	for path, caching := range want {
+		reply := httptest.NewRecorder()
+		port.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
+		if got := reply.Result().Header.Get("Cache-Control"); got != caching {
+			t.Errorf("%s: Cache-Control is %q, want %q", path, got, caching)
+		}
 	}
 }
