@@ -28,11 +28,12 @@ func TestErasedDocumentsAreNotMissingHoweverLongTheList(t *testing.T) {
 		erased[i].Index = uint64(i)
 	}
 	d := lacking(len(erased) + 1)
-	if docs, tally := d.settle(erased); len(docs.Missing) != 1 || tally.MoreMissing != 0 {
-		t.Errorf("one is missing, but %d are listed and %d more counted", len(docs.Missing), tally.MoreMissing)
+	f := new(findings.Findings)
+	if d.Report(f, erased); len(f.Documents.Missing) != 1 || f.DocumentsMissing != 1 {
+		t.Errorf("one is missing, but %d are listed and %d counted", len(f.Documents.Missing), f.DocumentsMissing)
 	}
-	if docs, tally := d.settle(nil); len(docs.Missing) != maxDocuments || tally.MoreMissing != 2 {
-		t.Errorf("with none erased, %d are listed and %d more counted", len(docs.Missing), tally.MoreMissing)
+	if d.Report(f, nil); len(f.Documents.Missing) != maxDocuments || f.DocumentsMissing != maxDocuments+2 {
+		t.Errorf("with none erased, %d are listed and %d counted", len(f.Documents.Missing), f.DocumentsMissing)
 	}
 }
 

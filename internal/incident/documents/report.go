@@ -72,14 +72,17 @@ func (d *Check) settle(erased []findings.Document) (findings.Documents, Tally) {
 	docs.Missing = without(docs.Missing)
 	docs.Restored = without(docs.Restored)
 	tally.Restored -= uint64(len(d.found.Restored) - len(docs.Restored))
-	// What an unread source may hold is not called missing.
+	return docs, tally
+}
+
+// shorten leaves only the documents to list as missing, and counts the rest. What an unread source may hold is not called missing.
+func shorten(docs *findings.Documents, tally *Tally) {
 	absent := len(docs.Missing)
 	docs.Missing = slices.DeleteFunc(docs.Missing, func(doc findings.Document) bool { return doc.Unread })
 	tally.unread = absent - len(docs.Missing)
 	listed := min(len(docs.Missing), maxDocuments)
 	tally.MoreMissing += len(docs.Missing) - listed
 	docs.Missing = docs.Missing[:listed]
-	return docs, tally
 }
 
 // Report puts the results so far in the findings.
@@ -87,7 +90,8 @@ func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 	var tally Tally
 	f.Documents, tally = d.settle(erased)
 	clearOfQuarantined(f, tally)
-	clearOfFallenErasures(f, tally)
+	shorten(&f.Documents, &tally)
+	clearOfFallenErasures(f, tally) // only of those listed, which raise their own alarm
 	f.Documents.Confirmed = d.confirmed.Load()
 	f.DocumentsRestored = tally.Restored
 	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
@@ -104,6 +108,9 @@ func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 // whole without it: it may never have existed, or have been erased on the trustees' word.
 func clearOfQuarantined(f *findings.Findings, tally Tally) {
 	for i, doc := range f.Documents.Missing {
+		if len(doc.BadIn) == 0 {
+			continue
+		}
 		if c := f.Skipped(doc.Index); c != nil && len(c.Skipped) == 0 {
 			for _, name := range doc.BadIn {
 				tally.Bad[name]--

@@ -20,3 +20,20 @@ func TestNoSourceIsBlamedForAQuarantinedDocumentThatIsNowhere(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSourceIsBlamedForAQuarantinedDocumentThatIsNotListed(t *testing.T) {
+	for name, unread := range map[string]bool{"another source is unread": true, "the list is full": false} {
+		d, f := lacking(maxDocuments+1), new(findings.Findings)
+		f.Sources = []findings.Source{{Name: "mirror"}}
+		last := &d.found.Missing[maxDocuments]
+		last.BadIn, last.Unread, d.tally.Bad["mirror"] = []string{"mirror"}, unread, 1
+		if d.Report(f, nil); f.Sources[0].BadDocuments != 1 {
+			t.Errorf("%s: the source is blamed for %d, though the entry stands", name, f.Sources[0].BadDocuments)
+		}
+		f.Quarantine = make([]findings.Change, 1)
+		f.Quarantine[0].Index = last.Index
+		if d.Report(f, nil); f.Sources[0].BadDocuments != 0 {
+			t.Errorf("%s: the source is blamed for %d", name, f.Sources[0].BadDocuments)
+		}
+	}
+}
