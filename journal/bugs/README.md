@@ -209,6 +209,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [depot-no-trustee-can-check-a-receipt](depot-no-trustee-can-check-a-receipt.md) | No trustee could check a record whose head needed a receipt |
 | [depot-recovery-revives-a-retired-custodian](depot-recovery-revives-a-retired-custodian.md) | A recovery gave a retired custodian's key its power back |
 | [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on |
+| [desk-cache-before-witnesses-hides-an-epoch](desk-cache-before-witnesses-hides-an-epoch.md) | A stock cache before witnesses or mirrors hid a fence and a new epoch |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
@@ -518,6 +519,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
 | [ledger-hung-node-starves-a-new-mirror](ledger-hung-node-starves-a-new-mirror.md) | One hung node kept a new mirror from being fed |
+| [ledger-one-mirror-down-gets-the-others-accused](ledger-one-mirror-down-gets-the-others-accused.md) | With one mirror down, an audit accused the honest ones |
 | [ledger-third-command-is-answered-by-the-first](ledger-third-command-is-answered-by-the-first.md) | After two lost replies, a removal said "Saved", and the key stayed |
 | [ledger-watch-ends-lookups-in-a-fence](ledger-watch-ends-lookups-in-a-fence.md) | In a fenced epoch, one watch made every later lookup fail |
 | [letter-draft-of-a-transfer-ends-later-evidence](letter-draft-of-a-transfer-ends-later-evidence.md) | A notice's draft of a transfer ended later evidence |
