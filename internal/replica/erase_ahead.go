@@ -80,6 +80,13 @@ func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) error {
 	return failures
 }
 
+// isStuck reports whether a peer that deletes its Raft log must not rely on this replica. A catch-up
+// brings only entries, and without mirrors that log may have the second copy of a saved document.
+func (r *Replica) isStuck() bool {
+	mayLackDocuments := r.knownChain().Current().Config.Mirrors.Quorum == 0 && !r.archive.Complete()
+	return mayLackDocuments || r.trouble.Load() != nil || r.raftStatus().Role == "joining"
+}
+
 // follow executes the entries up to an offer. It keeps nothing of them unless they hash to its root.
 func (e *aheadEraser) follow(ctx context.Context, o *offer) (err error) {
 	base := e.line.Load().base()

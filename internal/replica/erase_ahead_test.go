@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/trust"
 )
 
 func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
@@ -75,16 +76,34 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	}
 }
 
+func (r *Replica) claimsToBeStuck() bool {
+	reply := httptest.NewRecorder()
+	r.readiness.serveNewest(reply, httptest.NewRequest(http.MethodPost, newestPath, nil))
+	var c claim
+	return json.Unmarshal(reply.Body.Bytes(), &c) == nil && c.Stuck
+}
+
 func TestAReplicaThatCannotApplyACommandTellsItsPeers(t *testing.T) {
 	g := newRegistry(t, 1)
 	g.save(0, g.fresh())
 	g.eventually("it says that it is stuck", func() bool {
 		g.at(0).trouble.Store(new("no space left on device"))
-		reply := httptest.NewRecorder()
-		g.at(0).readiness.serveNewest(reply, httptest.NewRequest(http.MethodPost, newestPath, nil))
-		var c claim
-		return json.Unmarshal(reply.Body.Bytes(), &c) == nil && c.Stuck
+		return g.at(0).claimsToBeStuck()
 	})
+}
+
+func TestAReplicaThatMayLackADocumentTellsItsPeersUnlessMirrorsHaveIt(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	r := g.at(0)
+	fetched := r.archive.ExpectEntries()
+	g.eventually("the mirror excuses it", func() bool { return !r.claimsToBeStuck() })
+
+	g.open(g.fenceFor(func(c *trust.Config) { c.Mirrors = trust.Group{} }))
+	g.save(0, g.fresh())
+	g.eventually("it says that it is stuck", r.claimsToBeStuck)
+	fetched()
+	g.eventually("it is sound again", func() bool { return !r.claimsToBeStuck() })
 }
 
 func TestErasedDataLeavesARaftLogThatHasNoRoomToBeRewritten(t *testing.T) {

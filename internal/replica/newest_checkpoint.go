@@ -27,7 +27,7 @@ type claim struct {
 	Records []*trust.Record    `json:"records"`
 	// Serving means that the peer has made sure that it is not behind the witnesses.
 	Serving bool `json:"serving,omitempty"`
-	// Stuck means that the peer is out of Raft, or cannot apply a command. It may still serve what it catches up with.
+	// Stuck means that the peer is out of Raft, cannot apply a command, or may lack a document that no mirror keeps. It may still serve what it catches up with.
 	Stuck bool `json:"stuck,omitempty"`
 }
 

@@ -276,7 +276,7 @@ func (r *Replica) assemble() {
 	}
 	r.readiness = &readiness{
 		progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log,
-		isStuck: func() bool { return r.trouble.Load() != nil || r.raftStatus().Role == "joining" },
+		isStuck: r.isStuck,
 	}
 	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, raftStatus: r.raftStatus, log: r.log}
 }
