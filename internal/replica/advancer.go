@@ -16,6 +16,7 @@ import (
 	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/archive/logstore"
 	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/holds"
@@ -138,10 +139,14 @@ func (a *advancer) keepDocuments(rd *round, saved *sealedState) error {
 	if len(rd.documents) == 0 || rd.to.Size > saved.size() || !startsWith(a.archive.Log, rd.to) {
 		return nil
 	}
-	return a.archive.Documents.Put(slices.DeleteFunc(rd.documents, func(d document.Document) bool {
+	err := a.archive.Documents.Put(slices.DeleteFunc(rd.documents, func(d document.Document) bool {
 		i := d.Index - rd.from.Size
 		return i >= uint64(len(rd.entries)) || !d.Matches(d.Data) || a.archive.Erasures().Withholds(d.Key, rd.entries[i])
 	})...)
+	if durable.IsFull(err) && a.hasMirrors() { // The archive fetches them later, perhaps into the room that a compaction now frees.
+		return nil
+	}
+	return err
 }
 
 // chainOf returns the chain that ends with the epoch of a round that starts at place i.

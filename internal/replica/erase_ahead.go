@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -31,6 +32,7 @@ type aheadEraser struct {
 	archive  *archive.Archive
 	surveyor *surveyor
 	dropped  *droppedRounds
+	cramped  *atomic.Bool
 	group    *peer.Group
 	web      *http.Client
 	log      *slog.Logger
@@ -45,14 +47,14 @@ type aheadEraser struct {
 }
 
 func (r *Replica) newAheadEraser() *aheadEraser {
-	return &aheadEraser{progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, group: r.group, web: r.web, log: r.log}
+	return &aheadEraser{progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, cramped: &r.cramped, group: r.group, web: r.web, log: r.log}
 }
 
 func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 	disk := &roomProbe{write: func() error { return durable.CheckRoom(e.archive.Dir, 64<<10) }}
 	for hadRoom := time.Now(); sleep.For(ctx, 2*time.Second); {
 		isStuck := e.stale() || node.Status().Role == "joining"
-		if isFull := isStuck && disk.isFull() || node.LacksRoom(); !isFull {
+		if isFull := isStuck && disk.isFull() || node.LacksRoom() || e.cramped.Load(); !isFull {
 			e.state, e.brought, e.asked, hadRoom = nil, nil, nil, time.Now()
 			continue
 		}
@@ -83,7 +85,7 @@ func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) error {
 // isStuck reports whether a peer that deletes its Raft log must not rely on this replica. A catch-up
 // brings only entries, and without mirrors that log may have the second copy of a saved document.
 func (r *Replica) isStuck() bool {
-	mayLackDocuments := r.knownChain().Current().Config.Mirrors.Quorum == 0 && !r.archive.Complete()
+	mayLackDocuments := !r.hasMirrors() && !r.archive.Complete()
 	return mayLackDocuments || r.trouble.Load() != nil || r.raftStatus().Role == "joining"
 }
 

@@ -137,3 +137,37 @@ func TestErasedDataLeavesARaftLogThatHasNoRoomToBeRewritten(t *testing.T) {
 	check(t, os.Remove(filler))
 	g.eventually("it rejoins", func() bool { return g.at(2).node.Load().Status().Role != "joining" })
 }
+
+func TestADocumentThatDoesNotFitKeepsNoErasedDataInARaftLog(t *testing.T) {
+	testenv.Slow(t)
+	for name, hasMirror := range map[string]bool{"with a mirror": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			disk := t.TempDir()
+			testenv.MountSmallDisk(t, disk, "32k")
+			g := newRegistry(t, 3)
+			if !hasMirror {
+				g.open(g.fenceFor(func(c *trust.Config) { c.Mirrors = trust.Group{} }))
+			}
+			g.stop(2)
+			dir := filepath.Join(g.data(2), "documents")
+			check(t, os.RemoveAll(dir))
+			check(t, os.Symlink(disk, dir))
+			g.compactEvery = time.Second
+			g.start(2)
+			g.eventually("it has joined", func() bool { return g.at(2).raftStatus().Applied > 0 })
+			large, details := entry.NewDocument(bytes.Repeat([]byte("an office"), 5000)), entry.NewDocument([]byte("a home address"))
+			g.save(0, g.enrol("OTHER", large))
+			acme := g.save(0, g.enrol("ACME", details))
+			isInRaftLog := func() bool {
+				file, _ := os.ReadFile(filepath.Join(g.data(2), "raft", "wal"))
+				return bytes.Contains(file, details)
+			}
+			g.eventually("its Raft log has the document", isInRaftLog)
+			g.save(0, g.sign(&entry.Erase{Holder: acme.Change.ID(), Index: uint64(acme.index), Document: details.Hash()}, testKey("ACME")))
+			g.eventually("the document leaves the Raft log", func() bool { return !isInRaftLog() })
+			if hasMirror {
+				g.eventually("it goes on", func() bool { return !g.at(2).isStuck() })
+			}
+		})
+	}
+}

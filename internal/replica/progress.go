@@ -51,6 +51,9 @@ func (p *publication) noteRefusalOfAll(refusal *decision) {
 
 func (p *progress) knownChain() *trust.Chain { return p.known.Load().chain }
 
+// hasMirrors reports whether saved documents have copies beyond the replicas'.
+func (p *progress) hasMirrors() bool { return p.knownChain().Current().Config.Mirrors.Quorum > 0 }
+
 // quiet returns how long this replica has had no checkpoint, or 0 before its first.
 func (p *progress) quiet() time.Duration {
 	at := p.published.Load().at
