@@ -734,6 +734,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [q85-paused-coordinator-loses-its-workers](q85-paused-coordinator-loses-its-workers.md) | A coordinator that paused for over 30 s lost its workers for good |
 | [quick-witnesses-call-a-sale-lapsed](quick-witnesses-call-a-sale-lapsed.md) | Quick witnesses that missed a round had an honest sale called lapsed |
 | [quick-witnesses-still-postdate-a-theft](quick-witnesses-still-postdate-a-theft.md) | The 19 quickest witnesses could still postdate a theft |
+| [raft-large-document-holds-back-an-erasure](raft-large-document-holds-back-an-erasure.md) | A document that did not fit kept erased data in a Raft log |
+| [raft-snapshot-drops-the-last-copy-of-a-document](raft-snapshot-drops-the-last-copy-of-a-document.md) | A Raft snapshot replaces the last copy of a saved document |
 | [rdap-geofeed-link](rdap-geofeed-link.md) | RDAP had no geofeed link |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [rdap-stale-last-changed](rdap-stale-last-changed.md) | RDAP gave a "last changed" from before the last edit |
@@ -840,6 +842,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-withdrawn-ruling-comes-back](recovery-withdrawn-ruling-comes-back.md) | A ruling that was deleted with its draft came back unannounced |
 | [recovery-zeroed-ledger-signs-twice](recovery-zeroed-ledger-signs-twice.md) | A ledger whose end was zeroed let a trustee sign a second record |
 | [redo-full-followers-delete-a-saved-change](redo-full-followers-delete-a-saved-change.md) | Two full followers deleted the Raft logs that the leader depended on |
+| [redo-incomplete-peer-excuses-a-raft-log](redo-incomplete-peer-excuses-a-raft-log.md) | A peer that lacked a saved document excused the deletion of a Raft log |
 | [redraft-deletes-the-signed-head](redraft-deletes-the-signed-head.md) | A second draft deleted the only copy of the first one's head |
 | [refused-change-hides-false-seals](refused-change-hides-false-seals.md) | One forged change that applied nothing hid every later false seal of its epoch |
 | [refused-rival-passes-for-a-guard](refused-rival-passes-for-a-guard.md) | A precaution that was refused for another reason counted as a guard |
