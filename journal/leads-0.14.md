@@ -58,6 +58,7 @@ From a model that tested the fixes to them.
 - Seen: a replica that starts alone, with the last round and not its note, answers from the round before for 4 to 8 s if the witnesses take 3 to 6 s. 0.13.0 answered 503 for longer, and then from the round before for good.
 - Seen: with a pause, and witnesses that take 1.5 s, an upkeep takes 14 s where 0.13.0 took 8.
 - Read: a leader that resigns does so before it looks for a waiting upkeep. If no cosigner shows it the fence, it may never take one.
+- Read: a peer counts as sound while it is up to 2.5 s behind. With no mirrors, a full replica can so delete a round that it has only just acknowledged, and that only the leader has.
 - Not tried on the real programs: a mirror that declines a rival round, excused documents with hung peers.
 
 ## Stand-ins, first watches and notices
