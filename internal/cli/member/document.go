@@ -89,7 +89,7 @@ func documentGetCommand() *cobra.Command {
 	var keyFile, out string
 	cmd := &cobra.Command{
 		Use:   "get ENTRY [HASH] --key FILE --out FILE",
-		Short: "Fetch a document, as one of its parties or the operator",
+		Short: "Fetch a document, as one of its parties, the registrar or a trustee",
 		Args:  cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := keyfile.Read(keyFile)
