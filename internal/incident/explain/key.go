@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/verdict"
 )
 
 // KeyPrefix begins a question about a key.
@@ -69,6 +70,38 @@ func (c Case) keysAtHead(s *state.State, id entry.HolderID) (keys []sig.PublicKe
 	for key, contact := range everyContact(s, id) {
 		if c.wasContact(contact) {
 			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// keysRuledOut returns the keys that a holder may lack only because of the audit's ruling. Without
+// them, a handle that named a thief's key before a ruling would name the true key under it.
+func (c Case) keysRuledOut(id entry.HolderID) (keys []sig.PublicKey) {
+	if c.Ruling.IsEmpty() {
+		return nil
+	}
+	_ = c.Unfold() // findings that do not decode fail every other question too
+	for i := range c.Quarantine {
+		fallen := &c.Quarantine[i]
+		if fallen.Earlier || fallen.Forged != 0 || fallen.Class != verdict.Voided && fallen.Class != verdict.Dependent {
+			continue
+		}
+		change, err := entry.ParseChange(fallen.Unsigned)
+		if err != nil {
+			continue
+		}
+		switch op := change.Op.(type) {
+		case *entry.AddContact:
+			if op.Holder == id {
+				keys = append(keys, op.Contact.Key)
+			}
+		case *entry.BindKeys:
+			for _, b := range op.Bindings {
+				if b.Holder == id && !b.Replaces() {
+					keys = append(keys, b.Key)
+				}
+			}
 		}
 	}
 	return keys
@@ -178,7 +211,7 @@ func (c Case) findKey(s *state.State, known func() map[sig.PublicKey]bool, name 
 		}
 	}
 	for _, id := range holders {
-		for _, key := range c.keysAtHead(s, id) {
+		for _, key := range append(c.keysAtHead(s, id), c.keysRuledOut(id)...) {
 			found[key] = true
 		}
 	}
