@@ -1175,10 +1175,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [upkeep-sends-an-order-signed-in-place-unchecked](upkeep-sends-an-order-signed-in-place-unchecked.md) | An upkeep sent an order that was signed in place, though no record could follow |
 | [upkeep-strands-documents-at-replaced-mirrors](upkeep-strands-documents-at-replaced-mirrors.md) | An upkeep left documents behind at the mirrors that it replaced |
 | [values-break-their-standard](values-break-their-standard.md) | Values that break their standard were saved and served |
+| [vault-document-get-refuses-an-operator](vault-document-get-refuses-an-operator.md) | The help said that `document get` takes an operator's key |
 | [vault-full-replica-takes-erased-data-back](vault-full-replica-takes-erased-data-back.md) | A full replica wrote erased data to its Raft log again and again |
 | [vault-nearly-full-disk-keeps-erased-data](vault-nearly-full-disk-keeps-erased-data.md) | A nearly full replica kept erased data in its Raft log |
 | [vault-one-slow-mirror-drags-out-an-audit](vault-one-slow-mirror-drags-out-an-audit.md) | With one mirror down, a slow one set the pace of an audit |
 | [vault-restart-ends-a-mirrors-withholding](vault-restart-ends-a-mirrors-withholding.md) | A restart made a mirror serve erased data that it had withheld |
+| [vault-rule-run-again-rules-the-honest-key-stolen](vault-rule-run-again-rules-the-honest-key-stolen.md) | `rule`, run again, ruled the holder's true key stolen |
 | [vault-stale-replica-confirms-a-removed-signer](vault-stale-replica-confirms-a-removed-signer.md) | `backup check` took a cut-off replica's word for the signer |
 | [verdicts-copy-makes-an-honest-buyer-a-lead](verdicts-copy-makes-an-honest-buyer-a-lead.md) | A replayed copy made the buyer in an honest late sale a suspect |
 | [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (partly open) |
