@@ -149,12 +149,36 @@ func (st *starter) borrowCheckpoint(ctx context.Context, seeded *checkpoint.Sign
 	if own.note != nil || st.archive.Log.Size() == 0 {
 		return false
 	}
+	if st.borrowRecords(ctx, own.chain) {
+		return true
+	}
 	best := soundCheckpoint(own.chain, seeded)
 	if o := st.surveyor.newestAtMirrors(ctx, own.chain, 0); o != nil && best.number().Less(o.number()) {
 		best = soundCheckpoint(own.chain, o.note)
 	}
 	st.known.Store(best)
 	return best.note != nil
+}
+
+// borrowRecords takes from the mirrors the lost or damaged records that lead to the archive's own checkpoint.
+func (st *starter) borrowRecords(ctx context.Context, stored *trust.Chain) (borrowed bool) {
+	note, err := checkpoint.Parse(st.archive.Checkpoint())
+	if err != nil || trust.NumberOf(note.Checkpoint).Epoch <= stored.Current().Number {
+		return false
+	}
+	asking, done := st.surveyor.limits.try(ctx, &st.surveyor.limits.mirrors, newestTimeout)
+	theirs, _ := st.surveyor.chainAtMirrors(asking, stored)
+	done(true)
+	chain, _, err := stored.Follow(note, theirs.Records(1)...)
+	if err != nil {
+		return false
+	}
+	if err := st.archive.PutRecords(chain.Files()); err != nil {
+		st.log.Warn("cannot store the records that the mirrors supplied", "cause", err)
+	}
+	st.known.Store(&cosigned{note, chain})
+	st.copies.meet(chain)
+	return true
 }
 
 // loadIfSound sets the line if it can do so at once, and fails if the replica cannot go on.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -62,6 +63,33 @@ func TestDamagedCheckpointIsMadeUpForByTheSeedOrAMirror(t *testing.T) {
 				g.start(0)
 			}
 			g.eventually("it serves the saved change", func() bool { v := g.at(0).View(); return v != nil && v.Tree.N > saved.index })
+		})
+	}
+}
+
+func TestDamagedRecordIsMendedFromAMirror(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			g := newRegistry(t, replicas)
+			founding := g.chain
+			g.open(g.fenceForRotation())
+			g.open(g.fenceForRotation())
+			saved := g.save(0, g.fresh())
+			g.hold(saved, g.save(0, g.fresh()))
+			for i := range replicas {
+				g.stop(i)
+			}
+			file := filepath.Join(g.data(0), "epochs", "000003.record")
+			check(t, os.Remove(file))
+			check(t, os.WriteFile(file, []byte("rot"), 0o644))
+			g.chain = founding
+			g.start(0)
+			g.eventually("it serves the saved change", func() bool { v := g.at(0).View(); return v != nil && v.Tree.N > saved.index })
+			if epoch := g.at(0).archive.Chain().Current().Number; epoch != 3 {
+				t.Errorf("its stored records end with epoch %d", epoch)
+			}
 		})
 	}
 }
