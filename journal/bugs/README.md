@@ -518,6 +518,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [leads-on-members-clients](leads-on-members-clients.md) | Eight leads on members' commands |
 | [leap-after-lost-disks-lands-too-low](leap-after-lost-disks-lands-too-low.md) | A confirmed pause was lost when two replicas returned to three that had lost their disks |
 | [learn-without-a-quorum](learn-without-a-quorum.md) | An old recovery could pass for the latest |
+| [ledger-damaged-record-is-not-mended-from-mirrors](ledger-damaged-record-is-not-mended-from-mirrors.md) | A replica with a damaged epoch record never got it from the mirrors |
 | [ledger-hung-node-starves-a-new-mirror](ledger-hung-node-starves-a-new-mirror.md) | One hung node kept a new mirror from being fed |
 | [ledger-one-mirror-down-gets-the-others-accused](ledger-one-mirror-down-gets-the-others-accused.md) | With one mirror down, an audit accused the honest ones |
 | [ledger-third-command-is-answered-by-the-first](ledger-third-command-is-answered-by-the-first.md) | After two lost replies, a removal said "Saved", and the key stayed |
