@@ -311,13 +311,17 @@ func (m *admitter) admitRest(ctx context.Context, b *pendingBatch, admitted func
 	}
 }
 
-// admitRun admits a batch's changes up to end, or to the first that needs more than limit reads. The caller holds m.mu.
+// admitRun admits a batch's changes up to end, or to the first that needs more than limit reads. It goes on past
+// end to that of a group, within rules.FewReads, so that one round saves or drops them all. The caller holds m.mu.
 func (m *admitter) admitRun(ctx context.Context, b *pendingBatch, end, limit int) {
 	if b.next > 0 { // a long request stops when its sender's time is up
 		b.denied = cmp.Or(b.denied, context.Cause(ctx))
 	}
 	stands := m.senders.note(b.attempt) // under the lock, so that the attempt which voids it sees what it did
-	for ; b.next < end; b.next++ {
+	for ; b.next < end || b.isInsideGroup(); b.next++ {
+		if b.next == end {
+			limit = rules.FewReads
+		}
 		result := &b.admissions[b.next]
 		result.limit, result.denied = limit, b.denied
 		if !stands {

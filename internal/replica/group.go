@@ -49,6 +49,15 @@ func (b *pendingBatch) formGroups(batch []server.Submission) {
 	}
 }
 
+// isInsideGroup reports whether the next change continues the group of the one before it.
+func (b *pendingBatch) isInsideGroup() bool {
+	if b.next == 0 || b.next == len(b.changes) {
+		return false
+	}
+	g := b.prepared[b.next].group
+	return g != nil && g == b.prepared[b.next-1].group
+}
+
 // refuseRest turns away what follows a refused change. That stands when the first refusal does, and is as temporary.
 func (g *group) refuseRest(why error) {
 	if g == nil || g.refusal != nil || why == nil {

@@ -50,7 +50,9 @@ func TestAPauseWaitsForAGroupThatIsPartlyAdmitted(t *testing.T) {
 	batch, l := inGroup(1, g.fresh(), sale), g.at(0).leader.Load()
 	b := l.newPendingBatch(attempt{}, batch, []logged{l.finder.submitted(batch[0].Change), l.finder.submitted(sale.Change)}, make([]bool, 2))
 	l.mu.Lock()
-	l.admitRun(t.Context(), b, 1, rules.FewReads)
+	// as if the sale awaited a wide change's turn
+	b.admissions[0].place, b.admissions[0].refusal = l.admit(b.changes[0], b.prepared[0], &allowance{limit: rules.FewReads})
+	b.next = 1
 	l.mu.Unlock()
 	c, ended := g.operator(0, operatorKey), make(chan struct{})
 	go func() {
@@ -106,5 +108,32 @@ func TestALeaderThatWouldIgnoreAGroupIsNotSentOne(t *testing.T) {
 	})
 	if decisions[0].Outcome != api.Saved || decisions[1].Outcome != api.Refused || decisions[1].Retry {
 		t.Errorf("got %+v", decisions)
+	}
+}
+
+// A round can be sealed whenever the lock is free, and an outage may then drop the next one.
+func TestOneHoldOfTheLockAdmitsAWholeGroup(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	l := g.at(0).leader.Load()
+	pending := func(before, members int) *pendingBatch {
+		var batch []server.Submission
+		var changes []logged
+		for i := range before + members + 1 {
+			batch = append(batch, g.fresh())
+			changes = append(changes, l.finder.submitted(batch[i].Change))
+		}
+		inGroup(1, batch[before:before+members]...)
+		return l.newPendingBatch(attempt{}, batch, changes, make([]bool, len(batch)))
+	}
+	b := pending(admitAtOnce-1, 3)
+	if l.admitPlain(t.Context(), []*pendingBatch{b}); b.next != admitAtOnce+2 {
+		t.Errorf("a run ends after %d changes, and its group after %d", b.next, admitAtOnce+2)
+	}
+	b = pending(0, 3)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.admitRun(t.Context(), b, 1, unlimitedReads); b.next != 3 || b.admissions[1].limit != rules.FewReads {
+		t.Errorf("a wide change's turn takes %d of its group's 3 changes, and allows the second %d reads", b.next, b.admissions[1].limit)
 	}
 }
