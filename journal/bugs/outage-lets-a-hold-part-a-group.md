@@ -8,7 +8,7 @@
 
 **Fix.** `admitRun` goes on to the end of a group. One round then saves or drops it whole, also if the leader is lost.
 
-**Test.** `TestOneHoldOfTheLockAdmitsAWholeGroup`, seen failing.
+**Test.** `TestOneHoldOfTheLockAdmitsAWholeGroup`, seen failing. The tester's scene on the real programs now saves all 600.
 
 **Cost.** One hold of the lock can take a request's 2,000 changes, each within `rules.FewReads`.
 
