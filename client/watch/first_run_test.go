@@ -166,7 +166,7 @@ func TestAHistoryThatNeverEndsLeavesTheWatchToTheLog(t *testing.T) {
 	start, err := begin(ctx, c, &s.options, []Target{{Holder: "ALICE"}})
 	logtest.Must(t, err)
 	start.historyPatience = time.Millisecond
-	pasts, err := start.readPasts(ctx)
+	pasts, err := start.readPasts(ctx, c.Chain())
 	logtest.Must(t, err)
 	if start.settle(pasts, c.Chain()); pasts[s.alice] == nil || !start.members[0].filter.Contacts.Keys[key("ALICE")].Counts {
 		t.Error("the holder's key does not count")

@@ -110,7 +110,7 @@ func (in *interim) report(e Event) error {
 	return in.deliver(e)
 }
 
-// cover returns the members with their contacts checked, and reports events until then. It first saves their places.
+// cover returns the members with their contacts checked, and reports events until then, and earlier thefts. It first saves their places.
 func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (*beginning, error) {
 	if save := in.options.Save; save != nil {
 		if err := save(places); err != nil {
@@ -140,7 +140,7 @@ func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (
 	if check.Wait(); err != nil {
 		return nil, fmt.Errorf("checking the registry's list of contacts against the log: %w", err)
 	}
-	return b, nil
+	return b, b.reportThefts(in.report)
 }
 
 // check settles the members. After a failure it begins again from their places, since a recovery may have changed the lists.
@@ -154,7 +154,7 @@ func (in *interim) check(ctx context.Context, b *beginning, places []Position) (
 		if err == nil {
 			var pasts map[entry.HolderID]*past
 			chain := c.Chain() // the interim may move it on
-			if pasts, err = b.readPasts(ctx); err == nil {
+			if pasts, err = b.readPasts(ctx, chain); err == nil {
 				b.settle(pasts, chain)
 				return b, nil
 			}
@@ -170,9 +170,9 @@ func (in *interim) check(ctx context.Context, b *beginning, places []Position) (
 // watch reports until ctx ends, which is no failure. A holder whose history is not to be had gets the registry's list.
 func (in *interim) watch(ctx context.Context, b *beginning) error {
 	in.options.Trouble(fmt.Errorf("the log's %d entries are being read to check the contacts: until that ends, events are marked on the replicas' word", b.size()))
-	pasts := map[entry.HolderID]*past{}
+	pasts, chain := map[entry.HolderID]*past{}, b.client.Chain()
 	for _, l := range b.listings {
-		pasts[l.holder.ID], _ = b.readHistory(ctx, l.holder.ID)
+		pasts[l.holder.ID], _ = b.readHistory(ctx, l.holder.ID, chain)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -188,6 +188,9 @@ func (in *interim) watch(ctx context.Context, b *beginning) error {
 		return failure
 	}}
 	defer w.feed.Close()
+	if err := b.reportThefts(w.report); err != nil {
+		return err
+	}
 	if err := w.run(ctx); failure != nil || ctx.Err() == nil {
 		return err
 	}

@@ -25,6 +25,14 @@ type listing struct {
 	known *filter.Contacts
 }
 
+// wasStopped reports whether an earlier run was stopped during the check, and so left no keys.
+func (l listing) wasStopped() bool {
+	return l.from.Holder != "" && l.from.Next > 0 && l.from.Keys == ""
+}
+
+// isFirst reports whether no run has yet looked at what came before the member's place.
+func (l listing) isFirst() bool { return l.known == nil && (l.from.Next == 0 || l.wasStopped()) }
+
 // powers are the contacts and thresholds that a past leads to. They implement rules.Keyring.
 type powers struct {
 	*state.Holder
@@ -45,32 +53,61 @@ func (p powers) HasRole(_ entry.HolderID, key sig.PublicKey, wanted entry.Roles)
 
 func (p powers) Demand(entry.HolderID) int { return p.demand }
 
-// powersBefore applies the rules to the steps before an entry. It leaves out any that
-// lacks the keys which the holder demanded, unless a recovery has let that stand.
-func (p *past) powersBefore(index uint64, id entry.HolderID, chain *trust.Chain) powers {
-	ring, epochs, demand := keyring.New(id), chain.Effects(), rules.DemandIn(&entry.SetFields{Fields: p.imported})
-	var judged uint64
+// A succession applies the rules to a holder's steps, one after another.
+type succession struct {
+	id     entry.HolderID
+	chain  *trust.Chain
+	epochs []rules.Epoch
+	// judged is the first entry that no recovery has judged.
+	judged uint64
+	ring   *keyring.Ring
+	demand int
+}
+
+func newSuccession(id entry.HolderID, chain *trust.Chain) *succession {
+	s := &succession{id: id, chain: chain, epochs: chain.Effects(), ring: keyring.New(id), demand: rules.DemandIn(new(entry.SetFields))}
 	if recovery := history.LatestRecovery(chain, chain.Current().Number); recovery != nil {
-		judged = recovery.Head.Size
+		s.judged = recovery.Head.Size
 	}
-	isIrregular := func(step keyring.Step) bool {
-		epoch, then := signers.EpochAt(chain, step.Index), powers{ring.Holder(), demand}
-		isOrder := then.LastResort && signers.Quorum(epoch, step.Signers)
-		return !isOrder && (&rules.Meta{Version: epoch.Effect().Version}).CountsKeys() && rules.LacksDemandedKeys(then, step.Change.Op, step.Signers)
+	return s
+}
+
+// powersAt returns them just before an entry, which is no earlier than any step so far.
+func (s *succession) powersAt(index uint64) powers {
+	s.ring.Open(s.epochs, index)
+	return powers{s.ring.Holder(), s.demand}
+}
+
+func (s *succession) isOrder(step keyring.Step, then powers) bool {
+	return then.LastResort && signers.Quorum(signers.EpochAt(s.chain, step.Index), step.Signers)
+}
+
+func (s *succession) isIrregular(step keyring.Step, then powers) bool {
+	meta := &rules.Meta{Version: signers.EpochAt(s.chain, step.Index).Effect().Version}
+	return !s.isOrder(step, then) && meta.CountsKeys() && rules.LacksDemandedKeys(then, step.Change.Op, step.Signers)
+}
+
+// follow leaves out a step that lacks the keys which the holder demanded, unless a recovery has let that stand.
+func (s *succession) follow(step keyring.Step) {
+	if s.ring.Open(s.epochs, step.Index); step.Index >= s.judged && s.isIrregular(step, s.powersAt(step.Index)) {
+		return
 	}
+	if s.ring.Take(&step); s.ring.TakeFields(&step) && filter.BearsOnContacts(step.Change.Op) {
+		s.demand = rules.DemandIn(step.Change.Op)
+	}
+}
+
+// powersBefore follows the steps before an entry.
+func (p *past) powersBefore(index uint64, id entry.HolderID, chain *trust.Chain) powers {
+	s := newSuccession(id, chain)
+	s.demand = rules.DemandIn(&entry.SetFields{Fields: p.imported})
 	for _, step := range p.steps {
 		if step.Index >= index {
 			break
 		}
-		if ring.Open(epochs, step.Index); step.Index >= judged && isIrregular(step) {
-			continue
-		}
-		if ring.Take(&step); ring.TakeFields(&step) && filter.BearsOnContacts(step.Change.Op) {
-			demand = rules.DemandIn(step.Change.Op)
-		}
+		s.follow(step)
 	}
-	ring.Open(epochs, index)
-	return powers{ring.Holder(), demand}
+	return s.powersAt(index)
 }
 
 // thresholdThen returns a threshold at a member's place, given what its past makes it there and now, and what is listed now.
@@ -88,6 +125,9 @@ func (s *starter) settle(pasts map[entry.HolderID]*past, chain *trust.Chain) {
 		then, now := powers{Holder: &l.holder}, powers{Holder: &l.holder}
 		if p := pasts[id]; p != nil {
 			then, now = p.powersBefore(m.next, id, chain), p.powersBefore(math.MaxUint64, id, chain)
+			if p.estate != nil && l.isFirst() {
+				p.estate.bequeath(m, s.options.Drop)
+			}
 		}
 		if l.known == nil || s.options.Relist {
 			s.takeContacts(l, then, now)
@@ -108,8 +148,8 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 		need := p.vouchedThreshold(listed)
 		contacts.Transfer.Need, contacts.Manage.Need = max(contacts.Transfer.Need, need), max(contacts.Manage.Need, need)
 	}
-	// A run that was stopped during the check left no keys. Those that were edited or removed since are as the past had them there.
-	wasStopped := p.Holder != "" && p.Next > 0 && p.Keys == ""
+	// Keys that were edited or removed since a run was stopped are as the past had them there.
+	wasStopped := l.wasStopped()
 	for _, contact := range then.Contacts {
 		if _, live := now.rolesOf(contact.Key); wasStopped && !live {
 			contacts.Believe(contact.Key, contact.Roles, m.next-1)

@@ -29,6 +29,17 @@ type past struct {
 	steps []keyring.Step
 	// imported are the fields that the founding gave the holder.
 	imported entry.Fields
+	// estate is nil unless this is the holder's first watch.
+	estate *estate
+}
+
+func (s *starter) newPast(id entry.HolderID, chain *trust.Chain) *past {
+	for _, l := range s.listings {
+		if l.member.filter.Holder == id && l.isFirst() {
+			return &past{estate: newEstate(id, chain, l.member.next)}
+		}
+	}
+	return new(past)
 }
 
 func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
@@ -37,18 +48,35 @@ func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
 			p.imported = slices.Clone(item.Fields)
 		}
 	}
+	if p.estate != nil {
+		p.estate.takeImports(items)
+	}
+}
+
+// take follows any change, in the order of the log.
+func (p *past) take(id entry.HolderID, index uint64, change *entry.Change, setAside bool) {
+	if bearsOnPast(change.Op) && slices.Contains(change.Parties(), id) {
+		p.steps = append(p.steps, stepOf(index, change, setAside))
+	}
+	if p.estate != nil {
+		p.estate.take(index, change, setAside)
+	}
+}
+
+func stepOf(index uint64, change *entry.Change, setAside bool) keyring.Step {
+	return keyring.Step{Index: index, ID: change.ID(), Change: change, Signers: signers.Of(change), SetAside: setAside}
 }
 
 // Any of a holder's fields can supersede a change to its demand.
 func bearsOnPast(op entry.Op) bool { return keyring.BearsOn(op) || op.Code() == entry.CodeSetFields }
 
 // readPasts reads the whole log once, for all the listed holders. Nothing less shows that no removal of a key is left out.
-func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, error) {
+func (s *starter) readPasts(ctx context.Context, chain *trust.Chain) (map[entry.HolderID]*past, error) {
 	pasts, unread := map[entry.HolderID]*past{}, map[entry.HolderID]*past{}
 	for _, l := range s.listings {
 		id := l.member.filter.Holder
 		if s.options.BelieveHistory {
-			p, err := s.readHistory(ctx, id)
+			p, err := s.readHistory(ctx, id, chain)
 			if err == nil {
 				pasts[id] = p
 				continue
@@ -58,7 +86,7 @@ func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, erro
 			}
 			s.options.Trouble(fmt.Errorf("the whole log is read once to check the contacts of holder %s, for want of its history: %w", id.Short(), err))
 		}
-		pasts[id] = new(past)
+		pasts[id] = s.newPast(id, chain)
 		unread[id] = pasts[id]
 	}
 	if len(unread) == 0 {
@@ -67,8 +95,9 @@ func (s *starter) readPasts(ctx context.Context) (map[entry.HolderID]*past, erro
 	return pasts, s.readLog(ctx, unread)
 }
 
-func (s *starter) readHistory(ctx context.Context, id entry.HolderID) (*past, error) {
-	p, before := new(past), uint64(history.Newest)
+func (s *starter) readHistory(ctx context.Context, id entry.HolderID, chain *trust.Chain) (*past, error) {
+	var items []history.Item
+	before := uint64(history.Newest)
 	for page := 0; before > 0; page++ {
 		if page == longestHistory {
 			return nil, fmt.Errorf("it has over %d entries", longestHistory*history.MaxLimit)
@@ -83,13 +112,18 @@ func (s *starter) readHistory(ctx context.Context, id entry.HolderID) (*past, er
 			return nil, fmt.Errorf("the replica at checkpoint %s lacks a recovery's verdicts", h.Checkpoint)
 		}
 		for _, item := range h.Items {
-			if p.takeImports(id, item.Imports); item.Change != nil && bearsOnPast(item.Change.Op) {
-				p.steps = append(p.steps, keyring.Step{Index: item.Index, ID: item.ID, Change: item.Change, Signers: item.Signers, SetAside: item.Verdict != nil})
+			if item.Change == nil || bearsOnPast(item.Change.Op) || filter.Moves(item.Change.Op) {
+				items = append(items, item)
 			}
 		}
 		before = h.Next
 	}
-	slices.Reverse(p.steps)
+	p := s.newPast(id, chain)
+	for _, item := range slices.Backward(items) {
+		if p.takeImports(id, item.Imports); item.Change != nil {
+			p.take(id, item.Index, item.Change, item.Verdict != nil)
+		}
+	}
 	return p, nil
 }
 
@@ -155,12 +189,17 @@ func takeEntry(pasts map[entry.HolderID]*past, e feed.Entry, setAside bool) {
 		}
 	}
 	change, err := entry.ParseChange(e.Bytes)
-	if err != nil || !bearsOnPast(change.Op) {
-		return
-	}
-	for _, id := range change.Parties() {
-		if p := pasts[id]; p != nil {
-			p.steps = append(p.steps, keyring.Step{Index: e.Index, ID: change.ID(), Change: change, Signers: signers.Of(change), SetAside: setAside})
+	switch {
+	case err != nil:
+	case filter.Moves(change.Op): // it may take the numbers of a holder that it does not name
+		for id, p := range pasts {
+			p.take(id, e.Index, change, setAside)
+		}
+	case bearsOnPast(change.Op):
+		for _, id := range change.Parties() {
+			if p := pasts[id]; p != nil {
+				p.take(id, e.Index, change, setAside)
+			}
 		}
 	}
 }

@@ -14,4 +14,4 @@
 
 **Rejected.** Reading only the entry that last wrote each contact. A key can hide its addition behind its own details, and an honest signer may have been removed since.
 
-**Left.** Numbers stolen before the start are [not watched](suspect-q25-first-watch-misses-stolen-numbers.md), except with `--from 0`. A history that leaves out a removal was [fixed later](first-watch-believes-a-history.md).
+**Left.** [Numbers stolen before the start](suspect-q25-first-watch-misses-stolen-numbers.md) and [a history that leaves out a removal](first-watch-believes-a-history.md) were fixed later.

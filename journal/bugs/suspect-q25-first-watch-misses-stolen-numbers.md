@@ -1,4 +1,4 @@
-# A first watch misses numbers that were stolen before it (open)
+# A first watch missed numbers that were stolen before it
 
 **Found by** a model that listed the known bugs from the manual and the journal. A test showed it before 0.14.0.
 
@@ -6,6 +6,12 @@
 
 **Cause.** A first watch takes its numbers from a lookup, and begins at the present. Its [keys](suspect-q25-first-watch-counts-a-planted-key.md) are checked against the log, and its numbers are not.
 
-**Untried.** It could follow the holder's logged transfers too, and report any that its keys did not sign. Until then `--from 0` reads them, and the monitor raises the alarm.
+**Fix.** `client/watch/thefts.go`. The reading that checks the keys also follows the holder's numbers: what the import, the pool and purchases gave it, less what it signed away. Each sale is judged by the keys and thresholds of its own entry. One that lacks them is reported, and so is a transfer of those numbers in another's name. The numbers are watched, even if they left by no entry at all. A position with keys is saved only once those reports are taken.
 
-**Test.** `TestKnownIssueAFirstWatchMissesNumbersStolenBeforeIt`.
+**Test.** `TestAFirstWatchReportsNumbersStolenBeforeIt`, `TestAFirstWatchFollowsNumbersThatLeftWithoutTheHoldersName` and `TestAnEarlierTheftIsReportedUntilItIsTaken`, seen failing. `TestAFirstWatchTakesNoHonestSaleForATheft` guards the other side.
+
+**Cost.** A first watch checks the signatures of the holder's sales since the last recovery, and can print events from before its start. `--relist` and `--from INDEX` do not look back, or they would undo `--drop`.
+
+**Rejected.** Running the watch's own filter from entry 0. It errs towards flagging, and so could mark an honest sale of years ago.
+
+**What it cannot tell.** A sale that the holder's keys signed is taken for honest, though a key was stolen or the sale was logged again. `--from 0` puts each to the holder. Numbers in a transfer that a recovery has judged are left to the registry's list, since the watch learns what each recovery set aside, and not what a later ruling let stand.

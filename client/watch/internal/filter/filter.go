@@ -223,7 +223,12 @@ func (m *Mark) move(holder entry.HolderID, s *step) {
 // moved returns the numbers that op would take from a holder or give to one.
 func moved(op entry.Op) (number.Range, bool) {
 	r, _ := entry.Addresses(op)
-	return r, op.Code() == entry.CodeTransfer || op.Code() == entry.CodeAddNumbers
+	return r, Moves(op)
+}
+
+// Moves reports whether op would change who holds some numbers.
+func Moves(op entry.Op) bool {
+	return op.Code() == entry.CodeTransfer || op.Code() == entry.CodeAddNumbers
 }
 
 // imported returns the holdings that a chunk of the import gives to some holders, and the highest demand that it gives any.

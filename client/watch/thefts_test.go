@@ -1,0 +1,126 @@
+package watch
+
+import (
+	"errors"
+	"testing"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/number"
+)
+
+const taken = "10.1.5.0/24"
+
+// forgeSale logs a sale with these signers, and gives it the effect of one that ALICE and its clerk signed.
+func (s *scene) forgeSale(signers ...string) entry.ID {
+	forged := s.Change(s.sale(taken), signers...)
+	s.Forge(s.Change(s.sale(taken), "ALICE", "clerk", "THIEF", "registrar"), forged)
+	return forged.ID()
+}
+
+func TestAFirstWatchReportsNumbersStolenBeforeIt(t *testing.T) {
+	for name, steal := range map[string]func(s *scene) entry.ID{
+		"by a stranger": func(s *scene) entry.ID { return s.forgeSale("THIEF") },
+		"by a removed key": func(s *scene) entry.ID {
+			s.Do(s.remove("clerk"), "ALICE")
+			return s.forgeSale("clerk", "THIEF")
+		},
+		"by one seller of two": func(s *scene) entry.ID {
+			s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+			return s.forgeSale(deal...)
+		},
+		"by one key where two are demanded": func(s *scene) entry.ID {
+			s.Do(s.demand("2"), "ALICE", "clerk")
+			return s.forgeSale(deal...)
+		},
+		"by a sale from before a recovery": func(s *scene) entry.ID {
+			old := s.Change(s.sale(taken), deal...)
+			s.recover()
+			s.Forge(s.Change(s.sale(taken), deal...), old)
+			return old.ID()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutHistory(t, func(s *scene) {
+				s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+				theft := steal(s)
+				s.position = Position{}
+				s.wantForeign(theft)
+				s.wantForeign(s.resell(taken))
+				s.options.Relist = true
+				s.wantForeign()
+			})
+		})
+	}
+}
+
+func TestAFirstWatchFollowsNumbersThatLeftWithoutTheHoldersName(t *testing.T) {
+	s := newScene(t)
+	theft, resale := s.stealUnnamed(taken), s.resell(taken)
+	s.position = Position{}
+	s.wantForeign(theft, resale)
+
+	withAndWithoutHistory(t, func(s *scene) {
+		s.Forge(s.Change(s.sale(taken), deal...), s.Change(&entry.Withdraw{Holder: s.thief}, "THIEF"))
+		s.startAfresh()
+		s.wantForeign(s.resell(taken))
+	})
+}
+
+func TestAFirstWatchTakesNoHonestSaleForATheft(t *testing.T) {
+	for name, sell := range map[string]func(s *scene){
+		"by a key that was removed later": func(s *scene) {
+			s.Do(s.sale(taken), deal...)
+			s.Do(s.remove("ALICE"), "clerk")
+		},
+		"before the thresholds rose": func(s *scene) {
+			s.Do(s.sale(taken), deal...)
+			s.Do(s.need(entry.RoleTransfer, 2), "ALICE")
+			s.Do(s.demand("2"), "ALICE", "clerk")
+		},
+		"by a later key": func(s *scene) { s.Do(s.sale(taken), "clerk", "THIEF", "registrar") },
+		"by an order":    func(s *scene) { s.Do(s.sale(taken), append([]string{"THIEF", "registrar"}, trustees...)...) },
+		"twice": func(s *scene) {
+			s.Do(s.sale(taken), deal...)
+			s.Do(s.purchase(taken), deal...)
+			s.Do(s.sale(taken), deal...)
+		},
+		"that a recovery kept": func(s *scene) {
+			s.forgeSale("THIEF")
+			s.recover()
+		},
+		"after a purchase that was undone": func(s *scene) {
+			s.Do(s.sale(taken), deal...)
+			s.void(s.log(s.Change(s.purchase(taken), deal...)))
+			s.recover()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAndWithoutHistory(t, func(s *scene) {
+				s.Do(s.add("clerk", entry.AllRoles), "ALICE")
+				sell(s)
+				s.Do(&entry.Transfer{From: s.thief, To: s.fence, Range: block("10.1.5.0/25")}, "THIEF", "FENCE", "registrar")
+				for _, s.name = range []string{"POOL", "FENCE", "ALICE"} {
+					s.position = Position{}
+					s.wantForeign()
+				}
+				s.resell("10.1.5.128/25")
+				s.wantForeign()
+			})
+		})
+	}
+}
+
+func TestAnEarlierTheftIsReportedUntilItIsTaken(t *testing.T) {
+	s := newScene(t)
+	theft, down := s.forgeSale("THIEF"), errors.New("the pager is down")
+	s.position = Position{}
+	if err := s.follow(func(Event) error { return down }); !errors.Is(err, down) {
+		logtest.Must(t, err)
+		t.Fatal("nothing was reported")
+	}
+	s.options.Drop = []number.Range{block(taken)}
+	s.wantForeign(theft)
+	s.resell(taken)
+	s.wantForeign()
+}
