@@ -10,7 +10,7 @@ private metrics, idle connections, the 32 KiB of a cosigner's reply in a round, 
 |---|---|---|---|
 | `cadastre` keeps within its memory | The collector aims at nine tenths of it. An audit or `export --since` can pass it. | `memory.Confine`, `TestKnownIssueACostHasNoBound` | Bug, known |
 | `operator replace` locks out the old key | Also if every disk is lost, but not always while `--peer` names the key | `TestReplacedKeyStaysOutThoughEveryDiskIsLost`*, `TestKnownIssueAnOldPeerListRevivesAReplacedKey` | Bug, known |
-| The JavaScript example makes all five checks | It forgets its checkpoint at a restart. api.md says so. | `TestKnownIssueTheJavaScriptExampleGoesBackAfterARestart` | Bug, known |
+| The JavaScript example makes all five checks | It forgot its checkpoint at a restart. | `TestJavaScriptDoesNotGoBackAfterARestart` | Bug, fixed |
 | Processes may share a memory; a bad replica costs 2 s a read | A stopped process with the lock times out the others' calls. A refusal waits for open requests. | `TestStoppedProcessOnTheSameMemoryHoldsNoCallPastItsTimeout`*; api.md | Trade: passing the lock could show an older checkpoint |
 | A round holds at most 16 MiB | About that: the change that crosses it still fits. consensus.md gives the limit. | `maxRoundBytes` | Trade, which costs users nothing |
 | A witness has a checkpoint on disk before it replies | Its standing is. A power cut can cost the rings their last seconds. | `internal/witness/start.go` | Trade: one `fsync` a call, for coarser dates after a power cut |

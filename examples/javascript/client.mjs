@@ -1,16 +1,18 @@
 // A small verifying client for one replica and one epoch, using only Node's
-// standard library. It remembers its newest checkpoint in memory, not on disk,
-// it does not tell how old that is, and it makes one call at a time.
+// standard library. It starts from the newest checkpoint that it has kept on
+// disk, it does not tell how old that is, and it makes one call at a time.
 // docs/api.md lists what a full client adds.
 import { need, sha256, signChange } from './change.mjs';
 import { base64, checkCheckpoint, checkConsistency, checkInclusion } from './log.mjs';
+import { Memory } from './memory.mjs';
 import { readRecords, verdictOn } from './recovery.mjs';
 import { contextOf, holderOf } from './state.mjs';
 
 export class Client {
   // policy is the output of "cadastre trust policy".
   constructor(url, policy) {
-    Object.assign(this, { url, policy, head: null, records: null, seq: 0, doubtful: new Set() });
+    const memory = new Memory(policy);
+    Object.assign(this, { url, policy, memory, head: memory.newest(), records: null, seq: 0, doubtful: new Set() });
   }
 
   async request(path, query, body) {
@@ -24,16 +26,18 @@ export class Client {
   // advance moves to the head that a reply names, and never backwards.
   async advance({ epoch, size }) {
     const old = this.head;
-    if (old?.epoch === epoch && old.size === size) return old;
+    if (old?.stateRoot && old.epoch === epoch && old.size === size) return old; // the disk keeps no state root
     const wire = await (await this.request('/v1/head', { at: `${epoch}:${size}` })).json();
     const head = checkCheckpoint(this.policy, wire.checkpoint);
-    need(head.epoch === epoch && head.size === size && (!old || size > old.size), 'the replica went back, or sent another checkpoint');
+    need(head.epoch === epoch && head.size === size && (!old || size >= old.size), 'the replica went back, or sent another checkpoint');
     this.records ??= readRecords(head, await (await this.request('/v1/epochs', { after: 1 })).text());
     need(this.records.every((record) => size > record.head), 'the checkpoint ends before its epoch starts');
     const seal = base64(wire.seal);
     need(seal.length === 33 && seal[0] === 2, 'the last entry is not a seal');
     checkInclusion(head, size - 1, seal, wire.seal_proof);
-    if (old) checkConsistency(old, head, (await (await this.request('/v1/consistency', { from: old.size, to: size })).json()).proof);
+    if (old?.size === size) need(old.root.equals(head.root), 'the checkpoints are not one history');
+    else if (old) checkConsistency(old, head, (await (await this.request('/v1/consistency', { from: old.size, to: size })).json()).proof);
+    this.memory.keep(head);
     return (this.head = { ...head, stateRoot: seal.subarray(1) });
   }
 

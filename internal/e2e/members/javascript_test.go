@@ -17,6 +17,7 @@ func node(t *testing.T, args ...string) string {
 	}
 	cmd := exec.CommandContext(t.Context(), "node", args...)
 	cmd.Dir = "../../../examples/javascript"
+	cmd.Env = append(os.Environ(), "CADASTRE_MEMORY="+t.TempDir())
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
