@@ -32,7 +32,7 @@ From a model that tested them.
 | About 120 of 438,000 reads failed under faults, most behind nginx | Seen by the tester. After the fixes for balancers, 28 of 78,000 and 46 of 48,000 did, on a starved machine. Most read their own writes. They were not traced. |
 | Two changes whose first signer is the registrar count as one key's, so one may overwrite the other's unseen write | Reproduced, and [fixed](bugs/relay-registrar-first-loses-an-update.md) in the commands |
 | `Held` and `Holder` drop `Span`, so a first watch of over 1,000 holdings can miss numbers bought between two pages | The watch: reproduced, and [fixed](bugs/sdk-first-watch-misses-numbers-bought-between-pages.md). Other callers: untried. |
-| Nothing removes `.tmp-*` files from `--feeds` after a kill | Untried |
+| Nothing removes `.tmp-*` files from `--feeds` after a kill | Reproduced, and [fixed](bugs/answer-killed-follower-leaves-feed-files.md) |
 | A follower that is still before version 7 answers `set:` with 400, which a client behind a balancer takes as lasting | Reproduced, and [fixed](bugs/relay-old-follower-refuses-a-set.md) |
 | Pipelined lookups ignore a URL's user and password | Untried |
 | TLS, Varnish, report.html, `reconcile`, the Go load across a recovery, and most of the manual's examples | Untried by the tester |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -17,6 +18,11 @@ import (
 // tempPattern names files that have not been committed.
 const tempPattern = ".tmp-*"
 
+// tempPatternOf is the part of tempPattern for one file. Its own name could be too long to add to.
+func tempPatternOf(path string) string {
+	return fmt.Sprintf(".tmp-%08x-*", crc32.ChecksumIEEE([]byte(filepath.Base(path))))
+}
+
 // A File is written under a temporary name, and appears whole on Commit.
 type File struct {
 	*os.File
@@ -26,7 +32,7 @@ type File struct {
 
 // Create starts a file that will replace path. Defer Abort, then call Commit.
 func Create(path string, perm fs.FileMode) (*File, error) {
-	tmp, err := os.CreateTemp(filepath.Dir(path), tempPattern)
+	tmp, err := os.CreateTemp(filepath.Dir(path), tempPatternOf(path))
 	if err != nil {
 		// The temporary name would mean nothing to whoever chose path.
 		return nil, &fs.PathError{Op: "create", Path: path, Err: cmp.Or(errors.Unwrap(err), err)}
@@ -92,13 +98,18 @@ func (f *File) Abort() {
 
 // RemoveTemps deletes the uncommitted files that a crash left in dir. Only
 // the directory's one writer may call it, before it starts writing.
-func RemoveTemps(dir string) error {
+func RemoveTemps(dir string) error { return removeMatches(dir, tempPattern) }
+
+// RemoveTempsOf is RemoveTemps for the one writer of a file, in a directory where others may write too.
+func RemoveTempsOf(path string) error { return removeMatches(filepath.Dir(path), tempPatternOf(path)) }
+
+func removeMatches(dir, pattern string) error {
 	files, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
 	for _, f := range files {
-		if ok, _ := filepath.Match(tempPattern, f.Name()); ok {
+		if ok, _ := filepath.Match(pattern, f.Name()); ok {
 			if err := os.RemoveAll(filepath.Join(dir, f.Name())); err != nil {
 				return err
 			}

@@ -135,7 +135,7 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 	var warned time.Time
 	for sleep.For(ctx, lookEvery) {
 		if l.withheld.Load() != nil && time.Since(warned) > warnEvery {
-			log.Warn("closed a connection, since its filter would lack members", "cause", *l.withheld.Swap(nil))
+			log.Warn("closed a connection with no reply, so that no wrong filter is made", "cause", *l.withheld.Swap(nil))
 			warned = time.Now()
 		}
 		taken := time.Now()
@@ -160,6 +160,9 @@ func (l *Live) Run(ctx context.Context, newest func() (*state.State, Source), lo
 
 // keepWritten brings one file up to the newest feed, until ctx ends.
 func (l *Live) keepWritten(ctx context.Context, file *feedFile, log *slog.Logger) {
+	if err := outfile.RemoveUnfinished(filepath.Join(l.Dir, file.name)); err != nil {
+		log.Warn("cannot remove what an earlier run left of a feed", "file", file.name, "cause", err)
+	}
 	for sleep.For(ctx, lookEvery/4) {
 		feed := l.current.Load()
 		if feed == nil {

@@ -67,6 +67,15 @@ func Stream(path string, perm fs.FileMode, write func(io.Writer) error) error {
 	return stream(path, "", perm, write)
 }
 
+// RemoveUnfinished deletes what killed writers of path left beside it. Only its one writer may call it, before it starts writing.
+func RemoveUnfinished(path string) error {
+	t, err := resolve(path, "")
+	if err != nil || t.through {
+		return err
+	}
+	return durable.RemoveTempsOf(t.path)
+}
+
 // WriteFiles is Write for many files of one directory, and their contents by name.
 func WriteFiles(dir string, files map[string]func() []byte, perm fs.FileMode) error {
 	fresh := map[string]func() []byte{}

@@ -6,6 +6,8 @@
 
 **Cause.** Nothing checks the length before the HTTP server invites the body. The IRR dialect ends at any error in reading.
 
-**Untried.** The first needs a check of the headers. The second should be logged and not answered, since `bgpq4` prints an empty filter after an error reply.
+**Untried.** The first needs a check of the headers.
 
-**Test.** `TestKnownIssueAnOversizedBodyIsInvitedBeforeItIsRefused`, `TestKnownIssueALongQueryIsDroppedWithNoReason`.
+**Fix of the second.** The follower logs the query's start and the limit, at most once in 10 s. It still sends no reply, since `bgpq4` prints an empty filter after an error reply.
+
+**Test.** `TestKnownIssueAnOversizedBodyIsInvitedBeforeItIsRefused`, `TestALongQueryIsLoggedAndNotAnswered`.

@@ -3,6 +3,7 @@ package irr
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -19,7 +20,7 @@ import (
 )
 
 // Dialect answers for a registry on its WHOIS port, as IRRd does. Current returns nil while there is nothing to answer from.
-// Withheld is told why a query for a set got no reply.
+// Withheld is told why a query got no reply.
 func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) whois.Dialect {
 	source := strings.ToUpper(rpsl.RegistryName(registry))
 	// One filter can take a query for each AS number, so a rate would cut it short. Half the cores are left for the rest.
@@ -52,6 +53,9 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 			line, err := in.ReadSlice('\n')
 			query, feed := strings.TrimSpace(string(line)), current()
 			switch {
+			case errors.Is(err, bufio.ErrBufferFull):
+				withheld(fmt.Errorf("the query that begins %.40q is too long: the limit is %d bytes", line, in.Size()))
+				return
 			case err != nil, query == "!q":
 				return
 			case feed == nil: // after an error reply bgpq4 would print an empty filter
