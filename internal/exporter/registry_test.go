@@ -90,10 +90,16 @@ func (r *registry) forge(op entry.Op, as []string, signers ...string) {
 	if !r.drafted.IsZero() {
 		c.Stamp.Seq = uint64(r.drafted.UnixMicro())
 	}
+	r.log(c, as, signers...)
+}
+
+// log is forge for a change that has its stamp.
+func (r *registry) log(c *entry.Change, as []string, signers ...string) {
+	r.t.Helper()
 	for _, name := range signers {
 		c.Sign(trusttest.Key(name))
 	}
-	act := &rules.Act{Index: index, ID: c.ID(), Context: c.Context, Stamp: c.Stamp, Op: op}
+	act := &rules.Act{Index: r.archive.Log.Size(), ID: c.ID(), Context: c.Context, Stamp: c.Stamp, Op: c.Op}
 	for _, name := range as {
 		act.Signers = append(act.Signers, key(name))
 	}

@@ -24,4 +24,6 @@ Under rules 1 to 7 such a name lies only in a leaf whose place does not depend o
 
 Nor is a claimed holder found by a key that a later dump gave it. A first idea was to compare the field's stamp with that of the custodian's removal, or of the member's first key. But the member chooses the former, and overwrites the latter by changing keys. So one that wrote another's key leaves the same state. The member and the registrar can make the key its handle.
 
+`TestTheStateDoesNotShowWhoWroteAClaimedHoldersKey` is the proof. In one log the custodian and the registrar write a key, and the member then claims. In another the member claims, and then writes that key alone, with the same stamp. Both end at one state root. A lookup is a function of the state, so it finds the holder in both or in neither, and to find it in the second lets any member answer for any organisation. The claim cannot leave a mark either, since the rules guard no spare field, and `custody-id` is the id that exports give. It would take a new version of the rules, or a new kind of answer that carries the logged entry.
+
 That stays open, as `TestKnownIssueAClaimEndsALaterOrganisationsKey`.
