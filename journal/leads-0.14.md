@@ -66,7 +66,7 @@ From a model that tested the fixes to them.
 From a model that tested those changes. All are from reading, and untried.
 
 - Many first watches at once each take the whole log from the mirrors, for which writes wait.
-- `notices` leaves out old drafts and wiped roles, with no warning, if one entry of the log cannot be read (`errUnread`).
+- `notices` leaves out old drafts and wiped roles, with no warning, if one entry of the log cannot be read (`errUnread`). Reproduced since, and [fixed](bugs/answer-notices-hide-that-they-lack-drafts.md).
 - `watch --once --exec` on a full disk fails before it pages anything.
 - A watch from a position without keys marks as foreign the changes of a true key that was removed after that position.
 - A stand-in is refused at the limit of 32 records in a bucket, or on a proof's size, where the row alone would pass.

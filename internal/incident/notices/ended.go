@@ -61,6 +61,7 @@ func (r *Recovery) endedLongAgo(ctx context.Context, indexes []uint64, innocence
 	if !errors.Is(err, errUnread) {
 		return ended, err
 	}
+	r.unread = err
 	for _, list := range sought { // any may have been ended, and the notices must still go out
 		for _, u := range list {
 			ended[u.index] = true

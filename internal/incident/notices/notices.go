@@ -41,6 +41,8 @@ type Recovery struct {
 	provesForgery func(index uint64, fault rules.Fault) bool
 	overwritten   []findings.Overwritten
 	paged         []inforce.PagedSet
+	// unread is why a search of the log was given up, so that Write left drafts out.
+	unread error
 }
 
 // A Letter is one holder's notice, with the changes that it offers for signing.
@@ -70,7 +72,7 @@ func (t *tally) of(id entry.HolderID) *news {
 
 // Write calls send with each affected holder's letter, in order of id. Further parts come after
 // all the first, so that a flood holds up nobody's. It has checked each as its reader will.
-// A letter that cannot be made holds up no other, and is reported at the end.
+// A letter that cannot be made holds up no other, and is reported at the end. So is an entry that cannot be read.
 func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	t, err := r.count(ctx)
 	if err != nil {
@@ -126,6 +128,9 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	}
 	if failures > 0 {
 		return fmt.Errorf("%d of the notices could not be made, and any others are written: %w", failures, firstFailure)
+	}
+	if r.unread != nil {
+		return fmt.Errorf("the notices are written, but may lack drafts and lost roles: %w: run this again with a whole copy as --source", r.unread)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -53,7 +54,7 @@ func (r *Recovery) searchChunk(reader *stitch.Reader, n, first uint64, pick func
 		}
 		if logged == nil && !r.isLost(index) { // a huge chunk is not held whole
 			if logged = single.Entry(index); logged == nil {
-				return nil, errUnread
+				return nil, fmt.Errorf("%w, such as entry %d", errUnread, index)
 			}
 		}
 		if entry.TypeOf(logged) != entry.TypeChange {

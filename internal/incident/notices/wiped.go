@@ -69,6 +69,7 @@ func (r *Recovery) findWiped(ctx context.Context, t *tally, innocence *Innocence
 		}
 	})
 	if errors.Is(err, errUnread) { // the notices must still go out, and they show the removals
+		r.unread = err
 		return nil
 	}
 	for id, all := range pasts {
