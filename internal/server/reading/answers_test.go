@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -187,5 +188,25 @@ func TestAssignmentInheritsTheNearestAbuseMailbox(t *testing.T) {
 		if !strings.Contains(answer, "abuse@town.example") {
 			t.Errorf("got %.1500s", answer)
 		}
+	}
+}
+
+// To rank pieces by their own size would put the outer record's middle first. See journal/bugs/whois-hides-pieces-of-a-split-record.md.
+func TestEditsOfAnOuterRecordDoNotHideACustomersAssignment(t *testing.T) {
+	r := servertest.Sample(t)
+	r.Describe("BETA", entry.KindAssignment, "10.2.1.0/24", "netname", "MALL", "abuse-mailbox", "abuse@mall.example")
+	r.Describe("BETA", entry.KindAssignment, "10.2.1.128/25", "netname", "WING", "abuse-mailbox", "abuse@wing.example")
+	for _, part := range []string{"10.2.1.0-10.2.1.143", "10.2.1.240/28"} {
+		r.Do(&entry.RecordOp{
+			Action:    entry.CodeEditRecord,
+			Holder:    r.View().State.HoldersByHandle("BETA")[0],
+			Name:      entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("10.2.1.0/24")},
+			Addresses: servertest.Range(part),
+			Fields:    entry.Fields{}.With("descr", "Rewired"),
+		}, "BETA")
+	}
+	_, text := protocols(t, r)
+	if got := text.listed(t, r, "-r 10.2.1.200"); !slices.Equal(got, []string{"10.2.1.128 - 10.2.1.255 BETA"}) {
+		t.Errorf("an address that neither edit touched gives %q", got)
 	}
 }
