@@ -109,9 +109,6 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 			objects = append(objects, Object{Record: record, Holder: party, Holding: holding})
 		}
 	}
-	if r.Version >= CandidVersion { // the objects are pieces, which the state ranks by their records' extents
-		slices.SortStableFunc(objects, func(a, b Object) int { return a.Range.Span().Compare(b.Range.Span()) })
-	}
 	if r.isBare(a) {
 		objects = append(objects, Bare(*a.Holding))
 	}
