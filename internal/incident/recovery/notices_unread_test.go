@@ -1,9 +1,10 @@
 package recovery_test
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/notices"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
@@ -20,7 +22,11 @@ func TestNoticesThatMayLackDraftsAreWrittenAndFail(t *testing.T) {
 	s, in, replica := breakIn(t)
 	contact, owner := entry.Contact{Key: s.Key("clerk").Public(), Roles: entry.AllRoles}, keys(s.Key(history.VictimKey))
 	must(in.Log(&entry.AddContact{Holder: s.Probe.Holder, Contact: contact}, owner))
-	s.check(in.Raw(slices.Repeat([][]byte{entry.Seal(entry.Hash{})}, 2*segment.ChunkSize)...))
+	var seals [][]byte
+	for i := range 2 * segment.ChunkSize {
+		seals = append(seals, entry.Seal(sha256.Sum256(fmt.Append(nil, i))))
+	}
+	s.check(in.Raw(seals...))
 	must(in.Log(&entry.RemoveContact{Holder: s.Probe.Holder, Key: contact.Key}, keys(s.Key("stranger"))))
 	contact.Roles = entry.RoleEdit
 	must(in.Log(&entry.AddContact{Holder: s.Probe.Holder, Contact: contact}, owner))
@@ -28,9 +34,12 @@ func TestNoticesThatMayLackDraftsAreWrittenAndFail(t *testing.T) {
 	s.options = s.attempt("second", s.options.Sources.Locations...)
 	s.recover()
 
-	// Only the mirrors and the replica are left with the chunk of seals.
+	// Only the mirrors and the replica are left with some of the seals.
 	s.check(os.RemoveAll(filepath.Join(s.options.Dir, workdir.CopyDir)))
-	s.check(os.Remove(filepath.Join(archive.LogDir(s.seed()), segment.Name(1))))
+	path := filepath.Join(archive.LogDir(s.seed()), segment.Name(0))
+	rotten := must(os.ReadFile(path))
+	clear(rotten[len(rotten)*7/10 : len(rotten)*8/10])
+	s.check(durable.WriteFile(path, rotten, 0o644))
 	setDown(true, s.mirrors...)
 	c := must(certificate.Parse(must(os.ReadFile(s.file("certificate")))))
 	write := func(sources ...string) (letters, drafts int, err error) {
@@ -41,9 +50,9 @@ func TestNoticesThatMayLackDraftsAreWrittenAndFail(t *testing.T) {
 		return letters, drafts, err
 	}
 	if letters, drafts, err := write(); letters != 1 || err == nil || !strings.Contains(err.Error(), "--source") {
-		t.Errorf("without a chunk: %d notices, %d drafts, and the error %v", letters, drafts, err)
+		t.Errorf("without them: %d notices, %d drafts, and the error %v", letters, drafts, err)
 	}
 	if letters, drafts, err := write(replica); letters != 1 || drafts != 2 || err != nil {
-		t.Errorf("with it: %d notices, %d drafts, and the error %v", letters, drafts, err)
+		t.Errorf("with them: %d notices, %d drafts, and the error %v", letters, drafts, err)
 	}
 }
