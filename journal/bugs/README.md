@@ -11,6 +11,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [anew-earlier-dispute-silently-spares-a-disowned-sale](anew-earlier-dispute-silently-spares-a-disowned-sale.md) | A dispute that dated a theft back left a sale standing, with no caution |
 | [anew-receipt-hides-the-backups-cut](anew-receipt-hides-the-backups-cut.md) | A later receipt hides the cut at a backup's end (open) |
+| [answer-killed-follower-leaves-feed-files](answer-killed-follower-leaves-feed-files.md) | A killed follower left unfinished feeds for good |
+| [answer-notices-hide-that-they-lack-drafts](answer-notices-hide-that-they-lack-drafts.md) | `notices` succeeded though it had left drafts out |
 | [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-only-cut-drops-a-proven-backup](audit-only-cut-drops-a-proven-backup.md) | The only cut on offer was marked, and emptied the registry, though the witnesses vouched for a whole backup |
@@ -451,7 +453,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [intent-one-slow-mirror-holds-up-the-fence](intent-one-slow-mirror-holds-up-the-fence.md) | One slow mirror held up a prepared audit, and the fence |
 | [intruder-splits-a-record-unlisted](intruder-splits-a-record-unlisted.md) | The log key split a record without bound, and no audit listed it |
 | [intruder-swells-a-path-unlisted](intruder-swells-a-path-unlisted.md) | The log key swelled the records on one path, and no audit listed it |
-| [javascript-example-forgets-its-checkpoint](javascript-example-forgets-its-checkpoint.md) | The JavaScript example goes back after a restart (open) |
+| [javascript-example-forgets-its-checkpoint](javascript-example-forgets-its-checkpoint.md) | The JavaScript example went back after a restart |
 | [junk-replicas-exhaust-a-check](junk-replicas-exhaust-a-check.md) | Hostile replicas can make `trustee check` run out of memory |
 | [keep-covers-unread-changes](keep-covers-unread-changes.md) | `--irregular keep` covered changes that were logged after the trustees read the list |
 | [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
@@ -1088,7 +1090,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q23-broken-set-shortens-a-filter](suspect-q23-broken-set-shortens-a-filter.md) | A set that had lost a page silently shortened the filters that included it |
 | [suspect-q24-watch-judges-by-todays-demand](suspect-q24-watch-judges-by-todays-demand.md) | A watch from an index judged by today's demand |
 | [suspect-q25-first-watch-counts-a-planted-key](suspect-q25-first-watch-counts-a-planted-key.md) | A first watch counted a key that an intruder had planted |
-| [suspect-q25-first-watch-misses-stolen-numbers](suspect-q25-first-watch-misses-stolen-numbers.md) | A first watch misses numbers that were stolen before it (open) |
+| [suspect-q25-first-watch-misses-stolen-numbers](suspect-q25-first-watch-misses-stolen-numbers.md) | A first watch missed numbers that were stolen before it |
 | [suspect-q26-watch-passes-a-replayed-route](suspect-q26-watch-passes-a-replayed-route.md) | A withdrawn route that was logged again had no mark |
 | [suspect-q31-follower-feeds-an-irregular-route](suspect-q31-follower-feeds-an-irregular-route.md) | A follower fed a route that lacked its second key |
 | [suspect-q32-old-rules-raise-no-alarm](suspect-q32-old-rules-raise-no-alarm.md) | Before version 5, an unapproved change of facts raises no alarm (open) |
