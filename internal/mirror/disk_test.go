@@ -20,6 +20,9 @@ func (f *fixture) well() bool {
 }
 
 func TestMirrorWithRoomForItsProbeAndNotForTheRoundIsUnwell(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	f := setUp(t)
 	f.save(logtest.Tiny(0, 0, 3)...)
 	must(t, f.leader.Log.Append(logtest.Mixed(7, 20_000)))

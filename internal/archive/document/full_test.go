@@ -8,6 +8,9 @@ import (
 )
 
 func TestDocumentThatDoesNotFitLeavesNothingBehind(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	s, err := Open(t.TempDir())
 	put := func(size int) error {
 		data := entry.NewDocument(make([]byte, size))

@@ -13,6 +13,9 @@ import (
 )
 
 func TestFullDiskLosesNothing(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	dir, entries := t.TempDir(), logtest.Mixed(7, chunk+100)
 	l := open(t, dir)
 	l.stop() // Sealing is done by hand below.
@@ -37,6 +40,9 @@ func TestFullDiskLosesNothing(t *testing.T) {
 }
 
 func TestAnAppendThatMeetsAFullDiskLeavesTheSegmentAsItWas(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	entries := logtest.Tiny(1, 0, 2*chunk+5)
 	dir := filled(t, entries[:chunk+5])
 	l, path := open(t, dir), filepath.Join(dir, segment.Name(0))
@@ -55,6 +61,9 @@ func TestAnAppendThatMeetsAFullDiskLeavesTheSegmentAsItWas(t *testing.T) {
 }
 
 func TestDamagedTailOnAFullDiskOpensShorter(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	entries := logtest.Mixed(5, 500)
 	dir := filled(t, entries)
 	l := open(t, dir)

@@ -14,6 +14,9 @@ import (
 )
 
 func TestRepairThatMeetsAFullDiskLeavesTheLogOpen(t *testing.T) {
+	if testenv.RanApart(t) {
+		return
+	}
 	entries := logtest.Mixed(5, 500)
 	good := filled(t, entries)
 	dir := clone(t, good)
