@@ -9,6 +9,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -86,11 +88,37 @@ func (c *Client) findSuggested(ctx context.Context, missed []missedName) error {
 		if err != nil {
 			return err
 		}
-		if h := found[0].Holder; h != nil && slices.Contains(h.OtherNames(found[1].Holder), names[n]) {
+		h := found[0].Holder
+		if h == nil || !slices.Contains(h.OtherNames(found[1].Holder), names[n]) {
+			continue
+		}
+		if lost, err := c.hasLostID(ctx, h, names[n]); err != nil {
+			return err
+		} else if !lost {
 			*m.answer = found[0]
 		}
 	}
 	return nil
+}
+
+// hasLostID reports whether a name is only the id under which h was enrolled, and h's first row states another.
+func (c *Client) hasLostID(ctx context.Context, h *state.Holder, name string) (bool, error) {
+	if h.KeepsKey(name) {
+		return false, nil
+	}
+	held, err := c.lookup(ctx, state.Query{Kind: state.QueryHoldings, Holder: h.ID, Limit: 1})
+	if err != nil || len(held.Holdings) == 0 {
+		return false, err
+	}
+	first := held.Holdings[0].Range
+	row, err := c.lookup(ctx, state.Query{Kind: state.QueryNumbers, Range: number.Single(first.Family, first.First)})
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(row.Records, func(r state.Record) bool {
+		stated := state.IDInRow(r.Fields[rpsl.FieldTail])
+		return r.Name.Kind == entry.KindHolding && stated != "" && stated != name
+	}), nil
 }
 
 func (c *Client) suggestHolders(ctx context.Context, names []string) (map[string]entry.HolderID, error) {

@@ -1,9 +1,12 @@
 package state
 
 import (
+	"maps"
+
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
 	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -72,18 +75,57 @@ func importedKey(h rules.Holder) string {
 	return ""
 }
 
-// HoldersByOtherName reads every holder, to index its OtherNames.
+// HoldersByOtherName reads every holder, to index its OtherNames. It leaves out a name that two have, and a custody-id
+// that a later dump has taken from its holder or given to another. That field cannot change, so only the rows show this.
 func (s *State) HoldersByOtherName() map[string]entry.HolderID {
 	index, custodians := map[string]entry.HolderID{}, rules.Custodians(s)
-	hasCustodian := len(custodians) > 0
+	hasCustodian, shared, inRows, stated := len(custodians) > 0, map[string]bool{}, map[entry.HolderID]string{}, map[string]bool{}
+	for id := range s.Holders() {
+		if hasCustodian && id != entry.Pool {
+			inRows[id] = s.idInFirstRow(id)
+			stated[inRows[id]] = true
+		}
+	}
 	for id, h := range s.Holders() {
 		key := importedKey(h)
 		if later := h.Fields.Get(rpsl.FieldOrganisation); later != key && hasCustodian && rules.InCustody(s, id, h, custodians) {
 			key = later
 		}
-		for _, name := range otherNames(key, h.Fields.Get(fields.CustodyID), hasCustodian) {
+		enrolledAs := h.Fields.Get(fields.CustodyID)
+		if name := rules.FoldHandle(enrolledAs); inRows[id] != name && (inRows[id] != "" || stated[name]) {
+			enrolledAs = ""
+		}
+		for _, name := range otherNames(key, enrolledAs, hasCustodian) {
+			if other, taken := index[name]; taken && other != id {
+				shared[name] = true
+			}
 			index[name] = id
 		}
 	}
+	maps.DeleteFunc(index, func(name string, _ entry.HolderID) bool { return shared[name] })
 	return index
+}
+
+// idInFirstRow is the IDInRow of a holder's first number. A dump gives all its rows one id.
+func (s *State) idInFirstRow(id entry.HolderID) string {
+	for held := range s.EachHeld(id) {
+		first := number.Single(held.Family, held.First)
+		for name, record := range s.Records(first) {
+			for p := range record.Pieces(name) {
+				if name.Kind == entry.KindHolding && p.Cell.Live() && p.Range.Contains(first) {
+					if stated := IDInRow(p.Cell.Open().Fields.Get(rpsl.FieldTail)); stated != "" {
+						return stated
+					}
+				}
+			}
+		}
+		break
+	}
+	return ""
+}
+
+// IDInRow returns, folded, the id that a row's delegated-tail states for its holder, or "".
+func IDInRow(tail string) string {
+	id, _ := rpsl.CutTail(tail)
+	return rules.FoldHandle(id)
 }

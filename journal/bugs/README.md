@@ -212,6 +212,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [depot-recovery-revives-a-retired-custodian](depot-recovery-revives-a-retired-custodian.md) | A recovery gave a retired custodian's key its power back |
 | [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on |
 | [desk-cache-before-witnesses-hides-an-epoch](desk-cache-before-witnesses-hides-an-epoch.md) | A stock cache before witnesses or mirrors hid a fence and a new epoch |
+| [desk-moved-id-names-the-wrong-holder](desk-moved-id-names-the-wrong-holder.md) | An id that a dump had moved named its former holder |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |

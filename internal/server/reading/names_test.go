@@ -189,3 +189,30 @@ func TestAKeyThatACustodianMayHaveMovedLeadsToNoFormerHolder(t *testing.T) {
 		}
 	}
 }
+
+func TestALookupBelievesNoSuggestionOfAnIDThatHasMoved(t *testing.T) {
+	r := servertest.New(t)
+	id := r.Member("ALPHA", "10.1.0.0/16")
+	trustees := []string{"trustee-1", "trustee-2", "trustee-3"}
+	r.Do(&entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With(fields.CustodianKeys, trusttest.Key("keeper").Public().String())}, trustees...)
+	r.Do(&entry.SetFields{Holder: id, Fields: entry.Fields{}.With(fields.CustodyID, "F1")}, trustees...)
+	target, err := url.Parse(r.URL())
+	logtest.Must(t, err)
+	mux := http.NewServeMux()
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(target))
+	mux.HandleFunc(api.PathNames, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{%q: %q}`, rules.FoldHandle("F1"), id) })
+	proxy := httptest.NewServer(mux)
+	t.Cleanup(proxy.Close)
+	c, err := client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{proxy.URL}})
+	logtest.Must(t, err)
+	name := entry.Name{Kind: entry.KindHolding, Range: servertest.Range("10.1.0.0/16")}
+	for _, inRow := range []string{"", "F3", "F1"} {
+		if inRow != "" {
+			written := entry.Fields{}.With(rpsl.FieldTail, "|"+inRow)
+			r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: id, Name: name, Addresses: name.Range, Fields: written}, "ALPHA", "registrar")
+		}
+		if answer, err := c.Find(t.Context(), "F1"); err != nil || (answer.Holder != nil) != (inRow != "F3") {
+			t.Errorf("with %q in its row, F1 gives %+v, %v", inRow, answer, err)
+		}
+	}
+}
