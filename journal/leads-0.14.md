@@ -140,3 +140,12 @@ From a model that tested the repairs of those.
 - Read: in an epoch of the old kind, witnesses cosign before mirrors hold. An upkeep whose new mirrors never took its head then looks opened, so the dropped ones are read only as a `--source`.
 - Read: nor are they read after an unopened upkeep to no mirrors at all.
 - Read: with one mirror and a lost floor, no cut is offered at an escrowed round whose cosigned note no source has.
+
+## Stopped first watches, and advice
+
+From a model that tested those changes.
+
+- Seen: a position that was saved before the contacts were checked needs a replica. The manual now says so.
+- Read: a watch from such a position counts a key until its removal, but does not list it among the contacts to check. The removal is marked. It also takes the assignments' statuses as they are now.
+- Seen: `trustee check` suggests the recovery's `copy`, though there was none after a recovery that had read only directories.
+- Seen: if only custodial holders are left to ask, `rule` still ends by asking for a watch and a dispute.

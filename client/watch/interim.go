@@ -171,8 +171,10 @@ func (in *interim) check(ctx context.Context, b *beginning, places []Position) (
 func (in *interim) watch(ctx context.Context, b *beginning) error {
 	in.options.Trouble(fmt.Errorf("the log's %d entries are being read to check the contacts: until that ends, events are marked on the replicas' word", b.size()))
 	pasts, chain := map[entry.HolderID]*past{}, b.client.Chain()
+	asking, cancel := context.WithTimeout(ctx, b.historyPatience) // for them all, since every alarm waits
+	defer cancel()
 	for _, l := range b.listings {
-		pasts[l.holder.ID], _ = b.readHistory(ctx, l.holder.ID, chain)
+		pasts[l.holder.ID], _ = b.readHistory(asking, l.holder.ID, chain)
 	}
 	if ctx.Err() != nil {
 		return nil

@@ -5,14 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -128,4 +137,50 @@ func TestAWatchThatIsStoppedWhileItChecksTheContactsFollowsAReplacedKey(t *testi
 	s.Do(s.remove("ALICE"), "new")
 	s.editBy("new")
 	s.wantForeign(s.editBy("ALICE"))
+}
+
+func TestAWatchThatIsStoppedJustBeforeARecoveryNamesTheLostKey(t *testing.T) {
+	t.Parallel()
+	s := newSlowStart(newScene(t))
+	s.begin()
+	s.position, _ = s.stop()
+	s.recover(func(record *trust.Record) {
+		record.Ruling.Stolen = []rules.Theft{{Key: key("ALICE"), From: s.position.Next - 1}}
+	})
+	if recovery := s.events()[0]; !slices.Equal(recovery.LostKeys, []sig.PublicKey{key("ALICE")}) {
+		t.Errorf("the recovery is %v", recovery)
+	}
+}
+
+func TestAnInterimWaitsForWithheldHistoriesOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s := newScene(t)
+	var asked sync.Map
+	liar := proxy(t, servertest.Serve(t, s.Registry, server.Config{Index: s.Index()}), func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != api.PathHistory {
+			return false
+		}
+		for _, id := range []entry.HolderID{s.alice, s.thief} {
+			if strings.Contains(r.URL.RawQuery, id.String()) {
+				asked.Store(id, true)
+			}
+		}
+		<-r.Context().Done()
+		return true
+	})
+	c, err := client.New(s.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{liar}})
+	logtest.Must(t, err)
+	defer c.Close()
+	s.options.Trouble, s.options.Believes = func(error) {}, func(*state.Holder) {}
+	start, err := begin(t.Context(), c, &s.options, []Target{{Holder: "ALICE"}, {Holder: "THIEF"}})
+	logtest.Must(t, err)
+	start.historyPatience = 200 * time.Millisecond
+	sale, told := steal(s.Registry, s.alice, s.thief, "10.1.5.0/24"), false
+	logtest.Must(t, newInterim(&s.options, func(e Event) error { told = told || e.ID == sale; return nil }).watch(t.Context(), start))
+	if !told {
+		t.Fatal("the sale is not told")
+	}
+	if _, waitedAgain := asked.Load(s.thief); waitedAgain {
+		t.Error("the sale waited for the second history too")
+	}
 }

@@ -107,7 +107,7 @@ func (p *past) powersBefore(index uint64, id entry.HolderID, chain *trust.Chain)
 		}
 		s.follow(step)
 	}
-	return s.powersAt(index)
+	return s.powersAt(index - 1) // a recovery at that very entry is still to come
 }
 
 // thresholdThen returns a threshold at a member's place, given what its past makes it there and now, and what is listed now.

@@ -460,8 +460,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [keep-is-refused-for-a-recoverys-own-reading](keep-is-refused-for-a-recoverys-own-reading.md) | A recovery's own reading before the fence got `--irregular keep` refused after it |
 | [keeper-finished-upkeep-reports-false-success](keeper-finished-upkeep-reports-false-success.md) | An earlier upkeep that was run again said that writes had resumed in a fenced epoch |
 | [keeper-move-to-tls-stops-writes](keeper-move-to-tls-stops-writes.md) | The steps for a move to TLS stopped writes at the second mirror |
+| [keeper-resumed-first-watch-omits-a-lost-key](keeper-resumed-first-watch-omits-a-lost-key.md) | A first watch that was stopped just before a recovery omitted the lost key |
 | [keeper-rotation-stops-backups-of-a-moved-replica](keeper-rotation-stops-backups-of-a-moved-replica.md) | Rotating the log key stopped backups from a replica at an unsigned address |
 | [keeper-signed-record-in-trust-file-drops-the-pause](keeper-signed-record-in-trust-file-drops-the-pause.md) | Restored replicas whose trust file had an upkeep's record dropped the pause |
+| [keeper-withheld-histories-hold-up-a-first-watch](keeper-withheld-histories-hold-up-a-first-watch.md) | Withheld histories held up a first watch's alarms |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
