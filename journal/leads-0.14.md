@@ -149,3 +149,11 @@ From a model that tested those changes.
 - Read: a watch from such a position counts a key until its removal, but does not list it among the contacts to check. The removal is marked. It also takes the assignments' statuses as they are now.
 - Seen: `trustee check` suggests the recovery's `copy`, though there was none after a recovery that had read only directories.
 - Seen: if only custodial holders are left to ask, `rule` still ends by asking for a watch and a dispute.
+## Runbooks under kills, and upgrades in mid-incident
+
+From a model that tested the operator's tools. None was repaired.
+
+- Seen twice: a replica's backup from between an erasure and the recovery that voids it passes `backup check`, but each later audit that names it exits 4 for that document.
+- Read: 0.13.0 does not note that it delivered a seed. If it left documents unsent, a run of 0.14.0 without `--deliver` exits 0.
+- Read: `backup --to` a fresh ext4 mount point is refused for `lost+found`. Name a directory in it.
+- Untried: cuts and holes, disputes, irregular changes, a stolen custodian on live nodes, TLS, 40 witnesses, and a restore of a log of several segments.

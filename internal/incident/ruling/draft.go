@@ -158,6 +158,9 @@ func (d *Draft) Resolve(ctx context.Context, witnesses *snapshots.Set, tree *sti
 		indexes = append(indexes, *void.Index)
 	}
 	voided := tree.EntriesAt(indexes)
+	if err := ctx.Err(); err != nil { // some may be unread
+		return r, nil, err
+	}
 	for i, void := range d.Void {
 		change, err := entry.ParseChange(voided[i])
 		if err != nil {

@@ -6,6 +6,7 @@
 package settle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -129,7 +130,7 @@ func (q *Search) pin(ctx context.Context, heard cosigners.Heard, record *trust.R
 		}
 	}
 	if tree == nil {
-		return nil, errors.Join(ctx.Err(), ErrHeadGone)
+		return nil, cmp.Or(ctx.Err(), ErrHeadGone)
 	}
 	s.Head = head.Describe(q.evidence(s), s.Copies.Pool, tree)
 	if len(record.Abandoned) > 0 {
