@@ -1,4 +1,4 @@
-# A later receipt hides the cut at a backup's end (open)
+# A later receipt hides the cut at a backup's end
 
 **Found by** a model acting as tester of [the cut past a lost floor](floor-no-cut-past-a-lost-floor-with-few-mirrors.md).
 
@@ -10,9 +10,12 @@ Its proof has one hash for the subtree in which the backup ends, so none of that
 
 **In 0.13.0** it shows too, unless the latest record's head ends in that subtree. The receipt's tree then had no proof of the floor, and was passed over. [Doing without that proof](depot-hole-at-an-upkeep-fences-for-good.md) has widened the bug to this case.
 
-**The way out.** Sign no `give_up` for entries that a backup has. Run again without the later receipts, and compare what each cut loses. The refusal now says so if a source ends among those entries.
+**Fix.** The note that a cut must keep now depends on the cut: `Evidence.mustKeep` passes over each note in whose hole the cut ends, if the two agree up to that hole. `recover` and a trustee's check share that judgement.
+Both cuts are listed, the risk begins at the backup's end, and the later cut is said to lose entries that the earlier keeps. Its `give_up` names the other cut too. A backup whose note was stripped gets its cut from the witnesses' checkpoints.
 
-**No fix was tried.** It was found in the last minutes, and changes which cuts a trustee accepts. Offer and accept a cut at the newest note that the base cannot place, as well, and begin the risk there.
-Simply to pass over such a base would be wrong: where one lost block hides an old note, that would force the cut back to it.
+**Not done.** Simply to pass over such a base would be wrong: where one lost block hides an old note, that would force the cut back to it.
 
-**Test.** `TestKnownIssueALaterReceiptHidesTheCutAtABackupsEnd` is expected to fail. `TestTheTrusteesAreToldOfABackupThatEndsAmongWhatTheyWouldGiveUp` was seen failing.
+**Cost.** In that case the old note is offered too, and the trustees must choose. A trustee's program of 0.13.0 refuses the earlier cut if one of its sources shows the later note.
+A cut is listed before the newest note only if the sources hold its last tile, or each of many receipts would be one. Any other can still be named.
+
+**Tests.** `TestALaterReceiptDoesNotHideTheCutAtABackupsEnd`, which was the known issue's, and `TestAHoleExcusesNoCutOnAnotherBranch`. `TestABackupThatEndsInALaterReceiptsHoleCanBeKept` runs the real programs.

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/receipt"
 )
 
@@ -46,7 +47,7 @@ func TestATrusteeIsToldOfTheCopyInTheRecoverysDirectory(t *testing.T) {
 }
 
 // The receipt's proof has one hash for the subtree in which the backup ends.
-func TestTheTrusteesAreToldOfABackupThatEndsAmongWhatTheyWouldGiveUp(t *testing.T) {
+func TestABackupThatEndsInALaterReceiptsHoleCanBeKept(t *testing.T) {
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
 	member, blocks := s.Client(), 0
 	acme, key := s.Enrol(member, "ACME")
@@ -68,12 +69,28 @@ func TestTheTrusteesAreToldOfABackupThatEndsAmongWhatTheyWouldGiveUp(t *testing.
 	s.StopReplicas()
 	file := filepath.Join(t.TempDir(), "receipt")
 	s.Check(os.WriteFile(file, later.Marshal(), 0o644))
-	flags := []string{"--source", backup, "--receipt", file}
+	s.Check(s.Stop(s.Mirrors...))
 	for _, m := range s.Mirrors {
-		flags = append(flags, "--skip-mirror", m.Name)
+		s.Check(os.RemoveAll(m.Dir))
 	}
-	s.Refused(findings.MissingEntries, nil, flags...)
-	s.Refused(findings.MissingEntries, []string{backup + " ends among them"}, append(flags, s.Cut())...)
+	s.Check(s.Start(s.Context(), s.Mirrors...))
+	flags := []string{"--source", backup, "--receipt", file}
+	r := s.Refused(findings.MissingEntries, []string{"it also loses earlier entries"}, flags...)
+	if len(r.Cuts) != 2 || r.Cuts[0].Size <= kept.Index || r.AtRisk.First != r.Cuts[0].Size {
+		t.Fatalf("the backup has entry %d, and it says: %v", kept.Index, &r)
+	}
+	atBackup, atReceipt := "--cut-at="+settle.CutName(r.Cuts[0].Tree), "--cut-at="+settle.CutName(r.Cuts[1].Tree)
+	s.Refused(findings.MissingEntries, []string{backup + " ends among them", settle.CutName(r.Cuts[0].Tree)}, append(flags, atReceipt)...)
+
+	flags = append(flags, atBackup)
+	draftRecord(s, append(flags, "--trust", s.Trust)...)
+	s.JSON(0, slices.Concat([]string{"trustee", "check", filepath.Join(s.AuditDir, "record"), "--trust", s.Trust}, flags)...)
+	s.Recover(0, flags...)
+	s.Verify(0)
+	s.Serve()
+	if now := s.HolderOf(s.Client(), "10.200.1.0/24"); now != "ACME" {
+		t.Errorf("a block that the backup gives ACME is held by %q", now)
+	}
 }
 
 // draftRecord fences the epoch, and returns what recover then says.

@@ -1,11 +1,13 @@
 package head
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 
@@ -20,8 +22,8 @@ type Cut struct {
 	Marked bool `json:"marked,omitempty"`
 }
 
-// Cuts lists the newest note that the sources hold, and each mirror's answer, escrowed note
-// and vouched tree that would do as a cut, shortest first.
+// Cuts lists the newest note that the sources hold, and each earlier note, mirror's answer, escrowed
+// note and vouched tree that would do as a cut, shortest first.
 func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	ev, err := evidence.withQuorum()
 	if err != nil {
@@ -31,10 +33,19 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	if base == nil {
 		return nil
 	}
-	trees := append(slices.Concat(treesOf(ev.Mirrors), ev.attested()), treeOf(base))
+	trees := append(slices.Concat(treesOf(ev.Mirrors), ev.attested()), treeOf(base), ev.Floor)
+	for _, c := range ev.Cosigned {
+		if c.Note.Size < base.Size() {
+			trees = append(trees, c.Note.Tree)
+		}
+	}
 	slices.SortFunc(trees, byTree)
 	marked := false
 	for _, t := range slices.Compact(trees) {
+		// Of many receipts, each would do as a cut. The trustees must find a backup's end among them.
+		if t.Size < base.Size() && !holdsLastTile(pool, t) {
+			continue
+		}
 		h, err := ev.cutAt(pool, t, base)
 		if err != nil {
 			continue
@@ -44,6 +55,11 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 		cuts, marked = append(cuts, Cut{t, mark}), marked || mark
 	}
 	return cuts
+}
+
+func holdsLastTile(pool *stitch.Pool, t checkpoint.Tree) bool {
+	tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive)
+	return tree != nil && canRead(tree, (t.Size-1)/segment.TileSize*segment.TileSize)
 }
 
 // attested lists the trees that a quorum of witnesses is known to have signed or voted for, though no cosigned note may show it.
@@ -102,15 +118,44 @@ func (ev *Evidence) witnessesExclude(pool *stitch.Pool, t checkpoint.Tree) bool 
 	return excluding >= ev.Quorum
 }
 
-// base returns the history that every cut must keep: the newest note that the sources hold, or else the floor.
-// It is nil if they lack even that.
-func (ev *Evidence) base(pool *stitch.Pool) *stitch.Tree {
+// base returns the newest note that the sources hold, or else the floor. It is nil if they lack even that.
+func (ev *Evidence) base(pool *stitch.Pool) *stitch.Tree { return ev.newestHeld(pool, nil) }
+
+// mustKeep returns the history that a cut has to contain. That is the base, unless the cut ends in one of its holes.
+//
+// A receipt proves a note, with one hash for each subtree before its entry. No entry of a backup that ends in such
+// a subtree can be proven under that note. The trustees must then choose which of the two to lose.
+func (ev *Evidence) mustKeep(pool *stitch.Pool, cut, base *stitch.Tree) *stitch.Tree {
+	if !EndsInHole(cut, base) {
+		return base
+	}
+	return cmp.Or(ev.newestHeld(pool, cut), base)
+}
+
+// EndsInHole reports whether a tree ends among entries that a longer one lacks, and agrees with it up to there.
+func EndsInHole(tree, longer *stitch.Tree) bool {
+	if tree.Size() >= longer.Size() {
+		return false
+	}
+	// Each step leaves out the last complete subtree. The root at size 0 is always known.
+	for size := tree.Size(); ; size &= size - 1 {
+		if root, isPlaced := longer.RootAt(size); isPlaced {
+			return size < tree.Size() && tree.Contains(size, root)
+		}
+	}
+}
+
+// newestHeld is base. It passes over each note with a hole in which cut, which may be nil, ends.
+func (ev *Evidence) newestHeld(pool *stitch.Pool, cut *stitch.Tree) *stitch.Tree {
 	notes := slices.Clone(ev.Cosigned)
 	slices.SortFunc(notes, func(a, b Cosigned) int { return byTree(a.Note.Tree, b.Note.Tree) })
 	var base *stitch.Tree
 	// Each note is tried from the newest down, against the one before it.
 	for i := len(notes) - 1; i >= 0 && base == nil; i-- {
 		base = ev.prove(pool, notes[i].Note.Tree, stitch.Exhaustive)
+		if base != nil && cut != nil && EndsInHole(cut, base) {
+			base = nil
+		}
 		if base == nil || slices.ContainsFunc(notes, func(c Cosigned) bool { return c.Full && c.Note.Tree == notes[i].Note.Tree }) {
 			continue
 		}
@@ -177,7 +222,7 @@ func (ev *Evidence) cutAt(pool *stitch.Pool, at checkpoint.Tree, base *stitch.Tr
 	if tree == nil {
 		return nil, fmt.Errorf("the sources hold no history of %d entries with root %s that continues the latest record", at.Size, at.Root)
 	}
-	if !contains(tree, treeOf(base)) {
+	if base = ev.mustKeep(pool, tree, base); !contains(tree, treeOf(base)) {
 		return nil, fmt.Errorf("the cut gives up a history of %d entries, with root %s, that a quorum of witnesses cosigned and the sources hold", base.Size(), base.Root())
 	}
 	h, judged := ev.place(tree), *ev
@@ -203,9 +248,9 @@ func (h *Head) Abandoned() (trees []checkpoint.Tree) {
 	return trees
 }
 
-// AtRisk returns the indexes at which a cut may lose saved entries. It may be empty.
-// They begin after the note that every cut keeps, since a cut may go on along the wrong branch.
-func AtRisk(evidence Evidence, pool *stitch.Pool) stitch.Span {
+// AtRisk returns the indexes at which a cut may lose saved entries. It may be empty. They begin after the newest
+// note that the sources hold, or that each of the given cuts must keep, since a cut may go on along the wrong branch.
+func AtRisk(evidence Evidence, pool *stitch.Pool, cuts ...checkpoint.Tree) stitch.Span {
 	ev, err := evidence.withQuorum()
 	if err != nil {
 		return stitch.Span{}
@@ -213,6 +258,11 @@ func AtRisk(evidence Evidence, pool *stitch.Pool) stitch.Span {
 	risk := stitch.Span{End: ev.bound()}
 	if base := ev.base(pool); base != nil {
 		risk.First = base.Size()
+		for _, at := range cuts {
+			if cut := pool.Prove(at.Size, at.Root, stitch.Exhaustive); cut != nil {
+				risk.First = min(risk.First, at.Size, ev.mustKeep(pool, cut, base).Size())
+			}
+		}
 	}
 	for _, c := range ev.Cosigned { // which exceed the bound only if too many witnesses have lied or lost their disks
 		risk.End = max(risk.End, c.Note.Size)

@@ -240,24 +240,62 @@ func TestAHoleAtTheFloorLeavesAHeadAndCuts(t *testing.T) {
 	}
 }
 
-// The receipt's proof has one hash for the first eight entries, so the backup's six cannot be proven under it.
-func TestKnownIssueALaterReceiptHidesTheCutAtABackupsEnd(t *testing.T) {
+// receiptFor holds the last entry of h, and the hashes that prove it.
+func receiptFor(h history) stitch.Source {
+	receipt, last := stitch.NewSparse("receipt"), uint64(len(h)-1)
+	for end := last; end > 0; end &= end - 1 {
+		first := end & (end - 1)
+		receipt.AddHash(stitch.Span{First: first, End: end}, h[first:end].tree().Root)
+	}
+	receipt.AddEntries(last, h[last])
+	return receipt
+}
+
+// The later receipt's proof has one hash for the first 16 entries, so none of the backup's six can be proven under it.
+func TestALaterReceiptDoesNotHideTheCutAtABackupsEnd(t *testing.T) {
 	backup := founding.grow("true", 3)
-	later := backup.grow("true", 3)
-	receipt := stitch.NewSparse("receipt")
-	receipt.AddHash(stitch.Span{End: 8}, later[:8].tree().Root)
-	receipt.AddEntries(8, later[8])
+	between, later := backup.grow("true", 5), backup.grow("true", 11)
 	whole := stitch.NewSparse("backup")
 	whole.AddEntries(0, backup...)
+	pool := stitch.NewPool(t.Context(), whole, receiptFor(between), receiptFor(later))
 
-	ev := evidence().answer(25, later.grow("true", 5)).cosign(backup, names(0, 25)).cosign(later, names(0, 25))
-	ev.MayGiveUp = true
-	cuts := Cuts(*ev, stitch.NewPool(t.Context(), whole, receipt))
-	if len(cuts) == 0 {
-		t.Fatal("there is no cut")
+	for _, hasNote := range []bool{true, false} {
+		ev := evidence().answer(25, later.grow("true", 5)).cosign(between, names(0, 25)).cosign(later, names(0, 25))
+		ev.MayGiveUp = true
+		listing, want := *ev, []Cut{{Tree: founding.tree()}, {Tree: backup.tree()}, {Tree: later.tree()}}
+		listing.Vouched = []checkpoint.Tree{backup.tree()} // as only the list of cuts is told
+		if hasNote {
+			listing, want = *ev.cosign(backup, names(0, 25)), want[1:]
+		}
+		if cuts := Cuts(listing, pool); !slices.Equal(cuts, want) {
+			t.Errorf("with the backup's note %t, the cuts are %v, want %v", hasNote, cuts, want)
+		}
+		if h, err := CutAt(*ev, pool, backup.tree()); err != nil || !slices.Contains(h.Abandoned(), later.tree()) {
+			t.Errorf("with the backup's note %t, its cut gives %+v, %v", hasNote, h, err)
+		}
+		if risk := AtRisk(*ev, pool, backup.tree()); risk.First > backup.tree().Size {
+			t.Errorf("with the backup's note %t, its cut is said to risk only %v", hasNote, risk)
+		}
+		if _, err := CutAt(*ev, pool, backup[:5].tree()); hasNote && err == nil {
+			t.Error("a cut may give up the backup's own note")
+		}
 	}
-	if cuts[0].Tree != backup.tree() {
-		t.Skipf("known issue: the only cuts are %v", cuts)
+}
+
+func TestAHoleExcusesNoCutOnAnotherBranch(t *testing.T) {
+	saved, junk := founding.grow("true", 13), founding.grow("junk", 7)
+	holed, liar := stitch.NewSparse("copy"), stitch.NewSparse("liar")
+	holed.AddEntries(0, saved[:8]...)
+	holed.AddHash(stitch.Span{First: 8, End: 12}, saved[8:12].tree().Root)
+	holed.AddEntries(12, saved[12:]...)
+	liar.AddEntries(0, junk...)
+	pool := stitch.NewPool(t.Context(), holed, liar)
+	ev := evidence().answer(25, saved.grow("true", 5)).cosign(saved, names(0, 25)).mirrors(junk)
+	if _, err := CutAt(*ev, pool, junk.tree()); err == nil {
+		t.Error("a cut may take a branch that parts from the saved log before its hole")
+	}
+	if cuts := Cuts(*ev, pool); !slices.Equal(cuts, []Cut{{Tree: saved.tree()}}) {
+		t.Errorf("the cuts are %v", cuts)
 	}
 }
 

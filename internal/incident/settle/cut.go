@@ -71,14 +71,14 @@ func (q *Search) announceCut(s *Standing) {
 // noteCut says, in a standing whose head is a cut, what may be lost.
 func (q *Search) noteCut(s *Standing) {
 	if len(s.Head.Outside) > 0 {
-		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(q.evidence(s), s.Copies.Pool))
+		s.Basis, s.atRisk = findings.Ruled, new(head.AtRisk(q.evidence(s), s.Copies.Pool, s.Tree()))
 	}
 }
 
 // CutWarnings is what anybody who takes a cut must be told.
 func (q *Search) CutWarnings(s *Standing) (warnings []string) {
 	ev := q.evidence(s)
-	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), findings.DescribeRisk(head.AtRisk(ev, s.Copies.Pool))))
+	warnings = append(warnings, fmt.Sprintf("the log is cut at %s, and %s", CutName(s.Tree()), findings.DescribeRisk(head.AtRisk(ev, s.Copies.Pool, s.Tree()))))
 	for _, t := range s.Head.LackedNotes() {
 		warnings = append(warnings, "the cut gives up "+CutName(t)+", which a quorum of witnesses cosigned")
 	}
@@ -112,17 +112,29 @@ func (q *Search) offerCuts(r *findings.Refusal, s *Standing) {
 	if r.Cuts = q.cuts(s); len(r.Cuts) == 0 {
 		return
 	}
-	r.AtRisk = new(head.AtRisk(ev, s.Copies.Pool))
+	var trees []checkpoint.Tree
 	var all []string
 	for _, c := range r.Cuts {
 		name := CutName(c.Tree)
 		if c.Marked {
 			name += " (marked: it keeps every saved update, unless two mirrors have lied or lost their disks)"
 		}
-		all = append(all, name)
+		if lost := endingInHoles(r.Cuts, s.Copies.Pool.Prove(c.Size, c.Root, stitch.Exhaustive), s.Copies.Pool); len(lost) > 0 {
+			name += fmt.Sprintf(" (it also loses earlier entries, which the cut at %d keeps)", lost[len(lost)-1].Size)
+		}
+		trees, all = append(trees, c.Tree), append(all, name)
 	}
+	r.AtRisk = new(head.AtRisk(ev, s.Copies.Pool, trees...))
 	r.WayOn += fmt.Sprintf("Only if all that fails, the trustees may cut the log: run again with --cut-at SIZE:ROOT, which each of them types too. "+
 		"No cut is safe: %s. The sources hold these: %s.", findings.DescribeRisk(*r.AtRisk), strings.Join(all, ", "))
+}
+
+// endingInHoles returns those of the cuts that end among entries which a tree, which may be nil, lacks.
+func endingInHoles(cuts []head.Cut, tree *stitch.Tree, pool *stitch.Pool) []head.Cut {
+	return slices.DeleteFunc(slices.Clone(cuts), func(c head.Cut) bool {
+		shorter := pool.Prove(c.Size, c.Root, stitch.Exhaustive)
+		return shorter == nil || tree == nil || !head.EndsInHole(shorter, tree)
+	})
 }
 
 // RefuseUncut returns the refusal of a head that gives up branches for some other reason than its own answers.

@@ -184,7 +184,10 @@ func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.G
 	}
 	for _, src := range s.Copies.Opened {
 		if slices.ContainsFunc(missing, func(m stitch.Span) bool { return m.First < src.Size() && src.Size() < m.End }) {
-			refusal.Reason += fmt.Sprintf("; but %s ends among them, and may hold some that cannot be proven under this head, so see first what is offered without the later receipts", src.Name())
+			refusal.Reason += fmt.Sprintf("; but %s ends among them, and may hold some that cannot be proven under this head", src.Name())
+			if cuts := endingInHoles(q.cuts(s), s.Head.Tree, s.Copies.Pool); len(cuts) > 0 {
+				refusal.Reason += fmt.Sprintf("; --cut-at %s keeps those, and loses all that follows them", CutName(cuts[len(cuts)-1].Tree))
+			}
 			break
 		}
 	}
