@@ -17,4 +17,4 @@ Documents and whole chunks that are only out of reach go into the seed once writ
 
 **A slip.** The first version lost the wait for replicas that start on the same machine, with its line in the log. A find's script missed that line.
 
-**Left, and not tried.** A listed directory counts as in reach even if no replica mounts it, as the manual says. Entries are handed on from the own copy, so a chunk for which that had no room, and which only an old replica serves, is not. Once the report is final, a later source adds nothing.
+**Left, and not tried.** A listed directory counts as in reach even if no replica mounts it, but for the documents of a [delivered seed](bugs/seed-delivered-replica-lacks-a-directorys-document.md). Entries are handed on from the own copy, so a chunk for which that had no room, and which only an old replica serves, is not. Once the report is final, a later source adds nothing.

@@ -1,4 +1,4 @@
-# A document that only the directories hold reaches no replica of `--deliver` (open)
+# A document that only the directories hold reaches no replica of `--deliver`
 
 **Found by** the model that fixed [its sibling](incident-late-documents-reach-no-delivered-replica.md), by reading. A model acting as tester of that fix showed it on the real programs, and on 0.13.0.
 
@@ -6,9 +6,9 @@
 
 **Cause.** Nodes are asked only for documents that no directory has, and a directory that the seed lists [counts as in reach](../reach-of-new-nodes.md).
 
-**The way out.** Mount the directory on a replica, at the same path. Nothing is lost while the sources are kept until each replica logs `the archive is complete`, as the manual demands.
+**Fix.** Once a seed is delivered, no directory counts as in reach for documents, so the seed and the replicas get those that no mirror has. The first run with `--deliver` checks that even if the report was final.
+To download every document from the mirrors, beside five replicas that do the same, would be too dear. So `HandOn` makes tokens from the directories, and downloads only a range whose digest the mirror does not match.
 
-**No fix was tried.** To count no directory as in reach of a delivered seed is a few lines. But each such recovery would then download every document from the mirrors, beside five replicas that do the same, and with no mirrors would send them all.
-That could not be measured at full size in the time left. The mirrors could instead prove by tokens what they hold, but tokens are made only from downloads.
+**Cost.** After writes have resumed, such a recovery reads the directories' documents once more, and a mirror hashes its own. With no mirrors, or empty ones, all are copied into the seed and sent, even if a replica mounts the directory. None of that was measured at full size.
 
-**Test.** `TestKnownIssueADeliveredReplicaLacksWhatOnlyTheDirectoriesHold` is expected to fail.
+**Tests.** `TestADeliveredReplicaGetsWhatOnlyTheDirectoriesHold`, which was the known issue's, `TestAReplicaThatIsDeliveredAfterTheFinalReportGetsWhatOnlyTheDirectoriesHold`, which failed after the first half of the fix, and `TestADeliveredSeedCostsNoDownloadOfWhatADirectoryAndTheMirrorsHold`.

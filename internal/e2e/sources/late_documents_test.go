@@ -50,20 +50,23 @@ func TestARunWithoutDeliverDoesNotForgetDocumentsThatNoReplicaHas(t *testing.T) 
 }
 
 func TestAReplicaGetsTheDocumentsThatTheFirstRunRestoresAfterItsSeed(t *testing.T) {
-	if err := deliverFromBackup(t, true); err != nil {
-		t.Errorf("the new replica lacks a document: %v", err)
-	}
+	deliverFromBackup(t, func(s *site.Site, run func(...string), deliver string) { run("--source", s.Disk, deliver) })
 }
 
-func TestKnownIssueADeliveredReplicaLacksWhatOnlyTheDirectoriesHold(t *testing.T) {
-	if err := deliverFromBackup(t, false); err != nil {
-		t.Skipf("known issue: no mirror is asked for a document that every directory has: %v", err)
-	}
+func TestADeliveredReplicaGetsWhatOnlyTheDirectoriesHold(t *testing.T) {
+	deliverFromBackup(t, func(_ *site.Site, run func(...string), deliver string) { run(deliver) })
+}
+
+func TestAReplicaThatIsDeliveredAfterTheFinalReportGetsWhatOnlyTheDirectoriesHold(t *testing.T) {
+	deliverFromBackup(t, func(_ *site.Site, run func(...string), deliver string) {
+		run()
+		run(deliver)
+	})
 }
 
 // deliverFromBackup recovers from a backup that the new replica cannot read, after the mirrors and the old replica's
-// disk have lost some documents. It returns the error of reading those at the new replica.
-func deliverFromBackup(t *testing.T, withOldDisk bool) error {
+// disk have lost some documents. It wants the new replica to have those after the runs.
+func deliverFromBackup(t *testing.T, runs func(s *site.Site, run func(flags ...string), deliver string)) {
 	testenv.Slow(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
@@ -88,22 +91,19 @@ func deliverFromBackup(t *testing.T, withOldDisk bool) error {
 	}
 	s.Check(s.ReplaceWithWaitingReplicas(s.Context(), "", s.NewLogKey))
 	awaitListening(s)
-	// By that path only the recovery sees the backup, as if the replica were on another machine.
-	flags := []string{"--source", "/proc/self/cwd/backup", deliverTo(s), "--timeout", "2m"}
-	if withOldDisk {
-		flags = append([]string{"--source", s.Disk}, flags...)
-	}
-	run := s.Command(s.RecoverArgs(flags...)...)
-	run.Dir = home
-	if text, err := run.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, text)
-	}
+	runs(s, func(flags ...string) {
+		// By that path only the recovery sees the backup, as if the replica were on another machine.
+		run := s.Command(s.RecoverArgs(append(flags, "--source", "/proc/self/cwd/backup", "--timeout", "2m")...)...)
+		run.Dir = home
+		if text, err := run.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, text)
+		}
+	}, deliverTo(s))
 	for _, doc := range docs {
 		if _, err := document.NewDir(archive.DocumentDir(s.Replicas[0].Dir)).Get(doc); err != nil {
-			return err
+			t.Fatalf("the new replica lacks a document: %v", err)
 		}
 	}
-	return nil
 }
 
 func awaitListening(s *site.Site) {

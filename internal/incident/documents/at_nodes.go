@@ -13,8 +13,8 @@ import (
 // atNodes looks for the wanted documents that are not yet found, and returns an answer for
 // each node. It downloads only those that no node shows itself to hold by a token.
 func (d *Check) atNodes(ctx context.Context, w *wanted, found []bool) []document.Answer {
-	confirmed, failed := d.confirm(ctx, w, found)
-	before, maker := slices.Clone(found), newTokenMaker()
+	confirmed, failed := confirm(ctx, d.search.Nodes, w, found)
+	before, maker := slices.Clone(found), newTokenMaker(digestsPerToken)
 	visit := maker.add
 	makesTokens := d.tokens != nil && w.span.Len() > 0
 	if !makesTokens {
@@ -41,14 +41,14 @@ func (d *Check) atNodes(ctx context.Context, w *wanted, found []bool) []document
 
 // confirm marks the documents of each token that a node answers rightly, and counts those not found before.
 // It also returns the errors of the nodes that were passed over for that one, by position.
-func (d *Check) confirm(ctx context.Context, w *wanted, found []bool) (count uint64, failed map[int]error) {
+func confirm(ctx context.Context, nodes *document.Finder, w *wanted, found []bool) (count uint64, failed map[int]error) {
 	failed = map[int]error{}
 	for _, t := range w.tokens {
 		unfound := slices.DeleteFunc(t.covers(w.keys), func(i int) bool { return found[i] })
 		if len(unfound) == 0 {
 			continue
 		}
-		held, errs := d.search.Nodes.Confirm(ctx, t.First, t.End, t.Digests[0])
+		held, errs := nodes.Confirm(ctx, t.First, t.End, t.Digests[0])
 		if !held {
 			continue // the download asks those nodes again
 		}

@@ -20,6 +20,8 @@ const (
 
 // A tokenMaker sums documents as they are downloaded. It is not safe for concurrent use.
 type tokenMaker struct {
+	// count is how many of each token's digests are worked out.
+	count  int
 	empty  digests
 	slices map[uint64]*summed
 }
@@ -31,8 +33,8 @@ type summed struct {
 	bytes   int
 }
 
-func newTokenMaker() *tokenMaker {
-	m := &tokenMaker{slices: map[uint64]*summed{}}
+func newTokenMaker(count int) *tokenMaker {
+	m := &tokenMaker{count: count, slices: map[uint64]*summed{}}
 	for i := range m.empty {
 		_, _ = rand.Read(m.empty[i].Nonce[:]) // it never fails
 	}
@@ -46,7 +48,7 @@ func (m *tokenMaker) add(k document.Key, data []byte) {
 		m.slices[k.Index/sliceEntries] = s
 	}
 	s.bytes += len(data)
-	for i := range s.digests {
+	for i := range m.count {
 		s.digests[i].Add(k, data)
 	}
 }
@@ -93,5 +95,5 @@ func (m *tokenMaker) appendToken(made []token, keys []document.Key, found []bool
 			}
 		}
 	}
-	return append(made, token{Span: span, Lacking: lacking, Keys: hashKeys(keys, held), Digests: total[:]})
+	return append(made, token{Span: span, Lacking: lacking, Keys: hashKeys(keys, held), Digests: total[:m.count]})
 }

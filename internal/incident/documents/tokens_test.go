@@ -22,7 +22,7 @@ type download struct {
 }
 
 func randomDownload(seed uint64) (d download) {
-	random, maker := rand.New(rand.NewPCG(seed, 0)), newTokenMaker()
+	random, maker := rand.New(rand.NewPCG(seed, 0)), newTokenMaker(digestsPerToken)
 	for range 300 {
 		d.keys = append(d.keys, document.Key{Index: random.Uint64N(20 * sliceEntries), Hash: entry.Hash{byte(random.Uint32())}})
 	}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -154,5 +155,21 @@ func TestARestoredDirectoryShowsNoNonceAgain(t *testing.T) {
 		if docs := must(s.audit(t.Context())).Findings.Documents; docs.Confirmed > 0 || s.sent.Swap(0) == 0 {
 			t.Errorf("the documents were not downloaded: %+v", docs)
 		}
+	}
+}
+
+func TestADeliveredSeedCostsNoDownloadOfWhatADirectoryAndTheMirrorsHold(t *testing.T) {
+	s := startWithTokens(t)
+	s.options.Dir, s.options.Sources.Locations = t.TempDir(), []string{s.history.Copy("mirror0")}
+	var digests atomic.Int32
+	s.onDigest.Store(new(func(int, http.ResponseWriter) bool { digests.Add(1); return false }))
+	s.onLog(func(line string) {
+		if strings.Contains(line, "the recovery is complete") { // as a run with --deliver leaves it
+			s.check(os.WriteFile(filepath.Join(s.options.Dir, "seed.sent"), nil, 0o644))
+		}
+	})
+	s.finalFindings()
+	if digests.Load() == 0 || s.sent.Load() > 0 {
+		t.Errorf("the mirrors were asked for %d digests, and sent %d documents", digests.Load(), s.sent.Load())
 	}
 }

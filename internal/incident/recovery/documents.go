@@ -98,7 +98,7 @@ func (r *recovery) finishDocuments(ctx context.Context) error {
 
 // seekDocuments gives the seed each document that is out of the new nodes' reach, and publishes what is known of all.
 func (r *recovery) seekDocuments(ctx context.Context, f *findings.Findings) (*audit.Result, error) {
-	in, err := r.readReach()
+	in, err := r.readDocumentReach()
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,13 @@ const seedSent = "seed.sent"
 func (r *recovery) deliverSeed(ctx context.Context) error {
 	var unnoted error
 	if len(r.Deliver) > 0 && !r.dir.has(seedSent) {
-		unnoted = r.dir.write(seedSent, nil) // which must not keep writes stopped
+		// An earlier run may have left documents to the directories. A failure must not keep writes stopped.
+		if !r.dir.has(documentsOwed) {
+			unnoted = r.dir.write(documentsOwed, nil)
+		}
+		if unnoted == nil {
+			unnoted = r.dir.write(seedSent, nil)
+		}
 	}
 	r.Undelivered = r.seed.sender.Finish(ctx, r.dir.path(workdir.SeedDir), r.Record.StateRoot)
 	return unnoted
@@ -93,7 +99,7 @@ func (r *recovery) addRestored(ctx context.Context, result *audit.Result, docs [
 		return nil
 	}
 	if r.wasDelivered() {
-		in, err := r.readReach()
+		in, err := r.readDocumentReach()
 		if err == nil && !result.Documents.NodesGive(ctx, docs, in.has) {
 			err = r.dir.write(documentsUnsent, nil)
 		}

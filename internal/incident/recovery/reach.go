@@ -16,7 +16,13 @@ import (
 type reach []string
 
 // readReach goes by the finished seed and the record, and not by the sources of this run.
-func (r *recovery) readReach() (reach, error) {
+func (r *recovery) readReach() (reach, error) { return r.readReachWith(true) }
+
+// readDocumentReach leaves out the listed directories if the seed was delivered, since no replica need see them.
+// Mirrors cosign the opening only with every entry, but may well lack an old document.
+func (r *recovery) readDocumentReach() (reach, error) { return r.readReachWith(!r.wasDelivered()) }
+
+func (r *recovery) readReachWith(directories bool) (reach, error) {
 	dir, err := filepath.Abs(r.Dir)
 	if err != nil {
 		return nil, err
@@ -26,7 +32,10 @@ func (r *recovery) readReach() (reach, error) {
 	dropped := r.readAt(r.dismissed)
 	// Any other node that the seed lists is about to be shut down, and gets no signed request for a document.
 	listed = slices.DeleteFunc(listed, func(location string) bool {
-		return location == own || archive.IsURL(location) && !slices.Contains(dropped, location)
+		if archive.IsURL(location) {
+			return !slices.Contains(dropped, location)
+		}
+		return location == own || !directories
 	})
 	return slices.Concat([]string{seed}, listed, r.newMirrors()), err
 }
