@@ -16,5 +16,10 @@ func (r *Replica) keepCertificates(ctx context.Context) {
 		}
 		return urls
 	}
+	if r.cfg.Seed != "" {
+		if err := certificates.Copy(r.cfg.Seed, r.cfg.Dir, r.knownChain()); err != nil {
+			r.log.Warn("the seed's certificates go unused until the next start", "cause", err)
+		}
+	}
 	certificates.Keep(ctx, r.cfg.Dir, r.knownChain, nodes, r.log)
 }

@@ -46,6 +46,28 @@ func Put(dir string, chain *trust.Chain, file []byte) error {
 	return err
 }
 
+// Copy gives the archive in dir each valid certificate that the one in from has. With no mirrors, only a seed brings them to the replicas.
+func Copy(from, dir string, chain *trust.Chain) (err error) {
+	for _, record := range chain.Records(1) {
+		if record.Kind != trust.Recovery {
+			continue
+		}
+		if c := load(pathOf(from, record.Epoch), chain, record); c.Certificate != nil {
+			_, unstored := store(dir, chain, record, c)
+			err = errors.Join(err, unstored)
+		}
+	}
+	return err
+}
+
+// HowToPublish tells the operators what to do about a certificate that no node serves.
+func HowToPublish(chain *trust.Chain) string {
+	if len(chain.Current().Config.Mirrors.Members) > 0 {
+		return "run cadastre certificate publish"
+	}
+	return "copy the file certificate-N from that recovery's seed into a replica's --dir, after running its recover command again if the seed lacks it"
+}
+
 // store keeps the best of a recovery's certificates: those in dir, and one that
 // is offered, or zero. It reports whether there is any.
 func store(dir string, chain *trust.Chain, recovery *trust.Record, offered valid) (held bool, err error) {
@@ -134,7 +156,7 @@ func Keep(ctx context.Context, dir string, chain func() *trust.Chain, peers func
 			err := keepers[record.Epoch].complete(ctx, known, peers())
 			// It warns once, after about a minute: a recovery publishes only when it has ended.
 			if err != nil && pause < longestPause && next == longestPause {
-				log.Warn("a recovery's certificate is not served: run cadastre certificate publish", "epoch", record.Epoch, "cause", err)
+				log.Warn("a recovery's certificate is not served: "+HowToPublish(known), "epoch", record.Epoch, "cause", err)
 			}
 		}
 		tried, pause = time.Now(), next

@@ -97,7 +97,7 @@ func recoveryOf(chain *trust.Chain, epoch uint64) (*trust.Record, error) {
 func getCertificate(ctx context.Context, chain *trust.Chain, recovery *trust.Record, nodes []string, out string) (*certificate.Verified, []string, error) {
 	c, v, err := certificates.Fetch(ctx, chain, recovery.Epoch, nodes)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w\nThe recovery may be unfinished. If not, its operators can run: cadastre certificate publish", err)
+		return nil, nil, fmt.Errorf("%w\nThe recovery may be unfinished. If not, its operators can %s", err, certificates.HowToPublish(chain))
 	}
 	list, err := certificates.Verdicts(ctx, recovery, nodes, os.TempDir())
 	if err != nil {
@@ -145,6 +145,9 @@ itself. Use this if no mirror took it then, or for a recovery made by release 0.
 				return err
 			}
 			chain, _ = input.NewestChain(cmd.Context(), chain, nil) // an older chain only has fewer nodes to send to
+			if newest, err := chain.Extend(c.Records...); err == nil && len(newest.Current().Config.Mirrors.Members) == 0 {
+				return errors.New("this registry has no mirrors to take the certificate: " + certificates.HowToPublish(newest))
+			}
 			took, err := certificates.Publish(cmd.Context(), chain, c, key)
 			if len(took) == 0 {
 				return errors.Join(errors.New("no mirror took the certificate: check that they are upgraded, and that --log-key is the present epoch's"), err)

@@ -5,11 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 )
 
@@ -76,17 +78,29 @@ func TestWithNoMirrorsADocumentThatTheOldReplicasLackIsMissingAndNotUnread(t *te
 	}
 }
 
-func TestKnownIssueWithNoMirrorsNobodyServesACertificate(t *testing.T) {
+func TestWithNoMirrorsTheReplicasServeTheCertificate(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	if text, status := s.Text(s.RecoverArgs("--source", s.Disk)...); status != 0 || strings.Contains(text, "certificate publish") {
+		t.Fatalf("status %d: %s", status, text)
+	}
+	// A run adds it to a seed that an earlier release wrote.
+	s.Check(os.Remove(filepath.Join(s.Seed(), "certificate-2")))
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
-	text, status := s.Text("certificate", "get", "--trust", s.Trust, "--out", filepath.Join(s.TempDir(), "certificate"))
-	if status != 0 && strings.Contains(text, "no replica or mirror has sent the certificate") {
-		t.Skip("known issue: only mirrors take a certificate")
+	got := filepath.Join(s.TempDir(), "certificate")
+	for {
+		text, status := s.Text("certificate", "get", "--trust", s.Trust, "--out", got)
+		if status == 0 {
+			break
+		}
+		if !sleep.For(s.Context(), 100*time.Millisecond) { // the replica stores it as it starts
+			t.Fatalf("status %d: %s", status, text)
+		}
 	}
-	if status != 0 {
+	s.JSON(0, "verify", "--trust", s.Trust, got)
+	if text, status := s.Text("certificate", "publish", got, "--trust", s.Trust, "--log-key", s.NewLogKey); status == 0 || !strings.Contains(text, "no mirrors") {
 		t.Errorf("status %d: %s", status, text)
 	}
 }

@@ -82,13 +82,33 @@ func (r *recovery) finish(c *certificate.Certificate, verified *certificate.Veri
 	if err := r.dir.writeChanged(PublicTrustFile, r.atNewAddresses(verified.Chain).Marshal()); err != nil {
 		return err
 	}
-	if _, err := os.Stat(r.dir.path(partialSeed)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(r.dir.path(partialSeed)); errors.Is(err, fs.ErrNotExist) {
+		r.seedCertificates(r.dir.path(workdir.SeedDir))
+	} else {
+		r.seedCertificates(r.dir.path(partialSeed))
 		if err := durable.Rename(r.dir.path(partialSeed), r.dir.path(workdir.SeedDir)); err != nil {
 			return err
 		}
 	}
 	r.Log.Printf("checkpoint %s is fully cosigned: the recovery is complete", r.Verified.Opening.Number)
 	return durable.Remove(r.dir.path(unsignedFile))
+}
+
+func (r *recovery) hasMirrors() bool { return len(r.Record.Config.Mirrors.Members) > 0 }
+
+// seedCertificates puts the certificate in the seed, if there is no mirror from which the replicas could fetch it.
+// The recovery stands without.
+func (r *recovery) seedCertificates(seed string) {
+	if r.hasMirrors() {
+		return
+	}
+	file, err := certificates.Apart(r.certificate)
+	if err == nil {
+		err = certificates.Put(seed, r.Verified.Chain, file)
+	}
+	if err != nil {
+		r.Log.Printf("the seed lacks the certificate, so the public cannot fetch it yet: %s. %v", certificates.HowToPublish(r.Verified.Chain), err)
+	}
 }
 
 // dismiss tells every witness and mirror that a complete recovery drops.
@@ -103,6 +123,9 @@ func (r *recovery) dismiss(ctx context.Context) error {
 
 // shareCertificate gives the mirrors the certificate of a complete recovery, which stands even if none takes it.
 func (r *recovery) shareCertificate(ctx context.Context) {
+	if !r.hasMirrors() {
+		return // the seed has it
+	}
 	took, err := certificates.Publish(ctx, r.atNewAddresses(r.Chain), r.certificate, r.LogKey)
 	if len(took) == 0 {
 		r.Log.Printf("no mirror took the certificate, so the public cannot fetch it yet: run cadastre certificate publish. %v", err)
