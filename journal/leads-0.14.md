@@ -90,7 +90,7 @@ From a model that tested those changes.
 
 - Seen, as the journal allows: if the witnesses' proxies all share a new leader's wrong clock, it confirms a hold that is over. If they send no `Date`, it confirms none before its first quorum.
 - Seen: with no mirrors, a later `recover` with an old operator's `--document-key` exits 6 for a missing document once new replicas have the old URLs. Without that key it exits 0, though an old replica was never read.
-- Seen: with no mirrors, no node serves a certificate, since only mirrors take one. `recover` says so, but advises `certificate publish`. It is an [open bug](bugs/first-no-mirrors-serve-no-certificate.md).
+- Seen: with no mirrors, no node serves a certificate, since only mirrors take one. `recover` says so, but advises `certificate publish`. It has been [fixed](bugs/first-no-mirrors-serve-no-certificate.md).
 - Read: a leader that was suspended, and then gets no quorum, dates a hold by its last reading of the witnesses' clocks. That is early by the time that it slept.
 - Read: a lying mirror that alone has the last rounds can withhold the hashes around the floor. The only cut on offer is then its head, with a hole that may reach the log's start. `--skip-mirror` brings back the shorter cut.
 
