@@ -34,7 +34,7 @@ type Sources struct {
 	// Attached are directories on workers.
 	Attached []archive.Attached
 	Receipts []*receipt.Receipt
-	// Certificates are earlier recoveries', for what those quarantined.
+	// Certificates are earlier recoveries', for what those quarantined, and the right edges of their heads.
 	Certificates []*certificate.Certificate
 	// Verdicts are the paths of the lists that such certificates leave out.
 	Verdicts []string
@@ -189,7 +189,7 @@ func (s Sources) open(ctx context.Context, chain *trust.Chain, known stitch.Sour
 	for _, r := range s.Receipts {
 		c.Notes = append(c.Notes, r.Checkpoint)
 	}
-	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), known})...)
+	c.Pool = stitch.NewPool(ctx, slices.Concat(pool, tails, []stitch.Source{fromReceipts(s.Receipts), fromCertificates(s.Certificates), known})...)
 	c.Pool.NewMender, c.Pool.GivenUp, c.Pool.Sound = newMenders(ctx, pool), givenUp, isSound
 	c.Pool.Rescue, c.Pool.Proven = newRescue(ctx, pool, givenUp), keeperAmong(pool).keepRead
 	return c
@@ -245,6 +245,27 @@ func fromReceipts(receipts []*receipt.Receipt) stitch.Source {
 		if r.Checkpoint.Includes(r.Index, r.Entry, r.Proof) == nil {
 			s.AddEntries(r.Index, r.Entry)
 			s.AddPath(r.Index, r.Checkpoint.Size, r.Proof)
+		}
+	}
+	return s
+}
+
+// fromCertificates holds the hashes that it takes to append to each recovery's head, which every copy may end before.
+func fromCertificates(certificates []*certificate.Certificate) stitch.Source {
+	s := stitch.NewSparse("certificates")
+	for _, c := range certificates {
+		if len(c.Records) == 0 {
+			continue
+		}
+		record := c.Records[len(c.Records)-1]
+		if _, err := certificate.Opening(record, c.Edge); err != nil {
+			continue
+		}
+		end := record.Head.Size
+		for _, h := range slices.Backward(c.Edge) {
+			first := end & (end - 1)
+			s.AddHash(stitch.Span{First: first, End: end}, h)
+			end = first
 		}
 	}
 	return s

@@ -12,6 +12,6 @@
 
 **Tests.** `TestAHoleAtTheFloorLeavesAHeadAndCuts`, `TestOnlyALostFloorNeedsNoProof`.
 
-## Still open, and untried
+## Still open
 
-If every copy ends before the floor, as when the only one is a backup from before the latest upkeep, no cut is offered. The sources then lack the floor's right edge, so nothing can be appended to it, and no record may have a shorter head than the one before. A way on would have to let a record go back behind an earlier one, which witnesses and clients refuse. Test: `TestKnownIssueNoCutGoesBehindTheLatestRecord`.
+[No cut goes behind the latest record](cut-none-behind-the-latest-record.md).

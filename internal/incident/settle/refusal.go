@@ -119,7 +119,7 @@ func (q *Search) explainStuck(r *findings.Refusal, stuck *head.Stuck, s *Standin
 	}
 	r.WayOn += copies
 	if stuck.Missing != nil && *stuck.Missing == e.Record.Head {
-		r.WayOn += "No cut helps without those hashes: " + findUnopenedHead + "."
+		r.WayOn += "No cut helps without those hashes. A receipt from after the latest record has them, and so has its --certificate if it is a recovery's. Also, " + findUnopenedHead + "."
 		return
 	}
 	q.excuseMirrors(s)

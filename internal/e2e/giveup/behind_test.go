@@ -1,0 +1,52 @@
+package giveup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/incident/findings"
+)
+
+func TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt(t *testing.T) {
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
+	member, blocks := s.Client(), 0
+	acme, key := s.Enrol(member, "ACME")
+	allocate := func() uint64 {
+		blocks++
+		return s.Allocate(member, acme, key, fmt.Sprintf("10.200.%d.0/24", blocks)).Index
+	}
+	first := allocate()
+	for allocate() < first/16*16+16 { // so that a whole subtree of the backup has it
+	}
+	s.StopReplicas()
+	backup := s.Clone(s.Replicas[0].Dir)
+	s.StartReplicas()
+	allocate()
+	s.StopReplicas()
+	s.Recover(0, "--source", s.Replicas[0].Dir)
+	certificate := filepath.Join(s.AuditDir, "certificate")
+	s.Serve()
+
+	s.StopReplicas()
+	s.Check(s.Stop(s.Mirrors...))
+	for _, m := range s.Mirrors {
+		s.Check(os.RemoveAll(m.Dir))
+	}
+	s.Check(s.Start(s.Context(), s.Mirrors...))
+	s.NewAttempt("second")
+	s.Refused(findings.MissingEntries, []string{"--certificate"}, "--source", backup)
+	flags := []string{"--source", backup, "--certificate", certificate}
+	s.Refused(findings.MissingEntries, nil, flags...)
+	flags = append(flags, s.Cut())
+	s.Refused(findings.MissingEntries, nil, flags...)
+	s.Recover(0, append(flags, "--ruling", s.GiveUp())...)
+	s.Verify(0)
+	s.Serve()
+	if now := s.HolderOf(s.Client(), "10.200.1.0/24"); now != "ACME" {
+		t.Errorf("a block that the backup gives ACME is held by %q", now)
+	}
+}
