@@ -10,7 +10,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [adoption-hides-what-fell-of-pages](adoption-hides-what-fell-of-pages.md) | After an adoption of version 7, a recovery did not know which set had which page |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
 | [anew-earlier-dispute-silently-spares-a-disowned-sale](anew-earlier-dispute-silently-spares-a-disowned-sale.md) | A dispute that dated a theft back left a sale standing, with no caution |
-| [anew-receipt-hides-the-backups-cut](anew-receipt-hides-the-backups-cut.md) | A later receipt hides the cut at a backup's end (open) |
+| [anew-receipt-hides-the-backups-cut](anew-receipt-hides-the-backups-cut.md) | A later receipt hides the cut at a backup's end |
 | [answer-killed-follower-leaves-feed-files](answer-killed-follower-leaves-feed-files.md) | A killed follower left unfinished feeds for good |
 | [answer-notices-hide-that-they-lack-drafts](answer-notices-hide-that-they-lack-drafts.md) | `notices` succeeded though it had left drafts out |
 | [audit-exits-0-with-seals-unchecked](audit-exits-0-with-seals-unchecked.md) | A plain `audit` exited 0 with seals unchecked |
@@ -192,6 +192,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cosigner-witness-cosigns-as-a-mirror](cosigner-witness-cosigns-as-a-mirror.md) | A running witness cosigned as a mirror |
 | [costly-tail-discards-the-monitors-proof](costly-tail-discards-the-monitors-proof.md) | Costly changes made a recovery discard the progress that proved a forgery |
 | [current-disk-called-old-after-upkeep](current-disk-called-old-after-upkeep.md) | Replicas with current disks refused reads after an upkeep whose head was an open round |
+| [cut-none-behind-the-latest-record](cut-none-behind-the-latest-record.md) | No cut goes behind the latest record (open, narrowed) |
 | [cut-off-id-names-another-holder](cut-off-id-names-another-holder.md) | A cut-off last line gave its row to another holder |
 | [cut-off-replica-holds-an-update](cut-off-replica-holds-an-update.md) | Updates took over 2 s at a site that was cut off from all but its clients |
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
@@ -370,7 +371,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [fenced-slow-peer-starves-a-new-mirror](fenced-slow-peer-starves-a-new-mirror.md) | One slow peer kept a new mirror from being fed |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
-| [first-no-mirrors-serve-no-certificate](first-no-mirrors-serve-no-certificate.md) | With no mirrors, no node serves a certificate (open) |
+| [first-no-mirrors-serve-no-certificate](first-no-mirrors-serve-no-certificate.md) | With no mirrors, no node serves a certificate |
 | [first-program-with-registrar-first-loses-an-update](first-program-with-registrar-first-loses-an-update.md) | A program that put the registrar's signature first could lose an update |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
@@ -977,7 +978,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [second-order-revives-a-long-deleted-record](second-order-revives-a-long-deleted-record.md) | An order to edit revived a record that was deleted long before |
 | [second-recovery-moves-the-seed-too-soon](second-recovery-moves-the-seed-too-soon.md) | A second recovery took the seed away before it had checked anything |
 | [second-two-full-replicas-keep-erased-data](second-two-full-replicas-keep-erased-data.md) | A majority of full replicas keeps erased data in its Raft logs |
-| [seed-delivered-replica-lacks-a-directorys-document](seed-delivered-replica-lacks-a-directorys-document.md) | A document that only the directories hold reaches no replica of `--deliver` (open) |
+| [seed-delivered-replica-lacks-a-directorys-document](seed-delivered-replica-lacks-a-directorys-document.md) | A document that only the directories hold reaches no replica of `--deliver` |
 | [seed-earlier-start-voids-a-confirmed-sale](seed-earlier-start-voids-a-confirmed-sale.md) | Two more ways for a moved start to override an accepted dispute |
 | [seed-long-retired-mirrors-block-a-cut](seed-long-retired-mirrors-block-a-cut.md) | Mirrors that an upkeep had long retired kept a cut from being offered |
 | [sentry-assignments-push-the-keys-out-of-a-position](sentry-assignments-push-the-keys-out-of-a-position.md) | A few hundred assignments took the keys out of a watch's printed position |
