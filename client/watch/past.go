@@ -137,13 +137,9 @@ func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) e
 	if err != nil {
 		return err
 	}
-	var filters []*filter.Filter
-	for id := range pasts {
-		filters = append(filters, &filter.Filter{Holder: id})
-	}
 	for next, failures := uint64(1), 0; next < head.Tree.Size; {
 		var entries []feed.Entry
-		if entries, next, err = source.Read(ctx, filter.NewSieve(filters...), next, head.Tree.Size, head.Verified); err == nil {
+		if entries, next, err = source.Read(ctx, sieveOf(pasts), next, head.Tree.Size, head.Verified); err == nil {
 			failures = 0
 		} else if failures++; s.options.Once && failures >= onceTurns || !sleep.For(ctx, pollEvery) {
 			return err
@@ -157,6 +153,19 @@ func (s *starter) readLog(ctx context.Context, pasts map[entry.HolderID]*past) e
 		}
 	}
 	return nil
+}
+
+// sieveOf is good for one read, which forgets the numbers that the one before it came upon.
+func sieveOf(pasts map[entry.HolderID]*past) filter.Sieve {
+	var filters []*filter.Filter
+	for id, p := range pasts {
+		f := &filter.Filter{Holder: id}
+		if p.estate != nil {
+			f.Numbers = p.estate.numbers
+		}
+		filters = append(filters, f)
+	}
+	return filter.NewSieve(filters...)
 }
 
 func setAsideOf(ctx context.Context, source *feed.Feed, pasts map[entry.HolderID]*past) (map[uint64]bool, error) {

@@ -2,10 +2,13 @@ package watch
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/server"
 	"meridian.example/cadastre/number"
 )
 
@@ -123,4 +126,19 @@ func TestAnEarlierTheftIsReportedUntilItIsTaken(t *testing.T) {
 	s.wantForeign(theft)
 	s.resell(taken)
 	s.wantForeign()
+}
+
+func TestAFirstWatchKeepsItsNumbersThroughALongLog(t *testing.T) {
+	s := newScene(t)
+	// A read stops short once it has kept 16 MiB, at the end of a run of 4,096 entries.
+	var batch []server.Submission
+	for i := range 4200 {
+		name := entry.Name{Kind: entry.KindAssignment, Range: block(fmt.Sprintf("10.1.%d.%d/29", 100+i/32, i%32*8))}
+		op := &entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.alice, Name: name, Addresses: name.Range, Fields: entry.Fields{}.With("descr", strings.Repeat("x", 5000))}
+		batch = append(batch, server.Submission{Change: s.Change(op, "ALICE")})
+	}
+	s.Submit(t.Context(), batch)
+	theft, resale := s.stealUnnamed(taken), s.resell(taken)
+	s.position = Position{}
+	s.wantForeign(theft, resale)
 }
