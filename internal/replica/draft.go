@@ -47,11 +47,18 @@ func (d *draft) end(err error) {
 }
 
 // takes reports whether the draft has room for a change of so many bytes, with its documents.
-func (d *draft) takes(size int) bool {
-	if size > smallChange && d.bytes >= maxRoundBytes-smallRoom {
-		return false
+func (d *draft) takes(size int) bool { return d.takesAll([]int{size}) }
+
+// takesAll is takes for several changes, one after another.
+func (d *draft) takesAll(sizes []int) bool {
+	bytes, largest := d.bytes, d.largest
+	for _, size := range sizes {
+		if size > smallChange && bytes >= maxRoundBytes-smallRoom || bytes-largest >= maxRoundBytes {
+			return false
+		}
+		bytes, largest = bytes+size, max(largest, size)
 	}
-	return len(d.entries) < maxRoundChanges && d.bytes-d.largest < maxRoundBytes
+	return len(d.entries)+len(sizes) <= maxRoundChanges
 }
 
 // A place is where a change is, or will be if its draft is committed.

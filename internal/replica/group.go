@@ -24,8 +24,9 @@ func hasGroup(q *request) bool {
 
 // A group is a run of one batch's changes with the same api.Submission.Group. It is guarded by the leader's mu.
 type group struct {
-	// changes and decisions are its part of the batch's.
+	// changes, prepared and decisions are its part of the batch's.
 	changes   []logged
+	prepared  []submission
 	decisions []decision
 	// held has the refusals of those that a hold covers. It is nil until the holds are read.
 	held map[entry.ID]error
@@ -45,7 +46,7 @@ func (b *pendingBatch) formGroups(batch []server.Submission) {
 			b.groups = append(b.groups, b.prepared[first].group)
 		}
 		g := b.prepared[first].group
-		g.changes, g.decisions, b.prepared[i].group = b.changes[first:i+1], b.decisions[first:i+1], g
+		g.changes, g.prepared, g.decisions, b.prepared[i].group = b.changes[first:i+1], b.prepared[first:i+1], b.decisions[first:i+1], g
 	}
 }
 
@@ -86,6 +87,9 @@ func (m *admitter) refusalInGroup(c logged, g *group) error {
 				g.refuseRest(g.held[member.id])
 			}
 		}
+		if m.awaitsNextRound(g) {
+			g.refuseRest(errOverloaded)
+		}
 		if g.refusal == nil {
 			m.cleared[g] = true
 		}
@@ -94,6 +98,17 @@ func (m *admitter) refusalInGroup(c logged, g *group) error {
 		return err
 	}
 	return g.refusal
+}
+
+// awaitsNextRound reports whether the draft would take only a part of g, and an empty one all of it. The caller holds m.mu.
+func (m *admitter) awaitsNextRound(g *group) bool {
+	var sizes []int
+	for i, member := range g.changes {
+		if _, placed := m.placeOf(member); !placed && g.decisions[i].Outcome == "" {
+			sizes = append(sizes, g.prepared[i].size)
+		}
+	}
+	return !m.next.takesAll(sizes) && new(draft).takesAll(sizes)
 }
 
 // endGroups lets a hold be confirmed, once no more of these groups can be admitted.

@@ -137,3 +137,40 @@ func TestOneHoldOfTheLockAdmitsAWholeGroup(t *testing.T) {
 		t.Errorf("a wide change's turn takes %d of its group's 3 changes, and allows the second %d reads", b.next, b.admissions[1].limit)
 	}
 }
+
+// Otherwise the rest would be sent again, and could meet a hold.
+func TestARoundThatIsNearlyFullTakesAGroupWholeOrNotAtAll(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	l := g.at(0).leader.Load()
+	const half = (maxRoundBytes - smallRoom) / 2
+	for name, c := range map[string]struct {
+		sizes    []int // of an upload, and then of a group's changes
+		admitted int
+	}{
+		"it fits":                   {[]int{half, half - 1, half}, 3},
+		"only the next round would": {[]int{half, half, half}, 1},
+		"no round would":            {[]int{0, half, half, half}, 3},
+	} {
+		var batch []server.Submission
+		var changes []logged
+		for i := range c.sizes {
+			batch = append(batch, g.fresh())
+			changes = append(changes, l.finder.submitted(batch[i].Change))
+		}
+		inGroup(1, batch[1:]...)
+		b := l.newPendingBatch(attempt{}, batch, changes, make([]bool, len(batch)))
+		for i, size := range c.sizes {
+			b.prepared[i].size = size
+		}
+		l.mu.Lock()
+		l.admitRun(t.Context(), b, len(batch), rules.FewReads)
+		l.restart(l.sealed, errNotLeading)
+		l.mu.Unlock()
+		for i, a := range b.admissions {
+			if isAdmitted := i < c.admitted; isAdmitted != (a.refusal == nil) || !isAdmitted && !undone(a.refusal).Busy {
+				t.Errorf("%s: change %d got %v, and the first %d should be admitted", name, i, a.refusal, c.admitted)
+			}
+		}
+	}
+}

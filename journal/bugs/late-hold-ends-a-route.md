@@ -30,7 +30,7 @@ A transfer drops every holding's record in its numbers, so the buyer's must foll
 
 ## Why the rest has no fix
 
-A group is one request's. Changes past its first 1,000 follow in later ones, which a hold can refuse (`TestKnownIssueAHoldPartsAGroupThatOverfillsARequest`). A group is also judged anew if a round is full partway, or is lost [while a wide change awaits its turn](outage-lets-a-hold-part-a-group.md).
+A group is one request's. Changes past its first 1,000 follow in later ones, which a hold can refuse (`TestKnownIssueAHoldPartsAGroupThatOverfillsARequest`). A group is also judged anew if a round fills or is lost [while a wide change awaits its turn](outage-lets-a-hold-part-a-group.md).
 
 The rules drop a sale's records, and take the buyer's only after it. Their number has no bound, and what a leader takes in or a round saves has one. So for some sale there is a moment at which it is saved, and a successor is known only to its sender. A hold that begins then has three choices:
 
