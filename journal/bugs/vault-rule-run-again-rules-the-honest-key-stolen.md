@@ -13,3 +13,5 @@ To resolve handles with no ruling was rejected, since that takes another replay 
 **Cost.** Under a ruling, such a holder's keys must be named by their digits.
 
 **Test.** `TestARuleThatIsRunAgainTakesAHandleForNoOtherKey`, seen failing. It stands in for the tester's script, which takes the second run's refusal for a failed set-up.
+
+**Is it as strict as the script?** Not at first, by the review of a model acting as tester: it did not check that the ruling stays the same, or names the thief's key. It does now, also after a run with that key's digits. It still has no kill and no recovery, and accepts a refusal where the script demanded status 0. The script with only that refusal allowed passes on the real programs, kill and recovery included. So it does without `--void`, and if a second stolen key added the thief's.
