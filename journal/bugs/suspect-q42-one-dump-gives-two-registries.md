@@ -18,3 +18,5 @@
 Having the import make the remark would change the manifests of real dumps, which would no longer come out as they went in.
 
 **Test of what is open.** `TestKnownIssueReconcilingMakesARemarkOfACountryThatAnImportKeeps`.
+
+**Tested since.** A registry of AFRINIC's delegated file exports two files that give its own manifest again. Imported without the delegated file, the made-up objects lose their source too, so the new registry exports them under its own name, where 0.13.0 kept `AFRINIC`. The report counts each dropped organisation under duplicates.
