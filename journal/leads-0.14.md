@@ -157,3 +157,5 @@ From a model that tested the operator's tools. None was repaired.
 - Read: 0.13.0 does not note that it delivered a seed. If it left documents unsent, a run of 0.14.0 without `--deliver` exits 0.
 - Read: `backup --to` a fresh ext4 mount point is refused for `lost+found`. Name a directory in it.
 - Untried: cuts and holes, disputes, irregular changes, a stolen custodian on live nodes, TLS, 40 witnesses, and a restore of a log of several segments.
+- A group is admitted under one hold of the lock, past the bound on new keys. What groups of 2,000 changes, or of enrolments, add to others' latency was not measured.
+- If a ruling voids a change of handle, `key:holder:HANDLE` may name another holder's key when `rule` is run again. This comes from reading, and was not run.
