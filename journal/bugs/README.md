@@ -736,6 +736,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ports-parallel-filters-are-dropped](ports-parallel-filters-are-dropped.md) | A script that built many filters at once had a third of them fail |
 | [postdated-sale-escapes-its-withdrawal](postdated-sale-escapes-its-withdrawal.md) | A postdated sale escapes a withdrawal from before a `watch`'s first run |
 | [power-loss-hides-open-round-from-recovery](power-loss-hides-open-round-from-recovery.md) | After a loss of power, the replicas' disks did not give a recovery their open round |
+| [probe-full-round-parts-a-group](probe-full-round-parts-a-group.md) | A full round parted a group, and a hold then refused its rest |
 | [proxy-body-limit-stops-all-writes](proxy-body-limit-stops-all-writes.md) | Behind nginx's defaults, one document over 1 MiB stopped all writes |
 | [prune-stuck-cutting-both-ends](prune-stuck-cutting-both-ends.md) | A pruning sync could not cut both ends of a record around a part inside another |
 | [pusher-reads-documents-past-its-deadline](pusher-reads-documents-past-its-deadline.md) | A push to a mirror read documents past its caller's deadline |
