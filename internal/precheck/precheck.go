@@ -3,7 +3,6 @@
 package precheck
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -49,8 +48,12 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 		return nil
 	}
 	const advice = "add --drop-assignments to \"change submit\", or withdraw it and draft it again"
-	if chosen := *cmp.Or(change.Assignments, new(0)); !op.KeepAssignments && loss.Assignments > chosen {
-		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: %s", loss.Assignments, chosen, advice)
+	switch {
+	case op.KeepAssignments || loss.Assignments == 0:
+	case change.Assignments == nil: // as in a notice's draft, since the log does not have what the signers saw
+		return fmt.Errorf("the transfer would drop %d assignment(s), and its draft does not say how many were meant to go: %s", loss.Assignments, advice)
+	case loss.Assignments > *change.Assignments:
+		return fmt.Errorf("the transfer would drop %d assignment(s), and its drafter chose that for %d: %s", loss.Assignments, *change.Assignments, advice)
 	}
 	// A holder's keys could keep an order out by writing again and again.
 	if len(loss.Unseen) > 0 && !signers.Quorum(c.Chain().Current(), signers.Of(change.Change)) {
