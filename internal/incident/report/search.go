@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
@@ -19,6 +20,8 @@ import (
 const (
 	maxSearched      = 30_000
 	maxSearchedBytes = 12 << 20
+	// partyBytes is the most that a holder's id adds to the page.
+	partyBytes = 26
 )
 
 //go:embed search.js
@@ -46,6 +49,8 @@ type searched struct {
 	Op      int    `json:"op"`
 	Logged  int    `json:"logged"`
 	Signers int    `json:"signers"`
+	// Parties are the short ids of the holders, which Says calls by their handles.
+	Parties []int `json:"parties,omitempty"`
 }
 
 func newSearch(c explain.Case) *search {
@@ -81,8 +86,14 @@ func newSearch(c explain.Case) *search {
 			if change.Range != nil {
 				row.Range = change.Range.String()
 			}
+			for _, id := range change.Parties {
+				row.Parties = append(row.Parties, shared(id.Short()))
+			}
+			if change.Op == entry.CodeEnrol.String() {
+				row.Parties = append(row.Parties, shared(change.ID.Short()))
+			}
 			s.Data.Changes = append(s.Data.Changes, row)
-			room -= max(len(row.Says)+len(signers), maxSearchedBytes/maxSearched)
+			room -= max(len(row.Says)+len(signers)+len(row.Parties)*partyBytes, maxSearchedBytes/maxSearched)
 		}
 	}
 	add(c.Quarantine, "")

@@ -7,7 +7,7 @@ const pageSize = 50;
 
 // address reads one number, as { bits, value }, where bits tells the three families apart.
 function address(text) {
-  if (/^as\d+$/.test(text)) return { bits: 0, value: BigInt(text.slice(2)) };
+  if (/^as\d+(\.\d+)?$/.test(text)) return { bits: 0, value: text.slice(2).split(".").map(BigInt).reduce((high, low) => (high << 16n) | low) };
   if (/^\d+(\.\d+){3}$/.test(text)) {
     const parts = text.split(".").map(BigInt);
     return parts.every((part) => part < 256n) ? { bits: 32, value: parts.reduce((sum, part) => (sum << 8n) | part) } : null;
@@ -21,7 +21,8 @@ function address(text) {
 // numbers reads a number, a prefix or a range, or returns null.
 function numbers(text) {
   const [, start, end, length] = /^([^-/]+)(?:-([^-/]+)|\/(\d+))?$/.exec(text.toLowerCase()) ?? [];
-  const first = start && address(start);
+  const isShort = length && /^\d+(\.\d+){0,2}$/.test(start);
+  const first = start && address(isShort ? `${start}.0.0.0`.split(".", 4).join(".") : start);
   const last = end ? address(end) : first;
   if (!first || !last || first.bits !== last.bits || length > first.bits) return null;
   const spare = length ? (1n << BigInt(first.bits - length)) - 1n : 0n;
@@ -30,22 +31,30 @@ function numbers(text) {
 
 const cells = (c) => [c.index, texts[c.logged], c.says, texts[c.signers], texts[c.outcome]];
 
-// test matches numbers by overlap, a whole key by the digits that are shown, and any other word as text.
+// test matches numbers by overlap, a key or a holder's id by its first 16 digits, and any other word as text.
+// A change's numbers are its range, and the AS numbers that it names, such as a route's origin.
 function test(word) {
   const sought = numbers(word);
   if (sought) {
     return (c) => {
-      c.numbers ??= numbers(c.range ?? "") ?? {};
-      return c.numbers.bits === sought.bits && c.numbers.first <= sought.last && sought.first <= c.numbers.last;
+      c.numbers ??= [c.range ?? "", ...(c.says.match(/\bAS\d+\b/gi) ?? [])].map(numbers).filter(Boolean);
+      return c.numbers.some((n) => n.bits === sought.bits && n.first <= sought.last && sought.first <= n.last);
     };
   }
-  const shown = /^[0-9a-f]{64}$/.test(word) ? word.slice(0, 16) : word;
-  return (c) => (c.text ??= cells(c).join("\n").toLowerCase()).includes(shown);
+  const name = word.replace(/^(holder|key):/, "");
+  const shown = /^[0-9a-f]{16,64}$/.test(name) ? name.slice(0, 16) : name;
+  return (c) => (c.text ??= cells(c).join("\n").toLowerCase()).includes(shown) || c.parties?.some((id) => texts[id] === shown);
+}
+
+// split cuts a query at its blanks, but for those inside a range.
+function split(query) {
+  const joined = (text, first, last) => (numbers(`${first}-${last}`) ? `${first}-${last}` : text);
+  return query.replace(/([^\s–-]+)\s*[–-]\s*([^\s–-]+)/g, joined).split(/\s+/).filter(Boolean);
 }
 
 function matching() {
   const [words, outcome, op, from, to] = fields.map((name) => form.elements[name].value);
-  const tests = words.toLowerCase().split(/\s+/).filter(Boolean).map(test);
+  const tests = split(words.toLowerCase()).map(test);
   return changes.filter(
     (c) =>
       (!outcome || texts[c.outcome] === outcome) && (!op || texts[c.op] === op) &&
