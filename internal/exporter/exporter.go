@@ -278,19 +278,19 @@ func (t *table) nameRegistries(otherwise string) {
 // nameHolders lets each holder have the names that it chose, if they fit both
 // formats and could stand for nobody else. Otherwise it goes by its id.
 func (t *table) nameHolders(s *state.State) {
-	handles, labels, inRows := map[string]int{}, map[string]int{}, t.idsInRows()
+	handles, labels, chosen := map[string]int{}, map[string]int{}, t.chosenIDs(s)
 	for id, h := range s.Holders() {
 		t.ids[id] = id.String()[:32]
-		for _, name := range []string{rules.FoldHandle(t.ids[id]), rules.FoldHandle(t.chosenID(h, inRows[id]))} {
+		for _, name := range []string{rules.FoldHandle(t.ids[id]), rules.FoldHandle(chosen[id])} {
 			handles[name]++
 			labels[name]++
 		}
-		if org := rules.FoldHandle(t.importedLabel(id, h)); org != rules.FoldHandle(t.chosenID(h, inRows[id])) {
+		if org := rules.FoldHandle(t.importedLabel(id, h)); org != rules.FoldHandle(chosen[id]) {
 			labels[org]++
 		}
 	}
 	for id, h := range s.Holders() {
-		if handle := t.chosenID(h, inRows[id]); importer.CheckID(handle) == nil && handles[rules.FoldHandle(handle)] == 1 {
+		if handle := chosen[id]; importer.CheckID(handle) == nil && handles[rules.FoldHandle(handle)] == 1 {
 			t.ids[id] = handle
 		}
 		t.orgs[id] = t.ids[id]
@@ -300,6 +300,26 @@ func (t *table) nameHolders(s *state.State) {
 		t.labelled[rules.FoldHandle(t.ids[id])] = id
 		t.labelled[rules.FoldHandle(t.orgs[id])] = id
 	}
+}
+
+// chosenIDs gives each holder its chosenID. A custody-id cannot change, so a mirrored holder
+// that has no rows gives up one which the old database has passed on to a holder that has some.
+func (t *table) chosenIDs(s *state.State) map[entry.HolderID]string {
+	chosen, hasRows, inUse, inRows := map[entry.HolderID]string{}, map[entry.HolderID]bool{}, map[string]bool{}, t.idsInRows()
+	for _, r := range t.rows {
+		hasRows[r.holder] = true
+	}
+	for id, h := range s.Holders() {
+		if chosen[id] = t.chosenID(h, inRows[id]); hasRows[id] {
+			inUse[rules.FoldHandle(chosen[id])] = true
+		}
+	}
+	for id, h := range s.Holders() {
+		if t.mirrored[id] && !hasRows[id] && inUse[rules.FoldHandle(chosen[id])] {
+			chosen[id] = h.Handle()
+		}
+	}
+	return chosen
 }
 
 // importedLabel is the key of the holder's organisation object in the import. Any editor

@@ -43,6 +43,7 @@ func (l *loader) restoreIDs(stored []StoredRow, paired map[string]*holder) {
 	for registry, rows := range byRegistry {
 		maps.Copy(oldIDs, l.oldIDsIn(registry, rows, orgs))
 	}
+	l.displace(oldIDs)
 	for i, row := range l.rows {
 		if id := oldIDs[row.holder]; id != "" && get(row.row, rpsl.FieldTail) != "" {
 			columns := row.row.Map()
@@ -55,6 +56,26 @@ func (l *loader) restoreIDs(stored []StoredRow, paired map[string]*holder) {
 	}
 }
 
+// displace adds another id for each holder whose own is restored to some other. It is made from the holder's
+// lowest row, so that a further run on the same files makes the same.
+func (l *loader) displace(oldIDs map[*holder]string) {
+	lowest := map[*holder]number.Range{}
+	restored := map[*holder]bool{}
+	for _, id := range oldIDs {
+		restored[l.holders[strings.ToUpper(id)]] = true
+	}
+	for _, row := range l.rows {
+		if h := row.holder; h != nil && restored[h] && oldIDs[h] == "" {
+			if known, ok := lowest[h]; !ok || row.Compare(known) < 0 {
+				lowest[h] = row.Range
+			}
+		}
+	}
+	for h, numbers := range lowest {
+		oldIDs[h] = "ID-" + entry.ImportedHolder(h.id+"|"+numbers.String()).Short()
+	}
+}
+
 // IsUnusual reports whether more of some things are gone than ordinary business takes. It allows one in twenty, about five times what
 // AFRINIC's holders lost in 566 days. In a small registry a few changes are more than that, so it also allows ten, but not most.
 func IsUnusual(gone, of int) bool { return gone > max(of/20, min(10, of/2), 1) }
@@ -63,13 +84,22 @@ func IsUnusual(gone, of int) bool { return gone > max(of/20, min(10, of/2), 1) }
 // since an earlier run on these very files may have brought in the others.
 func (l *loader) oldIDsIn(registry string, stored []StoredRow, orgs map[*holder]string) map[*holder]string {
 	since := slices.MinFunc(stored, func(a, b StoredRow) int { return cmp.Compare(a.Since, b.Since) }).Since
+	// An id stays only with some of its numbers. A producer that counts its holders gives it to the next when one leaves.
+	staying := map[*holder]bool{}
+	for _, row := range l.rows {
+		for _, old := range spans.Overlapping(stored, row.Range) {
+			if row.holder != nil && strings.EqualFold(row.holder.id, old.ID) {
+				staying[row.holder] = true
+			}
+		}
+	}
 	var departed []StoredRow
-	staying, oldest, anOldestStays := map[*holder]bool{}, map[string]bool{}, false
+	oldest, anOldestStays := map[string]bool{}, false
 	for _, row := range stored {
-		if h := l.holders[strings.ToUpper(row.ID)]; h == nil {
+		if !staying[l.holders[strings.ToUpper(row.ID)]] {
 			departed = append(departed, row)
 		} else {
-			staying[h], anOldestStays = true, anOldestStays || row.Since == since
+			anOldestStays = anOldestStays || row.Since == since
 		}
 		if row.Since == since {
 			oldest[row.ID] = true
@@ -82,6 +112,9 @@ func (l *loader) oldIDsIn(registry string, stored []StoredRow, orgs map[*holder]
 	for _, id := range oldIDs {
 		if oldest[id] {
 			renamed++
+		}
+		if len(oldIDs) <= 2 && l.holders[strings.ToUpper(id)] != nil { // two holders may well have exchanged their numbers
+			return nil
 		}
 	}
 	// A few holders may well have sold everything.

@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/importer"
 	"meridian.example/cadastre/internal/rpsl"
 	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/rules"
@@ -29,6 +30,8 @@ type holders struct {
 	independent, abroad map[entry.HolderID]bool
 	// unknown is the holder for fields.UnknownRegistry, once there is one.
 	unknown entry.HolderID
+	// beforeFreeing has the last write to each holder that freeMovedIDs has renamed.
+	beforeFreeing map[entry.HolderID]rules.Write
 }
 
 // matchHolders enrols the holders that are new.
@@ -36,6 +39,7 @@ func matchHolders(t *trial, d *dump) *holders {
 	h := &holders{
 		t: t, custodians: rules.Custodians(t), matched: map[entry.HolderID]entry.HolderID{entry.Pool: entry.Pool},
 		labels: map[entry.HolderID]string{}, independent: map[entry.HolderID]bool{}, abroad: map[entry.HolderID]bool{},
+		beforeFreeing: map[entry.HolderID]rules.Write{},
 	}
 	inDump := h.match(d)
 	for id, holder := range t.Holders() {
@@ -64,7 +68,8 @@ func matchHolders(t *trial, d *dump) *holders {
 }
 
 // match pairs the dump's holders with the registry's, one to one, and returns those of the registry that it has paired. A holder that keeps its id and
-// some of its numbers is the same, whatever its organisation. Next it goes by identity, since a member may have changed its handle, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
+// some of its numbers is the same, whatever its organisation. Next it goes by identity, since a member may have changed its handle,
+// then by a key that is kept with some numbers, since an id may have been another's, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
 func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 	taken = map[entry.HolderID]bool{entry.Pool: true}
 	pairBy := func(candidate func(entry.Imported) entry.HolderID) {
@@ -95,9 +100,16 @@ func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 			byKey[rules.FoldHandle(holder.Fields.Get(rpsl.FieldOrganisation))] = id
 		}
 	}
-	staying := h.keepingIDs(d)
+	staying := h.keeping(d, entry.FieldHandle, func(row importer.StoredRow) string { return row.ID })
+	withKey := h.keeping(d, rpsl.FieldOrganisation, func(row importer.StoredRow) string {
+		if byKey[rules.FoldHandle(row.Org)] != row.Holder {
+			return ""
+		}
+		return row.Org
+	})
 	pairBy(func(item entry.Imported) entry.HolderID { return staying[item.Holder] })
 	pairBy(func(item entry.Imported) entry.HolderID { return item.Holder })
+	pairBy(func(item entry.Imported) entry.HolderID { return withKey[item.Holder] })
 	pairByField(entry.FieldHandle, byRowID)
 	pairByField(entry.FieldHandle, byOldID)
 	pairByField(entry.FieldHandle, byHandle)
@@ -116,15 +128,15 @@ func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 	return taken
 }
 
-// keepingIDs gives the registry's holder for each of the dump's that has one of its rows, under the same id.
-func (h *holders) keepingIDs(d *dump) map[entry.HolderID]entry.HolderID {
-	ids, staying := map[entry.HolderID]string{}, map[entry.HolderID]entry.HolderID{}
+// keeping gives the registry's holder for each of the dump's that has one of its rows, and that row's name in a field.
+func (h *holders) keeping(d *dump, field string, nameOf func(importer.StoredRow) string) map[entry.HolderID]entry.HolderID {
+	names, staying := map[entry.HolderID]string{}, map[entry.HolderID]entry.HolderID{}
 	for _, item := range d.holders {
-		ids[item.Holder] = item.Fields.Map()[entry.FieldHandle]
+		names[item.Holder] = item.Fields.Map()[field]
 	}
 	for _, row := range h.t.exported {
 		for _, held := range spans.Overlapping(d.holdings, row.Range) {
-			if strings.EqualFold(ids[held.holder], row.ID) {
+			if name := names[held.holder]; name != "" && strings.EqualFold(name, nameOf(row)) {
 				staying[held.holder] = row.Holder
 			}
 		}
@@ -169,17 +181,56 @@ func isFoundOnlyByHandle(id entry.HolderID, holder rules.Holder, key string) boo
 	return strings.EqualFold(holder.Handle(), key) && id != entry.ImportedOrganisation(key)
 }
 
+func rename(id entry.HolderID, handle string) entry.Op {
+	return &entry.SetFields{Holder: id, Fields: entry.Fields{}.With(entry.FieldHandle, handle)}
+}
+
+// freeMovedIDs makes up a handle for each custodial holder whose own is an id that the dump has given to another.
+// If the dump has that holder too, describe gives it its next.
+func (h *holders) freeMovedIDs(d *dump) {
+	for _, item := range d.holders {
+		id, exists := h.matched[item.Holder]
+		if !exists || h.independent[id] {
+			continue
+		}
+		for _, other := range slices.Clone(h.t.HoldersByHandle(item.Fields.Map()[entry.FieldHandle])) {
+			holder, _ := h.t.Holder(other)
+			if other == id || other == entry.Pool || h.independent[other] || h.abroad[other] || isFoundOnlyByHandle(other, holder, holder.Fields.Get(rpsl.FieldOrganisation)) {
+				continue
+			}
+			h.beforeFreeing[other] = lastWrite(holder)
+			h.t.do(rename(other, "ID-"+other.Short()))
+		}
+	}
+}
+
+// handleOf returns the handle for a holder that has no custody-id. That is its id in the dump, or else its organisation's
+// key, under which an export reads the id from its rows. That is no way out if another holder goes by the id.
+func (h *holders) handleOf(id entry.HolderID, holder rules.Holder, wanted map[string]string) string {
+	inDump, key := wanted[entry.FieldHandle], wanted[rpsl.FieldOrganisation]
+	if isFoundOnlyByHandle(id, holder, key) {
+		return holder.Handle()
+	}
+	if key != "" && !h.independent[id] && len(h.t.HoldersByHandle(inDump)) == 0 && h.t.refusesHandle(id, inDump) {
+		return key
+	}
+	return inDump
+}
+
 // stateIDs has the dump's rows state their id, if neither the custody-id nor the handle of their holder can. An export then takes it from there.
 func (h *holders) stateIDs(d *dump) {
 	unplaced := map[entry.HolderID]string{}
 	for _, item := range d.holders {
-		id, wanted := h.matched[item.Holder], item.Fields.Map()
-		holder, _ := h.t.Holder(id)
-		fixed := holder.Fields.Get(fields.CustodyID)
-		if fixed == "" && isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation]) {
-			fixed = holder.Handle()
+		id, exists := h.matched[item.Holder]
+		if !exists {
+			continue
 		}
-		if fixed != "" && fixed != wanted[entry.FieldHandle] {
+		holder, _ := h.t.Holder(id)
+		wanted, fixed := item.Fields.Map(), holder.Fields.Get(fields.CustodyID)
+		if fixed == "" {
+			fixed = h.handleOf(id, holder, wanted)
+		}
+		if fixed != wanted[entry.FieldHandle] {
 			unplaced[item.Holder] = wanted[entry.FieldHandle]
 		}
 	}
@@ -243,7 +294,10 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			continue
 		}
 		holder, _ := h.t.Holder(id)
-		last := lastWrite(holder)
+		last, isFreed := h.beforeFreeing[id]
+		if !isFreed {
+			last = lastWrite(holder)
+		}
 		stored, wanted := holder.Fields.Map(), item.Fields.Map()
 		edits := difference(stored, admissible(wanted, stored))
 		delete(edits, fields.Custody)
@@ -265,11 +319,16 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 		if slices.ContainsFunc([]string{rpsl.FieldOrganisation, "org-name", abuseMailbox}, func(field string) bool { return stored[field] != "" && wanted[field] == "" }) {
 			h.t.plan.Losses.noteMissing("holder "+h.name(id), last)
 		}
-		handles := []string{wanted[entry.FieldHandle]}
-		if stored[fields.CustodyID] != "" {
-			handles = handlesFor(wanted)
+		handles := handlesFor(wanted)
+		if stored[fields.CustodyID] == "" {
+			handles = []string{h.handleOf(id, holder, wanted)}
 		}
-		if !slices.Contains(handles, holder.Handle()) && !isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation]) {
+		renames := !slices.Contains(handles, holder.Handle()) && !isFoundOnlyByHandle(id, holder, wanted[rpsl.FieldOrganisation])
+		if renames && len(handles) == 1 && h.t.refusesHandle(id, handles[0]) {
+			h.t.do(rename(id, handles[0])) // to be refused alone, without the other fields
+			renames = false
+		}
+		if renames {
 			h.withFreeHandle(handles, func(handle string) entry.Op {
 				edits[entry.FieldHandle] = handle
 				return &entry.SetFields{Holder: id, Fields: entry.NewFields(edits)}

@@ -109,6 +109,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, keys [
 	disputed, moved := moveNumbers(t, holders, d.holdings, past)
 	t.plan.Moves, t.hasMoved = len(t.plan.Steps), true
 	refusedMoves := len(t.refused)
+	holders.freeMovedIDs(d)
 	holders.stateIDs(d)
 	t.listRows(d, past.ImportedRows())
 	(&recordWriter{t, holders, disputed, moved, d.holdings}).run(s, d)
@@ -146,6 +147,13 @@ func (t *trial) try(op entry.Op) (entry.ID, error) {
 // actOf places a change next in the log.
 func (t *trial) actOf(c *entry.Change, signers int) *rules.Act {
 	return &rules.Act{Index: t.index, ID: c.ID(), Context: c.Context, Stamp: c.Stamp, Op: c.Op, Signers: t.keys[:signers]}
+}
+
+// refusesHandle reports whether a leader would refuse a holder this handle. It adds nothing to the plan.
+func (t *trial) refusesHandle(id entry.HolderID, handle string) bool {
+	change := t.plan.drafter.Draft(rename(id, handle))[0]
+	refusal, ok := errors.AsType[*rules.Refusal](rules.Admit(t.Txn, t.actOf(change.Change, len(t.keys)), t.now))
+	return ok && refusal.Code == rules.RefusedHandle
 }
 
 func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
