@@ -159,3 +159,12 @@ From a model that tested the operator's tools. None was repaired.
 - Untried: cuts and holes, disputes, irregular changes, a stolen custodian on live nodes, TLS, 40 witnesses, and a restore of a log of several segments.
 - A group is admitted under one hold of the lock, past the bound on new keys. What groups of 2,000 changes, or of enrolments, add to others' latency was not measured.
 - If a ruling voids a change of handle, `key:holder:HANDLE` may name another holder's key when `rule` is run again. This comes from reading, and was not run.
+
+## Clients and connectors
+
+From a model that tested those, and one that fixed its finds.
+
+- Seen: a notice's draft of a `record create --replace` exits 1 until `change submit` has that flag too.
+- Seen: a cache before cosigners also keeps `/clock`, `/retained` and `/erasures`. No harm was shown.
+- Read: `reconcile` gives a newcomer the holder that has left, if it has that one's id.
+- Untried: `.tmp-*` files in `--feeds` after a kill; StayRTR and BIRD on live feeds; HAProxy's retries of a POST; the first watch's interim on a long log; notices after a member's key is stolen; the Go client's load.
