@@ -6,6 +6,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | Entry | What went wrong |
 |---|---|
 | [256-checkpoints-still-force-a-round](256-checkpoints-still-force-a-round.md) | After 256 checkpoints, a round that no witness signed was again the only choice |
+| [a-notices-draft-is-said-to-have-chosen-none](a-notices-draft-is-said-to-have-chosen-none.md) | A notice's draft of a sale was said to have chosen to drop no assignment |
 | [absent-extent-gets-a-give-up](absent-extent-gets-a-give-up.md) | A proxy's 404 for one path got a saved round offered for giving up |
 | [adoption-hides-what-fell-of-pages](adoption-hides-what-fell-of-pages.md) | After an adoption of version 7, a recovery did not know which set had which page |
 | [allocations-grow-a-record-without-bound](allocations-grow-a-record-without-bound.md) | Sparse allocations grew the pool's record until its members' lookups failed |
@@ -213,7 +214,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [depot-recovery-revives-a-retired-custodian](depot-recovery-revives-a-retired-custodian.md) | A recovery gave a retired custodian's key its power back |
 | [depot-voided-erasure-spoils-every-backup](depot-voided-erasure-spoils-every-backup.md) | An erasure that was passed on and then voided keeps every sign of loss on |
 | [desk-cache-before-witnesses-hides-an-epoch](desk-cache-before-witnesses-hides-an-epoch.md) | A stock cache before witnesses or mirrors hid a fence and a new epoch |
+| [desk-freed-id-stops-a-holders-reconciling](desk-freed-id-stops-a-holders-reconciling.md) | An id that another holder once had stopped a holder's reconciling |
 | [desk-moved-id-names-the-wrong-holder](desk-moved-id-names-the-wrong-holder.md) | An id that a dump had moved named its former holder |
+| [desk-report-search-misses-changes](desk-report-search-misses-changes.md) | The report's search left out undone changes |
 | [disk-and-many-checkpoints-drop-a-sale](disk-and-many-checkpoints-drop-a-sale.md) | A saved sale on a mirror's disk is still given up after 3,600 checkpoints |
 | [disk-backup-lacks-older-verdicts](disk-backup-lacks-older-verdicts.md) | A backup silently left out an earlier recovery's verdicts |
 | [disk-blocked-command-ignores-signals](disk-blocked-command-ignores-signals.md) | A command that waited in `open` or `flock` could not be stopped |
@@ -997,6 +1000,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [seven-excepted-large-set-falls-with-its-pages](seven-excepted-large-set-falls-with-its-pages.md) | A large set change that was ruled genuine still fell, with its pages |
 | [seven-jsonl-export-drops-every-set](seven-jsonl-export-drops-every-set.md) | Under version 7 the JSON export had no AS sets |
 | [seven-set-change-in-doubt-at-the-adoption-never-settles](seven-set-change-in-doubt-at-the-adoption-never-settles.md) | A set change that was in doubt at the adoption of version 7 was never settled |
+| [shifted-ids-count-as-sales](shifted-ids-count-as-sales.md) | Ids that shifted among holders counted as sales |
 | [short-source-turns-a-hole-into-a-branch](short-source-turns-a-hole-into-a-branch.md) | A junk copy that ends in a damaged block turns that block's loss into the loss of the whole log after it |
 | [sign-forgets-a-failed-check](sign-forgets-a-failed-check.md) | `trustee sign` signed a record that the check had called wrong |
 | [signed-040-record-does-not-complete](signed-040-record-does-not-complete.md) | `recover` stopped on a record of release 0.4.0 whose head the answers exclude |
