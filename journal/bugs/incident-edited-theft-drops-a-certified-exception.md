@@ -14,4 +14,4 @@ To add the exceptions silently was rejected: up to 0.13.0, taking one out of the
 
 **Test.** `TestATheftThatIsDatedBackInTheFileUndoesNoCertifiedExceptionUnasked`, seen failing.
 
-**The model's recoveries** met this refusal, and their harness now names the exceptions and runs again. By the review of a model acting as tester, that is slightly less strict than before. The certificate and the seed are still held to the model, and a refusal that naming does not end still fails. But the model is not asked whether the refusal was due, and the harness changes the random ruling, so no recovery there drops a certified exception any more. One of the 30 recoveries of the usual seeds takes this path.
+**The model's recoveries** met this refusal. Their harness first just named the exceptions and ran again (53ea216b), which a model acting as tester judged less strict: the reference model was not asked whether the refusal was due. Now it is asked, and the changes are then voided by name, so that they fall as before. That found [a false refusal](model-ruling-refused-for-what-had-fallen.md).

@@ -221,7 +221,7 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 		return nil
 	}
 	return cmp.Or(a.Draft.RefuseUnknownKeys(a.Chain, r.Replay), ruling.RefuseVoidedCopies(r.Findings.Ruling, r.Replay),
-		ruling.RefuseUndoneExceptions(a.Chain.Effects(), r.Findings), ruling.RefuseUnexceptedPages(r.Findings))
+		ruling.RefuseUndoneExceptions(a.Chain.Effects(), r.Findings, r.certified), ruling.RefuseUnexceptedPages(r.Findings))
 }
 
 func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {

@@ -23,6 +23,12 @@ func (f *Findings) Chain() *trust.Chain {
 	return chain
 }
 
+// IsAsIn reports whether an earlier quarantine set aside just as much of the change.
+func (c *Change) IsAsIn(earlier verdict.Finder) bool {
+	was := earlier.Find(c.Index)
+	return was != nil && slices.Equal(was.Skipped, c.Skipped)
+}
+
 // AddPeople adds what people ask first: which verdicts are new, whose the keys
 // are, and who is left without one. certified is the earlier quarantine, or nil.
 func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verdict.Store) {
@@ -47,8 +53,7 @@ func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verd
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
 		if c.Index < recovered {
-			was := earlier.Find(c.Index)
-			c.Earlier = was != nil && slices.Equal(was.Skipped, c.Skipped)
+			c.Earlier = c.IsAsIn(earlier)
 		}
 		for _, id := range c.Parties {
 			concerned[id] = true

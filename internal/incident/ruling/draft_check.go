@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // refuseOpenRanges refuses a well-formed ruling in which a range lacks "first", which would read as entry 0.
@@ -96,14 +97,15 @@ func checkTheft(theft DraftTheft, tree *stitch.Tree) error {
 
 // RefuseUndoneExceptions refuses a ruling that undoes, without naming it, a change which an earlier recovery excepted
 // from the theft of the same key. Each ruling's theft counts by itself, and a file does not show whether an exception was forgotten.
-func RefuseUndoneExceptions(epochs []rules.Epoch, f *findings.Findings) *findings.Refusal {
+func RefuseUndoneExceptions(epochs []rules.Epoch, f *findings.Findings, certified *verdict.Store) *findings.Refusal {
 	for _, theft := range f.Ruling.Stolen {
+		earlier := certified.Finder()
 		var undone []uint64
 		for _, index := range certifiedExceptions(epochs, theft.Key) {
 			if index < theft.From || slices.Contains(theft.Except, index) || slices.ContainsFunc(f.Ruling.Void, func(v rules.Void) bool { return v.Index == index }) {
 				continue
 			}
-			if c := f.Skipped(index); c != nil && !c.Earlier {
+			if c := f.Skipped(index); c != nil && !c.IsAsIn(earlier) {
 				undone = append(undone, index)
 			}
 		}

@@ -141,18 +141,23 @@ func (s *site) acceptableRuling() *ruling.Draft {
 			return !slices.Contains(model.ParseChange(s.Entries[index]).Signers(), model.Key(t.Key))
 		})
 	}
-	// A void takes the later copies of its change, which the ruling must then name too.
-	for _, v := range r.Void {
-		for _, index := range s.logged {
-			later := rules.Void{Index: index, ID: v.ID}
-			if index > v.Index && model.ParseChange(s.Entries[index]).ID == model.Hash(v.ID) && !slices.Contains(r.Void, later) {
-				r.Void = append(r.Void, later)
-			}
-		}
-	}
+	r.Void = s.withLaterCopies(r.Void)
 	draft := ruling.DraftOf(r)
 	draft.Irregular = findings.Keep
 	return &draft
+}
+
+// withLaterCopies adds the later copies of voided changes. A void takes those, so the ruling must name them too.
+func (s *site) withLaterCopies(voids []rules.Void) []rules.Void {
+	for _, v := range voids {
+		for _, index := range s.logged {
+			later := rules.Void{Index: index, ID: v.ID}
+			if index > v.Index && model.ParseChange(s.Entries[index]).ID == model.Hash(v.ID) && !slices.Contains(voids, later) {
+				voids = append(voids, later)
+			}
+		}
+	}
+	return voids
 }
 
 func (s *site) options(a audit.Auditor, ledgers string) recovery.Options {

@@ -3,12 +3,10 @@ package modeltest
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -29,12 +27,8 @@ type revival struct {
 // runReviving runs a recovery. If that is refused for the changes that its ruling
 // revives, it lets them stand as an operator would, runs it again, and returns them.
 func (s *site) runReviving(o recovery.Options) (listed revival) {
+	s.voidDroppedExceptions(o)
 	_, err := recovery.Run(s.Context(), o)
-	// A random theft may leave out an earlier recovery's exceptions. Naming them must end that refusal.
-	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.UnmatchedRuling && strings.Contains(refusal.Reason, "certified as genuine") {
-		o.Ruling.KeepCertified(s.chain.Effects(), rules.Ruling{})
-		_, err = recovery.Run(s.Context(), o)
-	}
 	// To keep irregular changes covers only those that an audit has listed, as this refusal's has.
 	if refusal, ok := errors.AsType[*findings.Refusal](err); ok && refusal.Cause == findings.UndecidedIrregular {
 		_, err = recovery.Run(s.Context(), o)
