@@ -586,6 +586,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [mirror-serves-a-padded-checkpoint](mirror-serves-a-padded-checkpoint.md) | Anyone could pad a mirror's served checkpoint to 2 MB |
 | [mirror-with-dead-round-never-rejoins](mirror-with-dead-round-never-rejoins.md) | A mirror that held a long unsaved round never rejoined the log |
 | [model-cosigned-details-half-an-order](model-cosigned-details-half-an-order.md) | Details that their own key and the trustees signed ranked as an order, and were not marked as one |
+| [model-ruling-refused-for-what-had-fallen](model-ruling-refused-for-what-had-fallen.md) | A ruling was refused for changes that an earlier recovery had set aside |
 | [monitor-blind-to-slow-witnesses](monitor-blind-to-slow-witnesses.md) | Witnesses that always took over 2 s blinded the monitor |
 | [monitor-misses-upkeep-of-all-witnesses](monitor-misses-upkeep-of-all-witnesses.md) | A monitor stayed in the old epoch after an upkeep replaced all the witnesses |
 | [monitor-slow-clock-delays-its-warning](monitor-slow-clock-delays-its-warning.md) | A slow clock delayed the monitor's warning that the registry had stopped |
