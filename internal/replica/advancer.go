@@ -92,7 +92,11 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	i := l.find(rd.from)
 	switch {
 	case a.trail.leftBehind(rd.from, l) || l.find(rd.to) >= 0:
-		return a.keepDocuments(rd, l.base())
+		err := a.keepDocuments(rd, l.base())
+		if durable.IsFull(err) && (a.hasMirrors() || a.surveyor.newest(ctx, nil).hasSoundMajority(a.group, rd.to.Size)) {
+			return nil // The archive fetches them later, perhaps into the room that a compaction now frees.
+		}
+		return err
 	case i < 0 && rd.from.Size == l.base().size():
 		return invalid(rd.from.Size, "the round does not extend the saved checkpoint")
 	case i < 0:
@@ -139,14 +143,10 @@ func (a *advancer) keepDocuments(rd *round, saved *sealedState) error {
 	if len(rd.documents) == 0 || rd.to.Size > saved.size() || !startsWith(a.archive.Log, rd.to) {
 		return nil
 	}
-	err := a.archive.Documents.Put(slices.DeleteFunc(rd.documents, func(d document.Document) bool {
+	return a.archive.Documents.Put(slices.DeleteFunc(rd.documents, func(d document.Document) bool {
 		i := d.Index - rd.from.Size
 		return i >= uint64(len(rd.entries)) || !d.Matches(d.Data) || a.archive.Erasures().Withholds(d.Key, rd.entries[i])
 	})...)
-	if durable.IsFull(err) && a.hasMirrors() { // The archive fetches them later, perhaps into the room that a compaction now frees.
-		return nil
-	}
-	return err
 }
 
 // chainOf returns the chain that ends with the epoch of a round that starts at place i.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/entry"
@@ -32,7 +31,6 @@ type aheadEraser struct {
 	archive  *archive.Archive
 	surveyor *surveyor
 	dropped  *droppedRounds
-	cramped  *atomic.Bool
 	group    *peer.Group
 	web      *http.Client
 	log      *slog.Logger
@@ -47,14 +45,14 @@ type aheadEraser struct {
 }
 
 func (r *Replica) newAheadEraser() *aheadEraser {
-	return &aheadEraser{progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, cramped: &r.cramped, group: r.group, web: r.web, log: r.log}
+	return &aheadEraser{progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, group: r.group, web: r.web, log: r.log}
 }
 
 func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 	disk := &roomProbe{write: func() error { return durable.CheckRoom(e.archive.Dir, 64<<10) }}
 	for hadRoom := time.Now(); sleep.For(ctx, 2*time.Second); {
 		isStuck := e.stale() || node.Status().Role == "joining"
-		if isFull := isStuck && disk.isFull() || node.LacksRoom() || e.cramped.Load(); !isFull {
+		if isFull := isStuck && disk.isFull() || node.LacksRoom(); !isFull {
 			e.state, e.brought, e.asked, hadRoom = nil, nil, nil, time.Now()
 			continue
 		}
@@ -76,7 +74,7 @@ func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) error {
 	failures := errors.Join(e.follow(ctx, o), e.erase())
 	// Only while the others save without this replica can they spare its Raft log. A leader that serves does not
 	// show that, since a full replica can still have room to acknowledge its rounds.
-	if o.served >= e.savedSize() && o.sound > e.group.Size()/2 {
+	if o.served >= e.savedSize() && o.hasSoundMajority(e.group, 0) {
 		failures = errors.Join(failures, node.DiscardLogIf(func(file []byte) bool { return namesAny(file, e.archive.Documents.Listed()) }))
 	}
 	return failures

@@ -40,7 +40,7 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	followTo := func(saved savedChange) (inPack, inRaftLog bool) {
 		g.eventually("it follows the erasure", func() bool {
 			o := r.surveyor.newest(t.Context(), nil)
-			return o != nil && o.served > uint64(saved.index) && o.sound == 2 && eraser.pass(t.Context(), node) == nil && eraser.edge.Size() > uint64(saved.index)
+			return o != nil && o.served > uint64(saved.index) && len(o.sound) == 2 && eraser.pass(t.Context(), node) == nil && eraser.edge.Size() > uint64(saved.index)
 		})
 		file, _ := os.ReadFile(wal)
 		return r.archive.Documents.OnDisk(erased), bytes.Contains(file, details)
@@ -69,7 +69,7 @@ func TestReplicaThatCannotStoreAnErasureCarriesItOut(t *testing.T) {
 	}
 	g.eventually("the leader answers", func() bool {
 		o := r.surveyor.newest(t.Context(), nil)
-		return o != nil && o.sound > 0 && eraser.pass(t.Context(), node) == nil
+		return o != nil && len(o.sound) > 0 && eraser.pass(t.Context(), node) == nil
 	})
 	if _, err := os.Stat(wal); err != nil {
 		t.Errorf("it deletes a log that the leader depends on: %v", err)
@@ -157,6 +157,8 @@ func TestADocumentThatDoesNotFitKeepsNoErasedDataInARaftLog(t *testing.T) {
 			g.eventually("it has joined", func() bool { return g.at(2).raftStatus().Applied > 0 })
 			large, details := entry.NewDocument(bytes.Repeat([]byte("an office"), 5000)), entry.NewDocument([]byte("a home address"))
 			g.save(0, g.enrol("OTHER", large))
+			commit := max(g.at(0).raftStatus().Commit, g.at(1).raftStatus().Commit)
+			g.eventually("it goes on, since others have the document", func() bool { return g.at(2).raftStatus().Applied >= commit })
 			acme := g.save(0, g.enrol("ACME", details))
 			isInRaftLog := func() bool {
 				file, _ := os.ReadFile(filepath.Join(g.data(2), "raft", "wal"))
@@ -165,9 +167,6 @@ func TestADocumentThatDoesNotFitKeepsNoErasedDataInARaftLog(t *testing.T) {
 			g.eventually("its Raft log has the document", isInRaftLog)
 			g.save(0, g.sign(&entry.Erase{Holder: acme.Change.ID(), Index: uint64(acme.index), Document: details.Hash()}, testKey("ACME")))
 			g.eventually("the document leaves the Raft log", func() bool { return !isInRaftLog() })
-			if hasMirror {
-				g.eventually("it goes on", func() bool { return !g.at(2).isStuck() })
-			}
 		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/internal/replica/consensus"
 	"meridian.example/cadastre/internal/replica/lead"
@@ -24,13 +23,11 @@ var errUnknownCommand = errors.New("a command from the leader is in an unknown f
 // Apply keeps trying until the command is carried out, since skipping one is not an option.
 func (m machine) Apply(ctx context.Context, command []byte) error {
 	defer m.trouble.Store(nil)
-	defer m.cramped.Store(false)
 	for {
 		err := m.advancer.apply(ctx, command)
 		if err == nil || isFinal(err) {
 			return err
 		}
-		m.cramped.Store(durable.IsFull(err))
 		if m.trouble.Swap(new(err.Error())) == nil {
 			m.log.Warn("cannot apply the leader's command yet", "cause", err)
 		}

@@ -13,6 +13,7 @@ import (
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/bounded"
 	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/peer"
 	"meridian.example/cadastre/trust"
 )
 
@@ -37,8 +38,13 @@ type offer struct {
 	from uint64
 	// served is the size of the newest checkpoint that a serving peer showed, this or an older one, or else 0.
 	served uint64
-	// sound counts the peers that serve and are not stuck.
-	sound int
+	// sound has the saved size of each peer that serves and is not stuck.
+	sound []uint64
+}
+
+// hasSoundMajority reports whether a majority without this replica is sound, and has saved size entries. The offer may be nil.
+func (o *offer) hasSoundMajority(group *peer.Group, size uint64) bool {
+	return o != nil && len(slices.DeleteFunc(slices.Clone(o.sound), func(saved uint64) bool { return saved < size })) > group.Size()/2
 }
 
 func (c *cosigned) number() checkpoint.Number {
@@ -86,7 +92,7 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 	var mu sync.Mutex
 	var best *offer
 	var served uint64
-	var sound int
+	var sound []uint64
 	consider := func(c claim, from uint64) {
 		o, err := v.verify(c, from)
 		mu.Lock()
@@ -96,7 +102,7 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 		}
 		served = max(served, o.served)
 		if c.Serving && !c.Stuck {
-			sound++
+			sound = append(sound, c.Note.Size)
 		}
 		if best == nil || best.number().Less(o.number()) {
 			best = o

@@ -101,7 +101,6 @@ type Replica struct {
 
 	progress
 	trouble   atomic.Pointer[string]     // why the line cannot advance, if it cannot
-	cramped   atomic.Bool                // that is for lack of room
 	holdsCopy atomic.Pointer[holds.Copy] // the pause and the holds, as Raft has them
 
 	node   atomic.Pointer[consensus.Node]

@@ -8,6 +8,6 @@
 
 **Fix.** With mirrors it does not wait, and the archive fetches the document later. Without them it waits, but a replica that has no room to apply a command counts as full.
 
-**Cost.** With no mirrors such a replica still applies nothing until it gets room or deletes its log. It serves what it catches up with.
+**Cost.** With no mirrors such a replica still applies nothing until it gets room or deletes its log. It serves what it catches up with. Counting it as full [stopped writes, and was replaced](snap-cramped-replica-deletes-its-log-and-cannot-rejoin.md).
 
 **Test.** `TestADocumentThatDoesNotFitKeepsNoErasedDataInARaftLog`, on a tmpfs, seen failing both ways.
