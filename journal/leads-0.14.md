@@ -168,3 +168,9 @@ From a model that tested those, and one that fixed its finds.
 - Seen: a cache before cosigners also keeps `/clock`, `/retained` and `/erasures`. No harm was shown.
 - Read: `reconcile` gives a newcomer the holder that has left, if it has that one's id.
 - Untried: `.tmp-*` files in `--feeds` after a kill; StayRTR and BIRD on live feeds; HAProxy's retries of a POST; the first watch's interim on a long log; notices after a member's key is stolen; the Go client's load.
+## Raft logs on full disks
+
+From a model that tested the repairs of those.
+
+- Read: a replica that has deleted its Raft log may have no room for a large round that its peer's log still has. If the leader dies before that is compacted, three replicas save nothing until it gets room.
+- Read: a replica that learns of an erasure after its start, and before it applies that document's round, is given a blank for the round. With no mirrors, its copy of the round's other documents then goes at the next compaction.

@@ -149,6 +149,18 @@ func (a *advancer) keepDocuments(rd *round, saved *sealedState) error {
 	})...)
 }
 
+// salvage is keepDocuments for a log that Raft gives up. It needs no a.mu, since it touches only what is saved.
+func (a *advancer) salvage(snapshot []byte, commands [][]byte) {
+	if a.hasMirrors() {
+		return
+	}
+	for _, rd := range roundsIn(append(readList(new(codec.NewReader(snapshot))), commands...)) {
+		if err := a.keepDocuments(rd, a.line.Load().base()); err != nil {
+			a.log.Warn("cannot store the documents in a Raft log that is being replaced", "first_entry", rd.from.Size, "cause", err)
+		}
+	}
+}
+
 // chainOf returns the chain that ends with the epoch of a round that starts at place i.
 func (a *advancer) chainOf(ctx context.Context, l line, i int, rd *round) (*trust.Chain, error) {
 	if len(rd.record) == 0 {

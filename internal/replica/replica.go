@@ -297,6 +297,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Replacements: r.surveyor.witnessedReplacements,
 		Blanker:      blanker{erased: r.archive.Documents.Erased, stored: r.persister.storedTree},
+		Salvage:      r.advancer.salvage,
 		Overloaded:   r.outbox.isOverloaded,
 		Pressed:      func() bool { return r.roundTimes.Load().Pressed() },
 	})

@@ -23,10 +23,3 @@ func TestKnownIssueAFullMajorityKeepsErasedData(t *testing.T) {
 		"second-two-full-replicas-keep-erased-data",
 	)
 }
-
-func TestKnownIssueASnapshotDropsTheLastCopyOfADocument(t *testing.T) {
-	t.Parallel()
-	expectToFail(t,
-		"raft-snapshot-drops-the-last-copy-of-a-document",
-	)
-}

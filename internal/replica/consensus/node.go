@@ -64,6 +64,9 @@ type Config struct {
 	Logger  *slog.Logger
 	// Blanker, if set, keeps erased data out of what the node sends, and out of each rewrite of its log.
 	Blanker Blanker
+	// Salvage, if set, is shown the snapshot and the commands of a log that is given up, though they may never have been applied
+	// or committed. It may be called at any time, and again with the same log. It must wait for no peer, and for no room.
+	Salvage func(snapshot []byte, commands [][]byte)
 	// Pressed, if set, reports whether commands have no time to spare for an election. See [lead.Silence].
 	Pressed func() bool
 	// Overloaded, if set, reports whether this replica is turning a flood away. It must not wait for a lock.

@@ -113,6 +113,9 @@ func (n *Node) runSession(parent context.Context) error {
 	err = context.Cause(s.ctx)
 	n.vain = s.vain.after(err)
 	if errors.Is(err, errDiverged) {
+		old := store.unblanked()
+		s.salvage(old)
+		defer s.salvage(old) // into the room that the file frees
 		return errors.Join(err, store.discard())
 	}
 	return err
@@ -141,6 +144,9 @@ func (s *session) run() error {
 		if err := s.copyLongestLog(term, floor); err != nil {
 			return err
 		}
+	}
+	if s.store.unblanked().needsBlanking(s.Blanker) {
+		s.applies.put(s.giveUpLog())
 	}
 	snapshot := s.whole.snapshot
 	if err := s.begin(term, floor); err != nil {
@@ -323,6 +329,9 @@ func (s *session) step(m *pb.Message) {
 
 // persist makes some of the library's writes durable.
 func (s *session) persist(writes []*pb.Message) error {
+	if slices.ContainsFunc(writes, func(m *pb.Message) bool { return !raft.IsEmptySnap(m.GetSnapshot()) }) {
+		defer s.applies.put(s.giveUpLog())
+	}
 	if err := s.store.save(writes, s.disk); err != nil {
 		return err
 	}

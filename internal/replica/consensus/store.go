@@ -82,7 +82,16 @@ func (s *store) load(whole wholeLog) error {
 
 func (s *store) outline() outline { return s.contents().outline() }
 
-func (s *store) contents() (whole wholeLog) {
+func (s *store) contents() wholeLog { return contentsOf(s) }
+
+// unblanked is contents as they were written.
+func (s *store) unblanked() wholeLog {
+	s.mu.Lock() // against a compaction
+	defer s.mu.Unlock()
+	return contentsOf(s.MemoryStorage)
+}
+
+func contentsOf(s raft.Storage) (whole wholeLog) {
 	whole.snapshot, _ = s.Snapshot() // none of these fail in memory
 	if last, _ := s.LastIndex(); last > whole.base() {
 		whole.entries, _ = s.Entries(whole.base()+1, last+1, math.MaxUint64)
