@@ -1040,6 +1040,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [slowest-peer-holds-a-huge-repair](slowest-peer-holds-a-huge-repair.md) | The slowest peer held up the repair of a huge chunk |
 | [small-cuts-kill-scan-and-monitor](small-cuts-kill-scan-and-monitor.md) | Voided sales that cut many small records made every scan and monitor run out of memory |
 | [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
+| [snap-blanking-drops-the-last-copy-of-a-document](snap-blanking-drops-the-last-copy-of-a-document.md) | Blanking an erased document's round dropped the last copy of another |
+| [snap-cramped-replica-deletes-its-log-and-cannot-rejoin](snap-cramped-replica-deletes-its-log-and-cannot-rejoin.md) | A replica with no room for one document deleted its Raft log, and could not rejoin |
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [some-fresh-ids-count-as-sales](some-fresh-ids-count-as-sales.md) | Fresh ids counted as sales if any old id stayed |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
