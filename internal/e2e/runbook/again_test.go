@@ -276,3 +276,18 @@ func TestAResumedAuditJudgesEachSourcesDocumentsAsTheyAreNow(t *testing.T) {
 		t.Error("a source that was clean before was not read again")
 	}
 }
+
+// A kill just after the draft leaves no progress, and an audit replaces it.
+func TestAMembersKeyCanBeAddedToADraftWhoseStateIsGone(t *testing.T) {
+	r := small(t)
+	args := r.apart(r.memberKey()...)
+	r.draft(r.apart())
+	drafted := r.record().Digest()
+	r.Check(os.Remove(r.file("progress")))
+	r.JSON(3, args...)
+	r.sendBack("record", r.Keys.Trustees[:3], "--member-keys")
+	r.JSON(0, args...)
+	if signers := r.orderSigners(); len(signers) != 3 || r.record().Digest() != drafted {
+		t.Fatalf("the order has %d signatures, and the record was %s and is %s", len(signers), drafted, r.record().Digest())
+	}
+}

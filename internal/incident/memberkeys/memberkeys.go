@@ -53,19 +53,11 @@ func Gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 }
 
 func gather(dir string, members []ceremony.MemberKey, record *trust.Record, recovered *state.State, from ceremony.Signatures, awaiting string) (client.Bundle, error) {
-	path := filepath.Join(dir, File)
-	order, err := durable.Load(path, parseOrder)
-	if err != nil {
+	order, err := savedOrder(dir, record)
+	if err != nil || order == nil && len(members) == 0 {
 		return nil, err
 	}
-	if order != nil && order[0].Context != record.Context() {
-		order = nil // it is of another recovery, or of a draft with another log key
-	}
-	if order == nil && len(members) == 0 {
-		return nil, nil
-	}
-	// The order that travels with the record has its proofs, and needs no state.
-	if recovered == nil && (order == nil || !ceremony.SameOrder(ceremony.Enclosed(record), order) || !givesKeys(order, members)) {
+	if recovered == nil && needsState(order, members, record) {
 		if recovered, err = recoveredState(dir, record); err != nil {
 			return nil, err
 		}
@@ -95,13 +87,38 @@ func gather(dir string, members []ceremony.MemberKey, record *trust.Record, reco
 		}
 	}
 	ceremony.KeepTrustees(record, order)
-	if err := errors.Join(err, durable.WriteFile(path, marshalOrder(order), 0o644)); err != nil || awaiting == "" {
+	if err := errors.Join(err, durable.WriteFile(filepath.Join(dir, File), marshalOrder(order), 0o644)); err != nil || awaiting == "" {
 		return order, err
 	}
 	if err := ceremony.Enclose(record, order, recovered); err != nil {
 		return nil, err
 	}
 	return order, durable.WriteFile(awaiting, trust.MarshalDraft(record), 0o644)
+}
+
+// savedOrder returns the record's order in dir, or nil.
+func savedOrder(dir string, record *trust.Record) (client.Bundle, error) {
+	order, err := durable.Load(filepath.Join(dir, File), parseOrder)
+	if err != nil || order != nil && order[0].Context != record.Context() {
+		return nil, err // it is of another recovery, or of a draft with another log key
+	}
+	return order, nil
+}
+
+// needsState reports whether an order is to be drafted or proven. One that travels with the record has its proofs.
+func needsState(order client.Bundle, members []ceremony.MemberKey, record *trust.Record) bool {
+	if order == nil {
+		return len(members) > 0
+	}
+	return !ceremony.SameOrder(ceremony.Enclosed(record), order) || !givesKeys(order, members)
+}
+
+// StateFor returns the record's state if Gather will need it, and otherwise nil. It fails if dir does not hold that state.
+func StateFor(dir string, members []ceremony.MemberKey, record *trust.Record) (*state.State, error) {
+	if order, damage := savedOrder(dir, record); damage == nil && needsState(order, members, record) { // Gather reports the damage
+		return recoveredState(dir, record)
+	}
+	return nil, nil
 }
 
 // marshalOrder writes a single change as such, and not as a bundle.
@@ -164,7 +181,7 @@ func recoveredState(dir string, record *trust.Record) (*state.State, error) {
 		s = recheck.Recovered(s, record)
 	}
 	if s.Root() != record.StateRoot {
-		return nil, fmt.Errorf("an audit has replaced the record's state in %s: run cadastre trustee check on the record with that --dir, and then this again", dir)
+		return nil, fmt.Errorf("an audit has replaced the record's state in %s: run this again, with no audit running there", dir)
 	}
 	return s, nil
 }

@@ -36,6 +36,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/peer"
@@ -61,7 +62,7 @@ type Options struct {
 	Pool   entry.Setup
 	// Operators are the new operators' keys, for a record of version 2 to name.
 	Operators []sig.PublicKey
-	// Members are the keys that the caller is to give by an order. They are only tried, before the fence.
+	// Members are the keys that the caller is to give by an order. They are tried before the fence.
 	Members []ceremony.MemberKey
 	// Config, if set, replaces the old epoch's. Replicas, if set, replaces its URLs.
 	Config   *trust.Config
@@ -88,7 +89,7 @@ type Outcome struct {
 	// Record is nil until it is drafted, and Verified until the recovery is complete.
 	Record   *trust.Record
 	Verified *certificate.Verified
-	// Recovered is the state of a Record that this run has drafted, while that waits for signatures.
+	// Recovered is the state of a Record that waits for signatures, if this run has drafted it or the order on members' keys needs it.
 	Recovered *state.State
 	// Addresses are those of the trust file that still hold under Record.
 	Addresses trust.Addresses
@@ -269,6 +270,9 @@ func (r *recovery) awaitReport() {
 // are still being written: the caller must wait for them with saved.
 func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, saved func() error, _ error) {
 	order, err := r.begin(ctx)
+	if waiting, waits := errors.AsType[*ceremony.Waiting](err); waits && waiting.Statement() == trust.Statement(r.Record) {
+		err = cmp.Or(r.findRecovered(ctx), err)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -299,6 +303,19 @@ func (r *recovery) prepare(ctx context.Context) (_ *certificate.Certificate, sav
 		}
 		return err
 	}), nil
+}
+
+// findRecovered sets Recovered for a record that was drafted earlier, if the order on members' keys needs it. A kill
+// may have come before that state was saved, or an audit may have replaced it. It is then replayed under the record.
+func (r *recovery) findRecovered(ctx context.Context) (err error) {
+	if r.Recovered, err = memberkeys.StateFor(r.Dir, r.Members, r.Record); err == nil {
+		return nil
+	}
+	result, err := r.examineDraft(ctx)
+	if err == nil {
+		r.Recovered, err = r.certifiedState(result)
+	}
+	return err
 }
 
 // returnMemory gives the system back what a long replay no longer uses. On a virtual machine,

@@ -95,19 +95,28 @@ func (s *standby) holdLive(ctx context.Context, result *audit.Result) {
 	s.seed.prepare(ctx, result.Replay.State)
 }
 
-// beginSeed writes what it can of the seed of a record that is not yet signed.
-func (r *recovery) beginSeed(ctx context.Context) error {
+// examineDraft returns the audit of a record that is not yet signed, and holds it.
+func (r *recovery) examineDraft(ctx context.Context) (*examined, error) {
 	result, err := r.examineFenced(ctx, r.Record.Fence)
+	if err != nil {
+		return nil, err
+	}
+	if err := result.published(); err != nil {
+		return nil, err
+	}
+	if refusal := result.Findings.Refusal; refusal != nil {
+		return nil, refusal
+	}
+	r.drafted, r.draftDigest = result, r.Record.Digest()
+	return result, nil
+}
+
+// beginSeed writes what it can of the seed of such a record.
+func (r *recovery) beginSeed(ctx context.Context) error {
+	result, err := r.examineDraft(ctx)
 	if err != nil {
 		return err
 	}
-	if err := result.published(); err != nil {
-		return err
-	}
-	if refusal := result.Findings.Refusal; refusal != nil {
-		return refusal
-	}
-	r.drafted, r.draftDigest = result, r.Record.Digest()
 	r.seed.prepare(ctx, result.Replay.State)
 	r.body = r.seed.begin(ctx, r.Chain, r.Record, result.Result)
 	r.bodySums = r.seed.sumAhead(r.body)
