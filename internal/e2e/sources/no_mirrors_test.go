@@ -1,12 +1,14 @@
 package sources
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
@@ -103,4 +105,22 @@ func TestWithNoMirrorsTheReplicasServeTheCertificate(t *testing.T) {
 	if text, status := s.Text("certificate", "publish", got, "--trust", s.Trust, "--log-key", s.NewLogKey); status == 0 || !strings.Contains(text, "no mirrors") {
 		t.Errorf("status %d: %s", status, text)
 	}
+}
+
+func TestWithNoMirrorsABackupHasEveryRecoverysVerdicts(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	c := s.Client()
+	holder, key := s.Enrol(c, "ACME")
+	for n := range 3 { // the third recovery's audit needs only the second's list
+		c := s.Client()
+		void := must(c.Do(t.Context(), &entry.SetFields{Holder: holder, Fields: entry.Fields{}.With("descr", fmt.Sprint(n))}, site.Keys{key}))
+		s.StopReplicas()
+		s.NewAttempt(fmt.Sprint("attempt", n))
+		s.Recover(0, "--source", s.Replicas[0].Dir, "--ruling", s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, void.Index)))
+		s.Check(s.ReplaceReplicas(s.Context(), s.Seed(), s.NewLogKey))
+		s.Check(s.WaitServing(s.Context()))
+	}
+	s.JSON(0, "backup", "--trust", s.Trust, "--key", s.NewPoolKey, "--from", s.Replicas[0].Dir, "--to", filepath.Join(t.TempDir(), "backup"))
 }

@@ -177,12 +177,18 @@ func (r *Result) Save(dir string) error {
 		return nil
 	}
 	// The next audit in dir then has no need to fetch the list, or work it out again.
-	if list := r.certified; list != nil && list.Len() > 0 && !archive.KeepsQuarantine(dir, list.Root()) {
-		if err := archive.KeepQuarantine(dir, list); err != nil {
-			return err
-		}
+	if err := r.KeepCertified(dir); err != nil {
+		return err
 	}
 	return r.saved.Keep(dir)
+}
+
+// KeepCertified stores in dir the verdicts of the latest recovery before this audit.
+func (r *Result) KeepCertified(dir string) error {
+	if list := r.certified; list != nil && list.Len() > 0 && !archive.KeepsQuarantine(dir, list.Root()) {
+		return archive.KeepQuarantine(dir, list)
+	}
+	return nil
 }
 
 func (a *Auditor) begin(s *settle.Standing) *Result {

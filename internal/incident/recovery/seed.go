@@ -72,7 +72,9 @@ func (w *seedWriter) begin(ctx context.Context, fenced *trust.Chain, record *tru
 		if created != nil {
 			return nil, created
 		}
-		verdicts := start(func() error { return archive.PutQuarantine(dir, result.Replay.Ledger) })
+		verdicts := start(func() error {
+			return errors.Join(archive.PutQuarantine(dir, result.Replay.Ledger), w.keepEarlierVerdicts(ctx, fenced, record, result, dir))
+		})
 		seed, err = w.seedLog(ctx, fenced, result, lost, dir)
 		if err == nil {
 			err = errors.Join(w.dir.noteCopyOwed(result), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
@@ -83,6 +85,30 @@ func (w *seedWriter) begin(ctx context.Context, fenced *trust.Chain, record *tru
 	})
 	go body() //nolint:errcheck // finish asks again
 	return body
+}
+
+// keepEarlierVerdicts puts every earlier recovery's verdicts in the seed in dir, if the new epoch has no mirror to keep them. Backups need them all.
+func (w *seedWriter) keepEarlierVerdicts(ctx context.Context, fenced *trust.Chain, record *trust.Record, result *audit.Result, dir string) error {
+	if len(record.Config.Mirrors.Members) > 0 {
+		return nil
+	}
+	if err := result.KeepCertified(dir); err != nil {
+		return err
+	}
+	for _, earlier := range fenced.Records(0) {
+		if earlier.Kind != trust.Recovery || archive.KeepsQuarantine(dir, earlier.QuarantineRoot) {
+			continue
+		}
+		list, _ := archive.FindQuarantine(ctx, append([]string{string(w.dir)}, result.Copies.Locations()...), earlier.QuarantineRoot, earlier.Head.Size, string(w.dir))
+		if list == nil {
+			w.log.Printf("WARNING: no source gave the verdicts of the recovery that opened epoch %d, so backups will lack them", earlier.Epoch)
+		} else if list.Len() > 0 {
+			if err := archive.KeepQuarantine(dir, list); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // sumAhead takes a body's checksums as soon as it is written. The function that it returns waits for them.
