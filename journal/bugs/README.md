@@ -1197,7 +1197,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [vault-document-get-refuses-an-operator](vault-document-get-refuses-an-operator.md) | The help said that `document get` takes an operator's key |
 | [vault-full-replica-takes-erased-data-back](vault-full-replica-takes-erased-data-back.md) | A full replica wrote erased data to its Raft log again and again |
 | [vault-interrupted-recover-blames-its-ruling](vault-interrupted-recover-blames-its-ruling.md) | An interrupted `recover` blamed its ruling or its sources |
+| [vault-killed-recover-with-member-key-cannot-resume](vault-killed-recover-with-member-key-cannot-resume.md) | `recover --member-key` could not be run again after a kill |
 | [vault-nearly-full-disk-keeps-erased-data](vault-nearly-full-disk-keeps-erased-data.md) | A nearly full replica kept erased data in its Raft log |
+| [vault-no-mirrors-second-recovery-spoils-every-backup](vault-no-mirrors-second-recovery-spoils-every-backup.md) | With no mirrors, every backup after a second recovery exited 4 |
 | [vault-one-slow-mirror-drags-out-an-audit](vault-one-slow-mirror-drags-out-an-audit.md) | With one mirror down, a slow one set the pace of an audit |
 | [vault-restart-ends-a-mirrors-withholding](vault-restart-ends-a-mirrors-withholding.md) | A restart made a mirror serve erased data that it had withheld |
 | [vault-rule-run-again-rules-the-honest-key-stolen](vault-rule-run-again-rules-the-honest-key-stolen.md) | `rule`, run again, ruled the holder's true key stolen |
