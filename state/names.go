@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/fields"
@@ -80,8 +81,8 @@ func importedKey(h rules.Holder) string {
 func (s *State) HoldersByOtherName() map[string]entry.HolderID {
 	index, custodians := map[string]entry.HolderID{}, rules.Custodians(s)
 	hasCustodian, shared, inRows, stated := len(custodians) > 0, map[string]bool{}, map[entry.HolderID]string{}, map[string]bool{}
-	for id := range s.Holders() {
-		if hasCustodian && id != entry.Pool {
+	for id, h := range s.Holders() {
+		if hasCustodian && id != entry.Pool && mayStateID(h) {
 			inRows[id] = s.idInFirstRow(id)
 			stated[inRows[id]] = true
 		}
@@ -104,6 +105,11 @@ func (s *State) HoldersByOtherName() map[string]entry.HolderID {
 	}
 	maps.DeleteFunc(index, func(name string, _ entry.HolderID) bool { return shared[name] })
 	return index
+}
+
+// mayStateID reports whether h's rows can have its id. That of any other holder is its handle.
+func mayStateID(h rules.Holder) bool {
+	return h.Fields.Get(fields.CustodyID) != "" || strings.EqualFold(h.Handle(), h.Fields.Get(rpsl.FieldOrganisation))
 }
 
 // idInFirstRow is the IDInRow of a holder's first number. A dump gives all its rows one id.

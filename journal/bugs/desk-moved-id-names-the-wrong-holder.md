@@ -10,6 +10,6 @@
 
 **Test.** `TestAnIDThatHasMovedLeadsToNoFormerHolder` and `TestALookupBelievesNoSuggestionOfAnIDThatHasMoved`, seen failing.
 
-**Cost.** In a registry with a custodian, building the index reads one record for each holder. A lookup by a `custody-id` takes two more requests. An id that is only in rows finds nobody, and is denied as a handle.
+**Cost.** In a registry with a custodian, building the index reads one record for each holder that was enrolled by the custodian, or goes by its organisation's key. At first it read one for every holder: a model acting as tester saw the first miss at each checkpoint take 1 s with 100,000 holders, where it had taken 0.15 s. A lookup by a `custody-id` takes two more requests. An id that is only in rows finds nobody, and is denied as a handle.
 
 **Left.** A hostile replica can still show the holder that was enrolled under an id, in WHOIS or RDAP, or to a client if that holder has no row.
