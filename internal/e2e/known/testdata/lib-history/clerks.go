@@ -188,6 +188,30 @@ func (k *clerk) edits() {
 	}
 }
 
+// withdraw withdraws a sale. A bundle's withdrawal is another bundle, which has to be submitted.
+func (k *clerk) withdraw(file string, bundle bool) *job {
+	args := []string{"change", "withdraw", file, "--key", k.c.keyFile("clerk")}
+	if !bundle {
+		return k.settle(args...)
+	}
+	if j := k.once(false, append(args, "--holder", "CLERKS", "--out", file+".withdrawal")...); j.Status != 0 {
+		return j
+	}
+	return k.settle("change", "submit", file+".withdrawal")
+}
+
+// firstIndex is the entry of a command's change, or of its bundle's first, or 0.
+func (j *job) firstIndex() uint64 {
+	var saved struct {
+		Index   uint64
+		Changes []struct{ Index uint64 }
+	}
+	if j.parse(&saved); len(saved.Changes) > 0 {
+		return saved.Changes[0].Index
+	}
+	return saved.Index
+}
+
 // sales demands that no sale is saved after an assignment or route that its drafter did not see, or after its withdrawal.
 func (k *clerk) sales() {
 	colleague := &clerk{k.load, k.ctx, "colleague"}
@@ -196,7 +220,7 @@ func (k *clerk) sales() {
 		block := func(i int) string { return fmt.Sprintf("100.%d.%d.0/24", 68+(n+i)/256, (n+i)%256) }
 		file := fmt.Sprint("sale", n)
 		args := slices.Concat([]string{"transfer", block(0)}, pick([][]string{nil, {block(2)}}), pick([][]string{nil, {"--drop-assignments"}}))
-		if k.once(false, append(args, "--to", "BUYERS", "--key", k.c.keyFile("clerk"), "--key", k.c.keyFile(fmt.Sprint("registrar", k.c.registrar)), "--out", file)...).Status != 0 {
+		if k.once(false, append(args, "--from", "CLERKS", "--to", "BUYERS", "--key", k.c.keyFile("clerk"), "--key", k.c.keyFile(fmt.Sprint("registrar", k.c.registrar)), "--out", file)...).Status != 0 {
 			n -= 4
 			continue
 		}
@@ -210,25 +234,18 @@ func (k *clerk) sales() {
 			case 1:
 				rival = colleague.settle("route", "add", block(0), "AS64500", "--key", key)
 			default:
-				rival = colleague.settle("change", "withdraw", file, "--key", k.c.keyFile("clerk"))
+				rival = colleague.withdraw(file, slices.Contains(args, block(2)))
 			}
 		})
-		waitAbout(0, .05)
+		waitAbout(0, pick([]float64{.05, .05, 1})) // a bundle's withdrawal takes two commands
 		sale := k.settle("change", "submit", file)
 		both.Wait()
-		var sold, wrote struct {
-			Index   uint64
-			Changes []struct{ Index uint64 }
-		}
-		sale.parse(&sold)
-		if rival.parse(&wrote); len(sold.Changes) > 0 {
-			sold.Index = sold.Changes[0].Index
-		}
-		if rival.Status == 0 && wrote.Index > 0 && wrote.Index < sold.Index {
-			k.found("M24 U11", "sale-passes-a-later-write", "%s: entry %d, and then the sale in %d: %s", block(0), wrote.Index, sold.Index, tail(rival.Out, 400))
+		sold, wrote := sale.firstIndex(), rival.firstIndex()
+		if rival.Status == 0 && wrote > 0 && wrote < sold {
+			k.found("M24 U11", "sale-passes-a-later-write", "%s: entry %d, and then the sale in %d: %s", block(0), wrote, sold, tail(rival.Out, 400))
 		}
 		var now struct{ Holder string }
-		if j := k.once(false, "lookup", block(0)); j.Status == 0 && j.parse(&now) && (sale.Status == 0 && now.Holder != "BUYERS" || (sale.Status == 1 || sale.Status == 2) && sold.Index == 0 && now.Holder != "CLERKS") {
+		if j := k.once(false, "lookup", block(0)); j.Status == 0 && j.parse(&now) && (sale.Status == 0 && now.Holder != "BUYERS" || (sale.Status == 1 || sale.Status == 2) && sold == 0 && now.Holder != "CLERKS") {
 			k.found("M18 M22 C7", "wrong-outcome-of-a-sale", "%s is with %s after status %d: %s", block(0), now.Holder, sale.Status, tail(sale.Out, 600))
 		}
 	}

@@ -574,8 +574,10 @@ func newLink(addr, target string) *link {
 	go func() {
 		for {
 			in, err := listener.Accept()
-			if err != nil {
-				return
+			if err != nil { // as when the load has used up the descriptors
+				say("THE RECORDER HOLDS UP A LINK: %v", err)
+				wait(.5)
+				continue
 			}
 			go func() {
 				defer in.Close()

@@ -248,6 +248,7 @@ func (l *load) run(ctx context.Context) {
 	if l.staff {
 		l.runStaff(ctx, &all)
 	}
+	all.Go(func() { timeSelf(ctx) })
 	all.Go(func() { l.watchCosigners(ctx) })
 	all.Go(func() { l.keepWatching(ctx) })
 	for i := range l.setters {
