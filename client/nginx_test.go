@@ -40,9 +40,10 @@ http {
 	access_log requests hits buffer=64k;
 	keepalive_requests %d;
 	proxy_cache_path cache keys_zone=answers:200m levels=2 use_temp_path=off inactive=10s;
-	upstream followers { %s keepalive 64; }
+	upstream followers { zone followers 64k; least_conn; %s keepalive 64; }
 	server {
 		listen %s;
+		proxy_read_timeout 12s;
 		location / {
 			proxy_pass http://followers;
 			proxy_http_version 1.1;
@@ -186,6 +187,40 @@ func TestNginxAnswersAsSoonAsOneServerIsBack(t *testing.T) {
 			t.Errorf("it answers %d (%v), not %d", status, err, want)
 		}
 		down[1].Store(false)
+	}
+}
+
+func TestNginxDealsNoMoreRequestsToAServerThatHangs(t *testing.T) {
+	const requests = 12
+	hung, ended, thaw := make(chan struct{}, requests), make(chan error, requests), make(chan struct{})
+	frozen := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		hung <- struct{}{}
+		<-thaw
+	}))
+	defer frozen.Close()
+	sound := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer sound.Close()
+	url, stop := startNginx(t, 1, 50, frozen.URL, sound.URL)
+	defer stop()
+	defer close(thaw)
+	held := 0
+	for range requests {
+		go func() {
+			_, _, err := fasthttp.Get(nil, url+api.PathHead)
+			ended <- err
+		}()
+		select {
+		case <-hung:
+			held++
+		case err := <-ended:
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	// One more may be dealt before nginx has counted the sound server's last reply.
+	if held > 2 {
+		t.Errorf("%d of %d requests went to the server that hangs", held, requests)
 	}
 }
 
