@@ -174,3 +174,16 @@ From a model that tested the repairs of those.
 
 - Read: a replica that has deleted its Raft log may have no room for a large round that its peer's log still has. If the leader dies before that is compacted, three replicas save nothing until it gets room.
 - Read: a replica that learns of an erasure after its start, and before it applies that document's round, is given a blank for the round. With no mirrors, its copy of the round's other documents then goes at the next compaction.
+
+## The recorder's runs
+
+From the models that made [those runs](fault-runs-0.14.md).
+
+- Seen three times, each around a recovery: `erasures draft` exits 6, and says of all three honest mirrors that each "lists N erasures that the saved log is not shown to hold".
+- Seen: a follower with a damaged epoch record forgets the last checkpoint that it served. With old upstreams it might go back; that is untried.
+- Seen once: with no mirrors and one replica full, `recover` kept exiting 6 for an unread document.
+- Read: a group that straddles the 256th change of a request, or begins with a wide sale, may be parted if the leader dies and a hold begins.
+- Read: `admitRun` gives the rest of a group a lasting refusal if one member's outcome is only unknown.
+- Reads failed behind the manual's nginx while followers were frozen. That was [traced, and the example changed](bugs/tally-nginx-example-keeps-a-frozen-follower.md).
+- Seen once, in an overload: [a witness cosigned nothing](fault-runs-0.14.md#a-witness-that-stayed-behind) for one leader's term. The harness is the likely cause, but that is not proven.
+- Untried: wrong clocks, stock witnesses, and a finished run of the recorder with no mirrors.

@@ -8,10 +8,11 @@
 A client keeps at most two attempts open at one URL, and a lookup at a new checkpoint takes three requests, so both attempts soon hang.
 
 **Fix.** The example has `least_conn`. nginx keeps a request that it may cache open after its client has left, so a server that hangs keeps the most, and is dealt no more. `zone` shares those counts among the workers.
-No program changed. With two frozen, none of 172 reads then failed, and the slowest took 4.3 s.
+With two frozen, none of 172 reads then failed, and the slowest took 4.3 s. But one did in a longer run, probably since both its attempts hung.
+So the example also has `proxy_read_timeout 12s`, which moves a request on before the client gives up. Two such runs then passed. No program changed.
 
-**Not chosen.** `proxy_read_timeout` of 2 to 6 s also passed, with reads of up to 8.8 s. But an honest server may take 5 s over `/v1/rounds`, and 10 s to give a turn, and nginx would then repeat that work at every server.
+**Not chosen.** A timeout of 2 to 6 s alone also passed, with reads of up to 8.8 s. But an honest server may take 5 s over `/v1/rounds`, and 10 s to give a turn, and nginx would then repeat that work at every server.
 
-**Cost.** A server that fails quickly may get more than its share in a crowd. That was not measured, and nor were several workers.
+**Cost.** A reply that takes over 12 s to begin is asked for again elsewhere. A server that fails quickly may get more than its share in a crowd. That was not measured, and nor were several workers.
 
-**Test.** `TestNginxDealsNoMoreRequestsToAServerThatHangs`, seen failing. On the real programs: the recorder's `-nginx -faults frozen-behind-nginx`.
+**Test.** `TestNginxDealsNoMoreRequestsToAServerThatHangs`, seen failing. It does not cover the timeout. On the real programs: the recorder's `-nginx -faults frozen-behind-nginx`.
