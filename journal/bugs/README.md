@@ -1150,6 +1150,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sync-succeeds-without-a-listed-record](sync-succeeds-without-a-listed-record.md) | A sync exited 0 although a late deletion had taken a listed record |
 | [sync-under-split-record-is-throttled](sync-under-split-record-is-throttled.md) | A member's plain sync was refused, because a record around its numbers was large |
 | [tail-record-blocks-recovery](tail-record-blocks-recovery.md) | With a monitor's progress, one wide record ran a recovery out of memory |
+| [tally-nginx-example-keeps-a-frozen-follower](tally-nginx-example-keeps-a-frozen-follower.md) | Behind the manual's nginx, one frozen follower failed most reads |
 | [test-copies-a-log-while-it-is-sealed](test-copies-a-log-while-it-is-sealed.md) | A test copied an intruder's log while its chunk was being sealed |
 | [test-faults-miss-the-first-worker](test-faults-miss-the-first-worker.md) | The workers' tests failed when their fault missed |
 | [test-group-leaps-at-its-first-start](test-group-leaps-at-its-first-start.md) | Two tests of consensus failed when their group's first start was slow |
