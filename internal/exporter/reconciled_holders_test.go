@@ -259,8 +259,7 @@ func TestKnownIssueOneFreshIDCountsAsASale(t *testing.T) {
 	}
 }
 
-// See journal/bugs/lookout-imported-holder-keeps-a-moved-id.md.
-func TestKnownIssueAnImportedHolderCannotTakeEveryID(t *testing.T) {
+func TestAnImportedHolderTakesAnIDThatCannotBeItsHandle(t *testing.T) {
 	const objects = "organisation: ORG-A\n\naut-num: AS1\norg: ORG-A\n\norganisation: ORG-B\n\naut-num: AS2\norg: ORG-B\n"
 	rows := func(a, b string) string {
 		return delegatedFile("asn|1|1|20200101|allocated|"+a, "asn|2|1|20210101|allocated|"+b)
@@ -268,7 +267,7 @@ func TestKnownIssueAnImportedHolderCannotTakeEveryID(t *testing.T) {
 	for name, later := range map[string]string{"a number": rows("12", "F2"), "an exchange": rows("F2", "F1")} {
 		t.Run(name, func(t *testing.T) {
 			if refused := newCustodial(t, rows("F1", "F2"), objects).plan(later, objects).Refused; len(refused) > 0 {
-				t.Skipf("known issue: %s", refused)
+				t.Errorf("refused: %s", refused)
 			}
 		})
 	}
