@@ -552,7 +552,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [longer-rival-hides-a-disks-sale](longer-rival-hides-a-disks-sale.md) | A longer rival round hid the saved sale on a mirror's disk |
 | [lookout-first-watch-forgets-numbers-between-batches](lookout-first-watch-forgets-numbers-between-batches.md) | In a long log, a first watch missed other holders' transfers of its numbers |
 | [lookout-first-watch-misses-a-second-theft](lookout-first-watch-misses-a-second-theft.md) | A first watch misses a second theft of recovered numbers, in another's name (open) |
-| [lookout-imported-holder-keeps-a-moved-id](lookout-imported-holder-keeps-a-moved-id.md) | An imported holder cannot take an id that cannot be its handle (open) |
+| [lookout-imported-holder-keeps-a-moved-id](lookout-imported-holder-keeps-a-moved-id.md) | An imported holder could not take an id that cannot be its handle |
 | [lookup-fails-at-a-fence-behind-a-balancer](lookup-fails-at-a-fence-behind-a-balancer.md) | Behind a load balancer, a lookup failed as a fence fell |
 | [lost-log-reader-kills-replicas](lost-log-reader-kills-replicas.md) | Replicas whose log's reader had gone all died at the next election |
 | [lying-mirror-holds-a-recovery-while-another-is-silent](lying-mirror-holds-a-recovery-while-another-is-silent.md) | One mirror held a recovery for as long as another was down |
