@@ -187,3 +187,9 @@ From the models that made [those runs](fault-runs-0.14.md).
 - Reads failed behind the manual's nginx while followers were frozen. That was [traced, and the example changed](bugs/tally-nginx-example-keeps-a-frozen-follower.md).
 - Seen once, in an overload: [a witness cosigned nothing](fault-runs-0.14.md#a-witness-that-stayed-behind) for one leader's term. The harness is the likely cause, but that is not proven.
 - Untried: wrong clocks, stock witnesses, and a finished run of the recorder with no mirrors.
+## Shifted ids
+
+From a model that tested that fix.
+
+- Seen: with LACNIC's rows counted in sequence, a shift of 200 ids in 13,084 is under the limit for fresh ids. It made 1,434 changes, and needed no `--accept-loss`. Shifts of thousands made only the true changes.
+- Untried: a hold on one of two holders that exchange ids. By reading, the other has an `ID-` handle until a run after it.

@@ -116,3 +116,69 @@ func TestIDsThatShiftAmongHoldersAreNoSales(t *testing.T) {
 		}
 	}
 }
+
+// countedDump gives the nth AS number to the nth name, and counts the holders in the order of their first rows.
+func countedDump(names, buyersDate string, withOrganisations bool) []string {
+	var rows []string
+	var objects strings.Builder
+	ids := map[string]int{}
+	for i, name := range strings.Fields(names) {
+		if ids[name] == 0 {
+			ids[name] = len(ids) + 1
+			fmt.Fprintf(&objects, "organisation: ORG-%s\n\n", name)
+		}
+		date := "20200101"
+		if name == "BUYER" {
+			date = buyersDate
+		}
+		rows = append(rows, fmt.Sprintf("asn|%d|1|%s|allocated|F%d", 2*i+1, date, ids[name]))
+		fmt.Fprintf(&objects, "aut-num: AS%d\norg: ORG-%s\n\n", 2*i+1, name)
+	}
+	if !withOrganisations {
+		return []string{delegatedFile(rows...)}
+	}
+	return []string{delegatedFile(rows...), objects.String()}
+}
+
+func TestABuyerThatGetsItsSellersIDIsAnotherHolder(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		after, buyersDate string
+		withOrganisations bool
+	}{
+		"the others shift":       {"A BUYER B C D E F G", "20230101", true},
+		"the date is kept":       {"A BUYER B C D E F G", "20200101", true},
+		"with no organisations":  {"A BUYER B C D E F G", "20230101", false},
+		"only the seller shifts": {"A BUYER C D E F G B", "20230101", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newCustodial(t, countedDump(strings.Replace(c.after, "BUYER", "B", 1), "", c.withOrganisations)...)
+			had := map[string]entry.HolderID{}
+			for i := range strings.Fields(c.after) {
+				number := fmt.Sprint("AS", 2*i+1)
+				had[number] = r.holderOf(number)
+			}
+			files := countedDump(c.after, c.buyersDate, c.withOrganisations)
+			for range 2 {
+				r.take(r.plan(files...).Steps[:1]) // and is interrupted
+			}
+			r.take(r.plan(files...).Steps)
+			r.wantNoDifference(files...)
+			for number, was := range had {
+				if isSold := r.holderOf(number) != was; isSold != (number == "AS3") {
+					t.Errorf("%s is sold: %v", number, isSold)
+				}
+			}
+		})
+	}
+}
+
+// See journal/bugs/shift-freed-numeric-id-cannot-come-back.md.
+func TestKnownIssueAFreedNumericIDCannotComeBack(t *testing.T) {
+	const objects, others = "organisation: ORG-B\n\naut-num: AS3\norg: ORG-B\n", " A B C D"
+	r := newCustodial(t, dumpOfIDs("1 2"+others, "")[0], objects)
+	r.take(r.plan(dumpOfIDs("- 1"+others, "")[0], objects).Steps)
+	if refused := r.plan(dumpOfIDs("1 2"+others, "")[0], objects).Refused; len(refused) > 0 {
+		t.Skipf("known issue: %s", refused)
+	}
+}

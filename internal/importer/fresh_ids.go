@@ -23,6 +23,8 @@ type StoredRow struct {
 	Source string
 	// Since is the log entry that gave the holder the oldest of its holdings, or 0 for the import.
 	Since uint64
+	// LostID is set by the importer if the dump has rows of the holder, with their dates, under its organisation and none under its id.
+	LostID bool
 	// Fields returns what the two exports say of the row, as the fields of a record.
 	Fields func() map[string]string
 }
@@ -54,6 +56,27 @@ func (l *loader) restoreIDs(stored []StoredRow, paired map[string]*holder) {
 	for h, id := range oldIDs { // l.holders keeps the fresh id as its key, since objects may name that
 		h.id, h.identity = id, entry.ImportedHolder(id)
 	}
+	l.markLostIDs(stored, orgs)
+}
+
+// markLostIDs tells a seller from a buyer that has its id. A producer that counts its holders gives that to the buyer of a first row.
+func (l *loader) markLostIDs(stored []StoredRow, orgs map[*holder]string) {
+	underID, underOrg := map[entry.HolderID]bool{}, map[entry.HolderID]bool{}
+	for _, row := range l.rows {
+		for _, old := range spans.Overlapping(stored, row.Range) {
+			if row.holder == nil || old.Date != get(row.row, rpsl.FieldDate) {
+				continue
+			}
+			if strings.EqualFold(row.holder.id, old.ID) {
+				underID[old.Holder] = true
+			} else if old.Org != "" && strings.EqualFold(orgs[row.holder], old.Org) {
+				underOrg[old.Holder] = true
+			}
+		}
+	}
+	for i, old := range stored {
+		stored[i].LostID = underOrg[old.Holder] && !underID[old.Holder]
+	}
 }
 
 // displace adds another id for each holder whose own is restored to some other. It is made from the holder's
@@ -84,11 +107,11 @@ func IsUnusual(gone, of int) bool { return gone > max(of/20, min(10, of/2), 1) }
 // since an earlier run on these very files may have brought in the others.
 func (l *loader) oldIDsIn(registry string, stored []StoredRow, orgs map[*holder]string) map[*holder]string {
 	since := slices.MinFunc(stored, func(a, b StoredRow) int { return cmp.Compare(a.Since, b.Since) }).Since
-	// An id stays only with some of its numbers. A producer that counts its holders gives it to the next when one leaves.
+	// An id stays only with some of its rows. A producer that counts its holders gives it to the next when one leaves, or to a buyer.
 	staying := map[*holder]bool{}
 	for _, row := range l.rows {
 		for _, old := range spans.Overlapping(stored, row.Range) {
-			if row.holder != nil && strings.EqualFold(row.holder.id, old.ID) {
+			if row.holder != nil && strings.EqualFold(row.holder.id, old.ID) && isUnsold(row, old, orgs) {
 				staying[row.holder] = true
 			}
 		}
@@ -124,8 +147,13 @@ func (l *loader) oldIDsIn(registry string, stored []StoredRow, orgs map[*holder]
 	return nil
 }
 
-// matchByRows pairs holders with stored ids, one to one. The pairs that share the most rows of an unchanged date go first.
-// A sale may keep its date, so another organisation is another holder.
+// isUnsold reports whether a row has the date of a stored one. A sale may keep its date, so another organisation is another holder.
+func isUnsold(row holding, old StoredRow, orgs map[*holder]string) bool {
+	org := orgs[row.holder]
+	return old.Date == get(row.row, rpsl.FieldDate) && (org == "" || old.Org == "" || strings.EqualFold(org, old.Org))
+}
+
+// matchByRows pairs holders with stored ids, one to one. The pairs that share the most unsold rows go first.
 func matchByRows(rows []holding, stored []StoredRow, orgs map[*holder]string) map[*holder]string {
 	type pair struct {
 		holder *holder
@@ -135,10 +163,7 @@ func matchByRows(rows []holding, stored []StoredRow, orgs map[*holder]string) ma
 	shared := map[pair]int{}
 	for _, row := range rows {
 		for _, old := range spans.Overlapping(stored, row.Range) {
-			if org := orgs[row.holder]; org != "" && old.Org != "" && !strings.EqualFold(org, old.Org) {
-				continue
-			}
-			if p := (pair{row.holder, old.ID}); old.Date == get(row.row, rpsl.FieldDate) {
+			if p := (pair{row.holder, old.ID}); isUnsold(row, old, orgs) {
 				if shared[p]++; shared[p] == 1 {
 					pairs = append(pairs, p)
 				}

@@ -68,7 +68,7 @@ func matchHolders(t *trial, d *dump) *holders {
 }
 
 // match pairs the dump's holders with the registry's, one to one, and returns those of the registry that it has paired. A holder that keeps its id and
-// some of its numbers is the same, whatever its organisation. Next it goes by identity, since a member may have changed its handle,
+// some of its numbers is the same, unless only its organisation has rows of unchanged date. Next it goes by identity, since a member may have changed its handle,
 // then by a key that is kept with some numbers, since an id may have been another's, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
 func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 	taken = map[entry.HolderID]bool{entry.Pool: true}
@@ -100,7 +100,12 @@ func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
 			byKey[rules.FoldHandle(holder.Fields.Get(rpsl.FieldOrganisation))] = id
 		}
 	}
-	staying := h.keeping(d, entry.FieldHandle, func(row importer.StoredRow) string { return row.ID })
+	staying := h.keeping(d, entry.FieldHandle, func(row importer.StoredRow) string {
+		if row.LostID {
+			return ""
+		}
+		return row.ID
+	})
 	withKey := h.keeping(d, rpsl.FieldOrganisation, func(row importer.StoredRow) string {
 		if byKey[rules.FoldHandle(row.Org)] != row.Holder {
 			return ""
