@@ -172,6 +172,7 @@ From a model that tested those, and one that fixed its finds.
 
 From a model that tested the repairs of those.
 
+- Seen, on 0.13.0 too: a nearly full replica that restarts after an erasure deletes its Raft log, and stays out for a minute. If the leader dies meanwhile, three replicas save nothing for the rest of that minute, or longer.
 - Read: a replica that has deleted its Raft log may have no room for a large round that its peer's log still has. If the leader dies before that is compacted, three replicas save nothing until it gets room.
 - Read: a replica that learns of an erasure after its start, and before it applies that document's round, is given a blank for the round. With no mirrors, its copy of the round's other documents then goes at the next compaction.
 

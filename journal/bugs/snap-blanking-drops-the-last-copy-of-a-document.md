@@ -9,3 +9,5 @@
 **Fix.** Such a start first stores the other documents, as before a snapshot, and at the same cost.
 
 **Test.** `TestMachineSeesCommandsBeforeAndAfterTheyLeaveTheLog`, seen failing.
+
+**A further cost,** seen by a model acting as tester of this fix, on the real programs. With no mirrors, the stored documents take room that the rewrite needs. Both followers restarted with 450 KB free, and 300 KB of evidence only in their Raft logs, in one round with erased data. They stayed out of Raft, and writes stopped, in 6 runs of 6. On 0.13.0 that happened in 3 of 5, probably when the archive's fetch came first. Writes resumed within 2 s of making room, and nothing was lost. With 700 KB free, with no erasure, or with mirrors, they rejoined at once. This was left as it is: if the rewrite came first, a crash after it could lose the document.
