@@ -39,13 +39,8 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 			trees = append(trees, c.Note.Tree)
 		}
 	}
-	slices.SortFunc(trees, byTree)
 	marked := false
-	for _, t := range slices.Compact(trees) {
-		// Of many receipts, each would do as a cut. The trustees must find a backup's end among them.
-		if t.Size < base.Size() && !holdsLastTile(pool, t) {
-			continue
-		}
+	for _, t := range ev.worthListing(pool, trees, base) {
 		h, err := ev.cutAt(pool, t, base)
 		if err != nil {
 			continue
@@ -57,9 +52,19 @@ func Cuts(evidence Evidence, pool *stitch.Pool) (cuts []Cut) {
 	return cuts
 }
 
-func holdsLastTile(pool *stitch.Pool, t checkpoint.Tree) bool {
-	tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive)
-	return tree != nil && canRead(tree, (t.Size-1)/segment.TileSize*segment.TileSize)
+// worthListing sorts trees. Of many receipts each would do as a cut, and the trustees must find a backup's end among them. So
+// a tree before the base counts only if the sources hold its last tile. With it comes the note, perhaps a receipt's, that its cut must keep.
+func (ev *Evidence) worthListing(pool *stitch.Pool, trees []checkpoint.Tree, base *stitch.Tree) (listed []checkpoint.Tree) {
+	slices.SortFunc(trees, byTree)
+	for _, t := range slices.Compact(trees) {
+		if t.Size >= base.Size() {
+			listed = append(listed, t)
+		} else if tree := pool.Prove(t.Size, t.Root, stitch.Exhaustive); tree != nil && canRead(tree, (t.Size-1)/segment.TileSize*segment.TileSize) {
+			listed = append(listed, t, treeOf(ev.mustKeep(pool, tree, base)))
+		}
+	}
+	slices.SortFunc(listed, byTree)
+	return slices.Compact(listed)
 }
 
 // attested lists the trees that a quorum of witnesses is known to have signed or voted for, though no cosigned note may show it.

@@ -282,6 +282,24 @@ func TestALaterReceiptDoesNotHideTheCutAtABackupsEnd(t *testing.T) {
 	}
 }
 
+// The first receipt proves the backup under its note, so a cut must keep that too. Its round's other entries are lost.
+func TestAReceiptThatFollowsABackupIsOfferedAsACutBesideALaterOne(t *testing.T) {
+	backup := founding.grow("true", 3)
+	next, later := backup.grow("true", 2), backup.grow("true", 11)
+	whole := stitch.NewSparse("backup")
+	whole.AddEntries(0, backup...)
+	round := stitch.NewSparse("receipt")
+	round.AddEntries(6, next[6])
+	round.AddHash(stitch.Span{First: 7, End: 8}, next[7:].tree().Root)
+	pool := stitch.NewPool(t.Context(), whole, round, receiptFor(later))
+
+	ev := evidence().answer(25, later.grow("true", 5)).cosign(backup, names(0, 25)).cosign(next, names(0, 25)).cosign(later, names(0, 25))
+	ev.MayGiveUp = true
+	if cuts, want := Cuts(*ev, pool), []Cut{{Tree: next.tree()}, {Tree: later.tree()}}; !slices.Equal(cuts, want) {
+		t.Errorf("the cuts are %v, want %v", cuts, want)
+	}
+}
+
 func TestAHoleExcusesNoCutOnAnotherBranch(t *testing.T) {
 	saved, junk := founding.grow("true", 13), founding.grow("junk", 7)
 	holed, liar := stitch.NewSparse("copy"), stitch.NewSparse("liar")
