@@ -194,3 +194,12 @@ From a model that tested that fix.
 
 - Seen: with LACNIC's rows counted in sequence, a shift of 200 ids in 13,084 is under the limit for fresh ids. It made 1,434 changes, and needed no `--accept-loss`. Shifts of thousands made only the true changes.
 - Untried: a hold on one of two holders that exchange ids. By reading, the other has an `ID-` handle until a run after it.
+
+## Cuts, deliveries and seeds without mirrors
+
+From a model that tested those changes.
+
+- Seen: with no mirrors, replicas that are restored from a backup serve no certificate. Copy it from the recovery's seed, as the error says.
+- Seen: the cut at a certificate's head is said to risk only later entries. Only the next refusal's `give_up` shows which of the backup's it loses.
+- Read: beside a later receipt, that cut is listed only if enough witnesses vouch for a checkpoint of the backup.
+- Read: a branch that a stolen log key began inside a hole of the newest note counts as a backup that ends there, so its cut can be named.

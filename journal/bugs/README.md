@@ -1001,6 +1001,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [seven-excepted-large-set-falls-with-its-pages](seven-excepted-large-set-falls-with-its-pages.md) | A large set change that was ruled genuine still fell, with its pages |
 | [seven-jsonl-export-drops-every-set](seven-jsonl-export-drops-every-set.md) | Under version 7 the JSON export had no AS sets |
 | [seven-set-change-in-doubt-at-the-adoption-never-settles](seven-set-change-in-doubt-at-the-adoption-never-settles.md) | A set change that was in doubt at the adoption of version 7 was never settled |
+| [sever-receipt-after-a-backup-hides-its-cut](sever-receipt-after-a-backup-hides-its-cut.md) | Two receipts still hid the cut that keeps a backup |
 | [shift-buyer-of-a-first-row-is-taken-for-its-seller](shift-buyer-of-a-first-row-is-taken-for-its-seller.md) | The buyer of a first row was taken for its seller |
 | [shift-freed-numeric-id-cannot-come-back](shift-freed-numeric-id-cannot-come-back.md) | A freed id that is a number cannot come back (open) |
 | [shifted-ids-count-as-sales](shifted-ids-count-as-sales.md) | Ids that shifted among holders counted as sales |

@@ -17,3 +17,4 @@ So a way on exists only if something still has such hashes.
 **What that costs the registry.** The subtree in which the backup ends is known only by its hash, so it must be given up whole. The older the backup, the larger that tends to be, up to all of it.
 
 **Tests.** `TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt`. `TestKnownIssueNoCutGoesBehindTheLatestRecord` is expected to fail.
+A model acting as tester took the fix out, and saw the first fail, with no cut on offer.
