@@ -23,3 +23,10 @@ func TestKnownIssueAFullMajorityKeepsErasedData(t *testing.T) {
 		"second-two-full-replicas-keep-erased-data",
 	)
 }
+
+func TestKnownIssueStoredDocumentsTakeTheRaftLogsRoom(t *testing.T) {
+	t.Parallel()
+	expectToFail(t,
+		"brim-stored-documents-take-the-logs-room",
+	)
+}
