@@ -8,7 +8,7 @@
 
 **Fix.** The index of other names leaves out a `custody-id` if its holder's first row states another id, or another holder's first row states that one. It also leaves out a name that two have. The Go client checks the suggested holder's first row for itself.
 
-**Test.** `TestAnIDThatHasMovedLeadsToNoFormerHolder` and `TestALookupBelievesNoSuggestionOfAnIDThatHasMoved`, seen failing.
+**Test.** `TestAnIDThatHasMovedLeadsToNoFormerHolder` and `TestALookupBelievesNoSuggestionOfAnIDThatHasMoved`, seen failing. So was `TestTheIndexOfNamesReadsNoRowOfAHolderWhoseHandleIsItsID`, for the cost.
 
 **Cost.** In a registry with a custodian, building the index reads one record for each holder that was enrolled by the custodian, or goes by its organisation's key. At first it read one for every holder: a model acting as tester saw the first miss at each checkpoint take 1 s with 100,000 holders, where it had taken 0.15 s. A lookup by a `custody-id` takes two more requests. An id that is only in rows finds nobody, and is denied as a handle.
 
