@@ -182,3 +182,19 @@ func TestKnownIssueAFreedNumericIDCannotComeBack(t *testing.T) {
 		t.Skipf("known issue: %s", refused)
 	}
 }
+
+// See journal/bugs/order-new-keys-for-all-make-buyers-their-sellers.md.
+func TestKnownIssueNewKeysForAllMakeBuyersTheirSellers(t *testing.T) {
+	objects := func(prefix string) (text string) {
+		for i := range 3 {
+			text += fmt.Sprintf("organisation: %s-%d\n\naut-num: AS%d\norg: %[1]s-%[2]d\n\n", prefix, i, 2*i+1)
+		}
+		return text
+	}
+	r := newCustodial(t, dumpOfIDs("A B C A B C", "")[0], objects("ORG"))
+	seller := r.holderOf("AS1")
+	r.take(r.plan(dumpOfIDs("A B C X Y Z", "")[0], objects("NEW")).Steps)
+	if r.holderOf("AS1") != seller {
+		t.Skip("known issue: the seller's other row has gone to a new holder")
+	}
+}
