@@ -700,6 +700,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [ops-unsigned-address-gets-documents](ops-unsigned-address-gets-documents.md) | An unsigned address in a trust file got the registry's documents |
 | [ops-upkeep-after-restore-drops-the-pause](ops-upkeep-after-restore-drops-the-pause.md) | An upkeep to new witnesses dropped a confirmed pause in silence |
 | [ops-upkeep-fences-through-sick-replica](ops-upkeep-fences-through-sick-replica.md) | An upkeep through a replica with no leader fenced the epoch, and then failed |
+| [order-new-keys-for-all-make-buyers-their-sellers](order-new-keys-for-all-make-buyers-their-sellers.md) | New keys for all organisations make buyers their sellers (open) |
 | [organisation-key-proven-absent](organisation-key-proven-absent.md) | An organisation's key was denied if it came later, or before 0.8.0 |
 | [outage-lets-a-hold-part-a-group](outage-lets-a-hold-part-a-group.md) | A hold parted a group if the witnesses paused |
 | [outlet-export-stays-behind-an-upkeep](outlet-export-stays-behind-an-upkeep.md) | An export stayed behind an upkeep that moved the nodes |
