@@ -202,4 +202,4 @@ From a model that tested those changes.
 - Seen: with no mirrors, replicas that are restored from a backup serve no certificate. Copy it from the recovery's seed, as the error says.
 - Seen: the cut at a certificate's head is said to risk only later entries. Only the next refusal's `give_up` shows which of the backup's it loses.
 - Read: beside a later receipt, that cut is listed only if enough witnesses vouch for a checkpoint of the backup.
-- Read: a branch that a stolen log key began inside a hole of the newest note counts as a backup that ends there, so its cut can be named.
+- Untried: [a branch in a hole](bugs/branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) of a damaged copy that is otherwise whole, or in an epoch of the old kind.

@@ -28,6 +28,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [bind-restores-a-demoted-key](bind-restores-a-demoted-key.md) | Binding a list again gave a demoted key every role |
 | [bind-restores-a-removed-key](bind-restores-a-removed-key.md) | Binding a list again gave a removed key every role |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
+| [branch-a-hole-lets-an-unsaved-branch-be-cut-at](branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) | A branch in a hole is offered as a cut (open) |
 | [brim-stored-documents-take-the-logs-room](brim-stored-documents-take-the-logs-room.md) | With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart (open) |
 | [cascaded-key-passes-while-verdicts-are-late](cascaded-key-passes-while-verdicts-are-late.md) | While verdicts were late, a key that stemmed from a stolen one counted as the holder's own |
 | [catch-up-starts-over-when-a-connection-breaks](catch-up-starts-over-when-a-connection-breaks.md) | A catch-up never ended on a link that broke once in every chunk |

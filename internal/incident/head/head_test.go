@@ -324,3 +324,20 @@ func TestKnownIssueNoCutGoesBehindTheLatestRecord(t *testing.T) {
 		t.Skip("known issue: a copy from before the latest record allows no recovery")
 	}
 }
+
+func TestKnownIssueABranchInAHoleIsOfferedAsACut(t *testing.T) {
+	backup := founding.grow("true", 3)
+	junk, later := backup.grow("junk", 2), backup.grow("true", 11)
+	liar := stitch.NewSparse("liar")
+	liar.AddEntries(0, junk...)
+	pool := stitch.NewPool(t.Context(), liar, receiptFor(later))
+	ev := evidence().answer(25, later.grow("true", 5)).cosign(backup, names(0, 25)).cosign(later, names(0, 25)).mirrors(junk)
+	ev.MayGiveUp = true
+	cuts := Cuts(*ev, pool)
+	if !slices.Contains(cuts, Cut{Tree: backup.tree()}) || slices.ContainsFunc(cuts, func(c Cut) bool { return c.Marked }) {
+		t.Fatalf("the cuts are %v, want the backup's among them, and none marked", cuts)
+	}
+	if slices.Contains(cuts, Cut{Tree: junk.tree()}) {
+		t.Skip("known issue: one mirror's branch is offered like a backup, beside a later note")
+	}
+}
