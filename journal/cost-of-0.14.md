@@ -26,3 +26,9 @@ No verdict or answer was wrong, no lookup failed, and each run saved all 24,000 
 **Writes resume 20% later, by medians** (5.29 s against 4.42). The host was quiet this time, and the ranges do not overlap. That agrees with the 24% of [0.13.0](cost-of-0.13.md), so most of it came before this release. The fix that costs it was not sought.
 
 **`recover` then runs for 16 to 20 s more,** as in 0.13.0, while it checks that the nodes hold what it kept.
+
+## The main job, and the old scripts
+
+At 5d99b495, `bench recover` ran on each of the 25 attacks, at 100,000 changes, with no workers and with two. None of the 50 runs had a wrong verdict.
+
+At c5c8f2ad, 158 of the 165 scripts of the bugs in 0.11.0 passed. Three show bugs that are still open: the lost site's 2 s, Q72 and Q102. Four can no longer set their scenes up, and each has a Go test that another model checked.

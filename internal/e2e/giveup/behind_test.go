@@ -37,6 +37,7 @@ func TestACertificateLetsARecoveryGoOnFromABackupOfBeforeIt(t *testing.T) {
 		s.Check(os.RemoveAll(m.Dir))
 	}
 	s.Check(s.Start(s.Context(), s.Mirrors...))
+	s.Check(s.Wait(s.Context(), s.Mirrors...))
 	s.NewAttempt("second")
 	s.Refused(findings.MissingEntries, []string{"--certificate"}, "--source", backup)
 	flags := []string{"--source", backup, "--certificate", certificate}

@@ -74,6 +74,7 @@ func TestABackupThatEndsInALaterReceiptsHoleCanBeKept(t *testing.T) {
 		s.Check(os.RemoveAll(m.Dir))
 	}
 	s.Check(s.Start(s.Context(), s.Mirrors...))
+	s.Check(s.Wait(s.Context(), s.Mirrors...))
 	flags := []string{"--source", backup, "--receipt", file}
 	r := s.Refused(findings.MissingEntries, []string{"it also loses earlier entries"}, flags...)
 	if len(r.Cuts) != 2 || r.Cuts[0].Size <= kept.Index || r.AtRisk.First != r.Cuts[0].Size {

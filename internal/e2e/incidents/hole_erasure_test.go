@@ -39,6 +39,7 @@ func TestAnOrderErasesADocumentWhoseEntryWasGivenUp(t *testing.T) {
 		s.Check(os.RemoveAll(m.Dir))
 	}
 	s.Check(s.Start(s.Context(), s.Mirrors...))
+	s.Check(s.Wait(s.Context(), s.Mirrors...))
 	log := must(logstore.OpenCopy(archive.LogDir(s.Disk)))
 	entries := must(log.Read(0, segment.ChunkSize, new(segment.Buffer)))
 	hole.Hash = must(log.Hash(hole.Level, hole.N))

@@ -25,6 +25,7 @@ func (s *scene) destroy(tile uint64) {
 		s.Check(os.RemoveAll(m.Dir))
 	}
 	s.Check(s.Start(s.Context(), s.Mirrors...))
+	s.Check(s.Wait(s.Context(), s.Mirrors...))
 	log := site.Must(logstore.OpenCopy(archive.LogDir(s.Disk)))
 	entries := site.Must(log.Read(0, segment.ChunkSize, new(segment.Buffer)))
 	hole := merkle.Subtree{Level: segment.TileLevel, N: tile}

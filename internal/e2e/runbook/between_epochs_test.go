@@ -47,6 +47,7 @@ func TestARecoveryThatLostEveryCopyOfItsOpeningSaysThatTheEpochIsOpen(t *testing
 		r.Check(os.RemoveAll(filepath.Join(m.Dir, "certificate-2")))
 	}
 	r.Check(r.Start(t.Context(), r.Mirrors...))
+	r.Check(r.Wait(t.Context(), r.Mirrors...))
 	r.Check(os.Remove(r.file("certificate")))
 	r.Check(os.RemoveAll(r.Seed()))
 	refusal := r.Refused(findings.EpochOpen, []string{"epoch 2 is open"}, "--timeout", "3s")
