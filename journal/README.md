@@ -22,7 +22,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [AS sets in the fast replay](replay-of-sets.md)
 - [What cannot be fixed under old rules, or in an epoch of the old kind](old-rules-and-old-epochs.md)
 - [What the fixes of 0.12.0 cost](cost-of-0.12.md), and those of [0.13.0](cost-of-0.13.md) and [0.14.0](cost-of-0.14.md)
-- [The checks of the promises for 0.12.0](promise-checks-0.12.md), and [for 0.13.0](promise-checks-0.13.md)
+- [The checks of the promises for 0.12.0](promise-checks-0.12.md), [for 0.13.0](promise-checks-0.13.md) and [for 0.14.0](promise-checks-0.14.md)
 - [The fault runs of 0.14.0](fault-runs-0.14.md)
 - [Promises of 0.4.0 that left the guides](promises-of-0.4.md)
 - [The tests of 0.11.0 that are gone](tests-gone-since-0.11.md)

@@ -4,6 +4,7 @@
 
 These are all the later runs that the testers noted, the failed ones too. Each tester was a model, and ran the real programs on one shared machine.
 Only the [recorder](../internal/e2e/known/testdata/lib-history/README.md) is in the repository, and only its checker was tried on doctored records. A find is named as in bugs/.
+The [last checks before the release](promise-checks-0.14.md) have a page of their own.
 
 ## The recorder, at 498ac8f9
 
@@ -170,3 +171,43 @@ No acknowledged change or document was lost, and no root was wrong.
 | Upkeeps signed apart, with trustees of 0.13.0 | 6 | 119 | 0 | |
 | 1.5 million entries from 0.13.0, with workers killed | 4 | 24 | 1 | Only a count of unwitnessed entries differed, probably since only a worker had the replica's disk |
 | A read-only backup as seed and source | 1 | 0 | 0 | |
+
+## Full disks again, at ae1a825b
+
+The scenes had three replicas, and were compared with 0.13.0.
+
+| Scenario | Operations | Violations | Cause |
+|---|---|---|---|
+| Recorder, from 0.13.0: upgrade, full and lost disks, a storm, a replacement | 8,522 | 0 | |
+| Recorder: really full disks, power, upkeep, a storm | 6,459 | 0 | |
+| A first batch of the scenes below | 12 runs | **12** | The harness demanded an erasure at mirrors that no trustee had passed on. Not all were run again. |
+| A replica away through an erasure; random faults; 3 MB free | 9 runs, some mixed with 0.13.0 | 0 | |
+| 1 MB free for a document of 2 MB, and the leader killed | One scene | Writes stop | One is full and one dead. 0.13.0 stops too. |
+| A cramped follower restarts after an erasure, and the leader dies 20 s later | 5 variants | Writes stop for 27 s or more | It stays out of Raft for a minute, as in 0.13.0. After 80 s, both pass. |
+| Both followers restart with 450 KB free, and no mirrors | 6 runs | **6** | `brim-stored-documents-take-the-logs-room`; 0.13.0 failed 3 of 5. It passed with mirrors, 700 KB or no erasure. |
+| The scripts of four earlier finds | 4 runs | 0 | |
+
+## Cuts, deliveries and branches
+
+| Commit | Scenario | Runs | Violations | Cause |
+|---|---|---|---|---|
+| ae1a825b | Cuts at a backup's end, with a later receipt | 3 | 2 | `sever-receipt-after-a-backup-hides-its-cut`. One more lacked a field in its ruling. |
+| ae1a825b | Delivered seeds that lack documents, some with 0.13.0 | 6 | 0 | In one, a replica of 0.13.0 served no certificate |
+| With that fix | Cuts, and orders on members' keys | 10 | 0 | One first lacked a flag |
+| With that fix | Chains of recoveries | 7 | 0 | Four had a stale key in the harness. A paused source cost 37 s, as in 0.13.0. |
+| Either | 33 interrupted runs; 362 receipts; an earlier find | 3 scenes | 0 | One first failed in set-up |
+| 757b8720 | A stolen log key's branch, in a hole of the newest note | 4 | **4** | `branch-a-hole-lets-an-unsaved-branch-be-cut-at`. 0.13.0 refuses it, but with no receipt both accept it. |
+| 757b8720 | Other branches, the controls, and the script of the `sever-` find | 11 | 0 | Eleven earlier runs made no branch, by a fault of the harness |
+
+## Shifted ids
+
+One replica, and the only faults were kills of `reconcile`.
+
+| Commit | Scenario | Operations | Violations | Cause |
+|---|---|---|---|---|
+| ae1a825b | Dumps that move ids, 14 seeds | 316 dumps | 2 | `shift-freed-numeric-id-cannot-come-back`, and a documented exchange of ids. A first try had no program. |
+| ae1a825b | LACNIC's rows with counted ids; seven earlier finds | 5 dumps, twice each | 1 | A shift of 200 ids made 1,434 changes: a known issue |
+| A draft of ebc720ce | Buyers of first rows, claims, and AFRINIC's files | 140 dumps, and AFRINIC's twice | 0 | |
+| 0ce9b6b5 | Dry runs, compared by their counts with those of 0.13.0, and of main without two fixes | About 1,900 dumps | **About 570** | Wrong in all three, mostly with counted ids; **not examined one by one**. None was wrong in main alone. |
+| 0ce9b6b5 | New keys for all organisations | One scene | 1 | `order-new-keys-for-all-make-buyers-their-sellers`. The control and 0.13.0 passed. |
+| 0ce9b6b5 | Moved ids under kills, AFRINIC's files, an earlier find | 22 dumps, and two scenes | 0 | |
