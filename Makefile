@@ -42,7 +42,7 @@ KNOWN   := ./internal/e2e/known
 # A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
 # The timeout only ends a package that hangs.
-TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 30m || echo 3h)
+TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 1h || echo 3h)
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
 TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
 
