@@ -4,14 +4,14 @@
 # in every build: the programs fall back at run time on other processors, and give the
 # same results. See journal/signatures.md and journal/sums.md.
 GO      := GOEXPERIMENT=simd go
-VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/command/version.go)
+VERSION := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/cli/command/version.go)
 COMMIT  := $(shell test -e .git && git describe --always --dirty --abbrev=12 --exclude '*' 2>/dev/null)
-LDFLAGS := -X meridian.example/cadastre/internal/command.commit=$(COMMIT)
+LDFLAGS := -X meridian.example/cadastre/internal/cli/command.commit=$(COMMIT)
 RELEASE  = cadastre-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 # What a release holds beside the programs. It is a list, so that stray files such as keys
 # are never packed. The manual's tests check that it lacks no package and no link's target.
-SOURCE  := README.md CHANGELOG.md LICENSE Makefile go.mod go.sum .ci .gitattributes .gitignore .golangci.yml \
-	docs journal examples cmd internal interop \
+SOURCE  := README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE Makefile go.mod go.sum .ci .gitattributes .gitignore .golangci.yml \
+	docs journal examples cmd internal interop recorder \
 	api certificate checkpoint client entry history notice number receipt rules sig state trie trust verdict
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
@@ -74,7 +74,7 @@ enough-files:
 
 # The packages that have vector code, or lean on it, run again without it.
 test-portable:
-	go $(TEST) ./internal/replay/... ./internal/batch/... ./internal/multihash ./internal/merkle ./internal/archive/segment ./trie
+	go $(TEST) ./internal/replay/... ./internal/crypto/batch/... ./internal/crypto/multihash ./internal/crypto/merkle ./internal/store/archive/segment ./trie
 
 test-race:
 	@if [ "$$(go env CGO_ENABLED)" = 1 ] && command -v "$$(go env CC)" >/dev/null; then set -x; \

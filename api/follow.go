@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // PathRounds is the call by which followers are fed. GET ?after=&cosigned=: Rounds.

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"

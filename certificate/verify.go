@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )

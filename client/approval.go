@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/approval"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/approval"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )

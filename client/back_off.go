@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 // It is not parallel, since it counts all that the process allocates.

@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 func saleOfTwoBlocks(t testing.TB) (*servertest.Registry, client.Bundle) {

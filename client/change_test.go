@@ -5,7 +5,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 func TestATransferInDoubtKeepsItsGuardInAFile(t *testing.T) {

@@ -28,7 +28,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/client/internal/transport"
-	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/trust"
 )
 

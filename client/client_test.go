@@ -19,7 +19,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/verdict"
 )
 

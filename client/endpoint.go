@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/transport"
-	"meridian.example/cadastre/internal/recipient"
+	"meridian.example/cadastre/internal/node/recipient"
 )
 
 // An endpoint is one node: the connections to it, and what the client has learnt of its health.

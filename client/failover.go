@@ -10,8 +10,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/headfile"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/recipient"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/node/recipient"
 	"meridian.example/cadastre/trust"
 )
 

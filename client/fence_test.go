@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )

@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/receipt"
 )
 

@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 )
 
 // Subject reads what a history is to be about: numbers, or a holder by its id or by

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/state"
 )

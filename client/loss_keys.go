@@ -11,7 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

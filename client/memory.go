@@ -12,7 +12,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/headfile"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/trust"
 )
 

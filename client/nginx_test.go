@@ -23,8 +23,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
 )
 

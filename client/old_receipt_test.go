@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"

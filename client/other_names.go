@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

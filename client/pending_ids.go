@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // idsExt ends the name of a JSON list of IDs. It notes changes that are too many for a note each, and that their caller keeps.

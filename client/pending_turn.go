@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/retry"
 )
 
 // TakeTurn keeps other callers with this memory waiting until end is first called, or the process dies. It is for the

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/direct/directtest"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/direct/directtest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 )

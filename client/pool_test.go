@@ -5,7 +5,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 // Answers give that id for the pool's holdings, and its digits are all zeros.

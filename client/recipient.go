@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/recipient"
+	"meridian.example/cadastre/internal/node/recipient"
 )
 
 // admit says why e may be sent no document, and no signed request for one. The user answers for Options.Replicas.

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"

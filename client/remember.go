@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/trust"
 )
 

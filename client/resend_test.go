@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 // readCounter counts the reads of a registry's log.

@@ -16,7 +16,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client/internal/transport"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 func TestClientHearsOfARecoveryThatAnotherProcessMetFirst(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )

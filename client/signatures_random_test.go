@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"

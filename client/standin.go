@@ -10,7 +10,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client/internal/transport"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // A write takes over a second where witnesses are far, so its silence alone says little. Once it

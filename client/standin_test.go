@@ -13,8 +13,8 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server/servertest"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 var well = api.Status{Leader: "replica-1", Serving: true, Checkpoint: checkpoint.Number{Epoch: 1, Size: 9}}

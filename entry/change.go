@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/sig"
 )
 

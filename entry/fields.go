@@ -11,7 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // Limits of one field.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/sig"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 const (

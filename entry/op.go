@@ -3,7 +3,7 @@ package entry
 import (
 	"fmt"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 )
 

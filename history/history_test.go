@@ -11,12 +11,12 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/logindex"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/logindex"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 type log struct{ *servertest.Registry }

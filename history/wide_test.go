@@ -10,8 +10,8 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )

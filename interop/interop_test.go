@@ -23,10 +23,10 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
 	tt "meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness"
-	"meridian.example/cadastre/internal/witness/cosign"
-	wt "meridian.example/cadastre/internal/witness/witnesstest"
 	"meridian.example/cadastre/interop/lite"
 	"meridian.example/cadastre/trust"
 )

@@ -8,9 +8,9 @@ import (
 
 	openrdap "github.com/openrdap/rdap"
 
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/rdap"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/rdap"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 func TestOpenRDAPReadsOurAnswers(t *testing.T) {

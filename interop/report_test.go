@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

@@ -3,7 +3,7 @@
 **The records of the runs that were made before 498ac8f9 were lost with their machine.** Their finds are in [bugs/](bugs/README.md), and their leads in [leads-0.14.md](leads-0.14.md).
 
 These are all the later runs that the testers noted, the failed ones too. Each tester was a model, and ran the real programs on one shared machine.
-Only the [recorder](../internal/e2e/known/testdata/lib-history/README.md) is in the repository, and only its checker was tried on doctored records. A find is named as in bugs/.
+Only the [recorder](../recorder/README.md) is in the repository, and only its checker was tried on doctored records. A find is named as in bugs/.
 The [last checks before the release](promise-checks-0.14.md) have a page of their own.
 
 ## The recorder, at 498ac8f9

@@ -1,6 +1,6 @@
 # Leads from the testing of 0.12.0
 
-Models acting as testers of 0.11.0, or of the fixes in 0.12.0, left these. Each comes from reading, or was seen once, and a later fix may have ended it. Reproduced bugs are in [bugs](bugs/README.md) and the [known issues](../README.md#known-issues).
+Models acting as testers of 0.11.0, or of the fixes in 0.12.0, left these. Each comes from reading, or was seen once, and a later fix may have ended it. Reproduced bugs are in [bugs](bugs/README.md) and the [known issues](../KNOWN-ISSUES.md).
 
 ## Leads from testing the cluster's fixes
 

@@ -1,6 +1,6 @@
 # The checks of the promises for 0.12.0
 
-Models that wrote none of the code recorded what clients sent and got while nodes failed, with [this recorder](../internal/e2e/known/testdata/lib-history/README.md), and checked each record against the promises.
+Models that wrote none of the code recorded what clients sent and got while nodes failed, with [this recorder](../recorder/README.md), and checked each record against the promises.
 
 ## The first fixes
 

@@ -1,6 +1,6 @@
 # The checks of the promises for 0.13.0
 
-A model that wrote none of the code ran [the recorder](../internal/e2e/known/testdata/lib-history/README.md) on affc53e8. Up to 45c0b076, only documents changed after it.
+A model that wrote none of the code ran [the recorder](../recorder/README.md) on affc53e8. Up to 45c0b076, only documents changed after it.
 Each scenario ran once, both at the same time, on 18 cores of a quiet machine, with 5 replicas, 3 mirrors and 3 followers. Each took under three minutes.
 
 | Scenario | Operations | Violations |
@@ -28,5 +28,5 @@ Neither run had `-power`, `-tls`, `-staff`, `-clerks`, `-erasure` or `-doctor`, 
 
 ## In short
 
-Two runs of affc53e8 had 78,593 operations: random faults with 40 witnesses, and an upgrade from 0.12.0 with an upkeep and a recovery. No check of P1 to P5 failed. Two followers raised a [false alarm](../README.md#known-issues).
+Two runs of affc53e8 had 78,593 operations: random faults with 40 witnesses, and an upgrade from 0.12.0 with an upkeep and a recovery. No check of P1 to P5 failed. Two followers raised a [false alarm](../KNOWN-ISSUES.md).
 No run had wrong clocks or stock witnesses. The journal has [these runs](promise-checks-0.13.md), and [earlier ones](promise-checks-0.12.md) with TLS and loss of power.

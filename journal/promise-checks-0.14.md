@@ -1,6 +1,6 @@
 # The checks of the promises for 0.14.0
 
-A model that wrote none of the code ran [the recorder](../internal/e2e/known/testdata/lib-history/README.md) on 0b49b3e0, with 5 replicas, 3 mirrors and 3 followers.
+A model that wrote none of the code ran [the recorder](../recorder/README.md) on 0b49b3e0, with 5 replicas, 3 mirrors and 3 followers.
 Each scenario ran once, two at a time, on 16 cores of a shared machine. From d's end on, when it was first measured, the host withheld about half of the machine's time.
 
 | Run | Scenario | Operations | Violations |

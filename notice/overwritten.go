@@ -6,7 +6,7 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -6,8 +6,8 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes/inforce"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/trust"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -2,7 +2,7 @@ package rules
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 )
 
 // MoveAsideVersion is the first version of the rules that keeps an AS set's edit or page when a change takes its place.

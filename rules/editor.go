@@ -8,7 +8,7 @@ import (
 	"sort"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/number"
 )
 

@@ -2,7 +2,7 @@ package rules
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/sig"
 )
 

@@ -2,7 +2,7 @@ package rules
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 )
 
 // Before the rules count keys, a change that lacks some may be a forgery, or one that a leader up to release 0.8.0

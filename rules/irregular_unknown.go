@@ -2,8 +2,8 @@ package rules
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/sig"
 )
 

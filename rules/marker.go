@@ -2,7 +2,7 @@ package rules
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 )
 
 // isMarker reports whether op only leaves its stamp on whole live pieces of a record, which it does by emptying

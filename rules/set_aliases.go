@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 )
 
 // Anyone could claim a set's name that has no AS number. Up to version 6 only the import could give one, so a

@@ -5,7 +5,7 @@ import (
 	"iter"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // Table is the fields of a holder or record, each with the stamp of its last

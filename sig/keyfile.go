@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // A key file is three lines. The public key lets a person see whose file it is,

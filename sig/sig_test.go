@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// The edge cases of ZIP 215 are in internal/batch, which holds Verify, the batch
+// The edge cases of ZIP 215 are in internal/crypto/batch, which holds Verify, the batch
 // and a second implementation to the same verdicts.
 func TestOnlyTheSignersKeyAndDigestVerify(t *testing.T) {
 	key, digest := KeyFromSeed([32]byte{1}), [32]byte{2}

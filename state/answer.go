@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

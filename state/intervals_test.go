@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trie"

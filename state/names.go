@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -3,8 +3,8 @@ package state_test
 import (
 	"testing"
 
-	"meridian.example/cadastre/internal/spill"
-	"meridian.example/cadastre/internal/statetest"
+	"meridian.example/cadastre/internal/base/spill"
+	"meridian.example/cadastre/internal/store/statetest"
 	"meridian.example/cadastre/state"
 )
 

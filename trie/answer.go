@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"meridian.example/cadastre/internal/packing"
+	"meridian.example/cadastre/internal/base/packing"
 )
 
 // A request is the byte fetchVersion and then questions. A question is a pair, as in a snapshot. Its

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"math/bits"
 
-	"meridian.example/cadastre/internal/packing"
+	"meridian.example/cadastre/internal/base/packing"
 )
 
 // An Ask takes a request to [Tree.Answer] of the wanted tree, and returns the reply, unless that

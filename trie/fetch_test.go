@@ -15,7 +15,7 @@ import (
 	"testing"
 	"weak"
 
-	"meridian.example/cadastre/internal/packing"
+	"meridian.example/cadastre/internal/base/packing"
 )
 
 // A meter counts what a fetch exchanges with a tree.

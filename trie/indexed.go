@@ -10,7 +10,7 @@ import (
 	"math"
 	"slices"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // An indexed tree is indexedMagic, the pairs of each stored node, an index, and the index's uint64 length

@@ -27,7 +27,7 @@ import (
 	"fmt"
 	"unsafe"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // A Hash is a node's SHA-256 hash.

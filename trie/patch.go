@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/internal/packing"
+	"meridian.example/cadastre/internal/base/packing"
 )
 
 // A patch is the root that it leads to, blocks, and an empty block. A block is a uint32 length and

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/internal/crypto/multihash"
 )
 
 // A pair is a clean key and its value.

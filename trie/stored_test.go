@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	spilling "meridian.example/cadastre/internal/spill"
+	spilling "meridian.example/cadastre/internal/base/spill"
 )
 
 // heavyModel has values from empty to larger than a pack, so that subtrees of every kind are stored.

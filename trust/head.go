@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // A Prefix is an earlier tree, with the proof that a head extends it.

@@ -3,7 +3,7 @@ package verdict
 import (
 	"math/rand/v2"
 
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/number"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

@@ -2,7 +2,7 @@ package verdict
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // RootBefore is the quarantine root of the verdicts on entries before index.

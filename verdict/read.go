@@ -9,8 +9,8 @@ import (
 	"io"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/rules"
 )
 

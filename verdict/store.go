@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // MaxListed is the most verdicts that a certificate or the findings list. An

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 )

@@ -10,9 +10,9 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

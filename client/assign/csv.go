@@ -21,7 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/number"
 )
 

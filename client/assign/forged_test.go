@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )

@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 // An overloaded replica has no room for its first two requests.

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/approval"
+	"meridian.example/cadastre/internal/registry/approval"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

@@ -11,7 +11,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )

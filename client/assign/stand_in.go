@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )

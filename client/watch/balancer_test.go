@@ -5,9 +5,9 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
 )
 

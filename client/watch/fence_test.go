@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 )

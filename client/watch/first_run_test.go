@@ -15,10 +15,10 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/state"
 )
 

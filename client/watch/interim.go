@@ -11,7 +11,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // The whole log can take hours to read, and no alarm may wait for that. So while the listed contacts are checked, an interim

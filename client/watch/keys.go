@@ -14,7 +14,7 @@ import (
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

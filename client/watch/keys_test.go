@@ -12,7 +12,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/state"
 )
 

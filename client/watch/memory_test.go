@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
 func TestNoLookupGoesBackBehindAnEvent(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/trust"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"

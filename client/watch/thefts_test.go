@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 )
 

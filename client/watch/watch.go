@@ -22,7 +22,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/feed"
 	"meridian.example/cadastre/client/watch/internal/filter"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"

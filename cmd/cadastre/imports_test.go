@@ -12,17 +12,17 @@ const module = "meridian.example/cadastre/"
 // layers lists the packages of docs/architecture.md from the bottom up. A package
 // may import its own layer and those below. Each name includes the folders in it.
 var layers = []struct{ name, packages string }{
-	{"plumbing", "internal/bounded internal/coalesce internal/direct internal/durable internal/fetch internal/logqueue internal/memory internal/merkle internal/multihash internal/outfile internal/retry internal/packing internal/parallel internal/progress internal/sleep internal/spill internal/uncached internal/wordfile"},
-	{"formats", "entry number rules sig state trie verdict internal/codec internal/fields internal/routes internal/rpsl internal/spans"},
-	{"verifiers", "api certificate checkpoint history notice receipt trust internal/approval internal/batch internal/dispute internal/keyfile internal/keyring internal/operators internal/recipient internal/signers"},
-	{"client", "client internal/routes/draft"},
-	{"storage", "internal/archive internal/backup internal/statefile internal/statesync"},
+	{"plumbing", "internal/base internal/crypto/merkle internal/crypto/multihash"},
+	{"formats", "entry number rules sig state trie verdict internal/base/codec internal/registry/fields internal/registry/routes internal/registry/rpsl internal/base/spans"},
+	{"verifiers", "api certificate checkpoint history notice receipt trust internal/registry/approval internal/crypto/batch internal/incident/dispute internal/crypto/keyfile internal/registry/keyring internal/node/operators internal/node/recipient internal/registry/signers"},
+	{"client", "client internal/registry/routes/draft"},
+	{"storage", "internal/store/archive internal/store/backup internal/store/statefile internal/store/statesync"},
 	{"parts", "internal client/watch"},
 	{"audit", "internal/incident/audit internal/incident/head internal/incident/explain internal/incident/leads internal/incident/disputes internal/incident/mentions internal/incident/report internal/incident/notices internal/incident/findings internal/incident/workdir internal/incident/documents internal/incident/sources internal/incident/ruling internal/incident/seals internal/incident/settle internal/incident/monitor internal/incident/recheck internal/provenlog"},
-	{"jobs", "internal/exporter internal/follower internal/incident/memberkeys internal/incident/recovery internal/incident/upkeep internal/replica"},
-	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/command internal/precheck"},
+	{"jobs", "internal/registry/exporter internal/node/follower internal/incident/memberkeys internal/incident/recovery internal/incident/upkeep internal/node/replica"},
+	{"what commands share", "internal/cli/flagset internal/cli/input internal/cli/output internal/cli/command internal/registry/precheck"},
 	{"commands", "internal/cli cmd/cadastre"},
-	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/archive/logtest internal/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/fetch/fetchtest internal/replay/worker/workertest internal/statetest internal/testenv internal/trusttest internal/server/servertest internal/witness/witnesstest"},
+	{"drill", "internal/drill internal/e2e cmd/cadastre-drill internal/store/archive/logtest internal/base/direct/directtest internal/incident/incidenttest internal/incident/explain/explaintest internal/base/fetch/fetchtest internal/replay/worker/workertest internal/store/statetest internal/testenv internal/trusttest internal/node/server/servertest internal/node/witness/witnesstest"},
 }
 
 // layerOf goes by the longest name that fits.

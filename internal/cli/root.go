@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/cli/incident"
 	"meridian.example/cadastre/internal/cli/member"
 	"meridian.example/cadastre/internal/cli/node"
@@ -15,8 +17,6 @@ import (
 	"meridian.example/cadastre/internal/cli/reader"
 	"meridian.example/cadastre/internal/cli/setup"
 	"meridian.example/cadastre/internal/cli/trustee"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/trie"
 )
 

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/trie"
 )
 

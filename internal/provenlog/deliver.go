@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // ProvenChunk returns the nth chunk, which an earlier reading found to lack only

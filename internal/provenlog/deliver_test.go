@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestAStitchedChunkThatWasDamagedSinceIsStitchedAgain(t *testing.T) {

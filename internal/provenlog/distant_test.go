@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
 // Each request costs a distant node a round trip, and a proof makes them one after another.

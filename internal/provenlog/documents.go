@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // lightPack is the size up to which reading a pack costs little beside reading its segment.

@@ -6,11 +6,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/stored"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
 // fewChunks are downloaded unannounced, since learning their size would take a round trip.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/testenv"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
 func TestACopyAgreesPastASmallHoleThatWasGivenUp(t *testing.T) {

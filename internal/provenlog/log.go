@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/trust"
 )
 

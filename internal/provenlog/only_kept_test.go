@@ -11,12 +11,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
 func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {

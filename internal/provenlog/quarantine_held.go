@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )

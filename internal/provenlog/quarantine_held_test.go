@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"
 )

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // Repairs is a directory of segments with the chunks that no one source holds whole.

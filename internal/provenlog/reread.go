@@ -8,12 +8,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A replay that goes on from saved progress does not read the entries before it. Its

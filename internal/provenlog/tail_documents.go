@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // tailBatch is how many bytes of documents wait in memory for one flush.

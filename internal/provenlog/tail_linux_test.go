@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/testenv"
 )
 

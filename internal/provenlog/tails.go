@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // readTails returns the entries that upkeeps kept in the given directories, and the

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
 func TestANodeThatFailsToShowItsCheckpointIsUnread(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 )
 

@@ -5,10 +5,10 @@ import (
 	"runtime"
 	"sync"
 
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/state"
 )
 

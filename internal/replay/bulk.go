@@ -6,7 +6,7 @@ import (
 	"errors"
 	"sync"
 
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/records"
 	"meridian.example/cadastre/internal/replay/stage"

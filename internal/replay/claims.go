@@ -6,9 +6,9 @@ import (
 	"iter"
 	"slices"
 
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/replay/claims"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spill"
 )
 
 // claimsFrom yields the claims among the remarks from index first on.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"testing"
 
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/rules"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"

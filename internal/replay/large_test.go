@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // sameChunks is a log whose chunks are all alike, and whose first never comes. It counts the others that are taken.

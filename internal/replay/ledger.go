@@ -10,8 +10,8 @@ import (
 	"math"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/verdict"
 )
 

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"os"
 
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 )
 
 // Lines is the part of a Ledger that answers questions. It has no root.

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // ofRelease11 returns a result as it is read from a file of release 0.11.0.

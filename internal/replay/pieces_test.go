@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
 // InPieces returns the job with every chunk read as a huge one, and cut into pieces of so many bytes.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"

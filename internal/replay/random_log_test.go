@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/batch"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/batch"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/sig"
 )
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"iter"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"
 )

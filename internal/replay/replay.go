@@ -20,10 +20,10 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/replay/claims"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"

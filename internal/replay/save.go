@@ -12,9 +12,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/batch"
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/crypto/batch"
 	"meridian.example/cadastre/internal/replay/scan"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // scannerMemory is the most that a scanner takes for one hostile chunk, unless it awaits its turn.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/rules"

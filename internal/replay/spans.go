@@ -1,6 +1,6 @@
 package replay
 
-import "meridian.example/cadastre/internal/archive/segment"
+import "meridian.example/cadastre/internal/store/archive/segment"
 
 // A span is some entries of one segment, which one scanner takes.
 type span struct{ first, end uint64 }

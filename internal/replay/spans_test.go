@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestSpansCoverEachEntryOnceAndOnlyTheLastComesEarly(t *testing.T) {

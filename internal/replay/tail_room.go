@@ -1,8 +1,8 @@
 package replay
 
 import (
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/state"
 )
 

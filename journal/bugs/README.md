@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. The testers and those who fixed the bugs were models.
-An entry is named after the script that first showed its bug. The README lists those that are [still open](../../README.md#known-issues).
+An entry is named after the script that first showed its bug. The README lists those that are [still open](../../KNOWN-ISSUES.md).
 
 | Entry | What went wrong |
 |---|---|

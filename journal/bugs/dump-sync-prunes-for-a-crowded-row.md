@@ -1,6 +1,6 @@
 # `record sync --prune` deletes for a row that the limit of 32 records refuses (open)
 
-**Found by** a model acting as tester of the fixes to `reconcile` and `record sync`. No fix has been tried. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to `reconcile` and `record sync`. No fix has been tried. The README's [known issues](../../KNOWN-ISSUES.md) name its test.
 
 - **Kind:** LOSS
 - **Needs:** plain use

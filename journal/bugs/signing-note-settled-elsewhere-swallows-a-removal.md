@@ -1,6 +1,6 @@
 # `contact remove` exits 0 and removes nothing, after its earlier run was settled from another memory (open)
 
-**Found by** a model acting as tester of the fixes to signing. No fix has been tried. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to signing. No fix has been tried. The README's [known issues](../../KNOWN-ISSUES.md) name its test.
 
 - **Kind:** WRONG
 - **Promise:** M18, M19.

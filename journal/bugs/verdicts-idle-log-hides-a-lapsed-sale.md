@@ -1,6 +1,6 @@
 # On a quiet log, a sale that lapsed any time ago raises no alarm (partly open)
 
-**Found by** a model acting as tester of the fixes to irregular changes. The README's [known issues](../../README.md#known-issues) name its test.
+**Found by** a model acting as tester of the fixes to irregular changes. The README's [known issues](../../KNOWN-ISSUES.md) name its test.
 
 - **Kind:** WRONG (the new manual admits it)
 - **Needs:** the log key, and an expired signed sale

@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"time"
 
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/retry"
 )
 
 // A File is the head file of one registry's directory. It is replaced only under a

@@ -9,7 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/base/bounded"
 )
 
 // longLists are the most hashes, links and ranges in a true reply. The results of 2,000

@@ -20,8 +20,8 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/trust"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/feeds"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/feeds"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/number"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/exporter"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/registry/exporter"
 	"meridian.example/cadastre/trust"
 )
 

@@ -4,8 +4,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/cli/input"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/ceremony"
-	"meridian.example/cadastre/internal/keyfile"
 )
 
 // Trustees holds the flags that bring the trustees' signatures to a recovery or an upkeep.

@@ -3,10 +3,10 @@ package flagset
 import (
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/replay/worker"
 )
 

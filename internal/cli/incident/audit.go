@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"

@@ -5,18 +5,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // auditFlags are the flags that audit and recover share.

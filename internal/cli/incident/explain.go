@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/explain"
 )
 

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/state"

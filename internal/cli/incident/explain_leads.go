@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/incident/disputes"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/leads"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/state"
 )
 

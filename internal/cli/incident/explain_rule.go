@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
@@ -18,9 +20,7 @@ import (
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -16,12 +16,12 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/notices"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/number"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/memberkeys"

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 )
 
 func TestAPersonsNewKeyIsUnderThePassphraseAndIsNotUnlockedAgain(t *testing.T) {

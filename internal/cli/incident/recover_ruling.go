@@ -5,9 +5,9 @@ import (
 	"os"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/progress"
 )
 
 // A watchedRuling is the file of --ruling, which the trustees may amend during days of waiting for signatures.

@@ -14,13 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/memberkeys"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 

@@ -11,15 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/disputes"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/leads"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/dispute"
+	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/incident/disputes"
-	"meridian.example/cadastre/internal/outfile"
 )
 
 // readDisputes reads files, and those in directories. A file that is no dispute spoils no other, since members send them.

@@ -8,9 +8,9 @@ import (
 	"io/fs"
 	"unicode/utf8"
 
-	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/base/bounded"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/ceremony"
-	"meridian.example/cadastre/internal/keyfile"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -3,9 +3,9 @@ package input
 import (
 	"context"
 
-	"meridian.example/cadastre/internal/archive/certificates"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/trust"
 )
 

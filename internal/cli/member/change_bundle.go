@@ -13,12 +13,12 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/precheck"
+	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/receipt"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/precheck"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/cli/command"
 )
 
 func contactGroup() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/custody"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/registry/custody"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

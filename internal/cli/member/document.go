@@ -13,13 +13,13 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/erasure"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/sig"
 )
 

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/node/server"
 )
 
 // loses runs a command whose submission gets no reply, and does not arrive.

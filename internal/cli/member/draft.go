@@ -12,10 +12,10 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/precheck"
+	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/rpsl"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

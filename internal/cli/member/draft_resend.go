@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/precheck"
+	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/sig"
 )
 

@@ -15,14 +15,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/documents"
-	"meridian.example/cadastre/internal/mirror"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/registry/fields"
 )
 
 func holderGroup() *cobra.Command {

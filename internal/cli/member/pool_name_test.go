@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 func TestPoolMeansThePoolWhoeverHasThatHandle(t *testing.T) {

@@ -16,13 +16,13 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/exporter"
-	"meridian.example/cadastre/internal/importer"
-	"meridian.example/cadastre/internal/reconcile"
-	"meridian.example/cadastre/internal/replica/holds"
+	"meridian.example/cadastre/internal/node/replica/holds"
+	"meridian.example/cadastre/internal/registry/exporter"
+	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/reconcile"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

@@ -16,11 +16,11 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/assign"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/base/bounded"
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"
 )

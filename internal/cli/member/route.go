@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/draft"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/draft"
 	"meridian.example/cadastre/number"
 )
 

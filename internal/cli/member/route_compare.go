@@ -11,8 +11,8 @@ import (
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/exporter"
-	"meridian.example/cadastre/internal/feeds"
+	"meridian.example/cadastre/internal/registry/exporter"
+	"meridian.example/cadastre/internal/registry/feeds"
 )
 
 // maxValidatorBytes is several times the JSON of all that RPKI publishes.

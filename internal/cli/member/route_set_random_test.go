@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/feeds"
+	"meridian.example/cadastre/internal/registry/feeds"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

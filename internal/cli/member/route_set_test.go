@@ -15,8 +15,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

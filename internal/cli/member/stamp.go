@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/precheck"
-	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/registry/precheck"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -11,9 +11,9 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/outfile"
-	"meridian.example/cadastre/internal/precheck"
+	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/trust"
 )

@@ -21,8 +21,8 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/precheck"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/registry/precheck"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 )

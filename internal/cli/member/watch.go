@@ -14,9 +14,9 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )

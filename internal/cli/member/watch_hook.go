@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/client/watch"
-	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/base/retry"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/client/watch"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )

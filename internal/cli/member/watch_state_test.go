@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/client/watch"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/state"
 )
 

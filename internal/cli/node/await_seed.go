@@ -7,11 +7,11 @@ import (
 	"runtime"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/delivery"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/replica"
+	"meridian.example/cadastre/internal/node/replica"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // usualState is the memory that a state of 4 million records takes.

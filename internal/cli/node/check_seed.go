@@ -3,7 +3,7 @@ package node
 import (
 	"fmt"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

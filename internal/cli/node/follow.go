@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/follower"
+	"meridian.example/cadastre/internal/node/follower"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 func followCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/feeds"
-	"meridian.example/cadastre/internal/feeds/irr"
+	"meridian.example/cadastre/internal/registry/feeds"
+	"meridian.example/cadastre/internal/registry/feeds/irr"
 )
 
 // liveFeedFlags are a follower's.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/logqueue"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/logqueue"
 )
 
 // nodeLogger returns a server's logger, which writes one JSON object a line to cmd's standard error. Call flush before exiting.

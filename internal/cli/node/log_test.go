@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/logqueue"
+	"meridian.example/cadastre/internal/base/logqueue"
+	"meridian.example/cadastre/internal/cli/command"
 )
 
 // A hungFile takes no write until it is thawed.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/mirror"
+	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/node/mirror"
 )
 
 func mirrorCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/direct/directtest"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/direct/directtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 )

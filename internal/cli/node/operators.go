@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/operators"
+	"meridian.example/cadastre/internal/node/operators"
 )
 
 // parseOperators reads the values of a node's --operator.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/cadastre/internal/server"
+	"meridian.example/cadastre/internal/node/server"
 )
 
 // parseLimits reads a replica's --limit flags. What they leave out keeps its default.

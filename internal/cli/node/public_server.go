@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/rdap"
-	"meridian.example/cadastre/internal/server/whois"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/rdap"
+	"meridian.example/cadastre/internal/node/server/whois"
 )
 
 // publicFlags say how a replica or a follower serves readers.

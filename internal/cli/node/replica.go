@@ -5,13 +5,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/delivery"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replica"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/node/replica"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/base/direct"
 )
 
 // publicTLS reads --tls-cert and --tls-key. It returns nil if they were not given.

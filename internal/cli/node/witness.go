@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/witness"
+	"meridian.example/cadastre/internal/node/witness"
 )
 
 func witnessCommand() *cobra.Command {

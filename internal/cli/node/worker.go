@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/replay/worker"
 )
 

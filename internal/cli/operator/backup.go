@@ -9,12 +9,12 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/backup"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/store/backup"
 	"meridian.example/cadastre/state"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/node/replica/operator"
 )
 
 func pauseCommand() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/crypto/keyfile"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/sig"
 )
 

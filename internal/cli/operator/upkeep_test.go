@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/witnesstest"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/witnesstest"
 )
 
 func TestAnUpkeepThatIsRunAgainSaysWhatHasEndedItsEpoch(t *testing.T) {

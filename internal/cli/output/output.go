@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/cli/command"
 )
 
 // Program is the running program. It is here because it must know whether a command

@@ -1,7 +1,7 @@
 package output
 
 import (
-	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/receipt"
 )
 

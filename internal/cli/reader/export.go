@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/exporter"
-	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/registry/exporter"
 )
 
 type exportFlags struct {

@@ -15,9 +15,9 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/draft"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/draft"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )

@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/state"
 )
 

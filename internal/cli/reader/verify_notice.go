@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/incident/certified"
 	"meridian.example/cadastre/internal/incident/explain"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/verdict"
 )

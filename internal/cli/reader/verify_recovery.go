@@ -6,9 +6,9 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/certified"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/incident/certified"
 	"meridian.example/cadastre/trust"
 )
 

@@ -14,11 +14,11 @@ import (
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/certified"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/reading"
-	"meridian.example/cadastre/internal/server/servertest"
-	"meridian.example/cadastre/internal/server/whois"
+	"meridian.example/cadastre/internal/incident/certified"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/reading"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/node/server/whois"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/rules"
@@ -100,7 +100,7 @@ func TestAListThatShowsAVoidedPieceAtItsEdgeIsUndone(t *testing.T) {
 
 // A replica can write any wording. Wording 3 can leave objects out of a list, under a true proof.
 func TestAListInAnOldWordingIsNotCalledComplete(t *testing.T) {
-	const saved = "../../server/reading/testdata/saved-v3/"
+	const saved = "../../node/server/reading/testdata/saved-v3/"
 	answer, err := os.ReadFile(saved + "outermost.txt")
 	if err != nil {
 		t.Fatal(err)

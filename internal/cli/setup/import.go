@@ -10,7 +10,7 @@ import (
 
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/registry/importer"
 )
 
 func importCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/keyfile"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/explain"
@@ -25,9 +27,7 @@ import (
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
-	"meridian.example/cadastre/internal/command"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/trust"
 )

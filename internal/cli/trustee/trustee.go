@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/incident/ceremony"
-	"meridian.example/cadastre/internal/keyfile"
-	"meridian.example/cadastre/internal/outfile"
 	"meridian.example/cadastre/internal/provenlog/tail"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

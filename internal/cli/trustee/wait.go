@@ -8,11 +8,11 @@ import (
 	"os"
 	"time"
 
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/drill/rehearsal"
-	"meridian.example/cadastre/internal/progress"
 )
 
 // The trustees' links. Those who keep up with the log can do with less.

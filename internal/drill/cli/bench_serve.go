@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/load"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/progress"
 )
 
 type serveFlags struct {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/rehearsal"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/progress"
 )
 
 // These commands let a person recover a generated history without seeing what was planted in it.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/progress"
 )
 
 func init() { register(generateCommand) }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/liar"
-	"meridian.example/cadastre/internal/witness"
+	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/sig"
 )
 

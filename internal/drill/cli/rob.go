@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

@@ -1,7 +1,7 @@
 // Package cli is the command line of cadastre-drill: one file for each command.
 package cli
 
-import "meridian.example/cadastre/internal/command"
+import "meridian.example/cadastre/internal/cli/command"
 
 var program = &command.Program{Name: "cadastre-drill", Short: "Local clusters, simulated intrusions, load and fault runs for Cadastre"}
 

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

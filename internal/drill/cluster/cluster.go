@@ -25,9 +25,9 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/registry/found"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

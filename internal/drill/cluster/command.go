@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/operators"
+	"meridian.example/cadastre/internal/node/operators"
 	"meridian.example/cadastre/sig"
 )
 

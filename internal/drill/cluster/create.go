@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/registry/found"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

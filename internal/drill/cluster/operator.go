@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 )
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
 )
 
 // Worker is the role of a node that StartWorkers starts. It is not among a cluster's Nodes.

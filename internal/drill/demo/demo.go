@@ -19,7 +19,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"

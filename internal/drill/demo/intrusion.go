@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/backup"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/store/backup"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )

@@ -11,8 +11,8 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"

@@ -3,8 +3,8 @@ package demo
 import (
 	"fmt"
 
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/draft"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/draft"
 	"meridian.example/cadastre/receipt"
 )
 

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults"
 	"meridian.example/cadastre/internal/drill/load"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/testenv"
 )
 

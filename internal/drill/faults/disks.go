@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/tiles"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
 // A diskDamage is done to the data directory of a dead node, of which old is an earlier copy.

@@ -12,8 +12,8 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/sig"
 )
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/faults/relay"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/node/replica/operator"
 )
 
 // oldLogCommands is enough for each replica to compact its Raft log, and more than

@@ -10,11 +10,11 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/drill/promises"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // A reset breaks a connection under its caller. The other end may not hear of

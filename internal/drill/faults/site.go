@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // siteAway is how long a site is lost. That is longer than any update should take.

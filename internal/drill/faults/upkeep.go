@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/faults/traffic"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

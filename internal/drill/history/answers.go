@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/dispute"
+	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -4,10 +4,10 @@ import (
 	"io"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // BenchmarkFullSizeSlice times the prepass over half of a full-size history, and

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/state"
 )
 

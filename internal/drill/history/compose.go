@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/drill/fastsign"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

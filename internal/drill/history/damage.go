@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // damageAll leaves no copy whole, and every entry true in at least one. Each copy

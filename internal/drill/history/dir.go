@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // A Dir is the directory of one generated history.

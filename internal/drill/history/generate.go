@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A scene is a history as it is being laid out on disk.

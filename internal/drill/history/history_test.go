@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"

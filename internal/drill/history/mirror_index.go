@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/server/logindex"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/node/server/logindex"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // Mirrors that have run all along have an index for history. They would all have the same, so only the first one's copy keeps it.

@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // nodes are the hashes inside chunks that the witnesses' checkpoints and their proofs

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/replay/holdings"
 	"meridian.example/cadastre/internal/replay/scan"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/rules"
 )
 

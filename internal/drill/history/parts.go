@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A Part is the Nth, from 1, of so many runs of whole segments. Parts can be written

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/testenv"
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

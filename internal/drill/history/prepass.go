@@ -3,8 +3,8 @@ package history
 import (
 	"context"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"
 )

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // Quiet damage spoils a change's signature in a copy, and leaves every stored hash

@@ -8,10 +8,10 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/backup"
-	"meridian.example/cadastre/internal/statefile"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/backup"
+	"meridian.example/cadastre/internal/store/statefile"
 )
 
 // rewriteBackup makes the later backup show the forged contact as an old one.

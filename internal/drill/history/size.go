@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/machine"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // LogBytes returns what the entries from first on take in a mirror's copy of a log of that size, with their hashes and hints.

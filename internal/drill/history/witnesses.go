@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/witness"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/trust"
 )
 

@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/fastsign"
-	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

@@ -5,9 +5,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 )
 

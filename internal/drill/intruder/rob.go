@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

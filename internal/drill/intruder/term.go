@@ -3,7 +3,7 @@ package intruder
 import (
 	"net/http"
 
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/sig"
 )
 

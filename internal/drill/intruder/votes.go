@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/witness"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

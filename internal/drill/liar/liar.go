@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/witness"
+	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/sig"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/liar"
+	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
 	tt "meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness"
-	"meridian.example/cadastre/internal/witness/cosign"
-	wt "meridian.example/cadastre/internal/witness/witnesstest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/witness"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 

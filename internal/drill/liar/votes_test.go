@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/drill/liar"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
 	tt "meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
-	wt "meridian.example/cadastre/internal/witness/witnesstest"
 )
 
 func TestALiarVotesForRivalsAndItsForgedEscrowPassesNowhere(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // A Shape is a link's rate and distance. As a flag it is written MBIT@ROUND-TRIP, such as 100@30ms.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // lagPoll is how often each server is asked for its checkpoint, and so the precision of a lag.

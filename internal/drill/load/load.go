@@ -22,8 +22,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/sig"
 )
 

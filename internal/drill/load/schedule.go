@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // A schedule plans evenly spaced requests, and hands them to senders in order.

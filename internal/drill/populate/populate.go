@@ -14,7 +14,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/number"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/outfile"
+	"meridian.example/cadastre/internal/base/outfile"
 )
 
 const version = 1

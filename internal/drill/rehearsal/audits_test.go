@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestEarlierAuditsAndDistantMirrorsChangeNoVerdict(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // New replicas copy the log from the suspect disks as soon as they start, and five

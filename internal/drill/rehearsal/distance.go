@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // moveMirrorsAway puts a relay before each mirror, which holds every request for one

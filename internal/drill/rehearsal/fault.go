@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // What can befall one worker during the recovery.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/testenv"
 )
 

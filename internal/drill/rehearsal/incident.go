@@ -14,11 +14,11 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/sig"
 )
 

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
 )
 

@@ -12,7 +12,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/liar"
-	"meridian.example/cadastre/internal/witness"
+	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

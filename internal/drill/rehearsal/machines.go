@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/node/peer"
 )
 
 // Machines say what part of a rehearsal runs elsewhere. The operator starts those

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/sig"
 )
 

@@ -13,11 +13,11 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/link"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 )
 

@@ -16,10 +16,10 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // Options say how to run a rehearsal. Only Dir and Log are needed.

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/sig"
 )
 

@@ -11,10 +11,10 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // A storm is a recovery during which workers, waiting replicas and the command itself fail

@@ -14,13 +14,13 @@ import (
 	"strings"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/machine"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // Whole says how long nodes take to hold every entry and document, and for a replica

@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // startWorkers starts those that the options ask for, with the copies on their disks,

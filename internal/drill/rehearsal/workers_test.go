@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"

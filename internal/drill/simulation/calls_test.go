@@ -4,8 +4,8 @@ import (
 	"net/http"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/mirror/proof"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/mirror/proof"
+	"meridian.example/cadastre/internal/node/witness/gate"
 )
 
 // advance asks a witness to cosign a note and to vote for a round. Either may be nil.

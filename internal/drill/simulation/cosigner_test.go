@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/mirror/proof"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/mirror/proof"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 

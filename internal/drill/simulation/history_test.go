@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

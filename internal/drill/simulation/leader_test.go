@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/witness/cosign/tally"
+	"meridian.example/cadastre/internal/node/witness/cosign/tally"
 )
 
 // lead is an honest leader's round, with every cosigner in reach. It goes on from the longest round that a

@@ -14,11 +14,11 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/head"
-	"meridian.example/cadastre/internal/mirror/proof"
+	"meridian.example/cadastre/internal/node/mirror/proof"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/testenv"
-	"meridian.example/cadastre/internal/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 

@@ -15,7 +15,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/testenv"
 )
 

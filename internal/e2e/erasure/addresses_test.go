@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"

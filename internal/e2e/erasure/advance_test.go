@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 func TestMain(m *testing.M) { site.Main(m) }

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"

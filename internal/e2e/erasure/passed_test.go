@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/command"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )

@@ -11,9 +11,9 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )

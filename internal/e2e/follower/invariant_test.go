@@ -15,9 +15,9 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )

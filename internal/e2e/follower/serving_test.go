@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
 )
 

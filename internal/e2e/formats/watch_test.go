@@ -15,9 +15,9 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"

@@ -8,13 +8,13 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // Only in an epoch of the old kind do witnesses cosign a round that no mirror has.

@@ -13,9 +13,9 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/sig"
 )
 

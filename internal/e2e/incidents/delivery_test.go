@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/command"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/sig"
 )
 

@@ -7,7 +7,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/sig"
 )
 

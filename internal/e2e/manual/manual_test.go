@@ -28,7 +28,7 @@ func pages(t *testing.T) []string {
 	if err != nil || len(docs) == 0 {
 		t.Fatal("no pages:", err)
 	}
-	return append(docs, root+"/README.md", root+"/CHANGELOG.md")
+	return append(docs, root+"/README.md", root+"/CHANGELOG.md", root+"/KNOWN-ISSUES.md")
 }
 
 var (
@@ -123,7 +123,7 @@ func TestEveryJournalEntryIsInItsIndex(t *testing.T) {
 	}
 }
 
-func TestReadmeListsExactlyTheKnownIssues(t *testing.T) {
+func TestEveryKnownIssueIsListedWithItsTest(t *testing.T) {
 	name := regexp.MustCompile(`TestKnownIssue[A-Z]\w*`)
 	var tests []string
 	err := filepath.WalkDir(root, func(path string, d fs.DirEntry, err error) error {
@@ -138,11 +138,11 @@ func TestReadmeListsExactlyTheKnownIssues(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed := name.FindAllString(read(t, root+"/README.md"), -1)
+	listed := name.FindAllString(read(t, root+"/KNOWN-ISSUES.md"), -1)
 	slices.Sort(tests)
 	slices.Sort(listed)
 	if !slices.Equal(slices.Compact(tests), slices.Compact(listed)) {
-		t.Errorf("the README lists %v, and the tests are %v", listed, tests)
+		t.Errorf("KNOWN-ISSUES.md lists %v, and the tests are %v", listed, tests)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"meridian.example/cadastre/internal/drill/cluster"
-	"meridian.example/cadastre/internal/importer"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/testenv"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"meridian.example/cadastre/internal/server"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 )
 
 func TestJavaScriptDoesNotGoBackAfterARestart(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/sig"
 )
 

@@ -13,10 +13,10 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/setaside"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/explain"
+	"meridian.example/cadastre/internal/store/archive/setaside"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/e2e/site"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/rules"
 )
 

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/report"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/sig"
 )

@@ -12,7 +12,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/report"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/routes/inforce"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/notice"
 )
 

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/registry/found"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/exporter"
-	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/registry/exporter"
+	"meridian.example/cadastre/internal/registry/found"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

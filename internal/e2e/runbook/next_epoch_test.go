@@ -10,7 +10,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
-	"meridian.example/cadastre/internal/mirror"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // Forge adds a sealed batch to an archive, and has it cosigned or not.

@@ -3,8 +3,8 @@ package site
 import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/drill/cluster"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/sig"

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/sig"
 )
 

@@ -2,8 +2,8 @@ package site
 
 import (
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // ForgeUnsealed has a batch cosigned without its seal, and returns that checkpoint.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/exporter"
+	"meridian.example/cadastre/internal/registry/exporter"
 )
 
 func TestAnExportDoesNotOvertakeAnotherInItsDirectory(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/trusttest"
 )
 

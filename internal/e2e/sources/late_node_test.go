@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/progress"
 )
 
 // A lateNode does not open while it is away, which ends once a recovery says that it waits.

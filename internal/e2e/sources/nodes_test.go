@@ -14,13 +14,13 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestADiskWhoseRewindWasKilledGivesAllItsSavedEntries(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 )
 

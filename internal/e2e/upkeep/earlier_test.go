@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

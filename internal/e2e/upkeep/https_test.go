@@ -14,7 +14,7 @@ import (
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/found"
+	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/sig"
 )
 

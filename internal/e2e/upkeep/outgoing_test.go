@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/mirror"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/registry/found"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

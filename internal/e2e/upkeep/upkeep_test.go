@@ -15,8 +15,8 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/replica/operator"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

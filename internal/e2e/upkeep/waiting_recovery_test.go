@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/testenv"
-	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

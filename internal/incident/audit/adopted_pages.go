@@ -7,8 +7,8 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/rules"
 )
 

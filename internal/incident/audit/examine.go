@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
@@ -17,7 +18,6 @@ import (
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/trust"

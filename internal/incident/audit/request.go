@@ -2,16 +2,16 @@ package audit
 
 import (
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/stored"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )

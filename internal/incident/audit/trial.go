@@ -1,8 +1,8 @@
 package audit
 
 import (
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
-	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay"
 )
 

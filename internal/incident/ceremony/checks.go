@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/trust"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/ceremony"
-	"meridian.example/cadastre/internal/merkle"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"

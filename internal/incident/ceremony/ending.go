@@ -7,7 +7,7 @@ import (
 	"math/bits"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/trust"
 )
 

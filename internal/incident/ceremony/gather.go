@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/bounded"
+	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/trust"
 )
 

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

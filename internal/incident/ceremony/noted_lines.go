@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"strings"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // A trustee may delete a line of the ledger, so each line has a checksum of its own. Those of releases up to 0.11.0 have none.

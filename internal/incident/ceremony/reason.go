@@ -3,7 +3,7 @@ package ceremony
 import (
 	"slices"
 
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/trust"
 )
 

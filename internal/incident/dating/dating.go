@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/witness/clock"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/trust"
 )
 

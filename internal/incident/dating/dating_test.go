@@ -8,8 +8,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/clock"
 )
 
 func row(size uint64, second int64) clock.Row {

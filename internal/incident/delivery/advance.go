@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trie"
 )

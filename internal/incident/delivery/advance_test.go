@@ -6,7 +6,7 @@ import (
 	"net"
 	"testing"
 
-	"meridian.example/cadastre/internal/statetest"
+	"meridian.example/cadastre/internal/store/statetest"
 )
 
 func FuzzAReplicasFrames(f *testing.F) {

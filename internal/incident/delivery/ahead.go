@@ -12,8 +12,8 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/state"
 )
 

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/statefile"
-	"meridian.example/cadastre/internal/statetest"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/statefile"
+	"meridian.example/cadastre/internal/store/statetest"
 	"meridian.example/cadastre/state"
 )
 

@@ -5,8 +5,8 @@ import (
 	"io"
 	"sync"
 
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/statefile"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/store/statefile"
 	"meridian.example/cadastre/state"
 )
 

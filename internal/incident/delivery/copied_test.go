@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/state"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // documentsPatience allows for a replica that must fetch the entries which name the documents.

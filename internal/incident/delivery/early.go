@@ -4,9 +4,9 @@ import (
 	"io/fs"
 	"os"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/state"
 )
 

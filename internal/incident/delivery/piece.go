@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/packing"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/base/packing"
+	"meridian.example/cadastre/internal/node/peer"
 )
 
 // A buffer has room for a piece, plain or packed. They are reused, since new memory costs

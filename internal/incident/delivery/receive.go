@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/statefile"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/statefile"
 	"meridian.example/cadastre/state"
 )
 

@@ -14,11 +14,11 @@ import (
 	"strconv"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/parallel"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/parallel"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync"
 
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/node/peer"
 )
 
 // A spread sends one snapshot to some replicas. Each piece goes to the next that has room

@@ -27,8 +27,8 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/sig"
 )
 

@@ -12,7 +12,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/dispute"
+	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/leads"
 	"meridian.example/cadastre/internal/incident/ruling"

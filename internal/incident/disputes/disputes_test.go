@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/dispute"
+	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/incident/explain/explaintest"
 	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/incident/ruling"

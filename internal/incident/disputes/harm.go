@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/dispute"
+	"meridian.example/cadastre/internal/incident/dispute"
 	"meridian.example/cadastre/internal/incident/leads"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/testenv"

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // atNodes looks for the wanted documents that are not yet found, and returns an answer for

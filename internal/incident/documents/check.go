@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // maxDocuments bounds the lists of restored and of missing documents. A copy may

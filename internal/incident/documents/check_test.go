@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // lacking is a check that found none of n documents, those of changes 0 to n-1.

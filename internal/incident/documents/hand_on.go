@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // handOnBatch is about how many bytes of documents wait in memory.

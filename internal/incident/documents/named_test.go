@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 func FuzzParseNamed(f *testing.F) {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

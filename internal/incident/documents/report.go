@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/erasure"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )

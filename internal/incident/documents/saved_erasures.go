@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/trust"
 )
 

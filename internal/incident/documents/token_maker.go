@@ -5,8 +5,8 @@ import (
 	"crypto/subtle"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // Whoever downloads documents also works out their digests under secret nonces. A later check discloses one

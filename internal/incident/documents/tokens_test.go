@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A download is random documents of one segment. Each one's bytes are its hash.

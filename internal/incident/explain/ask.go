@@ -16,10 +16,10 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"

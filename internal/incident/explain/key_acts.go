@@ -12,7 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"

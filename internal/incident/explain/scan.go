@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/trust"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/verdict"

@@ -9,8 +9,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )

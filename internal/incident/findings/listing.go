@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/parallel"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"

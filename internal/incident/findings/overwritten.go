@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/rules"
 )
 

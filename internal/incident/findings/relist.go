@@ -12,7 +12,7 @@ import (
 	"sort"
 	"strconv"
 
-	"meridian.example/cadastre/internal/parallel"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/verdict"
 )
 

@@ -14,9 +14,9 @@ import (
 	"sort"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/parallel"
 	"meridian.example/cadastre/internal/replay"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/routes/inforce"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"

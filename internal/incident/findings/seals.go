@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"

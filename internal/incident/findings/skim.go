@@ -10,8 +10,8 @@ import (
 	"runtime"
 	"slices"
 
+	"meridian.example/cadastre/internal/base/parallel"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/parallel"
 )
 
 // The findings' two long lists can take seconds to decode, and most questions need

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
 )

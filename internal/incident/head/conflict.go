@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 

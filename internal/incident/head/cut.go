@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A cut is a head that the trustees name, by size and root, where the rule finds none. It gives up every

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
+	"meridian.example/cadastre/internal/node/witness/clock"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/clock"
-	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 

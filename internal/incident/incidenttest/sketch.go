@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A Sketch is a log of any length in which only the chunks that a bisection reads

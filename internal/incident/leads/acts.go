@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 )
 

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/mentions"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // learnEvery is how often a monitor looks for a later epoch.

@@ -9,17 +9,17 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/fetch"
+	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/retry"
-	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A follower extends an audit's result, within one epoch.

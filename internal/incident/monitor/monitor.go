@@ -13,17 +13,17 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/owncopy"
-	"meridian.example/cadastre/internal/retry"
-	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/cosign"
-	"meridian.example/cadastre/internal/witness/gate"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 )
 
 func TestFreshCosignaturesTellAnIdleLogFromAStalledRound(t *testing.T) {

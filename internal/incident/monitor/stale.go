@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/retry"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 const (

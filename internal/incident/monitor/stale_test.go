@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/audit"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/internal/testenv"
 	tt "meridian.example/cadastre/internal/trusttest"
 )

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes/inforce"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"

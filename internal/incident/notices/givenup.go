@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"

@@ -11,10 +11,10 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"

@@ -6,7 +6,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

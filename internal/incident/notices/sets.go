@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/routes/inforce"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

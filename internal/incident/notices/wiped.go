@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/sig"
 )

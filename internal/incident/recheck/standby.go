@@ -7,10 +7,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 const (

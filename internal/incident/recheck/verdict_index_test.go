@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/drill/model/modeltest"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict/verdictindex"

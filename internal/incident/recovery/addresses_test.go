@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 )
 
 // forget takes mirrors' addresses out of the trust file, and gives their URLs as sources.

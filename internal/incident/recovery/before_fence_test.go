@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"

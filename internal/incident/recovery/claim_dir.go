@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 )
 

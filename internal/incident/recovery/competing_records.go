@@ -7,9 +7,9 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
 )
 

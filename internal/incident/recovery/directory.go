@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/workdir"
 )

@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // withoutDocuments is a scene whose one local copy has lost its documents. It returns them all.

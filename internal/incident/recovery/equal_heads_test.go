@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/trust"
 )
 

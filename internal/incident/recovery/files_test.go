@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/statefile"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/statefile"
 	"meridian.example/cadastre/trust"
 )
 

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"

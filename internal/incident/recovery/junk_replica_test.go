@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/drill/history"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // See journal/bugs/junk-replicas-exhaust-a-check.md. The junk is small here, and only counted.

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/documents"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 )
 
 // Once the seed is written, documents may turn up in a source that is out of the new nodes' reach. A replica

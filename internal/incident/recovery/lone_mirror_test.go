@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestAMirrorThatDragsATailOfItsOwnIsNamedAndCanStillBeWaitedFor(t *testing.T) {

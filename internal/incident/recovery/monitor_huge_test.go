@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestTheMonitorLeavesHugeEntriesToAnAudit(t *testing.T) {

@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/monitor"
-	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // monitor starts one that reads the mirrors alone. following is closed once it has audited the log.

@@ -7,10 +7,10 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/notices"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/verdict"

@@ -10,12 +10,12 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/durable"
 	"meridian.example/cadastre/internal/incident/notices"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestNoticesThatMayLackDraftsAreWrittenAndFail(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // The own copy may have entries that every source has since lost, and a replica on another machine cannot read it.

@@ -12,12 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/certificates"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 )
 
 // DefaultPatience is long enough for a mirror to leave a dead branch.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/found"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

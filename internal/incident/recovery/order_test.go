@@ -13,15 +13,15 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/certificates"
-	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/trust"
 )
 

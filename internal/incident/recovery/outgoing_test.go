@@ -7,8 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/mirror"
+	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

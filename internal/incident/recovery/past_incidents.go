@@ -9,12 +9,12 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // keptPrefix, with the number of the epoch that a recovery opened, names the

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/certificates"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 )
 
 func TestMirrorsThatAreAllSlowStillGetTheCertificate(t *testing.T) {

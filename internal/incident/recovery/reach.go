@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/internal/incident/ruling"

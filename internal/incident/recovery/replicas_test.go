@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/sig"
 )
 

@@ -7,10 +7,10 @@ import (
 	"os"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

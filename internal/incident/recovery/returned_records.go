@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/witness/gate"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

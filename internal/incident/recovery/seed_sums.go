@@ -19,9 +19,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/certificate"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/document"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"

@@ -10,7 +10,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/witness/clock"
+	"meridian.example/cadastre/internal/node/witness/clock"
 )
 
 func TestWitnessesThatJoinedLaterDoNotDateATheftAtTheFirstEntry(t *testing.T) {

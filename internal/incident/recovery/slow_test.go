@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/sleep"
 	"meridian.example/cadastre/trust"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/certificates"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/certificates"
 	"meridian.example/cadastre/trust"
 )
 

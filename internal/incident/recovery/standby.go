@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/trust"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/fetch"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 const (

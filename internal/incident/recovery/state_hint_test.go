@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/recovery"
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 func TestAWaitingReplicaLoadsTheSuspectsStateDuringTheReplayBeforeTheFence(t *testing.T) {

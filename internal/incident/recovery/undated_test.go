@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/witness/clock"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/rules"
 )
 

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 func TestASourceLostBeforeTheMirrorsAreFedIsNotCalledTooFewCosigners(t *testing.T) {

@@ -10,15 +10,15 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

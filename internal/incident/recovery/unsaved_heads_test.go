@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/trust"
 )
 

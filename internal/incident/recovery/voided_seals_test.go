@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/audit"
@@ -16,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/incident/explain"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/routes/inforce"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )

@@ -9,10 +9,10 @@ import (
 	"math"
 	"slices"
 
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
 

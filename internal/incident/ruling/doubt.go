@@ -6,8 +6,8 @@ import (
 	"math"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
 

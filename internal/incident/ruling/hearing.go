@@ -9,9 +9,9 @@ import (
 	"context"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"
 )

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/rules"
 )
 

@@ -2,8 +2,8 @@ package ruling
 
 import (
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/internal/replay"
-	"meridian.example/cadastre/internal/spill"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/verdict"

@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/rules"
 )
 

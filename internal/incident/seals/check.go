@@ -12,15 +12,15 @@ import (
 	"sort"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/sources"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/progress"
 	"meridian.example/cadastre/internal/provenlog"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
-	"meridian.example/cadastre/internal/signers"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )

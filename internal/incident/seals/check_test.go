@@ -4,14 +4,14 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/incidenttest"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"math"
 
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/incident/ruling"
-	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 )

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/trust"
 )
 

@@ -3,10 +3,10 @@ package settle
 import (
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/incidenttest"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestLandmarksAreAllThatTheWitnessesRetainAndNotOnePage(t *testing.T) {

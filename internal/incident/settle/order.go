@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/provenlog/tail"

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"

@@ -13,17 +13,17 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/retry"
-	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/trust"

@@ -8,11 +8,11 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/head"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/provenlog"
-	"meridian.example/cadastre/internal/witness/clock"
 )
 
 // An intruder can strip the cosignatures from a copy's note. The checkpoints that the witnesses retain still vouch for that copy.

@@ -14,9 +14,9 @@ import (
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/dating/snapshots"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/witness/clock"
 )
 
 // Bisect finds the entry at which each source parts from the true tree, which

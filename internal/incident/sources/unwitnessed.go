@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/parallel"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/parallel"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
-	"meridian.example/cadastre/internal/signers"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/found"
-	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
+	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
 

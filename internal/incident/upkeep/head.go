@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/tail"
-	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/sleep"
-	"meridian.example/cadastre/internal/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 

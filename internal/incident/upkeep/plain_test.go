@@ -5,10 +5,10 @@ import (
 	"errors"
 	"testing"
 
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/direct/directtest"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/base/direct/directtest"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/cosign"
 )
 
 func TestUpkeepDoesNotMoveMirrorsToPlainHTTP(t *testing.T) {

@@ -20,12 +20,12 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/ceremony"
-	"meridian.example/cadastre/internal/progress"
-	"meridian.example/cadastre/internal/replica/operator"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 // ReadJSON reads a small JSON file of an audit's directory. An absent one leaves value as it is.

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/state"
 )
 

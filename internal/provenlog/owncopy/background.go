@@ -4,8 +4,8 @@ import (
 	"runtime"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A Background adds chunks to a copy as far as the disk keeps up, and never holds up the replay that proves

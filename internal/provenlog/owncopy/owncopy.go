@@ -10,12 +10,12 @@ import (
 	"os"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/logstore"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/logstore"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // A Copy is a stitch.Source that grows while it is read. It is safe for concurrent use, also by

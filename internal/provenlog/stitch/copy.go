@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // A chunkCopy is one source's version of one chunk, with the hash of every

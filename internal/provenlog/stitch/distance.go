@@ -3,7 +3,7 @@ package stitch
 import (
 	"slices"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // Each byte of a distant source crosses a link that may be narrow. So such a source is read

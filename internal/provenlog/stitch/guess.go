@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // Effort says how hard to search for the hashes behind a root.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // An intruder can make a chunk 4 GiB, and every copy of it different. So a source gives

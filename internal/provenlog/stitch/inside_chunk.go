@@ -3,7 +3,7 @@ package stitch
 import (
 	"slices"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // A search for a node inside a chunk reads every copy of that chunk, and mixes them.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // A Pool is a set of sources and what has been learned from reading them.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A Chunk is one chunk of a Tree.

@@ -17,7 +17,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // The log is read in chunks, each a complete subtree except for the last.

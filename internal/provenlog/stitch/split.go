@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 )
 
 // split searches for the two children of a node whose hash is proven. It tries the

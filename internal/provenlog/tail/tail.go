@@ -14,9 +14,9 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/provenlog/stitch"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestHugeEntriesAreNotAllTakenForAnOpenRound(t *testing.T) {

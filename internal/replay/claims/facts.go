@@ -5,9 +5,9 @@ import (
 	"maps"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/sig"
 )
 

@@ -2,7 +2,7 @@ package holdings
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/rules"
 )
 

@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

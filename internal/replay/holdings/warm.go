@@ -1,7 +1,7 @@
 package holdings
 
 import (
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/number"
 )
 

@@ -3,7 +3,7 @@ package records
 import (
 	"sync"
 
-	"meridian.example/cadastre/internal/memory"
+	"meridian.example/cadastre/internal/base/memory"
 )
 
 // A gauge tells when shards take too much memory. How much else a replay holds depends on the

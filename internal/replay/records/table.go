@@ -6,8 +6,8 @@ import (
 	"unsafe"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -2,9 +2,9 @@ package records
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/replay/stage"
-	"meridian.example/cadastre/internal/spans"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/crypto/multihash"
 )
 
 // A hasher is one core's memory. It lists the hashes that a small subtree needs, and then works out those of one height together.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 )
 
 // A page is a small subtree. Its nodes have no pointers, so the collector passes over

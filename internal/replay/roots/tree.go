@@ -10,7 +10,7 @@ package roots
 import (
 	"sync"
 
-	"meridian.example/cadastre/internal/spill"
+	"meridian.example/cadastre/internal/base/spill"
 	"meridian.example/cadastre/trie"
 )
 

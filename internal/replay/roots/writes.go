@@ -5,7 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/internal/crypto/multihash"
 	"meridian.example/cadastre/trie"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )

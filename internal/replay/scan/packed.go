@@ -4,11 +4,11 @@ import (
 	"errors"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/batch"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/crypto/batch"
+	"meridian.example/cadastre/internal/crypto/multihash"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/sig"
 )
 

@@ -2,9 +2,9 @@ package scan
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/multihash"
+	"meridian.example/cadastre/internal/crypto/multihash"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // plain scans entries that are proven already, by parsing each.

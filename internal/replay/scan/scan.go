@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/batch"
+	"meridian.example/cadastre/internal/crypto/batch"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A Sink takes a scanner's chunks, and bounds the memory that they hold.

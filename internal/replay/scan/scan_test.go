@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"

@@ -4,10 +4,10 @@ import (
 	"math"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/batch"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/crypto/batch"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/sig"
 )
 

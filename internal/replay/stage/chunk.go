@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -3,7 +3,7 @@ package stage
 import (
 	"encoding/binary"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 )
 

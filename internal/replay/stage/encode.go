@@ -3,8 +3,8 @@ package stage
 import (
 	"encoding/binary"
 
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/fields"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

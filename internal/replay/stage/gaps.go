@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // A Gap is the entries from First up to End, which a replay went without.

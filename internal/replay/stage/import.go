@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // ImportedRecords are one shard's records of an import chunk. They count only if an

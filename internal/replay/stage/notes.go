@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // Reader returns count entries of the true log from first, a multiple of

@@ -12,15 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // A Log is the proven log that workers replay. A provenlog.Log is one.

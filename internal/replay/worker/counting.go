@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 	numbers "meridian.example/cadastre/number"
 )

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"syscall"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // A diskInfo describes one of a worker's sources.

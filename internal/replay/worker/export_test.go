@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strings"
 
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/node/peer"
 )
 
 // ServeBehind is Serve with a function that sees each call first. It sees a call whose reply is

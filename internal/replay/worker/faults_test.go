@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"
 )

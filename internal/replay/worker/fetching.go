@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 // A shard fetches its part of each span as soon as that is scanned, without waiting for

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/packing"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/packing"
 	"meridian.example/cadastre/internal/replay/worker/wire"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 // A chunk of an import takes about heavyTurns times as long to scan as another, and every later stage waits

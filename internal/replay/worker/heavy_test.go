@@ -3,9 +3,9 @@ package worker
 import (
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/segment"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/segment"
 )
 
 func TestOnlyAHeavySegmentIsCutIntoSingleChunks(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 )
 
 // The coordinator does not lead shards through the log call by call, since each would then

@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/sleep"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/base/sleep"
 )
 
 const (

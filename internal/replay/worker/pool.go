@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"meridian.example/cadastre/internal/peer"
-	"meridian.example/cadastre/internal/progress"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/sig"
 )
 

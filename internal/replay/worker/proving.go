@@ -10,12 +10,12 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/direct"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // An audit that goes on from saved progress must show that the sources still hold the earlier entries. Each

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meridian.example/cadastre/internal/archive/stored"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // proveRest hashes the whole log, and counts the entries that workers vouched for.

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"time"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/stage"
 )

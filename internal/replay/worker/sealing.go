@@ -1,7 +1,7 @@
 package worker
 
 import (
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/roots"
 	"meridian.example/cadastre/internal/replay/stage"
 )

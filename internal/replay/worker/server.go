@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync"
 
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/memory"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/base/memory"
+	"meridian.example/cadastre/internal/node/peer"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/sig"
 )
 

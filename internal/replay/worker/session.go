@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/batch"
-	"meridian.example/cadastre/internal/merkle"
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/crypto/batch"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/stored"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/verdict"
 )

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 

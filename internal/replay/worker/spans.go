@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/codec"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/internal/replay/worker/wire"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
 )
 
 // A span is the entries, within one segment, that a worker scans at one call.

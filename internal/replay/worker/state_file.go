@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/durable"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 // New replicas load a suspect's state file, as a hint, while the log is replayed. A coordinator with no copy reads one from a worker.

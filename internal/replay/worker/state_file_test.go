@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"meridian.example/cadastre/internal/archive"
+	"meridian.example/cadastre/internal/store/archive"
 )
 
 func TestTheNewestStateFileOnAnyWorkerIsReadWhole(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/archive"
-	"meridian.example/cadastre/internal/archive/setaside"
-	"meridian.example/cadastre/internal/fetch"
+	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/setaside"
 	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 	"meridian.example/cadastre/verdict/verdictindex"

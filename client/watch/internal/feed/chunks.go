@@ -7,10 +7,10 @@ import (
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/stored"
-	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/stored"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 )
 
 const (

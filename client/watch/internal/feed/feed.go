@@ -16,9 +16,9 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/client/watch/internal/filter"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/direct"
+	"meridian.example/cadastre/internal/base/direct"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )

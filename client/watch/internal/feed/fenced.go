@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 )
 
 // Mirrors show only the checkpoints that a leader has handed them, a round late or never. A fenced

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/retry"
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/trust"
 )
 

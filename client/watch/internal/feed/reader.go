@@ -9,9 +9,9 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client/watch/internal/filter"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/tiles"
-	"meridian.example/cadastre/internal/merkle"
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/trust"
 )
 

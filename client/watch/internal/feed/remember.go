@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/internal/archive/segment"
-	"meridian.example/cadastre/internal/archive/tiles"
+	"meridian.example/cadastre/internal/store/archive/segment"
+	"meridian.example/cadastre/internal/store/archive/tiles"
 	"meridian.example/cadastre/trust"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
-	"meridian.example/cadastre/internal/archive/setaside"
+	"meridian.example/cadastre/internal/store/archive/setaside"
 	"meridian.example/cadastre/notice"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/trust"

@@ -2,8 +2,8 @@ package filter
 
 import (
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/keyring"
-	"meridian.example/cadastre/internal/routes"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/archive/logtest"
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/drill/model/modeltest"
-	"meridian.example/cadastre/internal/keyring"
+	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/internal/replay"
+	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/fields"
-	"meridian.example/cadastre/internal/routes"
-	"meridian.example/cadastre/internal/server/servertest"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/rules"

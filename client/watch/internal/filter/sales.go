@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/number"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"meridian.example/cadastre/internal/spans"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/number"
 )
 

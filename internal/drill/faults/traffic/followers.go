@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // followerReadEvery is the pause between the lookups of each client that asks followers.

@@ -10,8 +10,8 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/sleep"
 )
 
 // slowPatience tells writes that have stopped from slow ones. No speed is promised while a fault is in force.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating"
-	"meridian.example/cadastre/internal/signers"
-	"meridian.example/cadastre/internal/witness/clock"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/clock"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/trust"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/incident/dating"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/internal/witness/clock"
 	"meridian.example/cadastre/trust"
 )
 

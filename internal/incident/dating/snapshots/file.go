@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"meridian.example/cadastre/internal/durable"
-	"meridian.example/cadastre/internal/witness/clock"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/node/witness/clock"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 

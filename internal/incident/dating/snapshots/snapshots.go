@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/checkpoint"
-	"meridian.example/cadastre/internal/cosigners"
 	"meridian.example/cadastre/internal/incident/dating"
-	"meridian.example/cadastre/internal/witness/clock"
-	"meridian.example/cadastre/internal/witness/cosign"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/clock"
+	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/trust"
 )
 

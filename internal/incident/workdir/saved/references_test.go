@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/incident/workdir"
-	"meridian.example/cadastre/internal/memory"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/reference"
 	"meridian.example/cadastre/rules"

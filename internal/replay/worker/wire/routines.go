@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 	"meridian.example/cadastre/sig"
 )

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meridian.example/cadastre/internal/codec"
+	"meridian.example/cadastre/internal/base/codec"
 	"meridian.example/cadastre/internal/replay/stage"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"meridian.example/cadastre/internal/peer"
+	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker"
 	"meridian.example/cadastre/internal/trusttest"

@@ -1,0 +1,84 @@
+package cosigners
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/trust"
+)
+
+// learnTimeout is as long as any other question gets, and also bounds the transfer of large records.
+const learnTimeout = 20 * time.Second
+
+// Learn extends a chain with the records that witnesses and mirrors hold. An
+// epoch that has a successor is fenced at an honest member of every quorum. That one may have
+// been replaced, and so lack the record, so a fence makes it wait for every cosigner. If none has
+// the next record, or no quorum replies, it asks the replicas too. Without a quorum, or if a fence
+// leaves some unheard, there may be newer records: it then returns what it has, and an error.
+func Learn(ctx context.Context, client *cosign.Client, chain *trust.Chain) (*trust.Chain, error) {
+	chain, _, err := LearnAfterFence(ctx, client, chain, 0, nil)
+	return chain, err
+}
+
+// LearnAfterFence is Learn for a caller that has itself fenced an epoch, and keeps writes stopped while
+// it waits. That fence is no sign of a successor, so cosigners beyond a quorum get only their Grace.
+// It asks the nodes at urls whenever it asks the replicas, and reports whether another's fence closes the newest epoch found.
+func LearnAfterFence(ctx context.Context, client *cosign.Client, chain *trust.Chain, ownFence uint64, urls []string) (_ *trust.Chain, closed bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		known, e := chain, chain.Current()
+		var fenced atomic.Bool
+		poll := Ask(ctx, e.Config.Cosigners(), func(ctx context.Context, c trust.Cosigner) (*trust.Chain, error) {
+			ctx, cancel := context.WithTimeout(ctx, learnTimeout)
+			defer cancel()
+			bundle, err := client.Statements(ctx, c, known)
+			if err != nil {
+				return nil, err
+			}
+			if e.Number != ownFence && bundle.Fence != nil && e.CheckFence(bundle.Fence) == nil {
+				fenced.Store(true)
+			}
+			// A bad record proves nothing about the good ones before it.
+			longer, leftOut := known.Salvage(bundle.Records...)
+			if longer == known {
+				return known, leftOut
+			}
+			return longer, nil
+		})
+		var grace time.Duration
+		if e.Number == ownFence {
+			grace = Grace
+		}
+		poll.Wait(func() bool {
+			return Quorum(e, poll.Replies) && (!fenced.Load() || longest(known, poll.Replies) != known)
+		}, grace)
+		chain = longest(known, poll.Replies)
+		if chain == known && e.Number != ownFence && (fenced.Load() || !Quorum(e, poll.Replies)) {
+			chain = learnElsewhere(ctx, known, slices.Concat(e.Config.Replicas, urls))
+		}
+		if chain != known {
+			continue
+		}
+		if !Quorum(e, poll.Replies) {
+			return chain, fenced.Load(), fmt.Errorf("no quorum of witnesses replied, so epoch %d may not be the newest", e.Number)
+		}
+		if unheard := len(e.Config.Cosigners()) - len(poll.Replies); fenced.Load() && unheard > 0 {
+			return chain, true, fmt.Errorf("epoch %d is fenced and %d cosigners did not reply, so it may not be the newest", e.Number, unheard)
+		}
+		return chain, fenced.Load(), nil
+	}
+}
+
+func longest(chain *trust.Chain, replies map[string]*trust.Chain) *trust.Chain {
+	for _, other := range replies {
+		if other.Current().Number > chain.Current().Number {
+			chain = other
+		}
+	}
+	return chain
+}

@@ -1,0 +1,119 @@
+package cosigners
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/trust"
+)
+
+// A Roll is the call to the witnesses and mirrors of the next epoch. It comes before
+// the fence, which cannot be lifted if it then turns out that the epoch cannot open.
+type Roll struct {
+	Witnesses, Mirrors *RollGroup
+}
+
+// A RollGroup is one group's part of a Roll. Its members have the URLs at which they were called.
+type RollGroup struct {
+	trust.Group
+	*Poll[gate.Status]
+}
+
+// CallRoll asks the cosigners of next, the config that is to follow the chain's newest epoch.
+func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, next *trust.Config) *Roll {
+	now := chain.Current().Record
+	moved := chain.Addresses().Outlasting(&now.Config, next).Cosigners
+	call := func(group trust.Group, areMirrors bool) *RollGroup {
+		group.Members = slices.Clone(group.Members)
+		for i, c := range group.Members {
+			group.Members[i].URL = cmp.Or(moved[c.Name], c.URL)
+		}
+		return &RollGroup{group, Ask(ctx, group.Members, func(ctx context.Context, c trust.Cosigner) (gate.Status, error) {
+			status, err := StatusBeforeFence(ctx, client, chain, c)
+			_, role := chain.Current().CosignerByKey(c.Key)
+			switch {
+			case err == nil && now.V2 && status.Lines < trust.LinesV2:
+				err = errors.New("its release cannot read this registry's records: upgrade it")
+			case err == nil && areMirrors && role != trust.Mirror:
+				err = checkIsMirror(ctx, c)
+			}
+			return status, err
+		})}
+	}
+	return &Roll{call(next.Witnesses, false), call(next.Mirrors, true)}
+}
+
+// checkIsMirror tells a mirror from a witness, whose status looks the same.
+// A mirror refuses documents to a stranger, and a witness has no such path.
+func checkIsMirror(ctx context.Context, c trust.Cosigner) error {
+	_, err := archive.NewRemote(c.URL, nil, nil).Get(ctx, archive.DocumentsPath, 1<<12)
+	if reply, ok := errors.AsType[*fetch.StatusError](err); ok && reply.Code == http.StatusNotFound {
+		return fmt.Errorf("%s is a witness, and keeps no copy of the log", c.URL)
+	}
+	return nil
+}
+
+// AwaitQuorum fails unless a quorum answers, with the keys listed for them. The others get the grace.
+func (g *RollGroup) AwaitQuorum(grace time.Duration) error {
+	enough := func() bool { return len(g.Replies) >= g.Quorum }
+	if g.Wait(enough, grace); enough() {
+		return nil
+	}
+	var faults []string
+	for name, err := range g.Errors {
+		faults = append(faults, fmt.Sprintf("%s: %v", name, err))
+	}
+	slices.Sort(faults)
+	return fmt.Errorf("the next epoch would have %d of the %d cosigners that it needs:\n%.2000s", len(g.Replies), g.Quorum, strings.Join(faults, "\n"))
+}
+
+// mostBehind is how many witnesses may be left behind by the change to records of version 2. Each is
+// one outage fewer that the registry can bear. A small roster keeps at least one witness to spare.
+const mostBehind = 3
+
+// NotKnowingV2 returns nil if every mirror, and all but a few witnesses, say within the patience that they
+// know records of version 2. Otherwise it names those that keep the registry from changing over.
+func (r *Roll) NotKnowingV2(patience time.Duration) []string {
+	spare := -r.Witnesses.Quorum
+	for _, w := range r.Witnesses.Members {
+		if !w.Stock { // which could not answer the next fence
+			spare++
+		}
+	}
+	return slices.Concat(r.Mirrors.behind(0, patience), r.Witnesses.behind(max(0, min(mostBehind, spare-1)), patience))
+}
+
+// behind names the members that are not known to read version 2, if they are more than allowed. A stock witness reads no record.
+func (g *RollGroup) behind(allowed int, patience time.Duration) []string {
+	list := func() (names []string, certain int) {
+		for _, c := range g.Members {
+			status, replied := g.Replies[c.Name]
+			if !c.Stock && status.Lines < trust.LinesV2 {
+				names = append(names, c.Name)
+				if replied || g.Errors[c.Name] != nil {
+					certain++
+				}
+			}
+		}
+		return names, certain
+	}
+	decided := func() bool {
+		names, certain := list()
+		return len(names) <= allowed || certain > allowed
+	}
+	g.waitUnless(decided, func() bool { return true }, patience)
+	if names, _ := list(); len(names) > allowed {
+		return names
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package cosigners
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/trust"
+)
+
+func TestAChangeoverLeavesEnoughWitnessesToAnswerTheNextFence(t *testing.T) {
+	for _, c := range []struct {
+		members, quorum, stock, behind int
+		want                           bool
+	}{
+		{40, 25, 6, 3, true},
+		{40, 25, 6, 4, false},
+		{8, 5, 0, 2, true},
+		{8, 5, 2, 0, true},
+		{8, 5, 2, 1, false},
+		{8, 5, 2, 2, false},
+	} {
+		witnesses, lines := trusttest.Founding(c.members, c.quorum, 0).Config.Witnesses, map[string]int{}
+		for i := range witnesses.Members {
+			w := &witnesses.Members[i]
+			if w.Stock = i < c.stock; i >= c.stock+c.behind {
+				lines[w.Name] = trust.LinesV2
+			}
+		}
+		call := func(g trust.Group) *RollGroup {
+			return &RollGroup{g, Ask(t.Context(), g.Members, func(_ context.Context, w trust.Cosigner) (gate.Status, error) {
+				return gate.Status{Lines: lines[w.Name]}, nil
+			})}
+		}
+		roll := Roll{call(witnesses), call(trust.Group{})}
+		if behind := roll.NotKnowingV2(time.Hour); (behind == nil) != c.want {
+			t.Errorf("%+v: held back by %v", c, behind)
+		}
+	}
+}

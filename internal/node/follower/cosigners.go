@@ -1,0 +1,156 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/trust"
+)
+
+// surveyEvery separates the questions to the cosigners, which are asked only while no fresh checkpoint comes.
+const surveyEvery = 2 * time.Second
+
+// mirrorsPatience is enough to connect across an ocean, and ask twice.
+const mirrorsPatience = 3 * time.Second
+
+// keepSurveying learns of a fence, of later rounds, and of a later epoch whose nodes may all be new. The upstreams may hide each.
+func (u *upstreams) keepSurveying(ctx context.Context) {
+	for u.survey(ctx); sleep.For(ctx, surveyEvery/20); {
+		if u.mayBeOld() {
+			u.survey(ctx)
+			sleep.For(ctx, surveyEvery)
+		}
+	}
+}
+
+// mayBeOld reports whether the newest checkpoint came, or was cosigned, a while ago. An upstream can hand out old ones at any pace.
+func (u *upstreams) mayBeOld() bool {
+	best, _ := u.newest()
+	return u.quiet() || !best.isFresh()
+}
+
+func (u *upstreams) survey(ctx context.Context) {
+	ctx, present, cancel := u.untilStartOver(ctx)
+	defer cancel()
+	u.mu.Lock()
+	chain, best, heard := u.lead, u.best.number, gate.Survey{}
+	u.mu.Unlock()
+	found, err := u.askWitnesses(ctx, chain, heard)
+	askingMirrors, cancel := context.WithTimeout(ctx, mirrorsPatience)
+	defer cancel()
+	size := cosigners.Saved(askingMirrors, u.cosigners, found.Chain, heard, best.Size)
+	u.mu.Lock()
+	// Only an honest leader has each round cosigned, and a fence is how an intrusion ends.
+	if epoch := found.Chain.Current(); found.Fence != nil {
+		u.fence, u.saved = found.Fence, checkpoint.Number{}
+	} else if saved := (checkpoint.Number{Epoch: epoch.Number, Size: size}); saved.Size > 0 && u.saved.Less(saved) {
+		u.saved = saved
+	} else if u.saved == (checkpoint.Number{Epoch: epoch.Number, Size: heard.Saved(epoch)}) {
+		u.saved = saved // the mirrors were silent when that round was taken for saved
+	}
+	// The witnesses that refused are not those of a later epoch, who are asked next.
+	if present.Err() == nil && (!errors.Is(err, errRefused) || found.Chain.Current().Number == chain.Current().Number) {
+		u.surveyed, u.openEpoch = true, 0
+		if err == nil && found.Fence == nil {
+			u.openEpoch = found.Chain.Current().Number
+		}
+	}
+	u.mu.Unlock()
+	if err != nil || found.Fence != nil {
+		found.Chain, _ = cosigners.Learn(ctx, u.cosigners, chain) // what it learned stands, and the next survey asks again
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if found.Chain.Current().Number > u.lead.Current().Number {
+		u.lead = found.Chain
+	}
+}
+
+var errRefused = errors.New("too many witnesses refuse for a quorum to answer")
+
+// askWitnesses waits for a quorum of witnesses that hang, since they may only be slow, but not for one that is down.
+func (u *upstreams) askWitnesses(ctx context.Context, chain *trust.Chain, heard gate.Survey) (cosign.Surveyed, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() {
+		if !sleep.For(ctx, pollEvery) { // most surveys have ended by then
+			return
+		}
+		witnesses := chain.Current().Config.Witnesses
+		poll := cosigners.Ask(ctx, witnesses.Members, func(ctx context.Context, w trust.Cosigner) (gate.Status, error) {
+			return u.cosigners.Status(ctx, w, chain)
+		})
+		refused := func() bool { return len(poll.Errors) > len(witnesses.Members)-witnesses.Quorum }
+		if poll.Wait(refused, mirrorsPatience); refused() {
+			giveUp(errRefused)
+		}
+	}()
+	return u.cosigners.Survey(ctx, chain, heard)
+}
+
+// longestSeekPause bounds the pause between two searches for a last round, which doubles since a recovery needs the cosigners too.
+const longestSeekPause = time.Minute
+
+// keepSeekingLastRound puts together a last checkpoint that no upstream was given, if readers may have seen it
+// all the same: in a fenced epoch, where a watch does likewise, or in the feeds of an earlier run.
+func (u *upstreams) keepSeekingLastRound(ctx context.Context, feedsAreAhead func() bool) {
+	for pause := pollEvery; sleep.For(ctx, pause); {
+		best, _ := u.newest()
+		if best.note == nil || !u.mayBeOld() || u.fenceOf(best.chain.Current()) == nil && !feedsAreAhead() {
+			pause = pollEvery
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, callLimit)
+		if last := u.lastRetained(asking, best.chain, best.number.Size+1, checkpoint.MaxSize); last.note != nil {
+			u.consider(asking, "", last.note.Bytes())
+		}
+		cancel()
+		pause = min(2*pause, longestSeekPause)
+	}
+}
+
+// areBehind reports whether the witnesses prove a later checkpoint saved than any upstream has shown.
+func (u *upstreams) areBehind() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.best.number.Less(u.saved)
+}
+
+// seemCurrent reports whether the upstreams' newest checkpoint may be taken for the registry's.
+// An upstream that is cut off, or lies, can show one as old as the follower's own disk.
+func (u *upstreams) seemCurrent() bool {
+	u.mu.Lock()
+	checked := u.surveyed || u.best.isFresh()
+	u.mu.Unlock()
+	return checked && !u.areBehind()
+}
+
+// fenceOf returns the trustees' order that closed an epoch, if one is known.
+func (u *upstreams) fenceOf(epoch *trust.Epoch) *trust.Fence {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	order := u.fence
+	if next := u.lead.Epoch(epoch.Number + 1); next != nil {
+		order = next.Record.Fence
+	}
+	if order == nil || order.Record != epoch.Digest {
+		return nil
+	}
+	return order
+}
+
+// lastRetained is cosigners.LastRetained. It returns the zero value if there is no such checkpoint.
+func (u *upstreams) lastRetained(ctx context.Context, chain *trust.Chain, low, high uint64) (last cosigned) {
+	if note := cosigners.LastRetained(ctx, u.cosigners, chain, low, high); note != nil {
+		last, _ = verified(chain, note) // it has been verified once
+	}
+	return last
+}

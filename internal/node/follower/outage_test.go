@@ -1,0 +1,123 @@
+package follower
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/trust"
+)
+
+// A node takes this long to reply, unless it refuses connections.
+const refuses, hangs = time.Duration(-1), 100 * time.Hour
+
+// An outage is a network in which no round is saved. The upstream "stale" shows an hour-old checkpoint of size 10.
+type outage struct {
+	chain *trust.Chain
+	// witnesses and other are the delays of all witnesses but one, and of a second upstream.
+	witnesses, other time.Duration
+	// cosigned are the sizes that the witnesses list.
+	cosigned []uint64
+}
+
+func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
+	epoch, host := o.chain.Current(), q.URL.Host
+	delay := o.witnesses
+	switch host {
+	case "other":
+		delay = o.other
+	case "stale", epoch.Config.Witnesses.Members[0].Name:
+		delay = 0
+	}
+	if delay == refuses {
+		return nil, syscall.ECONNREFUSED
+	}
+	if !sleep.For(q.Context(), delay) {
+		return nil, q.Context().Err()
+	}
+	var body []byte
+	switch q.URL.Path {
+	case "/log/checkpoint":
+		body = trusttest.Cosign(trusttest.Sign(epoch, checkpoint.Tree{Size: 10}), time.Now().Add(-time.Hour), epoch.Config.Cosigners()...).Bytes()
+	case "/status":
+		status := gate.Status{Epoch: 1, Ready: true}
+		for _, size := range o.cosigned {
+			status.Recent = append(status.Recent, checkpoint.Tree{Size: size})
+		}
+		nonce, _ := entry.ParseHash(q.URL.Query().Get("nonce"))
+		status.Signature = trusttest.Key(host).Sign(status.Digest(o.chain.ID(), nonce))
+		body, _ = json.Marshal(status)
+	default:
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body))}, nil
+}
+
+// silences returns how long a follower's upstreams do not seem current, at most a minute: after a start, and after each of some pauses.
+func (o outage) silences(t *testing.T) (all []time.Duration) {
+	o.chain = trusttest.Found(t, trusttest.Founding(4, 3, 0))
+	addresses := trust.Addresses{Cosigners: map[string]string{}}
+	for _, w := range o.chain.Current().Config.Witnesses.Members {
+		addresses.Cosigners[w.Name] = "http://" + w.Name
+	}
+	o.chain = o.chain.WithAddresses(addresses)
+	synctest.Test(t, func(t *testing.T) {
+		web := &http.Client{Transport: o}
+		cfg := Config{Trust: o.chain, From: []string{"http://stale", "http://other"}, Logger: slog.New(slog.DiscardHandler)}
+		u := newUpstreams(cfg, o.chain, web, cosign.NewClientOver(web))
+		go u.keepPolling(t.Context())
+		go u.keepSurveying(t.Context())
+		for pause := range 10 {
+			began := time.Now()
+			for time.Since(began) < time.Minute && (!u.heardEnough() || !u.seemCurrent()) {
+				time.Sleep(50 * time.Millisecond)
+			}
+			all = append(all, time.Since(began))
+			time.Sleep(time.Duration(pause) * 1700 * time.Millisecond)
+			u.startOver()
+		}
+	})
+	return all
+}
+
+func TestAFollowerInAnOutageWaitsOnlyForWhatCouldShowItBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		outage
+		longest time.Duration
+	}{
+		"witnesses that refuse":               {outage{witnesses: refuses}, farLag},
+		"a hung upstream":                     {outage{other: hangs, cosigned: []uint64{9, 10}}, farLag},
+		"one wait for all that hang, not two": {outage{witnesses: hangs, other: hangs}, callLimit + surveyEvery + pollEvery},
+	} {
+		if silences := c.silences(t); slices.Max(silences) > c.longest {
+			t.Errorf("%s: it is silent for %v", name, silences)
+		}
+	}
+}
+
+func TestSlowWitnessesStillKeepAFollowerFromAnOldCheckpoint(t *testing.T) {
+	for _, other := range []time.Duration{refuses, hangs} {
+		if silences := (outage{witnesses: callLimit - time.Second, other: other, cosigned: []uint64{10, 11, 12}}).silences(t); slices.Min(silences) < time.Minute {
+			t.Errorf("it would answer after %v", silences)
+		}
+	}
+}
+
+func TestKnownIssueAFollowerThatStartsWaitsForWitnessesThatHang(t *testing.T) {
+	if silences := (outage{witnesses: hangs}).silences(t); silences[0] > farLag {
+		t.Skipf("known issue: it is silent for %v", silences[0])
+	}
+}

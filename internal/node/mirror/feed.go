@@ -1,0 +1,96 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// Feed returns a cosign.Options.Push that keeps a Pusher for each mirror. It
+// calls supply for each push, and fills in Checkpoint, Term and Votes itself. Dial is
+// as for cosign.NewClient.
+func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) func(context.Context, trust.Cosigner, gate.Term, *cosign.Round) ([]byte, error) {
+	var pushers sync.Map
+	return func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
+		stored, _ := pushers.LoadOrStore(to, newFeeder(to, logKey, dial))
+		p, r := stored.(*feeder), supply()
+		p.follow(r.Records)
+		r.Checkpoint = round.Signed.Bytes()
+		r.Term = term
+		if round.Escrows() {
+			r.Votes, r.Earlier = round.Votes, round.EarlierNote
+			r.Uploaded, r.AwaitsCopy = round.Copied, round.AwaitsCopy
+			r.Declined = func() { round.Declined(to.Name) }
+		}
+		lines, err := p.Push(ctx, r)
+		if !errors.Is(err, ErrNeedsPrevious) || r.Votes != nil { // Witnesses that vote cosign only after the mirrors.
+			return lines, err
+		}
+		witnessed, err := round.Witnessed(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.Previous = witnessed.Bytes()
+		return p.Push(ctx, r)
+	}
+}
+
+// A feeder is a Pusher for a mirror whose URL is from a trust file, and so may be an address that nobody signed.
+type feeder struct {
+	*Pusher
+	epochs int
+	signed atomic.Pointer[trust.Config] // of the last of so many epochs
+}
+
+func newFeeder(to trust.Cosigner, logKey *sig.PrivateKey, dial map[string]string) *feeder {
+	f := &feeder{Pusher: NewPusher(cmp.Or(dial[to.URL], to.URL), logKey, nil)}
+	f.remote.For(to.Key) // or a lying mirror could pass our signed calls on to an honest one
+	if challenge, ok := warmChallenges.Load(f.remote.URL); ok && logKey != nil {
+		_ = f.remote.TakeChallenge(challenge.(string)) // A wrong or old one only costs the trip that it would have spared.
+	}
+	if dial[to.URL] == "" {
+		f.remote.Under(f.signed.Load)
+	}
+	return f
+}
+
+func (f *feeder) follow(records [][]byte) {
+	if len(records) <= f.epochs {
+		return
+	}
+	if newest, err := trust.ParseRecord(records[len(records)-1]); err == nil {
+		f.epochs = len(records)
+		f.signed.Store(&newest.Config)
+	}
+}
+
+// warmChallenges has each mirror's last challenge, by URL. Like patientClient's connections, they outlast a leadership.
+var warmChallenges sync.Map
+
+// Warm opens as many connections to each mirror as a push uses at once, or keeps them open, and fetches a challenge. It does not wait.
+func Warm(ctx context.Context, dial map[string]string, mirrors trust.Group) {
+	const callsAtOnce, patience = 4, 20 * time.Second
+	for _, m := range mirrors.Members {
+		for call := range callsAtOnce {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				remote := archive.NewRemote(cmp.Or(dial[m.URL], m.URL), nil, patientClient)
+				if call > 0 {
+					_, _ = remote.Get(ctx, "/healthz", 1<<10) // a push reports failures
+				} else if challenge := remote.AskChallenge(ctx, addDocumentsPath); challenge != "" {
+					warmChallenges.Store(remote.URL, challenge)
+				}
+			}()
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/mirror"
+	"meridian.example/cadastre/internal/node/replica/lead"
+	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/trust"
+)
+
+// warmEvery is less than the time for which an idle connection is kept.
+const warmEvery = 20 * time.Second
+
+// An asker signs one epoch's checkpoints and gets them cosigned.
+type asker struct {
+	epoch  uint64
+	signer *checkpoint.Signer
+	*cosign.Collector
+}
+
+func (a *asker) close() {
+	if a != nil {
+		a.Close()
+	}
+}
+
+func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
+	epoch := chain.Current()
+	if a := l.asking.Load(); a != nil && a.epoch == epoch.Number {
+		return a, nil
+	}
+	key, err := l.replica.logKeys.of(&epoch.Config)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := epoch.Signer(key)
+	if err != nil {
+		return nil, err
+	}
+	l.keepHoldsIn(chain, key)
+	records := chain.Files()
+	feed := mirror.Feed(key, l.replica.cfg.Dial, func() mirror.Round {
+		round := mirror.RoundFrom(l.replica.archive)
+		round.Records, round.Slack = records, l.replica.cosigners.Slack()
+		if saved := l.known.Load().note; saved != nil {
+			round.Previous = saved.Bytes()
+		}
+		return round
+	})
+	push := func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
+		// In an epoch that escrows, the mirrors wait for the votes by themselves.
+		if !round.Escrows() && l.outlook.Order(l.savedSize()) == lead.MirrorsLast {
+			if _, err := round.Witnessed(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return feed(ctx, to, term, round)
+	}
+	options := cosign.Options{
+		Prove: l.replica.archive.Log.ProveConsistency, Push: push, Client: l.replica.cosigners,
+		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
+		CopyFirst: l.canBeLost,
+		StockLast: true, // unless push has the mirrors wait
+	}
+	if l.line.Load().base().epoch().Number < epoch.Number {
+		options.Ready = l.keeper.Load().Carry()
+	}
+	if line := *l.line.Load(); len(line) > 1 && line[len(line)-2].epoch().Number == epoch.Number {
+		options.Before = signer.Sign(line[len(line)-2].tree)
+	}
+	a := &asker{epoch.Number, signer, cosign.NewCollector(chain, options)}
+	l.asking.Swap(a).close()
+	return a, nil
+}
+
+// collect returns tip's fully cosigned checkpoint. While there is no quorum it
+// refuses writes. It returns none if an upkeep record arrives, or if it has sealed the next round.
+func (l *leader) collect(tip *sealedState) (*checkpoint.Signed, *upkeepRequest, error) {
+	a, err := l.askerFor(tip.chain)
+	for ; err != nil; a, err = l.askerFor(tip.chain) {
+		if u, err := l.waitWithoutKey(tip, err); u != nil || err != nil {
+			return nil, u, err
+		}
+	}
+	round, err := a.Begin(a.signer.Sign(tip.tree))
+	if err != nil {
+		return nil, nil, err
+	}
+	scouting, stop := context.WithCancel(l.ctx)
+	defer stop()
+	go l.awaitSpareCopy(scouting, round)
+	go l.replica.handover.scout(scouting, l.ctx, l.watch.Ask(l.age(), tip.size() == l.savedSize()))
+	for inLastStep := false; ; {
+		ctx, cancel := context.WithTimeoutCause(l.ctx, retryPause, errors.New("still waiting"))
+		if !inLastStep {
+			var sealed bool
+			if inLastStep, err = l.reachLastStep(ctx, a, round); inLastStep {
+				sealed, err = l.sealAhead()
+			}
+			if sealed || err != nil {
+				cancel()
+				return nil, nil, err
+			}
+		}
+		note, err := a.Await(ctx, round)
+		cancel()
+		switch {
+		case err == nil:
+			return note, nil, nil
+		case l.ctx.Err() != nil:
+			return nil, nil, l.ctx.Err()
+		case l.line.Load().tip().tree != tip.tree:
+			return nil, nil, errLineMoved
+		}
+		fenced := errors.Is(err, cosign.ErrFenced)
+		steps := l.watch.Waiting(l.age(), lead.Wait{Fenced: fenced, Failing: a.Failing(), RoundTrip: l.replica.group.RoundTrip()})
+		if !steps.Refuse {
+			continue
+		}
+		l.refuse(stalled(err))
+		switch {
+		case steps.Reclaim:
+			note, moved := l.reclaimUntilQuorum(a, round)
+			if moved {
+				return nil, nil, errLineMoved
+			}
+			if note != nil {
+				return note, nil, nil
+			}
+			l.watch.Reclaimed(l.age())
+			continue
+		case steps.Resign:
+			l.raft.Resign()
+		case fenced:
+			sleep.For(l.ctx, resendPause)
+		}
+		select {
+		case u := <-l.upkeeps:
+			return nil, &u, nil
+		default:
+		}
+	}
+}
+
+// canBeLost reports whether tree ends an open round that only a copy could bring back. An upkeep's follows from its record.
+func (l *leader) canBeLost(tree checkpoint.Tree) bool {
+	line := *l.line.Load()
+	i := line.find(tree)
+	return i > 0 && len(line[i].round.record) == 0
+}
+
+// awaitSpareCopy spares the votes their wait for a mirror, if more replicas store the round than were needed to commit it.
+func (l *leader) awaitSpareCopy(ctx context.Context, round *cosign.Round) {
+	committed := l.replica.raftStatus().Commit
+	for pauses := retry.Doubling(time.Millisecond/2, resendPause); round.AwaitsCopy() && ctx.Err() == nil; pauses.Wait(ctx) {
+		if l.raft.HasSpareCopy(committed) {
+			round.Copied()
+		}
+	}
+}
+
+// waitWithoutKey is one turn of a leader that cannot sign tip. It hands over to a replica that can. If there
+// is none it stays, since the record of an upkeep needs only the next epoch's key, and a leader to take it.
+func (l *leader) waitWithoutKey(tip *sealedState, why error) (*upkeepRequest, error) {
+	l.refuse(why)
+	if moved, _ := l.reclaim(l.ctx); moved || l.line.Load().tip().tree != tip.tree { // the key's epoch may be over
+		return nil, errLineMoved
+	}
+	if l.keeper.Load() == nil {
+		l.keepHoldsIn(tip.chain, nil)
+	}
+	l.replica.handover.toAnyFit(l.ctx, "it has the log key")
+	select {
+	case u := <-l.upkeeps:
+		return &u, nil
+	case <-time.After(time.Second):
+		return nil, nil
+	case <-l.ctx.Done():
+		return nil, l.ctx.Err()
+	}
+}
+
+// reclaimUntilQuorum looks for a lost round, but stops if round gets its quorum after all.
+// A question to cosigners that were silent can outlast their outage by longestLimit.
+func (l *leader) reclaimUntilQuorum(a *asker, round *cosign.Round) (note *checkpoint.Signed, moved bool) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if note, _ = a.Await(ctx, round); note != nil {
+			cancel()
+		}
+	})
+	moved, _ = l.reclaim(ctx)
+	cancel()
+	wg.Wait()
+	return note, moved
+}
+
+// keepWarm holds connections to the cosigners open, so that after an election
+// the first round does not start with handshakes.
+func (r *Replica) keepWarm(ctx context.Context) {
+	for pause := time.Second; sleep.For(ctx, pause); pause = warmEvery {
+		if r.leader.Load() == nil {
+			config := &r.line.Load().tip().epoch().Config
+			r.cosigners.Warm(ctx, config.Witnesses)
+			mirror.Warm(ctx, r.cfg.Dial, config.Mirrors)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package holds
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"meridian.example/cadastre/internal/base/retry"
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+const (
+	firstRetry, lastRetry = 25 * time.Millisecond, 400 * time.Millisecond
+	// offerEvery is how often a witness is offered the list again, in case it was away or has lost its disk.
+	offerEvery = time.Minute
+)
+
+// A tally is what enough witnesses said to one request.
+type tally struct {
+	latest   *gate.HoldList // if any is later than the request's
+	outdated int            // witnesses that lack the call, and so keep nothing
+}
+
+// An answer is one witness's part of a tally.
+type answer struct {
+	from sig.PublicKey
+	tally
+}
+
+// read returns the latest list that is later than have. It ends once no more witnesses are silent than a quorum
+// can spare, so an honest one of any quorum that stored a list has answered. The witnesses of any round are enough.
+func (k *Keeper) read(have gate.Edition) (*gate.HoldList, error) {
+	group := k.epoch.Config.Witnesses
+	for {
+		ctx, stop := context.WithCancel(k.ctx)
+		k.mu.Lock()
+		k.readAgain = stop
+		k.mu.Unlock()
+		// A witness that an upkeep is moving may be at either of its URLs.
+		anywhere := trust.Group{Members: slices.Concat(group.Members, k.movedWitnesses())}
+		t, err := k.poll(ctx, anywhere, inAnyRound(group), k.asking(gate.HoldsRequest{Have: have}))
+		if stop(); err == nil || k.ctx.Err() != nil {
+			return t.latest, err
+		}
+	}
+}
+
+// Read returns the list that the witnesses keep, for a replica that need not lead. Of c it needs only Chain and Ask.
+func Read(ctx context.Context, c Config) (list List, _ error) {
+	k := &Keeper{Config: c, epoch: c.Chain.Current(), ctx: ctx}
+	signed, err := k.read(gate.Edition{})
+	if err != nil || signed == nil || json.Unmarshal(signed.Body, &list) != nil {
+		return List{}, err
+	}
+	return list, nil
+}
+
+// inAnyRound returns how many witnesses that are not stock every quorum has.
+func inAnyRound(group trust.Group) int {
+	n := group.Quorum
+	for _, w := range group.Members {
+		if w.Stock {
+			n--
+		}
+	}
+	return n
+}
+
+// offer returns once a quorum of the epoch's witnesses keeps list. The rest are asked until ctx ends.
+func (k *Keeper) offer(ctx context.Context, list *gate.HoldList) (tally, error) {
+	group := k.epoch.Config.Witnesses
+	return k.poll(ctx, group, group.Quorum, k.asking(gate.HoldsRequest{Offer: list, Have: list.Edition}))
+}
+
+// A question is one call to a witness, which may answer with a later list.
+type question func(trust.Cosigner) (*gate.HoldList, error)
+
+// asking returns the question that puts req. A call outlasts its poll, since ending it would close a connection that the rounds use.
+func (k *Keeper) asking(req gate.HoldsRequest) question {
+	return func(w trust.Cosigner) (*gate.HoldList, error) { return k.Ask(k.ctx, w, k.Chain, req) }
+}
+
+// poll asks the witnesses that are not stock until ctx ends, and returns once need have answered.
+func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask question) (t tally, _ error) {
+	answers, enough := make(chan answer, len(group.Members)), make(chan struct{})
+	defer close(enough)
+	for _, w := range group.Members {
+		if !w.Stock {
+			go k.keepAsking(ctx, w, ask, answers, enough)
+		}
+	}
+	for heard := map[sig.PublicKey]bool{}; len(heard) < need; {
+		select {
+		case a := <-answers:
+			heard[a.from] = true
+			t.outdated += a.outdated
+			if a.latest != nil && (t.latest == nil || t.latest.Less(a.latest.Edition)) {
+				t.latest = a.latest
+			}
+		case <-ctx.Done():
+			return t, context.Cause(ctx)
+		}
+	}
+	return t, nil
+}
+
+// keepAsking sends one witness's first answer. It is in no hurry once enough have answered.
+func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, ask question, answers chan<- answer, enough <-chan struct{}) {
+	for pauses, answered := retry.Doubling(2*firstRetry, offerEvery), false; ; {
+		list, err := ask(w)
+		a := answer{w.Key, tally{latest: list}}
+		// Under a record of version 2 a quorum has this call, so a refusal, which nobody signed, need not be believed.
+		if lacksCall(err) && !k.epoch.Record.V2 {
+			a.outdated, err = 1, nil
+		}
+		if err == nil && !answered {
+			answers <- a
+			answered = true
+		}
+		longest := lastRetry
+		select {
+		case <-enough:
+			longest = offerEvery
+		default:
+		}
+		pause := min(pauses.Next(), longest)
+		if answered {
+			pause = offerEvery
+		}
+		if !sleep.For(ctx, pause) {
+			return
+		}
+	}
+}
+
+// lacksCall reports whether err is what a witness of release 0.7.0 says, or a proxy that passes only that release's calls.
+func lacksCall(err error) bool {
+	switch gate.StatusOf(err) {
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/trust"
+)
+
+func TestSlowCosignersAreHeardAtALaterTry(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	g.hold(g.save(0, g.fresh()))
+	g.intercept.Store(new(func(_ string, r *http.Request) bool {
+		if strings.HasSuffix(r.URL.Path, "/status") || strings.HasSuffix(r.URL.Path, "/log/checkpoint") {
+			return sleep.For(r.Context(), 2300*time.Millisecond)
+		}
+		return true
+	}))
+	r := g.at(0)
+	within := func(what string, try func() bool) {
+		for range 6 {
+			if try() {
+				return
+			}
+		}
+		t.Errorf("six tries did not hear %s", what)
+	}
+	within("the witnesses", func() bool { _, err := r.surveyor.surveyCosigners(t.Context()); return err == nil })
+	within("the mirror", func() bool { return r.surveyor.newestAtMirrors(t.Context(), g.chain, 0) != nil })
+}
+
+func TestQuorumThatReturnsEndsTheLookForALostRound(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	g.hold(g.save(0, g.fresh()))
+	r := g.at(0)
+	r.limits.witnesses.Took(longestLimit)
+	var asked, back atomic.Bool
+	g.intercept.Store(new(func(_ string, req *http.Request) bool {
+		if strings.HasSuffix(req.URL.Path, "/status") {
+			asked.Store(true)
+			<-req.Context().Done()
+		}
+		return back.Load()
+	}))
+	defer g.silence()
+	g.eventually("the leader looks for a lost round", asked.Load)
+	back.Store(true)
+	g.save(0, g.fresh())
+	if r.limits.witnesses.Between(0, time.Hour) != 2*longestLimit {
+		t.Fatal("no change was saved until the question had run out of time")
+	}
+}
+
+func TestQuorumOfStaleMirrorsDoesNotHideASlowerOne(t *testing.T) {
+	g := newRegistry(t, 1)
+	r := g.at(0)
+	g.hold(g.save(0, g.fresh()))
+	stale := r.View()
+	g.hold(g.save(0, g.fresh()))
+	saved := r.View()
+	mirror := func(note []byte, delay time.Duration) trust.Cosigner {
+		s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if sleep.For(req.Context(), delay) {
+				_, _ = w.Write(note)
+			}
+		}))
+		t.Cleanup(s.Close)
+		return trust.Cosigner{URL: s.URL}
+	}
+	chain := g.chain.WithAddresses(trust.Addresses{}) // a copy
+	chain.Current().Config.Mirrors = trust.Group{Quorum: 2, Members: []trust.Cosigner{
+		mirror(stale.Checkpoint, 0), mirror(stale.Checkpoint, 0), mirror(saved.Checkpoint, 3*cosigners.Grace),
+	}}
+	r.limits.mirrors.Took(longestLimit)
+	if o := r.surveyor.newestAtMirrors(t.Context(), chain, uint64(saved.Tree.N)); o == nil || o.note.Size != uint64(saved.Tree.N) {
+		t.Errorf("the mirrors show %+v, want size %d", o, saved.Tree.N)
+	}
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/internal/base/sleep"
+	"meridian.example/cadastre/internal/incident/upkeep"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/trust"
+)
+
+// An old disk starts while no quorum of witnesses answers.
+
+// holdsBack starts the first replica, and requires that it answers no read until it has a saved change.
+func (g *registry) holdsBack(saved savedChange) {
+	g.t.Helper()
+	warned := g.logs(notServing)
+	g.start(0)
+	g.eventually("it serves, or says why not", func() bool { return warned.Load() || g.at(0).View() != nil })
+	if v := g.at(0).View(); v != nil && v.Tree.N <= saved.index {
+		g.t.Fatalf("it answers at size %d, before saved entry %d", v.Tree.N, saved.index)
+	}
+}
+
+// rollBackTwoRounds returns the change in the first of the rounds that the replica's disk then lacks.
+func (g *registry) rollBackTwoRounds() (first savedChange) {
+	g.hold(g.save(0, g.fresh()))
+	g.rollBack(func() {
+		first = g.save(0, g.fresh())
+		g.save(0, g.fresh())
+		g.awaitWitnesses()
+	})
+	return first
+}
+
+func TestOldDiskGoesByTheMirrorWhenNoWitnessAnswers(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	// The mirror shows its checkpoint, and is slow to give the entries.
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		return name == "mirror" && !strings.Contains(req.URL.Path, "/tile/") && !strings.HasPrefix(req.URL.Path, "/archive/")
+	}))
+	g.holdsBack(saved)
+	g.silence("w1", "w2", "w3", "w4")
+	g.hold(saved)
+}
+
+func TestOldDiskGoesByFewerWitnessesThanAQuorum(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.silence("w1", "w2", "mirror")
+	g.holdsBack(saved)
+	g.silence("w1", "w2")
+	g.hold(saved)
+}
+
+// A replica that reaches nobody has no way to tell an old disk from a current one, and reads must go on.
+// It dates its answers by the old checkpoint, and does not keep a peer from finding out.
+func TestOldDiskThatCannotTellServesButVouchesForNothing(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	stored := archive.ReadCheckpoint(g.data(0))
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it serves", func() bool { return r.View() != nil })
+	if string(r.View().Checkpoint) != string(stored) {
+		t.Errorf("it answers at another checkpoint than its disk's:\n%s", r.View().Checkpoint)
+	}
+	r.published.Swap(&publication{at: time.Now(), next: newRelay()}).next.pass() // so that it is not merely stalled
+	if r.readiness.vouches() {
+		t.Error("a peer that starts would take its word, and ask no cosigner")
+	}
+	g.silence("w1", "w2", "w3", "w4")
+	g.hold(saved)
+}
+
+func TestOldDiskStopsServingOnceTheWitnessesAnswer(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it serves", func() bool { return r.View() != nil })
+	g.silence("mirror")
+	g.eventually("it stops serving", func() bool { return r.View() == nil })
+	g.silence()
+	g.hold(saved)
+	g.eventually("it vouches to its peers", r.readiness.vouches)
+}
+
+func TestOldDiskWaitsForSlowCosigners(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		return name != "mirror" && sleep.For(req.Context(), surveyTimeout+time.Second/2)
+	}))
+	g.holdsBack(saved)
+}
+
+func TestOldDiskGoesByTheHeadOfAnUpkeep(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	next := testKey("next log key")
+	g.logKeys.Store(&[]*sig.PrivateKey{logKey, next})
+	g.hold(g.save(0, g.fresh()))
+	var saved savedChange
+	g.rollBack(func() {
+		saved = g.save(0, g.fresh())
+		g.hold(saved)
+		_, err := upkeep.Run(t.Context(), g.upkeepJob(func(c *trust.Config) { c.LogKey = next.Public() }))
+		check(t, err)
+	})
+	g.silence("mirror")
+	g.holdsBack(saved)
+	g.silence()
+	g.start(1)
+	g.start(2)
+	g.hold(saved)
+}
+
+func TestHungWitnessesDoNotHoldUpADiskThatHasTheOpenRound(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	g.openTwoRounds()
+	restarted := g.follower()
+	tip := g.at(g.leading()).line.Load().tip().tree
+	g.eventually("it has the open rounds", func() bool { return startsWith(g.at(restarted).archive.Log, tip) })
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		peek(req) // or the server would not notice that the caller has gone
+		return name == "mirror" || sleep.For(req.Context(), time.Hour)
+	}))
+	g.eventually("no peer vouches", func() bool { return g.at((restarted+1)%3).Stalled() && g.at((restarted+2)%3).Stalled() })
+	g.kill(restarted)
+	g.start(restarted)
+	r := g.at(restarted)
+	g.eventually("it serves", func() bool { return r.View() != nil })
+	if time.Since(r.started) > longestLimit {
+		t.Error("it waited out the witnesses, though the mirror has nothing that its disk lacks")
+	}
+	g.silence()
+}

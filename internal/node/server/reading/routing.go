@@ -1,0 +1,79 @@
+package reading
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+// RoutingVersion is the first wording that shows what counts of the routing fields, in place of the fields.
+const RoutingVersion = 6
+
+// describing keeps the routing fields from all but [Reading.Routing], so that their records are no objects.
+func (r *Reading) describing(a *state.Answer) *state.Answer {
+	if !slices.ContainsFunc(a.Records, func(p state.Record) bool { return inforce.HasFields(p.Fields) }) {
+		return a
+	}
+	if r.Version < RoutingVersion {
+		r.Disclaim("that the routes and delegations among its fields are in force")
+		return a
+	}
+	r.routed = append(r.routed, a)
+	described := *a
+	described.Records = inforce.Describing(a.Records)
+	return &described
+}
+
+// Routing returns what counts for all of some numbers, given the holder that [Reading.Covering] has returned for them.
+func (r *Reading) Routing(numbers number.Range, holder *state.Holder) []routes.Data {
+	all := r.routingOfRecords(numbers, holder)
+	if r.hasSets && inforce.MayHaveSets(numbers, holder) {
+		return inforce.WithSets(all, inforce.Shown(numbers, r.askStored))
+	}
+	return all
+}
+
+func (r *Reading) routingOfRecords(numbers number.Range, holder *state.Holder) []routes.Data {
+	for _, a := range r.routed {
+		if holder == nil || a.Query.Kind != state.QueryNumbers || a.Query.Range != numbers {
+			continue
+		}
+		return r.worded(inforce.AmongWithEnded(a.Records, holder.ID, func(all number.Range) bool {
+			for q := (&state.Query{Kind: state.QueryNumbers, Range: all, Limit: state.MaxLimit}); q != nil; {
+				page := r.Ask(*q)
+				if slices.ContainsFunc(holdingsIn(page), func(h state.Holding) bool { return h.Holder != holder.ID }) {
+					return false
+				}
+				q = page.Next
+			}
+			return true
+		}))
+	}
+	return nil
+}
+
+// worded returns what the answer's wording shows of some records.
+func (r *Reading) worded(stored []routes.Data) []routes.Data {
+	switch {
+	case !slices.ContainsFunc(stored, routes.Data.HasEndingOrEditAside):
+		return stored
+	case r.Version < endingVersion:
+		r.Disclaim("that its AS sets are in force as shown")
+		return stored
+	}
+	return inforce.WithoutEnded(stored)
+}
+
+// Delegation returns the delegation of exactly one reverse zone, if it has one, and the holder of its numbers.
+func (r *Reading) Delegation(zone number.Range) (routes.Data, *state.Holder) {
+	_, holder := r.Covering(zone)
+	for _, d := range r.Routing(zone, holder) { // the most specific first
+		if len(d.NameServers) > 0 && slices.Contains(routes.Zones(d.Numbers), zone) {
+			return routes.Data{Numbers: zone, NameServers: d.NameServers, DS: d.DS}, holder
+		}
+	}
+	return routes.Data{}, holder
+}

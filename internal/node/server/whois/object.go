@@ -1,0 +1,234 @@
+package whois
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/node/server/reading"
+	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+const (
+	// lineBytes bounds a value's line. Debian's client breaks a line at 2,000
+	// bytes, and what followed would begin a line of its own.
+	lineBytes = 1024
+	// mostAutNumBytes is the size of answer past which a run of AS numbers is not written out.
+	mostAutNumBytes = 1 << 20
+	abuseField      = reading.AbuseField
+)
+
+type attribute = rpsl.Attribute[string]
+
+// A printer writes one answer.
+type printer struct {
+	query
+	b       []byte
+	source  string
+	objects int
+	version byte
+	// lacksHolder says that the holder which was asked for was not found.
+	lacksHolder bool
+}
+
+func (p *printer) raw(parts ...string) {
+	for _, part := range parts {
+		p.b = append(p.b, part...)
+	}
+}
+
+// shownRange narrows a short run of AS numbers to the one that was asked for,
+// which is how an export has it.
+func shownRange(r, asked number.Range) number.Range {
+	if rpsl.AutNums(r) && asked.First == asked.Last {
+		return asked
+	}
+	return r
+}
+
+// list prints objects, and then their holder if it is given and wanted.
+func (p *printer) list(objects []reading.Object, holder *state.Holder) {
+	p.standing(holder)
+	for _, o := range objects {
+		class, key := rpsl.Key(o.Range)
+		autNums := p.wantsAutNumsOf(o.Range)
+		if !p.wants(class) && !autNums {
+			continue
+		}
+		attrs := make([]attribute, 0, 24)
+		if !p.brief {
+			attrs = p.attributes(attrs, o.Fields)
+			hasStatus := slices.ContainsFunc(attrs, func(a attribute) bool { return a.Name == "status" && a.Value != "" })
+			if status, _ := p.usable(rpsl.FieldStatus, o.Fields[rpsl.FieldStatus]); status != "" && !hasStatus {
+				attrs = append(attrs, attribute{Name: "status", Value: fit(status)})
+			}
+			if country := p.rowCountry(o); country != "" {
+				attrs = append(attrs, attribute{Name: "country", Value: country})
+			}
+		} else if mailbox := p.mailbox(o, holder); mailbox != "" {
+			attrs = append(attrs, attribute{Name: abuseField, Value: fit(mailbox)})
+		}
+		if o.Holder != nil {
+			attrs = append(attrs, attribute{Name: "org", Value: oneLine(o.Holder.Name())})
+		}
+		if autNums {
+			p.autNums(o, attrs)
+		} else {
+			p.object(class, key, o.Origin, attrs)
+		}
+	}
+	if p.objects > 0 && holder != nil && !p.alone && !p.brief {
+		p.organisation(holder)
+	}
+}
+
+// standing comes before a holder's objects, so that no flag hides it.
+func (p *printer) standing(holder *state.Holder) {
+	if custody := reading.Custody(p.version, holder); custody != "" {
+		p.raw("% ", custody, "\n\n")
+	}
+	if registry, _ := reading.Departed(p.version, holder); registry != "" {
+		p.raw("% This holder's numbers have left for another registry: ", registry, ".\n\n")
+	}
+}
+
+// rowCountry returns the country of a holding whose record has none to show, as after a transfer.
+func (p *printer) rowCountry(o reading.Object) string {
+	if own, _ := p.usable("country", o.Fields["country"]); own != "" || o.Name.Kind != entry.KindHolding || p.version < reading.CheckedVersion {
+		return ""
+	}
+	country, _ := fields.Usable(rpsl.FieldCountry, o.Fields[rpsl.FieldCountry])
+	return country
+}
+
+// mailbox returns an object's abuse mailbox, or else its holder's.
+func (p *printer) mailbox(o reading.Object, holder *state.Holder) string {
+	if own := reading.Mailbox(p.version, o.Fields); own != "" || holder == nil {
+		return own
+	}
+	return reading.Mailbox(p.version, holder.Fields)
+}
+
+// usable divides a value into what may stand under its own name, and what breaks its standard.
+func (p *printer) usable(name, value string) (usable, rest string) {
+	if p.version < reading.CheckedVersion {
+		return value, ""
+	}
+	return fields.Usable(name, value)
+}
+
+// wantsAutNumsOf reports whether a list is to show a run of AS numbers as the aut-nums
+// that it stands for, since they are wanted and its as-block is not.
+func (p *printer) wantsAutNumsOf(r number.Range) bool {
+	short := rpsl.AutNums(r) && r.First != r.Last
+	return p.version >= 3 && p.long() && short && p.wants("aut-num") && !p.wants("as-block")
+}
+
+// autNums prints an aut-num for each number of o. Once the answer is long, it prints the
+// run as one object, since each would repeat all of its fields.
+func (p *printer) autNums(o reading.Object, attrs []attribute) {
+	for rest := o.Range; rest.Valid(); {
+		shown := number.Single(number.ASN, rest.First)
+		if len(p.b) > mostAutNumBytes {
+			shown = rest
+		}
+		class, key := rpsl.Key(shown)
+		p.object(class, key, o.Origin, slices.Clone(attrs))
+		rest, _ = rest.Above(shown)
+	}
+}
+
+func (p *printer) organisation(h *state.Holder) {
+	attrs := p.attributes(make([]attribute, 0, 24), h.Fields)
+	attrs = slices.DeleteFunc(attrs, func(a attribute) bool { return a.Name == entry.FieldHandle || p.brief && a.Name != abuseField })
+	p.object("organisation", oneLine(reading.Party{ID: h.ID, Handle: h.Handle}.Name()), h.Origin, attrs)
+}
+
+func (p *printer) object(class, key string, origin state.Origin, attrs []attribute) {
+	p.objects++
+	p.b = append(reading.AppendOrigin(append(p.b, "% "...), origin), "\n\n"...)
+	attrs = append(attrs, attribute{Name: "source", Value: p.source})
+	rpsl.Sort(attrs)
+	p.b = rpsl.AppendObject(p.b, class, key, attrs)
+}
+
+// attributes appends the fields that are shown, in order of name.
+func (p *printer) attributes(attrs []attribute, stored map[string]string) []attribute {
+	for name, value := range stored {
+		if !rpsl.RowField(name) && (p.unfiltered || !filtered(name, value)) {
+			attrs = append(attrs, attribute{Name: name, Value: fit(value)})
+		}
+	}
+	slices.SortFunc(attrs, func(a, b attribute) int { return cmp.Compare(a.Name, b.Name) })
+	for i, a := range attrs {
+		// These are the registry's to say, so a holder's own become remarks.
+		if a.Name == "org" || a.Name == "source" || a.Name == "as-block" || !isName(a.Name) {
+			attrs[i] = attribute{Name: "remarks", Value: rpsl.Remark(oneLine(a.Name), a.Value)}
+			continue
+		}
+		usable, rest := p.usable(a.Name, a.Value)
+		if attrs[i].Value = usable; rest == "" {
+			continue
+		}
+		if remark := (attribute{Name: "remarks", Value: rpsl.Remark(a.Name, rest)}); usable == "" {
+			attrs[i] = remark
+		} else {
+			attrs = append(attrs, remark)
+		}
+	}
+	return attrs
+}
+
+// isName reports whether a field's name can be an attribute's. The rules allow
+// a leading dash or digit, and only a hostile state root anything else.
+func isName(name string) bool {
+	return name != "" && len(name) <= entry.MaxFieldName && name[0] >= 'a' &&
+		!strings.ContainsFunc(name, func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' })
+}
+
+// filtered reports whether only -B shows a field.
+func filtered(name, value string) bool {
+	switch name {
+	case "e-mail", "notify", "changed", "upd-to", "mnt-nfy", "ref-nfy":
+		return strings.Contains(value, "@")
+	}
+	return false
+}
+
+// fit replaces whatever could steer a terminal or pass for a line's end, and
+// breaks lines that are too long.
+func fit(value string) string {
+	value = strings.Map(func(r rune) rune {
+		if r == '\n' || unicode.IsGraphic(r) {
+			return r
+		}
+		return unicode.ReplacementChar
+	}, value)
+	if len(value) <= lineBytes {
+		return value
+	}
+	var lines []string
+	for line := range strings.SplitSeq(value, "\n") {
+		for len(line) > lineBytes {
+			end := lineBytes
+			for !utf8.RuneStart(line[end]) {
+				end--
+			}
+			lines = append(lines, line[:end])
+			line = line[end:]
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func oneLine(value string) string {
+	line, _, _ := strings.Cut(fit(strings.ReplaceAll(value, "\n", " ")), "\n")
+	return line
+}

@@ -1,0 +1,91 @@
+package whois
+
+import (
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/internal/node/server/reading"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/state"
+)
+
+var (
+	networkClasses = []string{"inetnum", "inet6num", "aut-num", "as-block"}
+	routingClasses = []string{"route", "route6", "domain", "as-set"}
+)
+
+func (q *query) wantsRouting(class string) bool {
+	return q.classes == nil || slices.Contains(q.typed, class)
+}
+
+// readRoutingKey reads the name of a reverse zone or of an AS set as a query for its numbers, and reports whether it is one.
+func (q *query) readRoutingKey(version byte) bool {
+	if q.inverse || q.scope != 0 && version < reading.AgreeingVersion || q.fault.code != "" || !strings.ContainsAny(q.key, "pPsS") { // no address has those letters
+		return false
+	}
+	if zone, err := routes.ParseZone(q.key); err == nil {
+		q.Query, q.named = state.Query{Kind: state.QueryNumbers, Range: zone}, q.key
+	} else if name, owner, err := routes.ParseSetName(q.key); err == nil {
+		q.Query, q.named = state.Query{Kind: state.QueryNumbers, Range: owner.Range()}, name
+	}
+	if q.named != "" && q.scope != 0 && q.scope != 'x' {
+		q.fail("115: invalid search key", "With -%c, give the numbers: %s.", q.scope, q.Range)
+	}
+	return q.named != ""
+}
+
+// searchNamed prints the domain or the as-set that was asked for.
+func (p *printer) searchNamed(r *reading.Reading) {
+	if p.Range.Family != number.ASN {
+		d, holder := r.Delegation(p.Range)
+		if registry, _ := reading.ZoneDeparted(p.version, holder); registry != "" {
+			p.standing(holder)
+		}
+		p.routing([]routes.Data{d})
+		return
+	}
+	p.routing([]routes.Data{r.Set(p.Range, p.named)})
+}
+
+// routing prints the routes, domains and sets that cover the numbers which were asked for.
+func (p *printer) routing(all []routes.Data) {
+	var zones []string
+	for _, d := range all {
+		if p.brief || p.version < reading.AgreeingVersion && !p.isInScope(d.Numbers) {
+			continue
+		}
+		if len(d.Providers) > 0 && p.wants("aut-num") && p.isInScope(d.Numbers) {
+			for some := range slices.Chunk(d.Providers, 10) {
+				p.raw("% Providers of ", d.Numbers.String(), ": ", routes.JoinASNs(some), "\n")
+			}
+			p.raw("\n")
+		}
+		for _, o := range d.Objects() {
+			if !o.Numbers.Contains(p.Range) || !p.wantsRouting(o.Class) || slices.Contains(zones, o.Key) {
+				continue
+			}
+			if p.version >= reading.AgreeingVersion && !p.isInScope(o.Numbers) { // a zone can be smaller than its prefix
+				continue
+			}
+			if o.Class == "domain" { // the most specific prefix has the zone
+				zones = append(zones, o.Key)
+			}
+			p.routingObject(o)
+		}
+	}
+}
+
+// isInScope applies -x or -l to numbers that cover the query.
+func (q *query) isInScope(numbers number.Range) bool {
+	if numbers == q.Range {
+		return q.scope != 'l'
+	}
+	return q.scope != 'x'
+}
+
+func (p *printer) routingObject(o routes.Object) {
+	p.objects++
+	p.b = rpsl.AppendObject(p.b, o.Class, o.Key, append(o.Attributes, attribute{Name: "source", Value: p.source}))
+}

@@ -1,0 +1,140 @@
+// Package irr answers the queries of IRRd's protocol that bgpq4 sends, from a follower's own index.
+// A list by origin has no proof that it is whole, so whoever relies on one runs the follower.
+package irr
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/internal/registry/feeds"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/state"
+)
+
+// The replies that have no data.
+const (
+	success  = "C\n"
+	notFound = "D\n"
+	// bgpq4 asks "!a" and looks for these words, to learn that it may send one query for a whole set.
+	noSetName = "F Missing required set name for A query\n"
+)
+
+// answer returns the reply to a query. It never repeats the query's text. An error means that a set cannot
+// be given whole. No reply can say so: after "D" or "F", bgpq4 prints an empty filter, and exits with status 0.
+func answer(x *feeds.Index, source, query string) (reply string, err error) {
+	if name, found := strings.CutPrefix(query, "!a"); found {
+		reply, err = setPrefixes(x, name)
+	} else if name, found := strings.CutPrefix(query, "!i"); found {
+		reply, err = setMembers(x, name)
+	} else {
+		reply = answerWithoutSets(x, source, query)
+	}
+	if errors.Is(err, state.ErrNoSet) {
+		return notFound, nil
+	}
+	return reply, err
+}
+
+func answerWithoutSets(x *feeds.Index, source, query string) string {
+	query, isCommand := strings.CutPrefix(query, "!")
+	if !isCommand || query == "" {
+		return "F Send a command that begins with !\n"
+	}
+	switch verb, argument := query[0], query[1:]; {
+	case verb == 'n', verb == 't':
+		return success
+	case verb == 'v':
+		return data([]string{"Cadastre"})
+	case query == "s-lc":
+		return data([]string{source})
+	case verb == 's': // scripts name the sources that they know, and this server has just one
+		return success
+	case verb == 'g', verb == '6':
+		origin, err := routes.ParseASN(argument)
+		if err != nil {
+			return "F Invalid AS number\n"
+		}
+		return prefixes(x, []routes.ASN{origin}, verb == 'g', verb == '6')
+	}
+	return "F Unrecognised command\n"
+}
+
+func data(words []string) string {
+	if len(words) == 0 {
+		return success
+	}
+	text := strings.Join(words, " ")
+	return fmt.Sprintf("A%d\n%s\n%s", len(text)+1, text, success)
+}
+
+func prefixes(x *feeds.Index, origins []routes.ASN, v4, v6 bool) string {
+	var list []netip.Prefix
+	for _, origin := range origins {
+		list = x.AppendPrefixes(list, origin)
+	}
+	list = slices.DeleteFunc(list, func(p netip.Prefix) bool { return p.Addr().Is4() && !v4 || p.Addr().Is6() && !v6 })
+	slices.SortFunc(list, netip.Prefix.Compare)
+	return data(texts(slices.Compact(list)))
+}
+
+func texts[T fmt.Stringer](values []T) []string {
+	words := make([]string, len(values))
+	for i, value := range values {
+		words[i] = value.String()
+	}
+	return words
+}
+
+func setPrefixes(x *feeds.Index, argument string) (string, error) {
+	argument, only4 := strings.CutPrefix(argument, "4")
+	argument, only6 := strings.CutPrefix(argument, "6")
+	if argument == "" {
+		return noSetName, nil
+	}
+	name, _ := routes.ParseMember(argument)
+	origins, err := expand(x.Members, name)
+	return prefixes(x, origins, !only6, !only4), err
+}
+
+func setMembers(x *feeds.Index, argument string) (string, error) {
+	argument, deep := strings.CutSuffix(argument, ",1")
+	name, _ := routes.ParseMember(argument)
+	if deep {
+		origins, err := expand(x.Members, name)
+		return data(texts(origins)), err
+	}
+	members, err := x.Members(name)
+	return data(members), err
+}
+
+// mostExpanded bounds the members that one query reads, repeats included. The Internet has under 200,000 AS numbers.
+const mostExpanded = 10_000_000
+
+// expand returns the AS numbers in a set and in those that it leads to, which may form a cycle or be another registry's.
+func expand(membersOf func(string) ([]string, error), name string) (origins []routes.ASN, _ error) {
+	seen, read := map[string]bool{name: true}, 0
+	for waiting := []string{name}; len(waiting) > 0; waiting = waiting[1:] {
+		members, err := membersOf(waiting[0])
+		if err != nil && (waiting[0] == name || !errors.Is(err, state.ErrNoSet)) {
+			return nil, err
+		}
+		if read += len(members); read > mostExpanded {
+			return nil, fmt.Errorf("%s leads to over %d members, the last of them in %s", name, mostExpanded, waiting[0])
+		}
+		for _, member := range members {
+			if seen[member] {
+				continue
+			}
+			if seen[member] = true; routes.IsSetName(member) {
+				waiting = append(waiting, member)
+			} else if origin, err := routes.ParseASN(member); err == nil {
+				origins = append(origins, origin)
+			}
+		}
+	}
+	slices.Sort(origins)
+	return origins, nil
+}

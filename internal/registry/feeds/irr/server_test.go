@@ -1,0 +1,107 @@
+package irr
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
+	"meridian.example/cadastre/internal/node/server/whois"
+	"meridian.example/cadastre/internal/registry/feeds"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
+	"meridian.example/cadastre/trust"
+)
+
+// ask returns all that a follower of r sends for one query, and what it logs.
+func ask(r *servertest.Registry, query string) (reply, logged string) {
+	feed := &feeds.Feed{Index: feeds.NewIndex(r.View().State)}
+	near, far := net.Pipe()
+	far, _ = server.New(r, server.Config{}).Limit(readyListener{conn: far}).Accept()
+	go func() {
+		defer far.Close()
+		Dialect("T", func() *feeds.Feed { return feed }, func(err error) { logged = err.Error() })(far, bufio.NewReader(far), server.Limits{Idle: time.Hour, Transfer: time.Hour})
+	}()
+	fmt.Fprintln(near, query)
+	all, _ := io.ReadAll(near)
+	return string(all), logged
+}
+
+func TestNoFilterIsGivenWithoutTheMembersOfALostPage(t *testing.T) {
+	r := servertest.NewUnder(t, rules.MoveAsideVersion)
+	r.Do(&entry.AddNumbers{Range: servertest.Range("AS64496")}, "registrar")
+	alpha, beta, page := r.Member("ALPHA", "AS64496"), r.Member("BETA", "10.2.0.0/16"), servertest.Range("10.9.0.1")
+	r.Do(&entry.Transfer{From: entry.Pool, To: alpha, Range: page}, "ALPHA", "registrar")
+	customers := routes.Set{Name: "AS64496:AS-CUSTOMERS"}
+	_ = customers.Fill([]string{"AS2"}, 0, func(fields entry.Fields) (number.Range, error) {
+		r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: alpha, Name: entry.Name{Kind: entry.KindHolding, Range: page}, Addresses: page, Fields: fields}, "ALPHA")
+		return page, nil
+	})
+	all := routes.Set{Name: "AS64496:AS-ALL", Members: []string{"AS1", "AS64496:AS-ABSENT", customers.Name}}
+	r.Describe("ALPHA", entry.KindHolding, "AS64496", customers.Field(), customers.Value(), all.Field(), all.Value())
+	if reply, _ := ask(r, "!iAS64496:AS-ALL,1"); reply != "A8\nAS1 AS2\nC\n" {
+		t.Fatalf("the whole set gives %q", reply)
+	}
+	r.Do(&entry.Transfer{From: alpha, To: beta, Range: page}, "ALPHA", "BETA", "registrar")
+	for range 2 { // the set stays incomplete when it is converted
+		for _, query := range []string{"!iAS64496:AS-ALL,1", "!a4AS64496:AS-ALL", "!a4AS64496:AS-CUSTOMERS", "!iAS64496:AS-CUSTOMERS"} {
+			if reply, logged := ask(r, query); reply != "" || !strings.Contains(logged, customers.Name) {
+				t.Errorf("%s gets %q, and the log has %q", query, reply, logged)
+			}
+		}
+		if filter, err := bgpq4(t, r, all.Name); err == nil {
+			t.Errorf("bgpq4 succeeds, with %q", filter)
+		}
+		r.Recover(func(record *trust.Record) { record.Config.Rules = rules.SetsVersion })
+	}
+}
+
+// bgpq4 runs that program against a follower of r on loopback.
+func bgpq4(t *testing.T, r *servertest.Registry, set string) (string, error) {
+	if _, err := exec.LookPath("bgpq4"); err != nil {
+		testenv.Lacks(t, "bgpq4 is not installed")
+	}
+	feed := &feeds.Feed{Index: feeds.NewIndex(r.View().State)}
+	address := servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend {
+		return whois.Frontend(ln, slog.New(slog.DiscardHandler), Dialect("T", func() *feeds.Feed { return feed }, func(error) {}))
+	})
+	filter, err := exec.CommandContext(t.Context(), "bgpq4", "-h", address, "-p", set).Output()
+	return string(filter), err
+}
+
+func TestBgpq4GetsACustomersLargeSetWhateverAddressesItSells(t *testing.T) {
+	r := servertest.NewUnder(t, rules.SetsVersion)
+	r.Do(&entry.AddNumbers{Range: servertest.Range("AS64496-AS64497")}, "registrar")
+	upstream, customer := r.Member("UPSTREAM", "AS64496"), r.Member("CUSTOMER", "AS64497")
+	r.Do(&entry.Transfer{From: entry.Pool, To: customer, Range: servertest.Range("10.0.0.0/15")}, "CUSTOMER", "registrar")
+	r.Describe("CUSTOMER", entry.KindHolding, "10.0.0.0/16", "route-as119999", "max-length 16")
+	var members []string
+	for i := range 20_000 {
+		members = append(members, fmt.Sprint("AS", 100_000+i))
+	}
+	r.ChangeSet("CUSTOMER", rules.SetReplace, "AS64497:AS-MINE", members...)
+	r.ChangeSet("UPSTREAM", rules.SetAdd, "AS64496:AS-ALL", "AS64497:AS-MINE")
+	r.Do(&entry.Transfer{From: customer, To: upstream, Range: servertest.Range("10.1.0.0/16")}, "CUSTOMER", "UPSTREAM", "registrar")
+	if filter, err := bgpq4(t, r, "AS64496:AS-ALL"); err != nil || !strings.Contains(filter, "permit 10.0.0.0/16") {
+		t.Errorf("got %q, %v", filter, err)
+	}
+}
+
+func TestTooManyMembersGetNoReplyThatEmptiesAFilter(t *testing.T) {
+	_, err := expand(func(string) ([]string, error) { return make([]string, mostExpanded+1), nil }, "AS1:AS-A")
+	if err == nil || errors.Is(err, state.ErrNoSet) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,98 @@
+package importer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
+	"meridian.example/cadastre/internal/registry/fields"
+)
+
+// A saved manifest is a line with its version, the hash of its first chunk,
+// and each chunk after its uint16 length.
+const (
+	manifestKind    = "cadastre import manifest "
+	manifestVersion = manifestKind + "v1\n"
+)
+
+// Save writes the manifest to a file, which Load reads in place of the sources.
+// It replaces an earlier manifest, but no other file.
+func (r *Result) Save(path string) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		old, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		start, _ := bufio.NewReader(old).Peek(len(manifestKind))
+		_ = old.Close()
+		if len(start) > 0 && string(start) != manifestKind {
+			return fmt.Errorf("%s exists and is not a manifest; choose another name", path)
+		}
+	}
+	return outfile.Stream(path, 0o644, func(w io.Writer) error {
+		_, err := w.Write(append([]byte(manifestVersion), r.First[:]...))
+		for chunk := range r.Chunks {
+			if err != nil {
+				break
+			}
+			_, err = w.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(chunk))), chunk...))
+		}
+		return err
+	})
+}
+
+func readManifest(path string, in *bufio.Reader) (*Result, error) {
+	damaged := fmt.Errorf("%s: the manifest is truncated or damaged; make it again with cadastre import", path)
+	head := make([]byte, len(manifestVersion)+len(entry.Hash{}))
+	if _, err := io.ReadFull(in, head); err != nil {
+		return nil, damaged
+	}
+	if string(head[:len(manifestVersion)]) != manifestVersion {
+		return nil, fmt.Errorf("%s: the manifest is not of version 1; make it again with this release's cadastre import", path)
+	}
+	first := entry.Hash(head[len(manifestVersion):])
+	report := &Report{Manifest: first, Findings: []Finding{}}
+	counts := map[entry.What]*int{
+		entry.ImportHolder:  &report.Holders,
+		entry.ImportHolding: &report.Holdings,
+		entry.ImportRecord:  &report.Records,
+		entry.ImportSet:     new(int),
+	}
+	chunks := newChunkList()
+	var public fields.Disclosure
+	for want := first; !want.IsZero(); {
+		var size uint16
+		if binary.Read(in, binary.BigEndian, &size) != nil {
+			return nil, damaged
+		}
+		chunk := make([]byte, size)
+		if _, err := io.ReadFull(in, chunk); err != nil || entry.ImportHash(chunk) != want {
+			return nil, damaged
+		}
+		next, items, err := entry.ParseImport(chunk)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for _, item := range items {
+			*counts[item.What]++
+			for name, value := range item.Fields.All() {
+				public.Add(subjectOf(item), name, value)
+			}
+		}
+		want = next
+		chunks.add(chunk)
+	}
+	if _, err := in.ReadByte(); err == nil {
+		return nil, damaged
+	}
+	report.Public = public.Fields()
+	report.Files = []File{{path, "manifest", report.Holders + report.Holdings + report.Records}}
+	if err := chunks.list.Err(); err != nil {
+		return nil, inTemporaryFile(err)
+	}
+	return &Result{First: first, Chunks: chunks.all, Report: report}, nil
+}

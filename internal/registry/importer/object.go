@@ -1,0 +1,214 @@
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/number"
+)
+
+// An object is an inetnum, inet6num or aut-num.
+type object struct {
+	number.Range
+	at     Place
+	stored storedFields
+	// These spare most passes over the objects from reading their fields.
+	hasOrg, hasLinks bool
+}
+
+func (l *loader) fieldsOf(o *object) entry.Fields { return l.store.get(o.stored) }
+
+func (l *loader) setFields(o *object, fields entry.Fields) {
+	o.stored, o.hasOrg, o.hasLinks = l.store.put(fields), false, false
+	for name, _, rest := fields.Cut(); len(name) > 0; name, _, rest = rest.Cut() {
+		o.hasOrg = o.hasOrg || string(name) == "org"
+		o.hasLinks = o.hasLinks || slices.Contains(contactLinks, string(name))
+	}
+}
+
+func (l *loader) orgOf(o *object) string {
+	if !o.hasOrg {
+		return ""
+	}
+	return get(l.fieldsOf(o), "org")
+}
+
+func (l *loader) statusOf(o *object) string { return get(l.fieldsOf(o), "status") }
+
+type organisation struct {
+	id     string
+	fields entry.Fields
+	at     Place
+}
+
+// otherClasses are the classes in registries' dumps that
+// say nothing of who holds numbers.
+var otherClasses = strings.Fields(`as-block as-set dictionary domain filter-set inet-rtr irt key-cert limerick
+	mntner peering-set person poem poetic-form role route route6 route-set rtr-set`)
+
+// importedClasses are the classes that say who holds numbers.
+var importedClasses = []string{"inetnum", "inet6num", "aut-num", "organisation"}
+
+// secondKey returns an attribute that starts another object, or "". Names such as
+// "role" can be ordinary attributes too, so they count only after the closing source.
+func (p *paragraph) secondKey() string {
+	imported := slices.Contains(importedClasses, string(p.name(p.attrs[0])))
+	routing := slices.Contains(routingClasses, string(p.name(p.attrs[0])))
+	closed := false
+	for _, a := range p.attrs[1:] {
+		name := p.name(a)
+		if slices.Contains(importedClasses, string(name)) || imported && closed && slices.Contains(otherClasses, string(name)) {
+			return string(name)
+		}
+		if routing && slices.Contains(routingClasses, string(name)) {
+			return string(name)
+		}
+		closed = closed || string(name) == "source"
+	}
+	return ""
+}
+
+func (l *loader) addParagraph(p *paragraph) {
+	l.report.Objects.Read++
+	class := string(p.name(p.attrs[0]))
+	key := rpsl.Uncomment(string(p.value(p.attrs[0])))
+	if second := p.secondKey(); second != "" {
+		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, second)
+		return
+	}
+	if slices.Contains(routingClasses, class) {
+		if !slices.Contains(l.options.AcceptLoss, class) {
+			l.addRouting(class, key, p)
+			return
+		}
+		l.leaveOut(routingKey(class, key, p), "--accept-loss leaves out its class")
+	}
+	var r number.Range
+	var err error
+	switch class {
+	case "organisation":
+		err = CheckID(key)
+	case "inetnum", "inet6num", "aut-num":
+		if r, err = number.Parse(key); err == nil && rpsl.Class(r.Family) != class {
+			err = fmt.Errorf("%s is not the key of an %s", r, class)
+		}
+	default:
+		// Anything else would be the lost half of an object.
+		if !slices.Contains(otherClasses, class) {
+			l.report.add(p.at, Conflict, "%.40q is not a class of object; is there a stray empty line before it?", class)
+		}
+		l.report.Objects.OtherClasses++
+		if l.report.NotImported[class]++; l.report.NotImported[class] == 1 {
+			l.firstOfClass[class] = p.at
+		}
+		if class == "role" || class == "person" || class == "irt" {
+			l.addContact(class, key, p)
+		}
+		return
+	}
+	// Such an object adds nothing to its row but a source. A later dump keeps it whole, since that is compared with an export.
+	if p.madeUp && l.options.Rows == nil && err == nil {
+		p.attrs = slices.DeleteFunc(p.attrs, func(a attribute) bool { return string(p.name(a)) == "source" })
+		if class == "organisation" && len(p.attrs) == 1 {
+			l.report.Objects.Duplicates++
+			return
+		}
+	}
+	var fields entry.Fields
+	if err == nil {
+		fields, err = l.fields(p)
+	}
+	switch {
+	case err != nil:
+		l.report.add(p.at, Conflict, "%v", err)
+	case class == "organisation" && get(fields, entry.FieldHandle) != "" && !strings.EqualFold(get(fields, entry.FieldHandle), key):
+		l.report.add(p.at, Conflict, "the attribute %q has a name that the import itself fills in; rename it", entry.FieldHandle)
+	case class == "organisation":
+		l.orgs = append(l.orgs, organisation{key, fields, p.at})
+	default:
+		o := object{Range: r, at: p.at}
+		l.setFields(&o, fields)
+		l.objects = append(l.objects, o)
+		if r.Family == number.ASN && r.First == r.Last {
+			p.autNum.Range = r
+			l.autNums = append(l.autNums, p.autNum)
+		}
+	}
+}
+
+// maxFields leaves room in an entry for a name and for a row's fields.
+const maxFields = 48 << 10
+
+// fields encodes all but the first attribute. Repeats become lines of one field.
+// A link to an abuse contact that is to be omitted stays until it has been followed.
+func (l *loader) fields(p *paragraph) (entry.Fields, error) {
+	attrs := slices.Clone(p.attrs[1:])
+	slices.SortStableFunc(attrs, func(a, b attribute) int { return bytes.Compare(p.name(a), p.name(b)) })
+	fields := make(entry.Fields, 0, len(p.text)-p.attrs[0].end+2*len(attrs))
+	var value []byte
+	for i, a := range attrs {
+		name := p.name(a)
+		value = append(value, bytes.TrimSpace(p.value(a))...)
+		if i+1 < len(attrs) && bytes.Equal(name, p.name(attrs[i+1])) {
+			value = append(value, '\n')
+			continue
+		}
+		if rpsl.Reserved(string(name)) || routes.IsField(string(name)) {
+			return nil, fmt.Errorf("the attribute %q has a name that the import itself fills in; rename it", name)
+		}
+		if len(bytes.Trim(value, "\n")) > 0 && (!l.omits(string(name)) || slices.Contains(contactLinks, string(name))) {
+			fields = codec.AppendBytes(codec.AppendBytes(fields, name), value)
+		}
+		value = value[:0]
+	}
+	if len(fields) > entry.MaxFieldValue {
+		fields = l.trim(fields.Map(), p.at)
+	}
+	return fields, fields.Check()
+}
+
+// trim cuts the longest values until the fields fit a record. The routing
+// policies of large networks do not.
+func (l *loader) trim(values map[string]string, at Place) entry.Fields {
+	for limit := entry.MaxFieldValue; ; limit /= 2 {
+		kept := maps.Clone(values)
+		for name, v := range kept {
+			if len(v) > limit {
+				if end := strings.LastIndexByte(v[:limit+1], '\n'); end > 0 {
+					kept[name] = v[:end]
+				} else if cut := strings.ToValidUTF8(v[:limit], ""); cut != "" {
+					kept[name] = cut
+				} else {
+					delete(kept, name)
+				}
+			}
+		}
+		fields := entry.NewFields(kept)
+		if len(fields) > maxFields {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(values)) {
+			if len(kept[name]) < len(values[name]) {
+				l.lose(LossLongFields, at, Note, "%s is too long for a record: only %d of its %d bytes fit", name, len(kept[name]), len(values[name]))
+			}
+		}
+		return fields
+	}
+}
+
+// get returns the value of an attribute that is interpreted.
+func get(fields entry.Fields, want string) string {
+	for name, value, rest := fields.Cut(); len(name) > 0; name, value, rest = rest.Cut() {
+		if string(name) == want {
+			return rpsl.Word(string(value))
+		}
+	}
+	return ""
+}

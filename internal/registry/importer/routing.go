@@ -1,0 +1,166 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/number"
+)
+
+// routingClasses become routing fields, unless the operator accepts the loss of the class.
+var routingClasses = []string{"route", "route6", "as-set", "domain"}
+
+// A routingObject is a route or a domain.
+type routingObject struct {
+	routes.Data
+	at Place
+}
+
+// A routingRecord is what the import has for one prefix or AS number.
+type routingRecord struct {
+	routingObject
+	// more has a page, or the names of imported sets.
+	more map[string]string
+}
+
+// routingRecords are by their numbers.
+type routingRecords map[number.Range]*routingRecord
+
+func (all routingRecords) open(numbers number.Range, at Place) *routingRecord {
+	if all[numbers] == nil {
+		all[numbers] = &routingRecord{routingObject: routingObject{routes.Data{Numbers: numbers}, at}}
+	}
+	return all[numbers]
+}
+
+// take removes the record for some numbers, and returns its fields together with others.
+func (all routingRecords) take(numbers number.Range, others entry.Fields) entry.Fields {
+	record := all[numbers]
+	if record == nil {
+		return others
+	}
+	delete(all, numbers)
+	fields := record.Fields()
+	maps.Copy(fields, record.more)
+	maps.Insert(fields, others.All())
+	return entry.NewFields(fields)
+}
+
+// values returns each value of an attribute, without its comment.
+func (p *paragraph) values(name string) (values []string) {
+	for line := range strings.SplitSeq(p.lines(name), "\n") {
+		if value := rpsl.Uncomment(line); value != "" {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+// addRouting keeps only what routers and name servers use of an object.
+func (l *loader) addRouting(class, key string, p *paragraph) {
+	var d routes.Data
+	var err error
+	l.report.Objects.Routing++
+	switch class {
+	case "as-set":
+		err = l.addSet(key, p)
+	case "domain":
+		d, err = readDomain(key, p)
+	default:
+		d, err = readRoute(key, p)
+	}
+	if err != nil {
+		l.loseRouting(routingKey(class, key, p), fmt.Errorf("%s: %w", class, err))
+	} else if class != "as-set" {
+		l.routing = append(l.routing, routingObject{d, p.at})
+	}
+}
+
+func (l *loader) loseRouting(o LeftOut, why error) {
+	l.leaveOut(o, why.Error())
+	l.report.Objects.Routing--
+	l.report.Objects.LeftOut++
+	l.lose(LossRouting, o.Place, Orphan, "the object cannot be imported: %v", why)
+}
+
+func readRoute(key string, p *paragraph) (d routes.Data, err error) {
+	if d.Numbers, err = number.Parse(key); err != nil {
+		return d, err
+	}
+	origin, err := routes.ParseASN(strings.Join(p.values("origin"), ", "))
+	if err != nil {
+		return d, fmt.Errorf("its origin %w", err)
+	}
+	maxLength, err := strconv.Atoi(cmp.Or(strings.Join(p.values(routes.AttributeMaxLength), ", "), "0"))
+	if err != nil {
+		return d, errors.New("its max-length is not one number")
+	}
+	route, err := routes.NewRoute(d.Numbers, origin, maxLength)
+	d.Routes = []routes.Route{route}
+	return d, err
+}
+
+func readDomain(key string, p *paragraph) (d routes.Data, err error) {
+	if d.Numbers, err = routes.ParseZone(key); err != nil {
+		return d, err
+	}
+	hosts := p.values("nserver")
+	for i, value := range hosts {
+		hosts[i], _, _ = strings.Cut(value, " ") // glue follows, which a name outside the zone does not need
+	}
+	if len(hosts) == 0 {
+		return d, errors.New("it has no nserver")
+	}
+	err = cmp.Or(d.Read(routes.FieldNameServers, strings.Join(hosts, "\n")), d.Read(routes.FieldDS, strings.Join(p.values("ds-rdata"), "\n")))
+	return d, err
+}
+
+// placeRouting gathers the objects by their numbers, which one holder must have.
+func (l *loader) placeRouting(holdings []holding, paired map[string]*holder) routingRecords {
+	records := routingRecords{}
+	// Which of too many origins are lost must not depend on the order of the files.
+	slices.SortStableFunc(l.routing, func(a, b routingObject) int {
+		return cmp.Or(a.Numbers.Compare(b.Numbers), slices.CompareFunc(a.Routes, b.Routes, routes.Route.Compare))
+	})
+	for _, o := range l.routing {
+		if _, err := soleHolder(holdings, o.Numbers); err != nil {
+			l.loseRouting(o.key(), err)
+			continue
+		}
+		switch record := records.open(o.Numbers, o.at); {
+		case len(o.Routes) > 0 && len(record.Routes) == mostOrigins:
+			l.loseRouting(o.key(), fmt.Errorf("%s has over %d origins", o.Numbers, mostOrigins))
+		case len(o.Routes) > 0:
+			record.Routes = slices.Compact(append(record.Routes, o.Routes...))
+		case record.NameServers == nil:
+			record.NameServers, record.DS = o.NameServers, o.DS
+		case !slices.Equal(record.NameServers, o.NameServers) || !slices.Equal(record.DS, o.DS):
+			l.report.add(o.at, Conflict, "%s is delegated twice, and differently; remove one", routes.ZoneName(o.Numbers))
+		}
+	}
+	l.placeSets(records, holdings, paired)
+	return records
+}
+
+// mostOrigins fit an entry beside the largest inetnum.
+const mostOrigins = 256
+
+func soleHolder(holdings []holding, numbers number.Range) (*holder, error) {
+	over := spans.Overlapping(holdings, numbers)
+	if why := homeless(&object{Range: numbers}, over); why != "" {
+		return nil, fmt.Errorf("%s %s", numbers, why)
+	}
+	if over[0].holder == nil {
+		return nil, fmt.Errorf("%s is in the free pool", numbers)
+	}
+	return over[0].holder, nil
+}

@@ -1,0 +1,195 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/rpsl"
+)
+
+// An attribute is a name and a value, as offsets into the text of a paragraph.
+type attribute struct{ name, value, end int }
+
+// A paragraph is the attributes of one object. The first gives its class and key.
+type paragraph struct {
+	at    Place
+	text  []byte
+	attrs []attribute
+	// autNum is what the lines of an aut-num say about sets.
+	autNum autNum
+	// madeUp says that rpsl.MadeUp came before it.
+	madeUp bool
+}
+
+func (p *paragraph) name(a attribute) []byte  { return p.text[a.name:a.value] }
+func (p *paragraph) value(a attribute) []byte { return p.text[a.value:a.end] }
+
+func (p *paragraph) has(name string) bool {
+	return slices.ContainsFunc(p.attrs, func(a attribute) bool { return string(p.name(a)) == name })
+}
+
+// lines returns every value of an attribute, each on a line.
+func (p *paragraph) lines(name string) string {
+	var values []string
+	for _, a := range p.attrs {
+		if string(p.name(a)) == name {
+			values = append(values, string(bytes.TrimSpace(p.value(a))))
+		}
+	}
+	return strings.Join(values, "\n")
+}
+
+// cutAttribute splits a "name: value" line.
+func cutAttribute(line []byte) (name, value []byte, ok bool) {
+	name, value, ok = bytes.Cut(line, []byte(":"))
+	name = bytes.TrimRight(name, " \t")
+	for _, c := range name {
+		if lower := c | 0x20; (lower < 'a' || lower > 'z') && (c < '0' || c > '9') && c != '-' && c != '_' {
+			return nil, nil, false
+		}
+	}
+	return name, value, ok && len(name) > 0
+}
+
+// addLine adds an attribute, or continues the last one.
+func (p *paragraph) addLine(line []byte) bool {
+	var value, comment []byte
+	if len(p.attrs) > 0 && continues(line) {
+		value = bytes.TrimLeft(line[1:], " \t")
+		comment = p.cutComment()
+		if len(value) > 0 && len(p.value(p.attrs[len(p.attrs)-1])) > 0 {
+			p.text = append(p.text, ' ')
+		}
+	} else {
+		name, rest, ok := cutAttribute(line)
+		if !ok {
+			return false
+		}
+		p.attrs = append(p.attrs, attribute{name: len(p.text), value: len(p.text) + len(name)})
+		for _, c := range name {
+			if c == '_' {
+				c = '-'
+			}
+			p.text = append(p.text, c|0x20) // digits and "-" have that bit already
+		}
+		value = bytes.TrimLeft(rest, " \t")
+	}
+	if string(p.name(p.attrs[0])) == "aut-num" {
+		p.autNum.readLine(p.name(p.attrs[len(p.attrs)-1]), value)
+	}
+	for _, c := range decode(value) {
+		if c < ' ' || c == 0x7f {
+			c = ' '
+		}
+		p.text = append(p.text, c)
+	}
+	if len(comment) > 0 {
+		p.text = append(append(p.text, ' '), comment...)
+	}
+	p.attrs[len(p.attrs)-1].end = len(p.text)
+	return true
+}
+
+func continues(line []byte) bool { return line[0] == ' ' || line[0] == '\t' || line[0] == '+' }
+
+// cutComment takes the comment off the last attribute, if its value is interpreted. A
+// comment ends with its line (RFC 2622, 2), so what continues the value goes before it.
+func (p *paragraph) cutComment() []byte {
+	last := &p.attrs[len(p.attrs)-1]
+	value := p.value(*last)
+	// Past a field's size the value means nothing, and moving its comment again and again would be slow.
+	if len(value) > entry.MaxFieldValue || len(p.attrs) > 1 && !rpsl.Interpreted(string(p.name(*last))) && !slices.Contains(routingClasses, string(p.name(p.attrs[0]))) {
+		return nil
+	}
+	start := bytes.IndexByte(value, '#')
+	if start < 0 {
+		return nil
+	}
+	comment := bytes.Clone(value[start:])
+	last.end = last.value + len(bytes.TrimRight(value[:start], " "))
+	p.text = p.text[:last.end]
+	return comment
+}
+
+// maxObject is the most text that one object may have.
+const maxObject = 64 << 20
+
+func (l *loader) readRPSL(in *lines) error {
+	p, previous := new(paragraph), new(paragraph)
+	before, contactsBefore := l.report.Objects, l.contactsRead
+	sourced, suspect := true, false
+	end := func() {
+		if len(p.attrs) == 0 {
+			return
+		}
+		// A dump has no count. But if each object has a source, the last should too.
+		hasSource := p.has("source")
+		suspect = sourced && len(previous.attrs) > 0 && (!hasSource || in.unended && p.cutLike(previous))
+		sourced = sourced && hasSource
+		p.madeUp, in.madeUp = in.madeUp, false
+		l.addParagraph(p)
+		p, previous = previous, p
+		*p = paragraph{text: p.text[:0], attrs: p.attrs[:0]}
+	}
+	afterBlanks := false // the line before looked empty, but had blanks
+	for ; in.next(); afterBlanks = len(in.text) == 0 && in.padded {
+		if len(p.attrs) == 0 {
+			p.at = in.at
+		}
+		switch {
+		case len(in.text) == 0:
+			end()
+			suspect = suspect && in.unended // a blank line shows that the object is whole
+		case in.comment():
+			l.readComment(in)
+		case len(p.attrs) == 0 && string(in.text) == "EOF":
+			in.atEnd = true
+		case len(p.text) > maxObject:
+			return fmt.Errorf("%s: the object is longer than %d bytes", p.at, maxObject)
+		case p.addLine(in.text):
+			in.atEnd = false
+		case afterBlanks && continues(in.text):
+			return fmt.Errorf("%s: this line continues a value, but the line before has only blanks, which ends the object; put a + at the start of that line", in.at)
+		case in.unended:
+			return cmp.Or(in.err(), fmt.Errorf("%s: the file ends in the middle of a line, so it is truncated; download it again", in.at))
+		default:
+			l.report.add(in.at, Conflict, "%.60q is not an RPSL line, which is \"name: value\" or starts with a blank", in.text)
+		}
+	}
+	if err := in.err(); err != nil {
+		return err
+	}
+	if in.endPromised {
+		return fmt.Errorf("%s: the dump lacks the last line that its head announces, %q, so it is truncated; download it again", in.at, rpsl.EndMark)
+	}
+	end()
+	for _, mark := range []string{rpsl.EndMark, otherEndMark} {
+		if !in.atEnd && bytes.HasSuffix(previous.text, []byte(mark)) {
+			return fmt.Errorf("%s: %q is joined to the last value; have the job write it on a line of its own", in.at, mark)
+		}
+	}
+	if suspect {
+		return fmt.Errorf("%s: the last object does not end as the others do, with its source, so the file is truncated; download it again, or add an empty line if it is whole", previous.at)
+	}
+	read := l.report.Objects.Read - before.Read
+	other := l.report.Objects.OtherClasses - before.OtherClasses
+	if read == other && l.contactsRead == contactsBefore {
+		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
+	}
+	l.mayBeCut = l.mayBeCut || !in.atEnd
+	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
+	return nil
+}
+
+// cutLike reports whether p's source is the start of a longer one in other.
+func (p *paragraph) cutLike(other *paragraph) bool {
+	last := p.attrs[len(p.attrs)-1]
+	return slices.ContainsFunc(other.attrs, func(a attribute) bool {
+		return string(p.name(last)) == "source" && string(other.name(a)) == "source" &&
+			len(other.value(a)) > len(p.value(last)) && bytes.HasPrefix(other.value(a), p.value(last))
+	})
+}

@@ -1,0 +1,124 @@
+package reconcile
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/rules"
+)
+
+// The names under which an operator accepts what Losses.Check, Losses.CheckAge and Losses.CheckWhole refuse.
+const (
+	LossLarge   = "large"
+	LossNewer   = "newer-rows"
+	LossMissing = "missing-objects"
+)
+
+// Losses counts what a plan takes away. A dump that is well formed may still be
+// partial, old or another registry's, and only the size of these shows that.
+type Losses struct {
+	// Holdings are those of custodial holders that lose numbers, and Free those of the pool whose numbers leave the registry.
+	Holdings Share `json:"holdings"`
+	Free     Share `json:"free"`
+	// Records are deleted or lose a field. They are counted by RPSL class, since a dump may
+	// have a file for each, and the whole of one may be a small share of all records.
+	Records map[string]Share `json:"records"`
+	// Holders lose a field.
+	Holders Share `json:"holders"`
+	// newest is the latest date that a row loses.
+	newest string
+	// missing counts the records and holders that the dump lacks an object of, and firstMissing names one.
+	missing      int
+	firstMissing string
+	// mayBeCut means that some file does not show where it ends.
+	mayBeCut bool
+	hasDump  bool
+}
+
+func newLosses(files *importer.Result) Losses {
+	hasDump := slices.ContainsFunc(files.Report.Files, func(f importer.File) bool { return f.Format == "rpsl" })
+	return Losses{Records: map[string]Share{}, mayBeCut: !files.Whole, hasDump: hasDump}
+}
+
+// noteMissing counts an object unless the files show that it was deleted. Delegated files
+// alone show that for a registry which follows nothing else, but not for an object that was imported.
+func (l *Losses) noteMissing(what string, last rules.Write) {
+	if !l.mayBeCut && (l.hasDump || !isImport(last)) {
+		return
+	}
+	if l.missing++; l.missing == 1 {
+		l.firstMissing = what
+	}
+}
+
+// CheckWhole refuses to take objects for deleted that may only have been cut off. RPSL has no count, so a dump that stops between two is well formed.
+func (l Losses) CheckWhole() error {
+	if l.missing == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent, since %d record(s) or holder(s), such as %s, would lose an object, and an RPSL dump is left out, or does not show that it is whole. "+
+		"Have the job that writes each dump add the last line %q once it has succeeded; or check these files, and give --accept-loss %s", l.missing, l.firstMissing, rpsl.EndMark, LossMissing)
+}
+
+func (l *Losses) countRecord(lostByClass map[string]bool) {
+	for class, lost := range lostByClass {
+		share := l.Records[class]
+		share.count(lost)
+		l.Records[class] = share
+	}
+}
+
+// noteDate passes over a date in the future, which is a slip that any dump may correct.
+func (l *Losses) noteDate(day string, now time.Time) {
+	if day <= now.Add(24*time.Hour).Format("20060102") {
+		l.newest = max(l.newest, day)
+	}
+}
+
+// CheckAge refuses a dump that would undo a row from after the end of its period. An older dump
+// that is only a few days old loses too little for Check. The end is a row's date, or "" if it is not known.
+func (l Losses) CheckAge(end string) error {
+	if end == "" || l.newest <= end {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent, since the dump's period ends on %s, and it would undo a row of %s. Use the newest files; to go back to these, give --accept-loss %s", end, l.newest, LossNewer)
+}
+
+// A Share is how many of some things are lost.
+type Share struct {
+	Lost int `json:"lost"`
+	Of   int `json:"of"`
+}
+
+func (s *Share) count(lost bool) {
+	s.Of++
+	if lost {
+		s.Lost++
+	}
+}
+
+// Check refuses an unusually large loss.
+func (l Losses) Check() error {
+	var large []string
+	note := func(s Share, what string) {
+		if importer.IsUnusual(s.Lost, s.Of) {
+			large = append(large, fmt.Sprintf("%d of %d %s", s.Lost, s.Of, what))
+		}
+	}
+	note(l.Holdings, "custodial holdings would lose numbers")
+	note(l.Free, "holdings of the pool would leave the registry")
+	for _, class := range slices.Sorted(maps.Keys(l.Records)) {
+		note(l.Records[class], class+" records would be deleted or lose a field")
+	}
+	note(l.Holders, "holders would lose a field")
+	if len(large) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was sent, since the loss is unusually large: %s. Check that the files are whole, current and all there; if they are, give --accept-loss %s",
+		strings.Join(large, "; "), LossLarge)
+}

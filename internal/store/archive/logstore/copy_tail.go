@@ -1,0 +1,166 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"meridian.example/cadastre/internal/crypto/merkle"
+	"meridian.example/cadastre/internal/store/archive/segment"
+)
+
+// A node has one tail, or a few while it seals. A suspect directory may have any number,
+// of any size, and sparse files cost it no disk. These bound the memory and time that it takes.
+const (
+	maxTails     = 128
+	maxTailBytes = 4 * maxTail
+	// maxGaps bounds the places that have no frame, which cost memory and no disk at all.
+	maxGaps = 4 * segment.ChunkSize
+)
+
+// ErrTailLimit reports tails that were left unread, since there is too much in them.
+var ErrTailLimit = errors.New("the tails are more or larger than a node leaves; move away those that are not this log's")
+
+// A copiedTail is where a tail file has its frames. The file stays open until the Copy
+// is garbage, so that it is still read after a live log has replaced it.
+type copiedTail struct {
+	file    *os.File
+	first   uint64
+	entries []place
+	gaps    int
+}
+
+// A place locates one entry. Its offset is 0 if it has no frame.
+type place struct {
+	offset int64
+	length uint16
+	intact bool
+}
+
+func (p place) end() int64 { return p.offset + int64(p.length) }
+
+func (t *copiedTail) end() uint64 { return t.first + uint64(len(t.entries)) }
+
+// openTails finds the frames of each tail, up to the limits.
+func (c *Copy) openTails() error {
+	chunks, err := listTails(c.dir)
+	if err != nil {
+		return err
+	}
+	// Those that follow the tree file come first, so that others cannot use up the limits.
+	if sealed, _, err := readTree(c.dir); err == nil {
+		i, _ := slices.BinarySearch(chunks, uint64(len(sealed)))
+		chunks = slices.Concat(chunks[i:], chunks[:i])
+	}
+	gaps, room := 0, maxTailBytes
+	for _, chunk := range chunks {
+		path := filepath.Join(c.dir, tailName(chunk))
+		if len(c.tails) == maxTails || gaps > maxGaps || room < 0 {
+			c.unread = append(c.unread, fmt.Errorf("%s: %w", path, ErrTailLimit))
+			break
+		}
+		f, info, err := segment.OpenRegular(path)
+		if err != nil {
+			c.unread = append(c.unread, err)
+			continue
+		}
+		t := &copiedTail{file: f, first: chunk * segment.ChunkSize}
+		err = scanTail(upTo(f, room), chunk, t.add)
+		if err == nil && info.Size() > room {
+			err = fmt.Errorf("%s: %w", path, ErrTailLimit)
+		}
+		if err != nil {
+			c.unread = append(c.unread, err)
+		}
+		c.tails[chunk] = t
+		gaps += t.gaps
+		room -= info.Size()
+	}
+	return nil
+}
+
+func (t *copiedTail) add(f frame) {
+	missing := f.position - len(t.entries)
+	t.gaps += missing
+	t.entries = append(t.entries, make([]place, missing)...)
+	t.entries = append(t.entries, place{f.offset + frameLen, uint16(len(f.entry)), f.intact})
+}
+
+// skipHoles passes a hole at the tail's end, which has no frames and still counts towards the size.
+func (t *copiedTail) skipHoles(holes merkle.Holes) {
+	for len(t.entries) < segment.ChunkSize && givenUp(holes, 0, t.end()) {
+		t.entries = append(t.entries, place{})
+	}
+}
+
+// maxTailRead is about how many bytes of frames one read of the file takes.
+const maxTailRead = 1 << 20
+
+// read fills the nil ones among out, which are the entries from index first on. With
+// overrule, an intact frame also replaces what is there.
+func (t *copiedTail) read(first uint64, out [][]byte, buf *segment.Buffer, overrule bool) (fault error) {
+	places := t.entries[min(first, t.end())-t.first : min(first+uint64(len(out)), t.end())-t.first]
+	wanted := func(i int) bool { return places[i].offset != 0 && (out[i] == nil || overrule && places[i].intact) }
+	for i := 0; i < len(places); {
+		if !wanted(i) {
+			i++
+			continue
+		}
+		if buf.Full() {
+			return segment.ErrLimit
+		}
+		start, end := places[i].offset, i+1
+		for end < len(places) && wanted(end) && places[end].offset == places[end-1].end()+frameLen && places[end].offset-start < maxTailRead {
+			end++
+		}
+		data := buf.Alloc(int(places[end-1].end() - start))
+		n, err := t.file.ReadAt(data, start)
+		fault = cmp.Or(fault, err)
+		for ; i < end; i++ {
+			if from, to := places[i].offset-start, places[i].end()-start; to <= int64(n) {
+				out[i] = data[from:to:to]
+			}
+		}
+	}
+	return fault
+}
+
+// A Range is the entries from First up to, but not including, End.
+type Range struct{ First, End uint64 }
+
+// TailDamage lists, in order, the entries of tails whose frames are missing or fail their
+// checksums. Read returns the latter even so, since it may be the checksum that is wrong.
+func (c *Copy) TailDamage() (damage []Range) {
+	for _, chunk := range slices.Sorted(maps.Keys(c.tails)) {
+		t := c.tails[chunk]
+		for i, p := range t.entries {
+			index := t.first + uint64(i)
+			if p.intact || givenUp(c.holes, 0, index) {
+				continue
+			}
+			if last := len(damage) - 1; last >= 0 && damage[last].End == index {
+				damage[last].End++
+			} else {
+				damage = append(damage, Range{index, index + 1})
+			}
+		}
+	}
+	return damage
+}
+
+// TailDamaged reports whether an entry in a tail fails its checksum.
+func (c *Copy) TailDamaged() bool {
+	for _, t := range c.tails {
+		if slices.ContainsFunc(t.entries, func(p place) bool { return p.offset != 0 && !p.intact }) {
+			return true
+		}
+	}
+	return false
+}
+
+// TailErrors returns why any tails could not be read. The log may then be longer than Size.
+func (c *Copy) TailErrors() []error { return slices.Clone(c.unread) }

@@ -1,0 +1,44 @@
+package tiles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"meridian.example/cadastre/internal/base/fetch"
+	"meridian.example/cadastre/internal/base/retry"
+)
+
+// WhileArriving returns a client of the same log with the patience of [fetch.WhileArriving].
+func (c *Client) WhileArriving() *Client { return c.with(fetch.WhileArriving(RequestTimeout)) }
+
+func (c *Client) with(patience fetch.Patience) *Client {
+	other := *c
+	other.patience = patience
+	return &other
+}
+
+// longestRequest lets the largest bundles, as many as are asked for at once, cross a link of 2 Mbit/s.
+const longestRequest = 20 * time.Minute
+
+// Learning returns a client of the same log whose requests may take limit, which doubles whenever one
+// runs out of it. A server that never begins its reply is given up sooner, by the HTTP client.
+func (c *Client) Learning(limit *retry.Limit) *Client {
+	other := c.with(fetch.Doubling(limit, RequestTimeout, longestRequest))
+	other.reconnects = true
+	return other
+}
+
+// ErrUnfinished marks a reply that had begun, and was cut off by the limit of Within.
+var ErrUnfinished = errors.New("the reply began, but was too slow")
+
+// Within returns a client of the same log whose requests may take limit, or their share of a full link for so long.
+func (c *Client) Within(limit time.Duration) *Client {
+	return c.with(c.Route().Patience(fetch.Limit{Usual: limit, Cause: fmt.Errorf("%w (over %v)", errOverLimit, limit)}))
+}
+
+// Route returns the route by which the log is read, or nil if that is not measured.
+func (c *Client) Route() *fetch.Route { return fetch.RouteOf(c.http) }
+
+var errOverLimit = fmt.Errorf("the request took too long: %w", context.DeadlineExceeded)
