@@ -288,13 +288,13 @@ func init() {
 					cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 					must(startChild(cmd))
 					if waitAbout(1, 6); rand.IntN(2) == 0 {
-						cmd.Process.Signal(syscall.SIGSTOP)
+						_ = cmd.Process.Signal(syscall.SIGSTOP)
 						waitAbout(0, 2)
-						cmd.Process.Signal(syscall.SIGCONT)
+						_ = cmd.Process.Signal(syscall.SIGCONT)
 						waitAbout(0, 2)
 					}
-					cmd.Process.Kill()
-					cmd.Wait()
+					_ = cmd.Process.Kill()
+					_ = cmd.Wait()
 				}
 			})
 		}

@@ -66,7 +66,7 @@ type cluster struct {
 	logKey, registrar            int               // those of now
 	awaited                      int               // if not 0, replicas wait for the seed of the recovery with this log key
 	links                        map[[2]*node]*link
-	quiet, power                 bool
+	power                        bool
 	mounts                       sync.RWMutex // read-locked while a tool reads a disk
 	undo                         []func()     // what ends the mishaps
 
@@ -343,8 +343,8 @@ func (c *cluster) end(s syscall.Signal, nodes []*node) {
 		}
 		if n.cmd != nil {
 			n.wanted, waits = true, append(waits, n.done)
-			n.cmd.Process.Signal(s)
-			n.cmd.Process.Signal(syscall.SIGCONT)
+			_ = n.cmd.Process.Signal(s)
+			_ = n.cmd.Process.Signal(syscall.SIGCONT)
 		}
 		n.mu.Unlock()
 	}
@@ -368,7 +368,7 @@ func (c *cluster) freeze(nodes ...*node) {
 		n.mu.Lock()
 		if n.cmd != nil && !n.frozen {
 			n.frozen, n.away = true, append(n.away, [2]int64{now(), 1 << 62})
-			n.cmd.Process.Signal(syscall.SIGSTOP)
+			_ = n.cmd.Process.Signal(syscall.SIGSTOP)
 		}
 		n.mu.Unlock()
 	}
@@ -378,7 +378,7 @@ func (c *cluster) thaw(nodes ...*node) {
 	for _, n := range nodes {
 		n.mu.Lock()
 		if n.cmd != nil && !n.asleep {
-			n.cmd.Process.Signal(syscall.SIGCONT)
+			_ = n.cmd.Process.Signal(syscall.SIGCONT)
 			n.thawed()
 		}
 		n.mu.Unlock()
@@ -393,7 +393,7 @@ func (c *cluster) fill(full bool, nodes ...*node) {
 			if full {
 				limit, n.spoiled = "0", true
 			}
-			exec.Command("prlimit", "--pid", fmt.Sprint(n.cmd.Process.Pid), "--fsize="+limit+":").Run()
+			_ = exec.Command("prlimit", "--pid", fmt.Sprint(n.cmd.Process.Pid), "--fsize="+limit+":").Run()
 		}
 		n.mu.Unlock()
 	}
@@ -463,7 +463,7 @@ func (c *cluster) damage(n *node) string {
 	c.kill(n)
 	n.disk.Add(1)
 	var files []string
-	filepath.Walk(c.data(n), func(path string, info os.FileInfo, err error) error {
+	_ = filepath.Walk(c.data(n), func(path string, info os.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			files = append(files, path)
 		}
@@ -479,9 +479,9 @@ func (c *cluster) damage(n *node) string {
 	switch how {
 	case "flip":
 		b[at] ^= 1 << rand.IntN(8)
-		os.WriteFile(path, b, 0o644)
+		_ = os.WriteFile(path, b, 0o644)
 	case "cut":
-		os.WriteFile(path, b[:at], 0o644)
+		_ = os.WriteFile(path, b[:at], 0o644)
 	}
 	return fmt.Sprintf("%s %s at %d of %d", how, strings.TrimPrefix(path, c.path("data")), at, len(b))
 }

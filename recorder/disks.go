@@ -85,8 +85,8 @@ func (c *cluster) crowd(n *node) {
 	if dir := c.path("data", diskOf(n)); c.power && syscall.Statfs(dir, &s) == nil {
 		n.spoiled = true
 		file := filepath.Join(dir, fmt.Sprint("ballast", now()))
-		exec.Command("fallocate", "-l", fmt.Sprint(int64(s.Bavail)*s.Bsize-rand.Int64N(200_000)), file).Run()
-		c.undo = append(c.undo, func() { os.Remove(file); exec.Command("sync", dir).Run() }) // or a power cut brings it back
+		_ = exec.Command("fallocate", "-l", fmt.Sprint(int64(s.Bavail)*s.Bsize-rand.Int64N(200_000)), file).Run()
+		c.undo = append(c.undo, func() { os.Remove(file); _ = exec.Command("sync", dir).Run() }) // or a power cut brings it back
 	}
 }
 
@@ -95,7 +95,7 @@ func (c *cluster) hang(nodes ...*node) {
 	for _, n := range nodes {
 		disk := c.path("data", diskOf(n))
 		sh("mountpoint", disk)
-		c.undo = append(c.undo, func() { exec.Command("fsfreeze", "-u", disk).Run() })
+		c.undo = append(c.undo, func() { _ = exec.Command("fsfreeze", "-u", disk).Run() })
 		sh("fsfreeze", "-f", disk)
 	}
 }
@@ -111,11 +111,11 @@ func (c *cluster) sicken(n *node, how string) string {
 	cmd, pid := n.cmd, fmt.Sprint(n.cmd.Process.Pid)
 	if how == "nofile" {
 		open, _ := os.ReadDir("/proc/" + pid + "/fd")
-		exec.Command("prlimit", "--pid", pid, fmt.Sprint("--nofile=", pick([]int{3, len(open), len(open) + 1}), ":")).Run()
+		_ = exec.Command("prlimit", "--pid", pid, fmt.Sprint("--nofile=", pick([]int{3, len(open), len(open) + 1}), ":")).Run()
 		c.undo = append(c.undo, func() {
 			var limit syscall.Rlimit
-			if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); n.cmd == cmd {
-				exec.Command("prlimit", "--pid", pid, fmt.Sprint("--nofile=", limit.Max, ":")).Run()
+			if _ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); n.cmd == cmd {
+				_ = exec.Command("prlimit", "--pid", pid, fmt.Sprint("--nofile=", limit.Max, ":")).Run()
 			}
 		})
 		return how
@@ -127,7 +127,7 @@ func (c *cluster) sicken(n *node, how string) string {
 	tracer := exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-p", pid, "-e", "trace="+calls, "-e", "inject="+how)
 	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(startChild(tracer))
-	c.undo = append(c.undo, func() { tracer.Process.Signal(syscall.SIGTERM); tracer.Wait() })
+	c.undo = append(c.undo, func() { _ = tracer.Process.Signal(syscall.SIGTERM); _ = tracer.Wait() })
 	return how
 }
 
@@ -157,9 +157,9 @@ func (c *cluster) rot(n *node) string {
 			defer f.Close()
 			n.disk.Add(1)
 			b, at := []byte{0}, rand.Int64N(info.Size())
-			f.ReadAt(b, at)
+			_, _ = f.ReadAt(b, at)
 			b[0] ^= 1 << rand.IntN(8)
-			f.WriteAt(b, at)
+			_, _ = f.WriteAt(b, at)
 			return fmt.Sprintf("%s at %d of %d", strings.TrimPrefix(path, c.path("data")), at, info.Size())
 		}
 	}

@@ -20,12 +20,12 @@ func timeSelf(ctx context.Context) {
 	far, err := listener.Accept()
 	must(err)
 	defer far.Close()
-	go io.Copy(far, far)
+	go func() { _, _ = io.Copy(far, far) }()
 	var took []float64
 	for b := []byte{0}; len(took) == 0 || ctx.Err() == nil; wait(.1) {
 		start := time.Now()
-		near.Write(b)
-		near.Read(b)
+		_, _ = near.Write(b)
+		_, _ = near.Read(b)
 		took = append(took, time.Since(start).Seconds())
 	}
 	slices.Sort(took)

@@ -106,10 +106,10 @@ func init() {
 			member(first...)
 			s, _ := status(c.leaderFirst()[0])
 			w, _ := cosignerStatus(c.witnesses[0])
-			rc, out := member("lookup", "100.64.100.1")
+			rc, _ := member("lookup", "100.64.100.1")
 			if say("fence %d: the leader serves %s, witness1 has cosigned %d, and the lookup exits %d", try+1, s.Checkpoint, w.size(), rc); rc != 0 {
 				wait(10)
-				if rc, out = member("lookup", "100.64.100.1"); rc != 0 {
+				if rc, out := member("lookup", "100.64.100.1"); rc != 0 {
 					l.found("B19 C12", "fenced-reads-fail", "%s", out)
 				}
 			}

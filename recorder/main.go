@@ -121,7 +121,7 @@ func run(o options, dir string, witnesses int, fill uint64, plan []string, durat
 		c.kill(c.every()...)
 		for _, n := range c.every() {
 			if c.power {
-				syscall.Unmount(c.path("data", diskOf(n)), syscall.MNT_DETACH)
+				_ = syscall.Unmount(c.path("data", diskOf(n)), syscall.MNT_DETACH)
 			}
 		}
 		remove()

@@ -118,11 +118,11 @@ func (e *epochChange) finish() bool {
 				}
 			}
 			b, _ := os.ReadFile(filepath.Join(e.dir, "findings.json"))
-			if json.Unmarshal(b, &findings); findings.Refusal.GiveUp != nil {
+			if _ = json.Unmarshal(b, &findings); findings.Refusal.GiveUp != nil {
 				e.l.found("R4 R5", "recovery-needs-a-ruling", "%s: %s", findings.Refusal.Cause, e.last)
 				ruling := map[string]json.RawMessage{}
 				b, _ := os.ReadFile(e.dir + ".ruling")
-				json.Unmarshal(b, &ruling)
+				_ = json.Unmarshal(b, &ruling)
 				ruling["give_up"] = findings.Refusal.GiveUp
 				b, _ = json.Marshal(ruling)
 				e.rule(string(b))
@@ -191,12 +191,13 @@ func (c *cluster) standIn(n *node, handle http.HandlerFunc) {
 	listener, err := net.Listen("tcp", n.addr)
 	must(err)
 	n.disk.Add(1)
-	n.stand, n.lying = &http.Server{Handler: handle}, true
+	server := &http.Server{Handler: handle}
+	n.stand, n.lying = server, true
 	if n.tls {
-		go n.stand.ServeTLS(listener, c.path("tls.pem"), c.path("tls.key"))
+		go func() { _ = server.ServeTLS(listener, c.path("tls.pem"), c.path("tls.key")) }()
 		return
 	}
-	go n.stand.Serve(listener)
+	go func() { _ = server.Serve(listener) }()
 }
 
 // lyingMirror cosigns every checkpoint and stores nothing. Asked for its copy, it
@@ -211,18 +212,18 @@ func (c *cluster) lyingMirror(n *node, reads string) {
 				body.Store(new(append(parts[1], '\n')))
 			}
 		case r.URL.Path == "/add-entries" && body.Load() != nil:
-			io.WriteString(w, c.cosignature(n, *body.Load()))
+			_, _ = io.WriteString(w, c.cosignature(n, *body.Load()))
 		case strings.HasPrefix(r.URL.Path, "/add-"):
 		case reads == "junk":
 			junk := make([]byte, 8192)
-			rand.NewChaCha8([32]byte{}).Read(junk)
-			w.Write(junk)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(junk)
+			_, _ = w.Write(junk)
 		case reads == "none":
 			http.NotFound(w, r)
 		default:
 			for range 600 {
 				if reads == "drip" {
-					w.Write([]byte{0})
+					_, _ = w.Write([]byte{0})
 					w.(http.Flusher).Flush()
 				}
 				select {

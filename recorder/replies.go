@@ -63,18 +63,18 @@ func (l *link) relay(in, out net.Conn, target string) {
 		if how == "late" || how == "again" {
 			time.AfterFunc(time.Duration(skewed(8000))*time.Millisecond, func() {
 				if conn, err := net.Dial("tcp", target); err == nil {
-					conn.SetDeadline(time.Now().Add(5 * time.Second))
-					conn.Write(raw.Bytes())
-					conn.Read(make([]byte, 1))
+					_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
+					_, _ = conn.Write(raw.Bytes())
+					_, _ = conn.Read(make([]byte, 1))
 					conn.Close()
 				}
 			})
 		}
 		reply, body := &http.Response{StatusCode: 504, ProtoMajor: 1, ProtoMinor: 1}, []byte(nil)
 		if how != "late" {
-			out.Write(raw.Bytes())
+			_, _ = out.Write(raw.Bytes())
 			for reply = nil; reply == nil || reply.StatusCode < 200; {
-				if reply, err = http.ReadResponse(replies, request); err != nil {
+				if reply, err = http.ReadResponse(replies, request); err != nil { //nolint:bodyclose // the body is part of the connection
 					return
 				}
 			}
@@ -98,9 +98,9 @@ func (l *link) relay(in, out net.Conn, target string) {
 		}
 		reply.Status, reply.TransferEncoding, reply.ContentLength, reply.Body = "", nil, int64(len(body)), io.NopCloser(bytes.NewReader(body))
 		var whole bytes.Buffer
-		reply.Write(&whole)
+		_ = reply.Write(&whole)
 		if l.await(); how == "cut" {
-			in.Write(whole.Bytes()[:rand.IntN(whole.Len())])
+			_, _ = in.Write(whole.Bytes()[:rand.IntN(whole.Len())])
 			return
 		}
 		if _, err := in.Write(whole.Bytes()); err != nil || reply.Close {

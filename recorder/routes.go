@@ -135,7 +135,7 @@ func (l *load) askForFilter(n *node) {
 		return
 	}
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(time.Second))
+	_ = conn.SetDeadline(time.Now().Add(time.Second))
 	fmt.Fprintf(conn, "!!\n!g%s\n!i%s\n!q\n", r.Query, setName)
 	reply, _ := io.ReadAll(conn)
 	parts := filterReply.FindAllStringSubmatch(string(reply), -1)

@@ -102,7 +102,7 @@ func init() {
 		in := func(name string) string { return c.path("data", "ops", name) }
 		files := func() map[string]hash {
 			sums := map[string]hash{}
-			filepath.Walk(in(""), func(path string, info os.FileInfo, _ error) error {
+			_ = filepath.Walk(in(""), func(path string, info os.FileInfo, _ error) error {
 				if b, err := os.ReadFile(path); err == nil {
 					sums[strings.TrimPrefix(path, in(""))] = sha256.Sum256(b)
 				}

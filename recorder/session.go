@@ -271,16 +271,17 @@ func (l *load) stock(at *node, r *read) (err error) {
 		if err := json.Unmarshal(body, &a); err != nil {
 			return err
 		}
-		fmt.Sscanf(a.At, "%d:%d", &r.At.Epoch, &r.At.Size)
+		_, _ = fmt.Sscanf(a.At, "%d:%d", &r.At.Epoch, &r.At.Size)
 		for _, e := range a.Entities {
 			if e.Roles[0] == "registrant" || handle == "" {
 				handle = e.Handle
 			}
 		}
 		for _, m := range a.Remarks {
-			if m.Title == "mark" {
+			switch m.Title {
+			case "mark":
 				r.Saw.Mark = m.Description[0]
-			} else if m.Title == "Routing" {
+			case "Routing":
 				r.Saw.Routes = routesIn(rdapRoute, strings.Join(m.Description, "\n"))
 			}
 		}
@@ -293,7 +294,7 @@ func (l *load) stock(at *node, r *read) (err error) {
 			return err
 		}
 		defer conn.Close()
-		conn.SetDeadline(time.Now().Add(5 * time.Second))
+		_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
 		fmt.Fprintf(conn, "-r %s\r\n", r.Query)
 		if body, err = io.ReadAll(conn); err != nil {
 			return err
@@ -322,7 +323,7 @@ func (l *load) stock(at *node, r *read) (err error) {
 	}
 	r.Saw.Spans = []span{{r.Cell, r.Cell, holder}}
 	if _, known := l.noted.LoadOrStore(fmt.Sprint(r.Kind, r.At.Epoch, r.Fenced, at.name), true); !known || rand.IntN(200) == 0 {
-		os.WriteFile(l.c.path("answers", fmt.Sprint(r.Kind, "-", at.name, "-", r.Start)), body, 0o644)
+		_ = os.WriteFile(l.c.path("answers", fmt.Sprint(r.Kind, "-", at.name, "-", r.Start)), body, 0o644)
 	}
 	return nil
 }

@@ -106,7 +106,7 @@ func (l *load) backUp() *backup {
 		return nil
 	}
 	var summary struct{ Checkpoint checkpoint.Number }
-	if json.NewDecoder(strings.NewReader(checked.Out[max(0, strings.Index(checked.Out, "{")):])).Decode(&summary); made.Status != 0 {
+	if _ = json.NewDecoder(strings.NewReader(checked.Out[max(0, strings.Index(checked.Out, "{")):])).Decode(&summary); made.Status != 0 {
 		os.RemoveAll(to)
 		return nil
 	}

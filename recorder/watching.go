@@ -60,7 +60,7 @@ func (l *load) keepWatching(ctx context.Context) {
 	}
 	for ; ctx.Err() == nil; waitAbout(0, 2) {
 		turn, cancel := context.WithTimeout(ctx, time.Duration(1+skewed(40))*time.Second)
-		l.runWatch(turn)
+		_ = l.runWatch(turn)
 		cancel()
 	}
 }
