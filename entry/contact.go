@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -49,6 +50,26 @@ func (r Roles) String() string {
 		return "none"
 	}
 	return strings.Join(names, ",")
+}
+
+// Within is String for a key that may be limited to a range.
+func (r Roles) Within(limit number.Range) string {
+	if limit.IsZero() {
+		return r.String()
+	}
+	return r.String() + ", only in " + limit.String()
+}
+
+// For returns those of the roles that count for op, of a key that may be limited to a range.
+func (r Roles) For(op Op, limit number.Range) Roles {
+	if limit.IsZero() {
+		return r
+	}
+	// It goes by the name, since a write to a part of a larger record would split that.
+	if record, ok := op.(*RecordOp); ok && limit.Contains(record.Name.Range) {
+		return r & RoleEdit
+	}
+	return 0
 }
 
 // MarshalText writes the list that ParseRoles reads.

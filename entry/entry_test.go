@@ -39,7 +39,7 @@ func everyOperation() []Op {
 		&Enrol{fields, Setup{[]Contact{contact}, 2, 1}, true},
 		&SetFields{holder, fields},
 		&SetThreshold{holder, RoleManage, 2},
-		&AddContact{holder, contact},
+		&AddContact{Holder: holder, Contact: contact},
 		&RemoveContact{holder, key},
 		&SetRole{holder, key, RoleTransfer, true},
 		&SetDetails{holder, key, Hash{}},

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"meridian.example/cadastre/internal/base/codec"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -32,10 +33,26 @@ type SetThreshold struct {
 	Need   uint8
 }
 
-// AddContact adds a contact, or replaces it whole.
+// AddContact adds a contact. If the key is one already, an add-contact replaces it whole.
 type AddContact struct {
 	Holder  HolderID
 	Contact Contact
+	// Put makes it a put-contact, which takes version 8 of the rules. That keeps the roles and
+	// details which it does not name, so it cannot wipe a contact that a forgery hid.
+	Put bool
+	// Range, unless zero, limits the key to the records inside it. It implies Put, and needs the edit role alone.
+	Range number.Range
+}
+
+// IsPut reports whether o is a put-contact.
+func (o *AddContact) IsPut() bool { return o.Put || !o.Range.IsZero() }
+
+// NamedRoles are the roles that o grants or revokes, whatever the contact has.
+func (o *AddContact) NamedRoles() Roles {
+	if o.Put && o.Range.IsZero() {
+		return o.Contact.Roles
+	}
+	return AllRoles
 }
 
 // RemoveContact removes a contact, present or not.
@@ -155,17 +172,45 @@ func (o *SetThreshold) String() string {
 }
 
 // Code implements Op.
-func (*AddContact) Code() Code { return CodeAddContact }
+func (o *AddContact) Code() Code {
+	if o.IsPut() {
+		return CodePutContact
+	}
+	return CodeAddContact
+}
 
 // Parties implements Op.
 func (o *AddContact) Parties() []HolderID { return []HolderID{o.Holder} }
 
-func (o *AddContact) append(b []byte) []byte { return o.Contact.append(append(b, o.Holder[:]...)) }
+func (o *AddContact) append(b []byte) []byte {
+	b = o.Contact.append(append(b, o.Holder[:]...))
+	switch {
+	case !o.IsPut():
+		return b
+	case o.Range.IsZero():
+		return codec.AppendBool(b, false)
+	}
+	return o.Range.Append(codec.AppendBool(b, true))
+}
 
-func (o *AddContact) read(r *codec.Reader) { *o = AddContact{r.Hash(), readContact(r)} }
+func (o *AddContact) read(r *codec.Reader) {
+	*o = AddContact{Holder: r.Hash(), Contact: readContact(r), Put: o.Put}
+	if !o.Put {
+		return
+	}
+	if r.Bool() {
+		o.Range = r.Range()
+	}
+	switch {
+	case o.Contact.Roles == 0:
+		r.Fail(errors.New("it grants no role"))
+	case !o.Range.IsZero() && o.Contact.Roles != RoleEdit:
+		r.Fail(fmt.Errorf("a key with a range has only the edit role, and this one has %s", o.Contact.Roles))
+	}
+}
 
 func (o *AddContact) String() string {
-	return fmt.Sprintf("add contact %s (%s) to %s", o.Contact.Key, o.Contact.Roles, o.Holder.Short())
+	return fmt.Sprintf("add contact %s (%s) to %s", o.Contact.Key, o.Contact.Roles.Within(o.Range), o.Holder.Short())
 }
 
 // Code implements Op.

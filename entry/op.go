@@ -21,6 +21,7 @@ const (
 	CodeSetDetails    Code = 7
 	CodeBindKeys      Code = 8
 	CodeErase         Code = 9
+	CodePutContact    Code = 10
 
 	CodeAddNumbers  Code = 16
 	CodeTransfer    Code = 17
@@ -58,6 +59,7 @@ var operations = [256]struct {
 	CodeSetDetails:    {"set-details", func() Op { return new(SetDetails) }},
 	CodeBindKeys:      {"bind-keys", func() Op { return new(BindKeys) }},
 	CodeErase:         {"erase", func() Op { return new(Erase) }},
+	CodePutContact:    {"put-contact", func() Op { return &AddContact{Put: true} }},
 	CodeAddNumbers:    {"add-numbers", func() Op { return new(AddNumbers) }},
 	CodeTransfer:      {"transfer", func() Op { return new(Transfer) }},
 	CodeAddEvidence:   {"add-evidence", func() Op { return new(AddEvidence) }},

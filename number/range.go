@@ -27,6 +27,9 @@ func (r Range) Valid() bool {
 	return width != 0 && !r.Last.Less(r.First) && r.Last.BitLen() <= width
 }
 
+// IsZero reports whether r is the zero Range, which has no numbers and stands for none.
+func (r Range) IsZero() bool { return r.Family == 0 }
+
 // Span is Last-First: one less than the range's size, so that it always fits.
 func (r Range) Span() Number { return r.Last.Sub(r.First) }
 

@@ -34,6 +34,16 @@ type Epoch struct {
 // IsRecovery reports whether the epoch certifies a rebuilt state.
 func (e *Epoch) IsRecovery() bool { return e.Pool != nil && e.Index > 0 }
 
+// VersionAt is the version of the rules in force at index, or 0 before the first of the epochs.
+func VersionAt(epochs []Epoch, index uint64) (version uint64) {
+	for i := range epochs {
+		if epochs[i].Index <= index {
+			version = epochs[i].Version
+		}
+	}
+	return version
+}
+
 // OpenEpoch applies a record that the caller has verified. The record's own
 // entries, like seals, do nothing further.
 func OpenEpoch(s Store, e Epoch) {

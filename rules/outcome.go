@@ -28,6 +28,7 @@ const (
 	NotHeld      Fault = 11
 	NoRecord     Fault = 12
 	Voided       Fault = 13
+	LimitedKey   Fault = 14
 )
 
 var faults = [...]struct{ name, meaning string }{
@@ -45,13 +46,16 @@ var faults = [...]struct{ name, meaning string }{
 	NotHeld:      {"not-held", "the holder does not hold the numbers"},
 	NoRecord:     {"no-record", "the record does not exist there"},
 	Voided:       {"voided", "a ruling of the trustees voids it, or a signature that it needs"},
+	LimitedKey:   {"limited-key", "the contact is limited to a range, and so can have only the edit role"},
 }
 
 // Known reports whether f is one of the faults above.
 func (f Fault) Known() bool { return int(f) < len(faults) }
 
 // LacksState reports whether a change with this fault had authority, and failed only for want of something that a seal can show.
-func (f Fault) LacksState() bool { return f == NotHeld || f == NoRecord || f == NoContact }
+func (f Fault) LacksState() bool {
+	return f == NotHeld || f == NoRecord || f == NoContact || f == LimitedKey
+}
 
 func (f Fault) String() string {
 	if !f.Known() {

@@ -27,6 +27,14 @@ import (
 // the version in the state's Meta.
 const Version = 7
 
+// PutVersion is the first version of the rules with put-contact, and so with keys that are limited to a range.
+const PutVersion = 8
+
+// Knows reports whether a version of the rules has an operation. If not, an entry with its code is no change, but malformed.
+func Knows(version uint64, code entry.Code) bool {
+	return code != entry.CodePutContact || version >= PutVersion
+}
+
 // Outdated says what a registry risks by staying on a version of the rules, or returns "" for the newest.
 func Outdated(version uint64) string {
 	if version >= Version {
@@ -45,6 +53,7 @@ func Outdated(version uint64) string {
 func (m *Meta) since4() bool { return m.Version >= 4 }
 func (m *Meta) since5() bool { return m.Version >= 5 }
 func (m *Meta) since7() bool { return m.Version >= 7 }
+func (m *Meta) since8() bool { return m.Version >= 8 }
 
 // Act is a change at its place in the log, after its signatures were checked.
 type Act struct {
@@ -101,6 +110,9 @@ var editors = sync.Pool{New: func() any { return new(Editor) }}
 
 // Apply does whatever part of a is valid, and says what was not.
 func Apply(s Store, a *Act) Outcome {
+	if !Knows(s.Meta().Version, a.Op.Code()) {
+		return Outcome{Fault: Malformed}
+	}
 	Prune(s, a.Index)
 	if IsSetChange(s.Meta(), a.Op) {
 		return WriteSet(upper{s}, s, a)
@@ -165,6 +177,9 @@ func Drops(op *entry.Transfer, kind entry.Kind) bool {
 // record: after a transfer, the caller drops records from Outcome.Moved.
 func ApplyUpper(s Store, a *Act) Outcome {
 	u := update{s: s, a: a, drafted: a.Stamp}
+	if !Knows(s.Meta().Version, a.Op.Code()) {
+		return Outcome{Fault: Malformed}
+	}
 	u.Fault = a.screen(s.Meta())
 	if u.Fault != None {
 		return u.Outcome

@@ -74,7 +74,7 @@ func scan(in io.Reader, out io.Writer, done func(index uint64) error) error {
 		var index, ranges uint64
 		s.piece(out, func() {
 			index, _ = s.Uint(), s.Hash()
-			if class, fault := Class(s.Byte()), rules.Fault(s.Byte()); class < Unauthorized || class > Dependent || !fault.Known() || index < next || index == ^uint64(0) {
+			if class, fault := Class(s.Byte()), rules.Fault(s.Byte()); class < Unauthorized || class > Inapplicable || class == Unwitnessed || !fault.Known() || index < next || index == ^uint64(0) {
 				s.Fail(errors.New("a verdict is out of order or of an unknown class"))
 			}
 			ranges = s.count(index, "ranges", maxRanges)

@@ -32,9 +32,12 @@ const (
 	// Unwitnessed is a change in some copy but not in the head. It depends on
 	// which copies an audit reads, so it is reported, but never in the quarantine root.
 	Unwitnessed Class = 5
+	// Inapplicable is a root cause that had the signatures it needed, and lacked something in the state.
+	// Its signers may be intruders, or members whom a false seal misled. Before version 8 it was Unauthorized.
+	Inapplicable Class = 6
 )
 
-var classNames = []string{"", "unauthorized", "superseded", "voided", "dependent", "unwitnessed"}
+var classNames = []string{"", "unauthorized", "superseded", "voided", "dependent", "unwitnessed", "inapplicable"}
 
 func (c Class) String() string {
 	if c == 0 || int(c) >= len(classNames) {

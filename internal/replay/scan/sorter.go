@@ -55,7 +55,7 @@ func (s *sorter) isFresh(place uint16) bool { return s.chunk.Index(place) >= s.c
 // parse makes b the change in hand, and returns its body. If b is no well-formed
 // change, it adds the entry and returns nil.
 func (s *sorter) parse(place uint16, b []byte) (body []byte) {
-	if entry.TypeOf(b) == entry.TypeChange { // or else the error would cost more than the rest
+	if entry.TypeOf(b) == entry.TypeChange && s.plan.Knows(s.chunk.Index(place), entry.CodeOf(b)) { // or else the error would cost more than the rest
 		if body, err := s.decoder.Decode(b, &s.change); err == nil {
 			return body
 		}

@@ -88,6 +88,14 @@ func (p *Plan) ContextAt(index uint64) (context entry.Hash) {
 	return context
 }
 
+// Knows reports whether the epoch of the entry at index has the operation with this code.
+func (p *Plan) Knows(index uint64, code entry.Code) bool {
+	if rules.Knows(1, code) {
+		return true
+	}
+	return rules.Knows(rules.VersionAt(p.Epochs(), index), code)
+}
+
 // MayVoid reports whether Voids can be true of any change up to index.
 func (p *Plan) MayVoid(index uint64) bool { return p.rulings.MayVoid(index) }
 
