@@ -32,7 +32,17 @@ func (k *headKeeper) learnFence(epoch *trust.Epoch, statements trust.Bundle) {
 		return
 	}
 	if order := statements.FenceOf(epoch); order != nil {
-		k.fence.Store(order)
+		k.noteFence(order)
+	}
+}
+
+// noteFence keeps the order of the latest epoch, whichever request ends last.
+func (k *headKeeper) noteFence(order *trust.Fence) {
+	for {
+		known := k.fence.Load()
+		if known != nil && known.Epoch >= order.Epoch || k.fence.CompareAndSwap(known, order) {
+			return
+		}
 	}
 }
 
@@ -51,7 +61,7 @@ func (k *headKeeper) checkFenceClaim(ctx context.Context, e *endpoint, head *Hea
 		if err := head.chain.Epoch(epoch).CheckFence(order); err != nil {
 			return err
 		}
-		k.fence.Store(order)
+		k.noteFence(order)
 		return nil
 	})
 	if hasCode(err, api.CodeNotFound) { // that code would end the call, but the next server behind a load balancer may have the order

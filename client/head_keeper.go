@@ -41,9 +41,11 @@ func (k *headKeeper) chain() *trust.Chain {
 	return k.trusted
 }
 
+// setNewest makes h the floor before any call can be handed it. Otherwise a call could
+// return a receipt at h, and the next lookup still accept an older checkpoint.
 func (k *headKeeper) setNewest(h *Head) {
-	k.recent.add(h)
 	old := k.newest.Swap(h)
+	k.recent.add(h)
 	k.moved(old == nil || old.chain.Current().Number != h.chain.Current().Number)
 }
 

@@ -33,10 +33,8 @@ type File struct {
 	mu   sync.Mutex // never held during a wait for another process
 	last []byte     // the head file, as last read or written
 
-	// known is the head file as the client last took it in. Saving is set while
-	// the client itself replaces it, when no other can be ahead.
-	known  atomic.Pointer[heldFile]
-	saving atomic.Bool
+	// known is the head file as the client last took it in.
+	known atomic.Pointer[heldFile]
 }
 
 // A heldFile stays open so that no later file can take its inode number.
@@ -72,7 +70,6 @@ func (f *File) Load(parse func([]byte) error) error {
 
 // Save replaces the file with a value's JSON. Call it under Locked.
 func (f *File) Save(value any) error {
-	f.saving.Store(true)
 	file, err := json.Marshal(value)
 	if err == nil {
 		err = durable.Reporting.WriteFile(f.path(), file, 0o600)
@@ -84,12 +81,9 @@ func (f *File) Save(value any) error {
 	return nil
 }
 
-// Changed reports whether another client may have stored a newer head. It takes
-// no lock, so that lookups do not wait for this client's own writes.
+// Changed reports whether the file may have a newer head than the client has taken in. That includes one
+// that the client is itself just saving, since another process can already read that one, and show it.
 func (f *File) Changed() bool {
-	if f.saving.Load() {
-		return false
-	}
 	known := f.known.Load()
 	info, err := os.Stat(f.path())
 	if err != nil {
@@ -160,7 +154,6 @@ func (f *File) Locked(ctx context.Context, update func() error) error {
 	if ctx.Err() != nil { // the client may have been closed
 		return ctx.Err()
 	}
-	defer f.saving.Store(false)
 	if err := update(); err != nil {
 		return err
 	}

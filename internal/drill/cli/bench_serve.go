@@ -50,7 +50,7 @@ and delete assignments. So with --trust, a registry that was not founded from
 				return err
 			}
 			if result.WrongAnswers > 0 {
-				return fmt.Errorf("%d answers were wrong, unless somebody else wrote to the registry during the run", result.WrongAnswers)
+				return fmt.Errorf("%d answers were wrong, unless somebody else wrote to the registry during the run; the first: %s", result.WrongAnswers, result.Wrong[0])
 			}
 			if s.Lookups > 0 && result.LookupsAnswered == 0 {
 				return fmt.Errorf("none of %d lookups was answered", result.LookupsFailed)

@@ -63,7 +63,9 @@ const (
 	maxRate = 10_000_000
 	// maxWriters stays below the descriptors that a process usually has.
 	maxWriters = 16_000
-	maxWrong   = 10
+	maxCauses  = 10
+	// A rare wrong answer may never come again, so the text of each is kept. The bound only saves the memory of a run in which all are wrong.
+	maxWrongKept = 100_000
 )
 
 func (o *Options) check() error {
@@ -186,7 +188,7 @@ func (r *run) fault(what fmt.Stringer, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.wrong++
-	if len(r.samples) < maxWrong {
+	if len(r.samples) < maxWrongKept {
 		r.samples = append(r.samples, fmt.Sprintf("%s: %v", what, err))
 	}
 }
@@ -196,7 +198,7 @@ func (r *run) note(err error, requests int) {
 	reason := err.Error()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, known := r.reasons[reason]; !known && len(r.reasons) >= maxWrong {
+	if _, known := r.reasons[reason]; !known && len(r.reasons) >= maxCauses {
 		reason = "other causes"
 	}
 	r.reasons[reason] += requests

@@ -29,10 +29,13 @@ func (r *run) newReader() sender {
 		took, bytes := time.Since(planned), 0
 		for i, a := range answers {
 			bytes += a.ProofSize()
-			if size := a.Head.Tree.Size; size < floor && r.Reader == nil { // only the writer's client is owed its writes
-				r.fault(questions[i], fmt.Errorf("it is from a log of %d entries, after entry %d was saved", size, floor-1))
-			} else if err := r.catalog.judge(questions[i], a.Answer, size); err != nil {
-				r.fault(questions[i], err)
+			size := a.Head.Tree.Size
+			wrong := r.catalog.judge(questions[i], a.Answer, size)
+			if size < floor && r.Reader == nil { // only the writer's client is owed its writes
+				wrong = fmt.Errorf("it is from a log of %d entries, after entry %d was saved", size, floor-1)
+			}
+			if wrong != nil {
+				r.fault(questions[i], fmt.Errorf("%w (%s answered at checkpoint %s, %s into the run)", wrong, a.Replica, a.Head.Number, time.Since(r.began)))
 			}
 		}
 		if err == nil && took > r.Timeout {

@@ -47,7 +47,7 @@ type Result struct {
 	FollowerLagMax float64 `json:"follower_lag_max_ms,omitempty"`
 
 	WrongAnswers int      `json:"wrong_answers"`
-	Wrong        []string `json:"wrong,omitempty"` // the first few
+	Wrong        []string `json:"wrong,omitempty"` // the text of each, up to maxWrongKept
 	// Causes counts the requests that failed or were refused, by what the client said.
 	Causes map[string]int `json:"causes,omitempty"`
 
