@@ -87,15 +87,32 @@ func TestAWatchFromAnIndexJudgesByTheThresholdOfItsOwnEntry(t *testing.T) {
 	})
 }
 
-func TestARouteThatIsLoggedAgainIsToConfirm(t *testing.T) {
-	var route *entry.Change
+func TestARoutingChangeByTheHoldersOwnKeyIsToConfirm(t *testing.T) {
+	s := newScene(t)
+	set := routes.Set{Name: "AS64500:AS-CUSTOMERS"}
+	for _, field := range []string{"route-as64666", routes.FieldProviders, routes.FieldNameServers, routes.FieldDS, set.Field()} {
+		for _, value := range []string{"24", ""} {
+			written := entry.Fields{}.With(field, value)
+			s.want("flagged", Event.Flagged, []entry.ID{
+				s.log(s.Change(s.writeOwn(entry.CodeEditRecord, written), "ALICE")),
+				s.log(s.Change(s.writeOwn(entry.CodeCreateRecord, written.WithMergeFlag()), "ALICE")),
+			})
+		}
+	}
+}
+
+func TestAnEditThatIsLoggedAgainIsToConfirm(t *testing.T) {
+	var edit *entry.Change
+	describe := func(s *scene, text string) *entry.Change {
+		return s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("descr", text)), "ALICE")
+	}
 	inEveryForm(t, func(s *scene) {
-		route = s.Change(s.writeOwn(entry.CodeEditRecord, entry.Fields{}.With("route-as64666", "24")), "ALICE")
-		s.log(route)
+		edit = describe(s, "old")
+		s.log(edit)
 	}, func(s *scene) {
-		s.routeBy("ALICE")
+		s.log(describe(s, "new"))
 		s.want("flagged", Event.Flagged, nil)
-		s.want("flagged", Event.Flagged, []entry.ID{s.log(route)})
+		s.want("flagged", Event.Flagged, []entry.ID{s.log(edit)})
 	})
 }
 

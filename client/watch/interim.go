@@ -110,7 +110,7 @@ func (in *interim) report(e Event) error {
 	return in.deliver(e)
 }
 
-// cover returns the members with their contacts checked, and reports events until then, and earlier thefts. It first saves their places.
+// cover returns the members with their contacts checked, and reports events until then, and earlier losses. It first saves their places.
 func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (*beginning, error) {
 	if save := in.options.Save; save != nil {
 		if err := save(places); err != nil {
@@ -140,7 +140,7 @@ func (in *interim) cover(ctx context.Context, b *beginning, places []Position) (
 	if check.Wait(); err != nil {
 		return nil, fmt.Errorf("checking the registry's list of contacts against the log: %w", err)
 	}
-	return b, b.reportThefts(in.report)
+	return b, b.reportEarlierLosses(in.report)
 }
 
 // check settles the members. After a failure it begins again from their places, since a recovery may have changed the lists.
@@ -190,7 +190,7 @@ func (in *interim) watch(ctx context.Context, b *beginning) error {
 		return failure
 	}}
 	defer w.feed.Close()
-	if err := b.reportThefts(w.report); err != nil {
+	if err := b.reportEarlierLosses(w.report); err != nil {
 		return err
 	}
 	if err := w.run(ctx); failure != nil || ctx.Err() == nil {

@@ -125,8 +125,8 @@ func (s *starter) settle(pasts map[entry.HolderID]*past, chain *trust.Chain) {
 		then, now := powers{Holder: &l.holder}, powers{Holder: &l.holder}
 		if p := pasts[id]; p != nil {
 			then, now = p.powersBefore(m.next, id, chain), p.powersBefore(math.MaxUint64, id, chain)
-			if p.estate != nil && l.isFirst() {
-				p.estate.bequeath(m, s.options.Drop)
+			if p.holdings != nil && l.isFirst() {
+				p.holdings.handTo(m, s.options.Drop)
 			}
 		}
 		if l.known == nil || s.options.Relist {

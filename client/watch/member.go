@@ -25,8 +25,8 @@ type member struct {
 	told place
 	// byIndex says that the caller may keep no more of the position than its index.
 	byIndex bool
-	// thefts are from before its first watch.
-	thefts []Event
+	// earlierLosses are the transfers of its numbers from before its first watch.
+	earlierLosses []Event
 }
 
 // A place orders the events of the recoveries at one entry. A recovery's own has 0 as its

@@ -15,6 +15,7 @@ import (
 	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/internal/registry/signers"
 	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
 )
 
 // longestHistory is the most pages of a holder's history that are read. Each entry comes with a proof, so the log itself is cheaper beyond.
@@ -29,14 +30,14 @@ type past struct {
 	steps []keyring.Step
 	// imported are the fields that the founding gave the holder.
 	imported entry.Fields
-	// estate is nil unless this is the holder's first watch.
-	estate *estate
+	// holdings is nil unless this is the holder's first watch.
+	holdings *holdingsBeforeWatch
 }
 
 func (s *starter) newPast(id entry.HolderID, chain *trust.Chain) *past {
 	for _, l := range s.listings {
 		if l.member.filter.Holder == id && l.isFirst() {
-			return &past{estate: newEstate(id, chain, l.member.next)}
+			return &past{holdings: newHoldingsBeforeWatch(id, chain, l.member.next)}
 		}
 	}
 	return new(past)
@@ -48,18 +49,18 @@ func (p *past) takeImports(id entry.HolderID, items []entry.Imported) {
 			p.imported = slices.Clone(item.Fields)
 		}
 	}
-	if p.estate != nil {
-		p.estate.takeImports(items)
+	if p.holdings != nil {
+		p.holdings.takeImports(items)
 	}
 }
 
 // take follows any change, in the order of the log.
-func (p *past) take(id entry.HolderID, index uint64, change *entry.Change, setAside bool) {
+func (p *past) take(id entry.HolderID, index uint64, change *entry.Change, setAside *verdict.Verdict) {
 	if bearsOnPast(change.Op) && slices.Contains(change.Parties(), id) {
-		p.steps = append(p.steps, stepOf(index, change, setAside))
+		p.steps = append(p.steps, stepOf(index, change, setAside != nil))
 	}
-	if p.estate != nil {
-		p.estate.take(index, change, setAside)
+	if p.holdings != nil {
+		p.holdings.take(index, change, setAside)
 	}
 }
 
@@ -121,7 +122,7 @@ func (s *starter) readHistory(ctx context.Context, id entry.HolderID, chain *tru
 	p := s.newPast(id, chain)
 	for _, item := range slices.Backward(items) {
 		if p.takeImports(id, item.Imports); item.Change != nil {
-			p.take(id, item.Index, item.Change, item.Verdict != nil)
+			p.take(id, item.Index, item.Change, item.Verdict)
 		}
 	}
 	return p, nil
@@ -160,19 +161,19 @@ func sieveOf(pasts map[entry.HolderID]*past) filter.Sieve {
 	var filters []*filter.Filter
 	for id, p := range pasts {
 		f := &filter.Filter{Holder: id}
-		if p.estate != nil {
-			f.Numbers = p.estate.numbers
+		if p.holdings != nil {
+			f.Numbers = p.holdings.numbers
 		}
 		filters = append(filters, f)
 	}
 	return filter.NewSieve(filters...)
 }
 
-func setAsideOf(ctx context.Context, source *feed.Feed, pasts map[entry.HolderID]*past) (map[uint64]bool, error) {
+func setAsideOf(ctx context.Context, source *feed.Feed, pasts map[entry.HolderID]*past) (map[uint64]*verdict.Verdict, error) {
 	if len(source.Mirrors()) == 0 {
 		return nil, errNoMirror
 	}
-	setAside := map[uint64]bool{}
+	setAside := map[uint64]*verdict.Verdict{}
 	for _, record := range source.Chain().Records(0) {
 		if record.Kind != trust.Recovery {
 			continue
@@ -183,14 +184,14 @@ func setAsideOf(ctx context.Context, source *feed.Feed, pasts map[entry.HolderID
 				return nil, err
 			}
 			for _, item := range items {
-				setAside[item.Index] = true
+				setAside[item.Index] = item.Verdict
 			}
 		}
 	}
 	return setAside, nil
 }
 
-func takeEntry(pasts map[entry.HolderID]*past, e feed.Entry, setAside bool) {
+func takeEntry(pasts map[entry.HolderID]*past, e feed.Entry, setAside *verdict.Verdict) {
 	if entry.TypeOf(e.Bytes) == entry.TypeImport {
 		_, items, _ := entry.ParseImport(e.Bytes) // junk gives nothing
 		for id, p := range pasts {

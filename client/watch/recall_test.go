@@ -19,7 +19,7 @@ func TestHonestDraftsThatAreSavedInAnyOrderHaveNoMark(t *testing.T) {
 	s := newScene(t)
 	var drafts []*entry.Change
 	for i := range 40 {
-		drafts = append(drafts, s.write(entry.KindHolding, fmt.Sprintf("10.1.%d.0/24", 100+i), "route-as64500", "max-length 24"))
+		drafts = append(drafts, s.write(entry.KindHolding, fmt.Sprintf("10.1.%d.0/24", 100+i), "descr", "ours"))
 	}
 	for i, draft := range slices.Backward(drafts) {
 		if s.save(draft); i%20 == 0 {

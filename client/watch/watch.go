@@ -45,7 +45,7 @@ var errNoMirror = errors.New("the registry has no mirror to watch through; name 
 type Options struct {
 	// Mirrors are the URLs to read. The default is the registry's mirrors.
 	Mirrors []string
-	// From is the first entry to report. Zero means from now on, and any earlier theft of numbers that no recovery has judged.
+	// From is the first entry to report. Zero means from now on, and each earlier sale or theft of numbers that no recovery has undone.
 	From uint64
 	// These are the other parts of the Position that From was taken from. Set them all with Resume.
 	// Without them, the registry's present word is taken for what the holder had at From.

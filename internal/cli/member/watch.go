@@ -9,6 +9,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -67,13 +68,13 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 	if err != nil {
 		return err
 	}
+	var stored *watchState
 	if dir := f.positionsDir(c); dir != "" {
-		stored, err := openWatchState(dir, names)
-		if err != nil {
+		if stored, err = openWatchState(dir, names); err != nil {
 			return err
 		}
 		defer stored.Close()
-		if f.options.Save = stored.save; !f.options.Once {
+		if f.options.Save = stored.save; !f.options.Once || f.hook.command != "" {
 			f.options.Save = stored.saveOrWarn(warn)
 		}
 		if len(f.from) == 0 {
@@ -85,18 +86,13 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 	f.options.Trouble = warn
 	f.options.Believes = func(holder *state.Holder) { printBelieved(cmd, holder) }
 	f.hook.output, f.hook.warn, f.hook.retries = cmd.ErrOrStderr(), warn, !f.options.Once
-	positions, err := watch.FollowAll(cmd.Context(), c, targets, f.options, func(e watch.Event) error {
-		err := output.Print(cmd, e, func(w io.Writer) {
-			if len(names) > 1 {
-				fmt.Fprintf(w, "holder %s, ", e.Holder.Short())
-			}
-			fmt.Fprintln(w, e)
-		})
-		if err != nil || !e.Flagged() {
-			return err
-		}
-		return f.hook.deliver(cmd.Context(), e)
-	})
+	if f.hook.command != "" {
+		output.SurviveClosedOutput()
+	}
+	positions, err := watch.FollowAll(cmd.Context(), c, targets, f.options, func(e watch.Event) error { return f.report(cmd, e, len(names) > 1) })
+	if err == nil && stored != nil {
+		err = stored.unsaved
+	}
 	if err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -112,6 +108,32 @@ func (f *watchFlags) run(cmd *cobra.Command, names []string) error {
 		return errors.New("the watch was stopped before it had reached the present: run it again")
 	}
 	return nil
+}
+
+// report prints an event, and gives a flagged one to the hook first. With a hook, an output that is full or closed
+// is only worth a warning: a watch that ended there would end there after every restart, and page nobody again.
+func (f *watchFlags) report(cmd *cobra.Command, e watch.Event, nameHolder bool) error {
+	printEvent := func() error {
+		return output.Print(cmd, e, func(w io.Writer) {
+			if nameHolder {
+				fmt.Fprintf(w, "holder %s, ", e.Holder.Short())
+			}
+			fmt.Fprintln(w, e)
+		})
+	}
+	if f.hook.command == "" {
+		return printEvent()
+	}
+	printOnce := sync.OnceFunc(func() {
+		if err := printEvent(); err != nil {
+			f.hook.warn(fmt.Errorf("entry %d could not be printed, and the watch goes on: %w", e.Index, err))
+		}
+	})
+	if !e.Flagged() {
+		printOnce()
+		return nil
+	}
+	return f.hook.deliver(cmd.Context(), e, printOnce)
 }
 
 func (f *watchFlags) targets(names []string) ([]watch.Target, error) {

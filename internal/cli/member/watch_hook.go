@@ -48,17 +48,15 @@ func (h *watchHook) check() error {
 }
 
 // deliver returns nil only once the program has taken the event, and has exited with status 0.
-func (h *watchHook) deliver(ctx context.Context, e watch.Event) error {
-	if h.command == "" {
-		return nil
-	}
+// It calls afterTry each time that the program has run, whether or not that failed.
+func (h *watchHook) deliver(ctx context.Context, e watch.Event, afterTry func()) error {
 	line, err := json.Marshal(e)
 	if err != nil {
 		return err
 	}
 	for pauses := retry.Doubling(time.Second, longestHookPause); ; {
 		err := h.runOnce(ctx, append(line, '\n'))
-		if err == nil {
+		if afterTry(); err == nil {
 			return nil
 		}
 		if ctx.Err() != nil {

@@ -28,7 +28,7 @@ func TestARunningWatchTriesItsHookAgainAndPassesTextAsText(t *testing.T) {
 		}
 	})
 	event := watch.Event{Index: 7, Says: "$(id) `id` '\"\n{\"index\":8}\x1b[2J"}
-	if err := hook.deliver(t.Context(), event); err != nil || warnings != 1 {
+	if err := hook.deliver(t.Context(), event, func() {}); err != nil || warnings != 1 {
 		t.Fatalf("after %d warnings: %v", warnings, err)
 	}
 	line, argument, _ := bytes.Cut(output.Bytes(), []byte("\n"))
@@ -42,7 +42,7 @@ func TestAWatchThatIsStoppedWhileItsHookFailsDoesNotPassTheEvent(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	hook, _ := failingHook(filepath.Join(t.TempDir(), "never"), func(error) { stop() })
-	if err := hook.deliver(ctx, watch.Event{}); !errors.Is(err, context.Canceled) {
+	if err := hook.deliver(ctx, watch.Event{}, func() {}); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -26,7 +26,9 @@ type watchState struct {
 	path string
 	// keys are those of this run's holders in the file. The file keeps any others' positions too.
 	keys []string
-	file struct {
+	// unsaved is why the last save failed, if saveOrWarn only warned of that.
+	unsaved error
+	file    struct {
 		Format    string            `json:"format"`
 		Positions map[string]string `json:"positions"`
 		// Checksum is that of Positions. Releases up to 0.11.0 wrote none.
@@ -128,8 +130,8 @@ func (s *watchState) save(positions []watch.Position) error {
 // saveOrWarn returns a save that ends no watch. An alarm must not wait for room on a disk, and an old position only repeats events.
 func (s *watchState) saveOrWarn(warn func(error)) func([]watch.Position) error {
 	return func(positions []watch.Position) error {
-		if err := s.save(positions); err != nil {
-			warn(fmt.Errorf("%w; the watch goes on, but a restart would not go on from here", err))
+		if s.unsaved = s.save(positions); s.unsaved != nil {
+			warn(fmt.Errorf("%w; the watch goes on, but a restart would not go on from here", s.unsaved))
 		}
 		return nil
 	}

@@ -204,3 +204,25 @@ func TestAWatchThatIsStoppedShortOfThePresentFails(t *testing.T) {
 	r := newScene(site.FoundSmall(t))
 	r.says(1, []string{"watch", "VICTIM", "--once", "--from", "0", "--exec", "sh", "--exec-arg=-c", "--exec-arg", "kill -TERM $PPID; exec sleep 50"}, "was stopped before")
 }
+
+func TestAWatchThatCanNeitherPrintNorStoreStillPages(t *testing.T) {
+	t.Parallel()
+	r := newScene(site.FoundSmall(t))
+	dir := t.TempDir()
+	told, state := filepath.Join(dir, "told"), filepath.Join(dir, "state")
+	planted, sold := r.rob()
+	// The hook also takes away the place in which the positions are stored.
+	cmd := r.Command("watch", "VICTIM", "--trust", r.Trust, "--once", "--from", fmt.Sprint(planted), "--state", state,
+		"--exec", "sh", "--exec-arg=-c", "--exec-arg", `cat >> "$0"; rm -rf "$1"`, "--exec-arg", told, "--exec-arg", state)
+	reader, closed, err := os.Pipe()
+	r.Check(err)
+	defer closed.Close()
+	r.Check(reader.Close())
+	var warnings strings.Builder
+	cmd.Stdout, cmd.Stderr = closed, &warnings
+	if cmd.Run() == nil {
+		t.Error("the watch succeeded, although its position is not stored")
+	}
+	r.Expect(warnings.String(), "could not be printed", "storing the watch's positions")
+	r.Expect(string(site.Must(os.ReadFile(told))), fmt.Sprintf(`"index":%d,`, planted), fmt.Sprintf(`"index":%d,`, sold))
+}

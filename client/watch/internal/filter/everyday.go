@@ -30,5 +30,6 @@ func (r *Records) isEverydayRecord(op *entry.RecordOp) bool {
 		return !fields.MayClaim(op.Addresses.Family, op.Fields, func() []byte { return r.storedStatus(op.Name) })
 	}
 	// Approval may be needed for any replacement or deletion, which wipes whatever facts and routes the record has.
-	return op.Name.Kind == entry.KindHolding && !rules.MayNeedApproval(op)
+	// A holder can demand more keys for just the changes that bear on routing, and a false route is the quickest harm that a stolen key does.
+	return op.Name.Kind == entry.KindHolding && !rules.MayNeedApproval(op) && !rules.MayBeUnderDemand(op)
 }

@@ -84,19 +84,18 @@ func (w *watched) record(kind entry.Kind, action entry.Code, written entry.Field
 
 func field(name, value string) entry.Fields { return entry.NewFields(map[string]string{name: value}) }
 
-// dailyWork is what the commands for assignments and routes draft.
+// dailyWork is what the commands for assignments and descriptions draft.
 func (w *watched) dailyWork() entry.Op {
 	customer := entry.NewFields(map[string]string{"netname": "SHOP", "country": "NL", "status": "ASSIGNED PA"})
 	ops := []entry.Op{
 		w.record(entry.KindAssignment, entry.CodeCreateRecord, customer),
 		w.record(entry.KindAssignment, entry.CodeEditRecord, field("country", "PT")),
 		w.record(entry.KindAssignment, entry.CodeDeleteRecord, nil),
-		w.record(entry.KindHolding, entry.CodeEditRecord, field("route-as64500", pick(w, "max-length 24", ""))),
 		w.record(entry.KindHolding, entry.CodeEditRecord, field("descr", "ours")),
 		&entry.SetFields{Holder: w.Holder, Fields: field("remarks", "ours")},
 	}
 	if w.epochs[0].Version >= rules.MergeVersion {
-		ops = append(ops, w.record(entry.KindHolding, entry.CodeCreateRecord, field("route-as64501", "max-length 24").WithMergeFlag()))
+		ops = append(ops, w.record(entry.KindHolding, entry.CodeCreateRecord, field("remarks", "ours").WithMergeFlag()))
 	}
 	return pick(w, ops...)
 }
@@ -104,7 +103,7 @@ func (w *watched) dailyWork() entry.Op {
 func (w *watched) rareWork() entry.Op {
 	key, role := trusttest.Key(pick(w, ownKeys[1:]...)).Public(), pick(w, entry.RoleTransfer, entry.RoleManage)
 	document := entry.Hash{1, byte(w.next)}
-	written := pick(w, field("descr", "x"), field("country", pick(w, "NL", "US")), field("route-as64500", "max-length 24"))
+	written := pick(w, field("descr", "x"), field("country", pick(w, "NL", "US")), field("route-as64500", pick(w, "max-length 24", "max-length 24", "")))
 	return pick(w,
 		pick[entry.Op](w, &entry.Transfer{From: w.Holder, To: entry.Pool, Range: traded}, &entry.Transfer{From: entry.Pool, To: w.Holder, Range: traded}),
 		w.record(entry.KindHolding, entry.CodeCreateRecord, written),
@@ -172,17 +171,16 @@ func TestWhateverIsForgedOrIrregularOrAltersWhatIsGuardedIsMarked(t *testing.T) 
 	eachHistory(t, func(t *testing.T, w *watched) {
 		for range 60 {
 			op, signers := pick(w, w.rareWork, w.rareWork, w.dailyWork)(), pick(w, ownKeys, ownKeys[:1], ownKeys[1:2], []string{"one", "registrar"}, []string{"stranger"})
-			holder, _ := w.txn.Holder(w.Holder)
 			own, routing := w.guarded()
 			m, out, irregular := w.log(op, signers...)
 			ownAfter, routingAfter := w.guarded()
 			for why, holds := range map[string]bool{
-				"is forged":                       slices.ContainsFunc(out.Shortfalls, func(s rules.Shortfall) bool { return s.Holder == w.Holder }),
-				"lacks any party's authority":     out.Fault == rules.NoAuthority,
-				"is irregular":                    irregular != rules.Regular,
-				"alters what is guarded":          own != ownAfter,
-				"erases a document":               op.Code() == entry.CodeErase,
-				"alters routes with too few keys": routing != routingAfter && len(signers) < holder.Demand(),
+				"is forged":                   slices.ContainsFunc(out.Shortfalls, func(s rules.Shortfall) bool { return s.Holder == w.Holder }),
+				"lacks any party's authority": out.Fault == rules.NoAuthority,
+				"is irregular":                irregular != rules.Regular,
+				"alters what is guarded":      own != ownAfter,
+				"erases a document":           op.Code() == entry.CodeErase,
+				"alters routes":               routing != routingAfter,
 			} {
 				if !holds {
 					continue

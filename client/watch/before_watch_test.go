@@ -10,6 +10,8 @@ import (
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/verdict"
 )
 
 const taken = "10.1.5.0/24"
@@ -141,4 +143,42 @@ func TestAFirstWatchKeepsItsNumbersThroughALongLog(t *testing.T) {
 	theft, resale := s.stealUnnamed(taken), s.resell(taken)
 	s.position = Position{}
 	s.wantForeign(theft, resale)
+}
+
+func TestAFirstWatchReportsASecondTheftInAnothersName(t *testing.T) {
+	for name, firstTheft := range map[string]func(s *scene){
+		"in the holder's name": func(s *scene) { s.void(s.log(s.Change(s.sale(taken), "THIEF"))) },
+		"in another's name":    func(s *scene) { s.void(s.resell(taken)) },
+		"that fell in part": func(s *scene) {
+			s.void(s.log(s.Change(s.sale("10.1.4.0/23"), "THIEF")))
+			s.verdicts[0].Class, s.verdicts[0].Fault, s.verdicts[0].ReliedOn = verdict.Dependent, rules.NotHeld, []uint64{1}
+			s.verdicts[0].Skipped = []number.Range{block(taken)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			firstTheft(s)
+			s.recover()
+			theft := s.stealUnnamed(taken)
+			if len(s.verdicts[0].Skipped) > 0 {
+				s.resell("10.1.4.0/24") // this half was sold
+			}
+			s.position = Position{}
+			s.wantForeign(theft)
+		})
+	}
+}
+
+// A stolen key signs like its owner, so only the holder can tell such a sale from its own.
+func TestAFirstWatchPutsEachEarlierSaleToTheHolder(t *testing.T) {
+	withAndWithoutHistory(t, func(s *scene) {
+		sell := func(numbers string) entry.ID { return s.save(s.Change(s.sale(numbers), deal...)) }
+		kept := sell("10.1.4.0/24")
+		s.void(s.log(s.Change(s.sale("10.1.6.0/24"), deal...)))
+		s.recover()
+		unjudged := sell(taken)
+		s.position = Position{}
+		s.want("sales to confirm", func(e Event) bool { return e.Flagged() && !e.Foreign }, []entry.ID{kept, unjudged})
+		s.want("sales told twice", Event.Flagged, nil)
+	})
 }

@@ -1,0 +1,150 @@
+package watch
+
+import (
+	"slices"
+
+	"meridian.example/cadastre/client/watch/internal/filter"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/keyring"
+	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
+	"meridian.example/cadastre/verdict"
+)
+
+// holdingsBeforeWatch is what the log gave a holder before its first watch began, less what it signed
+// away. The registry's list will not do, since an intruder has already taken its loot out of that.
+type holdingsBeforeWatch struct {
+	*succession
+	// end is the watch's first entry.
+	end     uint64
+	numbers filter.Numbers
+	// losses are the holder's sales that stand, and the transfers of its numbers in another's name that no recovery has judged.
+	losses []Event
+	// changed is set by the first change, after which no import is the founding's.
+	changed bool
+}
+
+func newHoldingsBeforeWatch(id entry.HolderID, chain *trust.Chain, end uint64) *holdingsBeforeWatch {
+	return &holdingsBeforeWatch{succession: newSuccession(id, chain), end: end}
+}
+
+func (h *holdingsBeforeWatch) takeImports(items []entry.Imported) {
+	for _, item := range items {
+		switch {
+		case h.changed || item.Holder != h.id:
+		case item.What == entry.ImportHolding:
+			h.numbers.Add(item.Name.Range)
+		case item.What == entry.ImportHolder:
+			h.demand = rules.DemandIn(&entry.SetFields{Fields: item.Fields})
+		}
+	}
+}
+
+// take follows any change, in the order of the log. It checks the signatures of those that it judges.
+// setAside is a recovery's verdict on a change that names the holder, or nil.
+func (h *holdingsBeforeWatch) take(index uint64, change *entry.Change, setAside *verdict.Verdict) {
+	if index >= h.end {
+		return
+	}
+	h.changed = true
+	switch op := change.Op.(type) {
+	case *entry.AddNumbers:
+		if h.id == entry.Pool {
+			h.gain(partsThatStand(op.Range, setAside))
+		}
+	case *entry.Transfer:
+		switch {
+		case op.To == h.id:
+			h.gain(partsThatStand(op.Range, setAside))
+		case op.From == h.id:
+			h.takeSale(index, change, partsThatStand(op.Range, setAside))
+		// No recovery lets another holder's transfer of these numbers stand, so a judged one took nothing.
+		case index >= h.judged && h.numbers.Meets(op.Range):
+			h.noteLoss(stepOf(index, change, false), filter.AnotherHolder)
+		}
+	default:
+		if bearsOnPast(op) && slices.Contains(change.Parties(), h.id) {
+			h.follow(stepOf(index, change, setAside != nil))
+		}
+	}
+}
+
+func partsThatStand(r number.Range, setAside *verdict.Verdict) []number.Range {
+	switch {
+	case setAside == nil:
+		return []number.Range{r}
+	case setAside.Partly():
+		return r.Without(setAside.Skipped)
+	}
+	return nil
+}
+
+func (h *holdingsBeforeWatch) gain(parts []number.Range) {
+	for _, r := range parts {
+		h.numbers.Add(r)
+	}
+}
+
+// takeSale notes even a sale that the holder's keys signed, since only the holder knows whether they were stolen.
+// The pool's are the exception: they are every allocation that the registry ever made.
+func (h *holdingsBeforeWatch) takeSale(index uint64, change *entry.Change, parts []number.Range) {
+	if index >= h.judged {
+		sale := stepOf(index, change, false)
+		if doubt := h.doubtOf(sale); doubt != "" {
+			h.gain(parts)
+			h.noteLoss(sale, doubt)
+			return
+		}
+	}
+	if h.id != entry.Pool && len(parts) > 0 {
+		h.noteLoss(stepOf(index, change, false), "")
+	}
+	for _, r := range parts {
+		h.numbers.Remove(r)
+	}
+}
+
+// doubtOf judges a sale by the keys and thresholds of its own day. It returns "" for one that they or the trustees signed.
+func (h *holdingsBeforeWatch) doubtOf(sale keyring.Step) filter.Doubt {
+	then, change := h.powersAt(sale.Index), sale.Change
+	seller := rules.Party{Transfer: then.TransferThreshold, Manage: then.ManageThreshold, Contact: then.rolesOf}
+	switch {
+	case change.Context != signers.EpochAt(h.chain, sale.Index).Context || change.Stamp.Seen > sale.Index:
+		return filter.StaleChange
+	case h.isOrder(sale, then), seller.Authorizes(change.Op, sale.Signers) && !h.isIrregular(sale, then):
+		return ""
+	case h.ring.Has(sale.Signers):
+		return filter.TooFewKeys
+	}
+	return filter.UnknownKey
+}
+
+func (h *holdingsBeforeWatch) noteLoss(transfer keyring.Step, doubt filter.Doubt) {
+	event := changeEvent(h.id, transfer.Index, transfer.Change, transfer.Signers)
+	event.Foreign, event.Reason, event.Confirm = doubt != "", string(doubt), doubt != filter.AnotherHolder
+	event.Order = doubt == "" && h.isOrder(transfer, h.powersAt(transfer.Index))
+	h.losses = append(h.losses, event)
+}
+
+// handTo has a member watch the numbers too, but for those to drop, and report the losses.
+func (h *holdingsBeforeWatch) handTo(m *member, drop []number.Range) {
+	numbers := slices.Clone(h.numbers)
+	for _, r := range drop {
+		numbers.Remove(r)
+	}
+	m.filter.Numbers, m.earlierLosses = number.Union(slices.Concat(numbers, m.filter.Numbers)...), h.losses
+}
+
+// reportEarlierLosses must succeed before a position with keys is saved, since a watch from that does not look back.
+func (b *beginning) reportEarlierLosses(report func(Event) error) error {
+	for _, m := range b.members {
+		for _, event := range m.earlierLosses {
+			if err := report(event); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
