@@ -1,12 +1,39 @@
 package client
 
 import (
+	"context"
 	"strings"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
+
+// WrittenOver returns the latest entry that may have written over a change which was saved at index, or 0.
+// That entry is proven. That there is none is the replicas' word, as for any history.
+func (c *Client) WrittenOver(ctx context.Context, saved *Change, index uint64) (uint64, error) {
+	var subject history.Subject
+	if numbers, ofNumbers := entry.Addresses(saved.Op); ofNumbers {
+		subject.Range = numbers
+	} else {
+		subject.Holder = saved.Parties()[0]
+	}
+	for before := uint64(history.Newest); before > index; {
+		h, err := c.History(ctx, subject, before, history.MaxLimit)
+		if err != nil {
+			return 0, err
+		}
+		for _, item := range h.Items {
+			isLater := item.Index > index && item.Change != nil && item.ID != saved.ID() && item.Standing != history.SetAside
+			if isLater && sameObject(&Change{Change: item.Change}, saved) && mayUndo(item.Change.Op, saved.Op) {
+				return item.Index, nil
+			}
+		}
+		before = h.Next
+	}
+	return 0, nil
+}
 
 // mayUndo reports whether the later of two operations on the same numbers or holder may write over what the earlier wrote.
 func mayUndo(later, earlier entry.Op) bool {

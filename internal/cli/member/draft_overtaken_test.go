@@ -1,10 +1,13 @@
 package member
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/rules"
 )
 
@@ -71,4 +74,27 @@ func TestALateCommandDoesNotUndoTheRerunOfAnEarlierOne(t *testing.T) {
 	d.loses("change submit late.change")
 	d.must(first)
 	d.refuses("change submit late.change")
+}
+
+func TestARerunDoesNotSucceedOnAnEarlierRunThatWasUndoneElsewhere(t *testing.T) {
+	for command, undo := range map[string]string{
+		"contact remove ALICE x.key":           "contact add ALICE x.key",
+		"record edit 10.1.2.0/24 netname=MINE": "record edit 10.1.2.0/24 netname=THEIRS",
+	} {
+		d, command := newDesk(t), command+" --key ALICE.key"
+		d.must("contact add ALICE x.key --key ALICE.key")
+		d.must("record create 10.1.2.0/24 netname=FIRST --key ALICE.key")
+		d.savesUnheard(command)
+		d.must(undo + " --key ALICE.key --memory " + t.TempDir())
+		size := d.View().Tree.N
+		for range 2 { // as a script that tries until it succeeds
+			said, err := d.try(command)
+			if failure, ok := errors.AsType[writtenOverError](err); !ok || failure.ExitCode() != output.StatusFound || !strings.Contains(said, "--afresh") || d.View().Tree.N != size {
+				t.Fatalf("%s: want status 4 and no new entry, but it says: %s", command, said)
+			}
+		}
+		if d.must(command + " --afresh"); d.View().Tree.N == size {
+			t.Errorf("%s --afresh made no change", command)
+		}
+	}
 }

@@ -43,7 +43,7 @@ func (d *drafting) sendAgain(s *sending) error {
 			d.err, id, output.CommandLine("change", "submit", d.client.Pending().Path(s.request)))
 	}
 	fmt.Fprintf(d.stderr, "This command has already sent change %s, whose outcome is unknown. Settling that; --afresh would make a second change.\n", id)
-	if s.change = d.earlier; d.err == nil {
+	if s.change, s.isRerun = d.earlier, true; d.err == nil {
 		_, d.err = d.weigh(client.Bundle{new(*d.earlier)}) // a copy, since the notes must stay those of its own drafting
 	}
 	if d.err == nil {

@@ -43,3 +43,13 @@ func afterSaving(saved string, err error) error {
 	}
 	return savedError{fmt.Errorf("%s, but then: %w", saved, err)}
 }
+
+// writtenOverError says that the change which an earlier run of the command sent is saved, and that a later entry wrote over it.
+type writtenOverError struct{ saved, later uint64 }
+
+func (writtenOverError) ExitCode() int { return output.StatusFound }
+
+func (e writtenOverError) Error() string {
+	return fmt.Sprintf("this command's earlier run is saved as entry %d, but entry %d has written to the same thing since, and nothing new was sent; "+
+		"look at cadastre history, and to make the change again, add --afresh", e.saved, e.later)
+}

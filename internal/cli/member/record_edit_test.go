@@ -39,15 +39,19 @@ func TestAnOrderToEditCreatesNoMistypedHoldingRecord(t *testing.T) {
 	newDesk(t).refuses("record edit 10.1.5.0/24 netname=ORDERED --holding"+byTrustees, "does not exist")
 }
 
-func TestKnownIssueDraftedEditsOfAnAssignmentMustKeepTheirOrder(t *testing.T) {
+// Both drafts are merges, so the later supersedes the earlier.
+func TestADraftedEditOfAnAssignmentIsRefusedAfterALaterOneAndLosesNothing(t *testing.T) {
 	for _, signers := range []string{" --key ALICE.key", byTrustees} {
 		d := newDesk(t)
 		d.must("record create 10.1.5.0/24 netname=OLD --key ALICE.key")
 		d.must("record edit 10.1.5.0/24 descr=first --out first.change")
 		d.must("record edit 10.1.5.0/24 remarks=second --out second.change")
 		d.must("change submit second.change" + signers)
-		if _, err := d.try("change submit first.change" + signers); err != nil {
-			t.Skip("known issue: both are merges, so the second supersedes the first")
+		d.refuses("change submit first.change"+signers, "refused: ")
+		d.must("record edit 10.1.5.0/24 descr=first --out again.change")
+		d.must("change submit again.change" + signers)
+		if got := fieldsAt(d.View().State, entry.KindAssignment, "10.1.5.0/24"); got["netname"] != "OLD" || got["descr"] != "first" || got["remarks"] != "second" {
+			t.Errorf("the record has %v", got)
 		}
 	}
 }

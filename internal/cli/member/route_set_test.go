@@ -136,7 +136,7 @@ func rerunFold(t *testing.T, d *desk) {
 	d.write("late.change", noted)
 	d.must("change submit late.change --memory elsewhere") // as if only the reply was lost
 	d.must("route as-set add " + customers + " AS64511 --key colleague.key --memory elsewhere")
-	d.must(replaceSet, "has already sent change")
+	d.refuses(replaceSet, "has already sent change", "Saved as entry", "has written to the same thing since")
 	d.expectMembers(append(members, "AS64511"))
 }
 

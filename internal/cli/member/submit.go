@@ -29,6 +29,8 @@ type sending struct {
 	request entry.Hash
 	// file is where the change is kept, if anywhere, and receipt where its receipt goes.
 	file, receipt string
+	// isRerun means that the change is the one which an earlier run of the same command line sent.
+	isRerun bool
 }
 
 // run sends the change. Objection is what the command's checks have against it, or nil.
@@ -64,7 +66,14 @@ func (s *sending) report(r *receipt.Receipt, err error) error {
 	outcome := client.OutcomeOf(err)
 	result := map[string]any{"outcome": outcome, "id": s.change.ID(), "says": s.change.Op.String()}
 	if err == nil {
-		err = printSaved(s.cmd, s.client.Chain(), s.change, r, s.receipt, result)
+		later, unchecked := s.writtenOver(r)
+		if later != 0 {
+			result["written_over_by"] = later
+		}
+		err = errors.Join(printSaved(s.cmd, s.client.Chain(), s.change, r, s.receipt, result), unchecked)
+		if err == nil && later != 0 { // The note stays, or a script that tries until it succeeds would undo that entry.
+			return writtenOverError{r.Index, later}
+		}
 		if err == nil {
 			s.forget(true)
 		}
@@ -102,6 +111,19 @@ func (s *sending) report(r *receipt.Receipt, err error) error {
 		s.forget(false)
 	}
 	return writeError{err}
+}
+
+// writtenOver returns an entry that has undone a rerun's saved change, or 0. The rerun may be a retry, which must
+// make no second change, or a new request, which must. Only the user knows which, so it must not simply succeed.
+func (s *sending) writtenOver(r *receipt.Receipt) (uint64, error) {
+	if !s.isRerun {
+		return 0, nil
+	}
+	later, err := s.client.WrittenOver(s.cmd.Context(), s.change, r.Index)
+	if err != nil {
+		return 0, fmt.Errorf("no replica showed whether it has been written over since, so run the command again: %w", err)
+	}
+	return later, nil
 }
 
 func (s *sending) forget(inForce bool) {

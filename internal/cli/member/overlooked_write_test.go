@@ -1,7 +1,6 @@
 package member
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -24,19 +23,4 @@ func TestANewLeaderKnowsOfAnOverlookedWrite(t *testing.T) {
 			t.Error("by the state alone, a key that a colleague removed unseen is added again")
 		}
 	})
-}
-
-func TestKnownIssueANoteOutlivesAChangeThatWasSettledElsewhere(t *testing.T) {
-	d := newDesk(t)
-	t.Chdir(d.dir) // where a change in doubt is written
-	const remove = "contact remove ALICE x.key --key ALICE.key"
-	elsewhere := " --memory " + t.TempDir()
-	d.must("contact add ALICE x.key --key ALICE.key")
-	d.loses(remove)
-	files, _ := filepath.Glob("*.change")
-	d.must("change submit " + files[0] + elsewhere)
-	d.must("contact add ALICE x.key --key ALICE.key" + elsewhere)
-	if _, err := d.try(remove); err == nil && d.View().State.Contact(d.alice, keyOf("x")).Live {
-		t.Skip("known issue: the command reports the earlier removal, and the key stays")
-	}
 }
