@@ -54,7 +54,8 @@ A bare number is an index, so write AS64496, or holder:21461 for a numeric handl
 "leads:" takes --from, to follow transfers from another entry on, and --holder, to follow that holder too.
 
 "cadastre rule" drafts a ruling from many keys, entries and disputes at once. For one selection,
---rule adds to the --ruling file, audits again under it, and shows the effect:
+--rule adds to the --ruling file, audits again under it, and shows the effect. It takes
+a key only by its digits:
 
   stolen   the key is stolen from the first selected change on
   except   the selected changes are genuine, although the key is ruled stolen

@@ -81,7 +81,12 @@ func (f *explainFlags) writeActs(out io.Writer, c explain.Case, search keySearch
 
 func (f *explainFlags) selection(c explain.Case, s *state.State, name string) (selection explain.Selection, err error) {
 	selection.From, selection.To = f.from, f.to
-	if selection.Key, err = c.FindKey(s, name); err != nil {
+	if f.rule != "" {
+		selection.Key, err = c.KeysByDigits(s)(name)
+	} else {
+		selection.Key, err = c.FindKey(s, name)
+	}
+	if err != nil {
 		return selection, err
 	}
 	if f.since != "" {

@@ -40,8 +40,9 @@ Each dispute is checked against the log. A thief could have signed it, so it is 
 until you confirm it and give it with --accept. The command shows what the step changed, and what
 still stands with those who gained. Nothing is stopped or decided.
 
---stolen, --except and --void repeat, take lists with commas, and read @FILE.
-The exit status is 6 if a dispute was held back or refused.`,
+--stolen, --except and --void repeat, take lists with commas, and read @FILE. Name a key by its
+first 8 digits or more. No dispute reverses a decision that the ruling has.
+The exit status is 6 if a dispute was held back, refused or overruled.`,
 		RunE: f.run,
 	}
 	flags := cmd.Flags()
@@ -81,12 +82,17 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
+	given, err := f.readStep(cmd, before)
+	if err != nil {
+		return err
+	}
 	var step rulingStep
-	after, err := f.settle(cmd, &step, before, draft, files)
+	after, err := f.settle(cmd, &step, before, draft, given, files)
 	if err != nil {
 		return err
 	}
 	step.Disputes.CautionIfFallen(step.after)
+	overruled := step.Disputes.CautionIfOverruled(draft, given)
 	step.QuarantineRoot, step.Step = step.after.QuarantineRoot, explain.StepBetween(before.Case, step.after)
 	if step.Leads, err = f.followLeads(cmd, after, &step); err != nil {
 		return fmt.Errorf("%s is written, but its leads could not be followed: %w", f.ruling, err)
@@ -97,16 +103,15 @@ func (f *ruleFlags) run(cmd *cobra.Command, paths []string) error {
 	if left := len(step.Disputes.With(disputes.Held, disputes.Refused)); left > 0 {
 		return command.Unfinished("the ruling leaves out " + explain.Plural(left, "dispute") + ", held back or refused")
 	}
+	if overruled > 0 {
+		return command.Unfinished("an earlier decision overrules part of " + explain.Plural(overruled, "accepted dispute") + ": see OVERRULED")
+	}
 	return nil
 }
 
 // settle amends the draft and tries it, until the files add nothing under it, and returns the last case. One pass is not
 // enough: an exception can bring back a key that a file calls stolen, and a disowned change can outlast its key's theft.
-func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, draft *ruling.Draft, files []disputes.File) (inquiry, error) {
-	given, err := f.readItems(cmd, in)
-	if err != nil {
-		return in, err
-	}
+func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, draft *ruling.Draft, given disputes.Step, files []disputes.File) (inquiry, error) {
 	for tried := map[string]bool{}; ; {
 		weighed, err := disputes.Weigh(cmd.Context(), in.Case, in.state, in.log, draft, files)
 		if err != nil {
@@ -116,11 +121,11 @@ func (f *ruleFlags) settle(cmd *cobra.Command, step *rulingStep, in inquiry, dra
 			step.Disputes = weighed
 		}
 		for i, st := range weighed {
-			if st.Outcome == disputes.Taken && !draft.Covers(st.Ruling) {
+			if st.Outcome != disputes.Refused && !draft.Covers(st.Ruling) {
 				step.Disputes[i] = st
 			}
 		}
-		voids, err := given.amend(in, draft, weighed.With(disputes.Taken))
+		voids, err := weighed.Amend(draft, given, in.Case)
 		if err != nil {
 			return in, err
 		}
@@ -168,48 +173,27 @@ func (f *ruleFlags) open(cmd *cobra.Command) (in inquiry, draft *ruling.Draft, e
 	return in, draft, err
 }
 
-// givenItems are what the flags add to a ruling.
-type givenItems struct {
-	stolen, excepted []input.KeyAt
-	voids            []rules.Void
-}
-
-// readItems is called once, before the step. Under the amended ruling a handle may name another key, and a pipe is empty.
-func (f *ruleFlags) readItems(cmd *cobra.Command, in inquiry) (givenItems, error) {
-	findKey := in.KeyFinder(in.state)
+// readStep reads the flags. It is called once, since a flag may name a pipe.
+func (f *ruleFlags) readStep(cmd *cobra.Command, in inquiry) (step disputes.Step, err error) {
+	findKey := in.KeysByDigits(in.state)
 	named := func(name string) (sig.PublicKey, error) { return findKey(strings.TrimPrefix(name, explain.KeyPrefix)) }
 	stolen, badStolen := input.ReadKeysAt("stolen", f.stolen, named)
+	for _, item := range stolen {
+		if slices.ContainsFunc(step.Stolen, func(t rules.Theft) bool { return t.Key == item.Key && t.From != item.Index }) {
+			return step, fmt.Errorf("--stolen: %s is given with two starts: choose one", item.Key)
+		}
+		step.Stolen = append(step.Stolen, rules.Theft{Key: item.Key, From: item.Index})
+	}
 	excepted, badExcept := input.ReadKeysAt("except", f.except, named)
-	voids, badVoid := f.voids(cmd, in)
-	return givenItems{stolen, excepted, voids}, errors.Join(badStolen, badExcept, badVoid)
-}
-
-// amend adds the statements and then the flags, so that the trustees have the last word. It returns the voids of both.
-func (given givenItems) amend(in inquiry, draft *ruling.Draft, taken disputes.Statements) ([]rules.Void, error) {
-	voids := slices.Clone(given.voids)
-	for _, st := range taken {
-		for _, exception := range given.excepted {
-			st.Ruling.Void = slices.DeleteFunc(st.Ruling.Void, func(v rules.Void) bool { return v.Index == exception.Index && st.CallsStolen(exception.Key) })
+	for _, item := range excepted {
+		i := slices.IndexFunc(step.Except, func(t rules.Theft) bool { return t.Key == item.Key })
+		if i < 0 {
+			i, step.Except = len(step.Except), append(step.Except, rules.Theft{Key: item.Key})
 		}
-		draft.Merge(st.Ruling, in.Ruling)
-		voids = append(voids, st.Ruling.Void...)
+		step.Except[i].Except = append(step.Except[i].Except, item.Index)
 	}
-	for _, theft := range given.stolen {
-		draft.SetStolen(theft.Key, theft.Index)
-	}
-	voids = append(voids, taken.DisownedBeforeThefts(draft)...)
-	taken.NoteDisowned(draft)
-	draft.KeepCertified(in.Chain().Effects(), in.Ruling)
-	taken.ExceptAccepted(draft)
-	for _, exception := range given.excepted {
-		theft := draft.TheftOf(exception.Key)
-		if theft == nil {
-			return nil, fmt.Errorf("--except: the ruling does not have %s as stolen", exception.Key)
-		}
-		theft.AddExceptions(exception.Index)
-	}
-	draft.AddVoids(voids...)
-	return voids, nil
+	step.Void, err = f.voids(cmd, in)
+	return step, errors.Join(badStolen, badExcept, err)
 }
 
 func (f *ruleFlags) voids(cmd *cobra.Command, in inquiry) ([]rules.Void, error) {

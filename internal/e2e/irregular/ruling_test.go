@@ -114,8 +114,8 @@ func TestVoidNamesASelectedChangeThatFallsOnlyForNow(t *testing.T) {
 	s.says(0, "Replayed:", s.auditArgs()...)
 
 	file := filepath.Join(t.TempDir(), "ruling.json")
-	s.rule(file, "stolen", "key:ACME", "--from", fmt.Sprint(first))
-	s.rule(file, "void", "key:BUYER", "--from", fmt.Sprint(relying))
+	s.rule(file, "stolen", "key:"+s.acmeKey.Public().String(), "--from", fmt.Sprint(first))
+	s.rule(file, "void", "key:"+s.buyerKey.Public().String(), "--from", fmt.Sprint(relying))
 	s.rule(file, "except", "key:"+s.acmeKey.Public().String(), "--from", fmt.Sprint(first))
 	if f := s.findings(); f.Skipped(first) != nil || f.Skipped(relying) == nil {
 		t.Errorf("the excepted sale's verdict is %+v, and the voided record's is %+v", f.Skipped(first), f.Skipped(relying))

@@ -161,12 +161,3 @@ func TestATheftThatIsDatedBackInTwoStepsKeepsItsCertifiedExceptions(t *testing.T
 		s.wantStanding(genuine, true)
 	}
 }
-
-func TestAHandleNamesTheKeyThatItsHolderHadBeforeTheStep(t *testing.T) {
-	s, planted := newInquest(t), sig.GenerateKey()
-	added := s.do(&entry.AddContact{Holder: s.seller, Contact: entry.Contact{Key: planted.Public(), Roles: entry.AllRoles}}, s.sellersKey)
-	genuine := s.sell(s.sellersKey)
-	s.do(&entry.RemoveContact{Holder: s.seller, Key: s.sellersKey.Public()}, planted)
-	s.rule("--stolen", "key:SELLER@"+added, "--void", added)
-	s.wantStanding(genuine, true)
-}

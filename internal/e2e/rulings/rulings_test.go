@@ -66,17 +66,17 @@ func TestOneMembersDisputeLeadsToTheOtherVictimAndToARuling(t *testing.T) {
 	// A ruling that is thrown away leaves nothing behind in the next.
 	s.Check(os.Remove(file))
 	list := filepath.Join(work, "keys")
-	s.Check(os.WriteFile(list, fmt.Appendf(nil, "\ufeffkey:ALICE@%s\r\nBOB@%s\r\n", alice.sale, bob.sale), 0o644))
+	s.Check(os.WriteFile(list, fmt.Appendf(nil, "\ufeffkey:%.8s@%s\r\n%s@%s\r\n", alice.key, alice.sale, bob.key, bob.sale), 0o644))
 	for words, flags := range map[string][]string{
-		"lacks its entry": {"--stolen", "ALICE"}, "no change at entry 0": {"--void", "0"}, "does not have": {"--except", "BOB@" + bob.sale},
-		"signed no change there": {"--stolen", "@" + list, "--except", "ALICE@" + bob.sale},
+		"lacks its entry": {"--stolen", "ALICE"}, "no change at entry 0": {"--void", "0"}, "does not have": {"--except", bob.key + "@" + bob.sale},
+		"signed no change there": {"--stolen", "@" + list, "--except", alice.key + "@" + bob.sale},
 	} {
 		says(1, rule(flags...), words)
 	}
 	if _, err := os.Stat(file); err == nil {
 		t.Error("a ruling was written by a command that failed")
 	}
-	says(0, rule("--stolen", "@"+list, "--except", "BOB@"+bob.sale), "2 stolen keys", "undoes 1 change that stood")
+	says(0, rule("--stolen", "@"+list, "--except", bob.key+"@"+bob.sale), "2 stolen keys", "undoes 1 change that stood")
 	if out := says(0, rule("--void", alice.sale+","+bob.sale), "2 changes voided by name"); strings.Count(out, "  head: ") != 1 {
 		t.Errorf("two voids took more audits than one:\n%s", out)
 	}
@@ -84,8 +84,8 @@ func TestOneMembersDisputeLeadsToTheOtherVictimAndToARuling(t *testing.T) {
 
 // A victim is a holder whose only key sold a /24.
 type victim struct {
-	id            entry.HolderID
-	keyFile, sale string
+	id                 entry.HolderID
+	key, keyFile, sale string
 }
 
 func rob(s *site.Site, handle, net string, thief entry.HolderID, thiefsKey *sig.PrivateKey) victim {
@@ -93,7 +93,7 @@ func rob(s *site.Site, handle, net string, thief entry.HolderID, thiefsKey *sig.
 	id, key := s.Enrol(c, handle)
 	s.Allocate(c, id, key, net+".0.0/16")
 	sale := site.Must(c.Do(s.Context(), &entry.Transfer{From: id, To: thief, Range: site.Block(net + ".1.0/24")}, site.Keys{key, thiefsKey, s.Registrar()}))
-	v := victim{id, filepath.Join(s.TempDir(), "key"), fmt.Sprint(sale.Index)}
+	v := victim{id, key.Public().String(), filepath.Join(s.TempDir(), "key"), fmt.Sprint(sale.Index)}
 	s.Check(sig.WriteKeyFile(v.keyFile, key))
 	return v
 }

@@ -32,7 +32,7 @@ func TestEveryToolShowsAForgeryThatARulingRevives(t *testing.T) {
 	}
 	ruling, entries := filepath.Join(t.TempDir(), "ruling.json"), fmt.Sprintf("take effect under it: entries %d", forged)
 	s.JSON(findings.FoundStatus, "audit", "--trust", s.Trust, "--dir", s.AuditDir)
-	says(0, entries, "explain", "--dir", s.AuditDir, "key:ALICE", "--from", fmt.Sprint(removal), "--rule", "stolen", "--ruling", ruling)
+	says(0, entries, "explain", "--dir", s.AuditDir, "key:"+key.Public().String(), "--from", fmt.Sprint(removal), "--rule", "stolen", "--ruling", ruling)
 	s.Refused(findings.RevivedForgeries, []string{entries}, "--ruling", ruling)
 	says(0, "stands only under the ruling", "explain", "--dir", s.AuditDir, fmt.Sprint(forged))
 	says(0, "1 proven forgery", "explain", "--dir", s.AuditDir, fmt.Sprint(forged), "--rule", "void", "--ruling", ruling)

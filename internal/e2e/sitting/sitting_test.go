@@ -24,8 +24,8 @@ func TestMain(m *testing.M) { site.Main(m) }
 // A theft is a registry in which the stolen key of ALICE sold a /24 to SHELL, who sold half of it to BUYER.
 type theft struct {
 	*site.Site
-	alice entry.HolderID
-	key   *sig.PrivateKey
+	alice         entry.HolderID
+	key, shellKey *sig.PrivateKey
 	// since is just before the sale, and well after all that ALICE did herself.
 	since time.Time
 	sale  uint64
@@ -39,6 +39,7 @@ func newTheft(t *testing.T) *theft {
 	site.Must(c.Do(s.Context(), &entry.AddNumbers{Range: site.Block("100.64.0.0/10")}, site.Keys{s.Registrar()}))
 	s.alice, s.key = s.Enrol(c, "ALICE")
 	shell, shellKey := s.Enrol(c, "SHELL")
+	s.shellKey = shellKey
 	buyer, buyerKey := s.Enrol(c, "BUYER")
 	s.Allocate(c, s.alice, s.key, "100.64.0.0/16")
 	time.Sleep(2 * time.Second) // witnesses' times are whole seconds
@@ -67,11 +68,11 @@ func (s *theft) explain(args ...string) []string {
 // rule drafts the ruling: the key is stolen since the sale, but for the genuine edit.
 func (s *theft) rule() string {
 	ruling := filepath.Join(s.TempDir(), "ruling.json")
-	s.says(0, s.explain("key:ALICE", "--since", s.since.Format(time.RFC3339), "--rule", "stolen", "--ruling", ruling),
+	s.says(0, s.explain("key:"+s.key.Public().String(), "--since", s.since.Format(time.RFC3339), "--rule", "stolen", "--ruling", ruling),
 		fmt.Sprint("stolen from entry ", s.sale), "2 changes by the trustees' ruling alone, and 1 later change",
 		"rightful holders: 256 IPv4 addresses", "later buyers lose them: 128 IPv4 addresses",
 		"Victims (1):\n  \"ALICE\"", "voided change (1):\n  \"SHELL\"", "what was taken (1):\n  \"BUYER\"", "LEFT WITHOUT A KEY by the ruling (1):\n  \"ALICE\"")
-	s.says(0, s.explain("key:ALICE", "--op", "set-fields", "--rule", "except", "--ruling", ruling), "1 change by the trustees' ruling alone")
+	s.says(0, s.explain("key:"+s.key.Public().String(), "--op", "set-fields", "--rule", "except", "--ruling", ruling), "1 change by the trustees' ruling alone")
 	return ruling
 }
 
@@ -110,7 +111,7 @@ func TestAKeysChangesAreListedDatedAndFilteredAndBecomeARuling(t *testing.T) {
 	if _, err := os.Stat(mistyped); err == nil {
 		t.Error("a ruling on a key that the log never names was written")
 	}
-	s.says(0, s.explain("key:SHELL", "--op", "enrol", "--rule", "void", "--ruling", filepath.Join(s.TempDir(), "shell.json")), `"SHELL": 3 changes undone`, "is not enrolled")
+	s.says(0, s.explain("key:"+s.shellKey.Public().String(), "--op", "enrol", "--rule", "void", "--ruling", filepath.Join(s.TempDir(), "shell.json")), `"SHELL": 3 changes undone`, "is not enrolled")
 	enrolled := `: enrol a holder (handle="SHELL")`
 	s.says(0, s.explain(registrar, "--holder", "holder:SHELL", "--rule", "stolen", "--ruling", filepath.Join(s.TempDir(), "registrar.json")), "LEFT STANDING", enrolled)
 	s.says(0, s.explain("SHELL"), "STANDING, although a key ruled stolen approved them", enrolled)

@@ -94,9 +94,22 @@ func (e *evidence) draftFrom(st *Statement) {
 		switch void := (rules.Void{Index: change.Index, ID: change.ID()}); {
 		case e.fallsByProof(change.Index):
 		case e.fallsWithKey(st, change):
-			st.leftToThefts = append(st.leftToThefts, leftToThefts{void, e.ownKeys(st, change)})
+			st.disowned = append(st.disowned, ruling.Disowned{Void: void, Keys: e.ownKeys(st, change)})
 		default:
-			st.Ruling.Void = append(st.Ruling.Void, void)
+			st.disowned, st.Ruling.Void = append(st.disowned, ruling.Disowned{Void: void}), append(st.Ruling.Void, void)
+		}
+	}
+}
+
+func (e *evidence) findKeysInQuestion(st *Statement) {
+	for _, theft := range st.dispute.Stolen {
+		st.keysInQuestion = append(st.keysInQuestion, theft.Key)
+	}
+	for _, named := range slices.Concat(st.dispute.NotMine, st.dispute.Mine) {
+		for _, key := range e.ownKeys(st, e.logged[named.Index]) {
+			if !slices.Contains(st.keysInQuestion, key) {
+				st.keysInQuestion = append(st.keysInQuestion, key)
+			}
 		}
 	}
 }
@@ -185,9 +198,6 @@ func (e *evidence) byStolenKeys(st *Statement, change *explain.Logged) bool {
 		return theft == nil || theft.From > change.Index
 	})
 }
-
-// CallsStolen reports whether the statement calls a key stolen.
-func (st *Statement) CallsStolen(key sig.PublicKey) bool { return st.theftOf(key) != nil }
 
 func (st *Statement) theftOf(key sig.PublicKey) *dispute.Theft {
 	if i := slices.IndexFunc(st.dispute.Stolen, func(t dispute.Theft) bool { return t.Key == key }); i >= 0 {

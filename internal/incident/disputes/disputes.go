@@ -65,8 +65,10 @@ type Statement struct {
 	digest  entry.Hash
 	// named has the entries that it disowns by name.
 	named map[uint64]bool
-	// leftToThefts has those of them that Ruling does not void, since they should fall with these keys.
-	leftToThefts []leftToThefts
+	// disowned has those of them that need the ruling in order to fall.
+	disowned []ruling.Disowned
+	// keysInQuestion are the keys that it calls stolen, and the holder's that signed the entries that it names.
+	keysInQuestion []sig.PublicKey
 	// discredited says that each of its signers is ruled stolen, signed a forgery or is removed.
 	discredited bool
 	// speakers are the Signers without those, unless it is discredited.
@@ -185,6 +187,7 @@ func Weigh(ctx context.Context, c explain.Case, s *state.State, log explain.Log,
 	standing := all.With(Taken)
 	for _, st := range standing {
 		e.draftFrom(st)
+		e.findKeysInQuestion(st)
 	}
 	if err := e.findStakes(ctx, log, standing); err != nil {
 		return nil, err

@@ -31,11 +31,22 @@ func accepted(file File) File {
 	return file
 }
 
+func (s *robbery) amend(draft *ruling.Draft, all Statements) {
+	s.Helper()
+	c, _, _ := s.Audit()
+	if _, err := all.Amend(draft, Step{}, c); err != nil {
+		s.Fatal(err)
+	}
+}
+
 // merged returns a ruling with what a statement asks for.
 func merged(before rules.Ruling, st *Statement) rules.Ruling {
 	before.Stolen = slices.Clone(before.Stolen)
 	draft := ruling.DraftOf(before)
-	draft.Merge(st.Ruling, before)
+	for _, theft := range st.Ruling.Stolen {
+		draft.DateBack(theft.Key, theft.From, before)
+		draft.Confirm(theft.Key, theft.Except)
+	}
 	after := rules.Ruling{Void: slices.Concat(before.Void, st.Ruling.Void)}
 	for _, theft := range draft.Stolen {
 		after.Stolen = append(after.Stolen, rules.Theft{Key: theft.Key, From: *theft.From, Except: theft.Except})
@@ -161,7 +172,7 @@ func TestAnAcceptedConfirmationIsExceptedFromATheftOfTheSameStep(t *testing.T) {
 	var draft ruling.Draft
 	draft.SetStolen(s.stolen.Key.Public(), s.added)
 	draft.SetStolen(s.buyer.Key.Public(), s.added)
-	all.ExceptAccepted(&draft)
+	s.amend(&draft, all)
 	own, others := draft.TheftOf(s.stolen.Key.Public()).Except, draft.TheftOf(s.buyer.Key.Public()).Except
 	if !slices.Equal(own, []uint64{s.genuine}) || len(others) > 0 {
 		t.Errorf("the holder's key counts in %v and the buyer's in %v, want only the holder's in %d", own, others, s.genuine)
@@ -180,8 +191,7 @@ func TestAConfirmationExceptsNoOtherPartysKey(t *testing.T) {
 		draft := ruling.DraftOf(rules.Ruling{Stolen: thefts})
 		exceptionsAfter := func(by actor) (sellers, pools int) {
 			all := s.weigh(accepted(s.file(by, mine(sale))))
-			draft.Merge(all[0].Ruling, s.Ruling)
-			all.ExceptAccepted(&draft)
+			s.amend(&draft, all)
 			return len(draft.TheftOf(thefts[0].Key).Except), len(draft.TheftOf(thefts[1].Key).Except)
 		}
 		if sellers, pools := exceptionsAfter(s.buyer); sellers+pools > 0 {

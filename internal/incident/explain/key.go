@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
-	"meridian.example/cadastre/verdict"
 )
 
 // KeyPrefix begins a question about a key.
@@ -70,38 +69,6 @@ func (c Case) keysAtHead(s *state.State, id entry.HolderID) (keys []sig.PublicKe
 	for key, contact := range everyContact(s, id) {
 		if c.wasContact(contact) {
 			keys = append(keys, key)
-		}
-	}
-	return keys
-}
-
-// keysRuledOut returns the keys that a holder may lack only because of the audit's ruling. Without
-// them, a handle that named a thief's key before a ruling would name the true key under it.
-func (c Case) keysRuledOut(id entry.HolderID) (keys []sig.PublicKey) {
-	if c.Ruling.IsEmpty() {
-		return nil
-	}
-	_ = c.Unfold() // findings that do not decode fail every other question too
-	for i := range c.Quarantine {
-		fallen := &c.Quarantine[i]
-		if fallen.Earlier || fallen.Forged != 0 || fallen.Class != verdict.Voided && fallen.Class != verdict.Dependent {
-			continue
-		}
-		change, err := entry.ParseChange(fallen.Unsigned)
-		if err != nil {
-			continue
-		}
-		switch op := change.Op.(type) {
-		case *entry.AddContact:
-			if op.Holder == id {
-				keys = append(keys, op.Contact.Key)
-			}
-		case *entry.BindKeys:
-			for _, b := range op.Bindings {
-				if b.Holder == id && !b.Replaces() {
-					keys = append(keys, b.Key)
-				}
-			}
 		}
 	}
 	return keys
@@ -169,52 +136,61 @@ func (c Case) Keys() []*NamedKey {
 	})
 }
 
-// FindKey returns the one key that name stands for: its digits or the first of
-// them, "registrar", or its holder. Members choose their handles, so digits never
-// name a holder unless "holder:" comes first.
+// FindKey returns the one key that name stands for in a question: its digits or the first of them, "registrar",
+// or its holder. Members choose their handles, so digits never name a holder unless "holder:" comes first.
 func (c Case) FindKey(s *state.State, name string) (sig.PublicKey, error) {
-	return c.KeyFinder(s)(name)
+	if isDigits(name) {
+		return c.KeysByDigits(s)(name)
+	}
+	holders := []entry.HolderID{entry.Pool}
+	if name != "registrar" {
+		holders = c.Named(s, name)
+	}
+	found := map[sig.PublicKey]bool{}
+	for _, id := range holders {
+		for _, key := range c.keysAtHead(s, id) {
+			found[key] = true
+		}
+	}
+	return onlyKey(name, found)
 }
 
-// KeyFinder is FindKey for many names.
-func (c Case) KeyFinder(s *state.State) func(name string) (sig.PublicKey, error) {
+// KeysByDigits returns a function that finds a key by its digits, or the first of them. A ruling takes no other
+// name: which key a handle stands for depends on the ruling, so the same command could name an honest key the next time.
+func (c Case) KeysByDigits(s *state.State) func(name string) (sig.PublicKey, error) {
 	known := sync.OnceValue(func() map[sig.PublicKey]bool { return c.knownKeys(s) })
 	found := map[string]sig.PublicKey{}
-	return func(name string) (key sig.PublicKey, err error) {
-		key, done := found[name]
-		if done {
+	return func(name string) (sig.PublicKey, error) {
+		if key, done := found[name]; done {
 			return key, nil
 		}
-		if key, err = c.findKey(s, known, name); err == nil {
+		key, err := sig.ParsePublicKey(name)
+		if err == nil {
+			return key, nil
+		}
+		if !isDigits(name) {
+			return key, fmt.Errorf("a ruling names a key only by its digits, at least the first %d, and not as %.80q: cadastre explain shows them, if asked about %sHANDLE",
+				shortestID, name, KeyPrefix)
+		}
+		matching, digits := map[sig.PublicKey]bool{}, strings.ToLower(name)
+		for key := range known() {
+			if strings.HasPrefix(key.String(), digits) {
+				matching[key] = true
+			}
+		}
+		if key, err = onlyKey(name, matching); err == nil {
 			found[name] = key
 		}
 		return key, err
 	}
 }
 
-func (c Case) findKey(s *state.State, known func() map[sig.PublicKey]bool, name string) (sig.PublicKey, error) {
-	if key, err := sig.ParsePublicKey(name); err == nil {
-		return key, nil
-	}
-	found := map[sig.PublicKey]bool{}
-	var holders []entry.HolderID
-	switch digits := strings.ToLower(name); {
-	case name == "registrar":
-		holders = []entry.HolderID{entry.Pool}
-	case len(digits) < shortestID || strings.Trim(digits, "0123456789abcdef") != "":
-		holders = c.Named(s, name)
-	default:
-		for key := range known() {
-			if strings.HasPrefix(key.String(), digits) {
-				found[key] = true
-			}
-		}
-	}
-	for _, id := range holders {
-		for _, key := range append(c.keysAtHead(s, id), c.keysRuledOut(id)...) {
-			found[key] = true
-		}
-	}
+func isDigits(name string) bool {
+	_, err := sig.ParsePublicKey(name)
+	return err == nil || len(name) >= shortestID && strings.Trim(strings.ToLower(name), "0123456789abcdef") == ""
+}
+
+func onlyKey(name string, found map[sig.PublicKey]bool) (sig.PublicKey, error) {
 	var choices []string
 	for key := range found {
 		if len(found) == 1 {
@@ -223,7 +199,7 @@ func (c Case) findKey(s *state.State, known func() map[sig.PublicKey]bool, name 
 		choices = append(choices, KeyPrefix+key.String())
 	}
 	if len(choices) == 0 {
-		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d, a handle (after holder: if it looks like digits), or \"registrar\"; %s by itself lists some", name, shortestID, KeyPrefix)
+		return sig.PublicKey{}, fmt.Errorf("%.80q names no key: give its digits or at least the first %d; %s by itself lists some, and a question also takes a handle (after holder: if it looks like digits) or \"registrar\"", name, shortestID, KeyPrefix)
 	}
 	slices.Sort(choices)
 	return sig.PublicKey{}, fmt.Errorf("%.80q has %d keys, so choose one, by its first %d digits or more:\n  %s", name, len(choices), shortestID, strings.Join(choices, "\n  "))

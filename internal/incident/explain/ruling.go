@@ -104,8 +104,15 @@ func (d *Drafter) except(theft *ruling.DraftTheft) (string, error) {
 	if len(indexes) == 0 {
 		return "", fmt.Errorf("no selected change is at or after entry %d, where the theft begins, so the ruling is unchanged", *theft.From)
 	}
-	theft.AddExceptions(indexes...)
-	return fmt.Sprintf("The stolen key's signature still counts in %d change(s).", len(theft.Except)), nil
+	leftOut := d.ruling.Except(theft.Key, indexes...)
+	if len(leftOut) == len(indexes) {
+		return "", fmt.Errorf(`the ruling undoes %s whoever signed, so it is unchanged: to reverse that, first take it out of "void" and "disowned" in the file`, Entries(leftOut))
+	}
+	did := fmt.Sprintf("The stolen key's signature still counts in %d change(s).", len(theft.Except))
+	if len(leftOut) > 0 {
+		did += fmt.Sprintf(" That leaves out %s, which the ruling undoes whoever signed.", Entries(leftOut))
+	}
+	return did, nil
 }
 
 func (d *Drafter) void(draft *ruling.Draft) (string, error) {

@@ -100,6 +100,8 @@ type Question struct {
 	ByCustodian bool `json:"by_custodian,omitempty"`
 	// Held are the disputes in the holder's name that wait for its word.
 	Held []HeldFile `json:"held,omitempty"`
+	// OnlyHeld says that no lead points at the holder. Entries and Keys are then what the first of Held speaks of.
+	OnlyHeld bool `json:"only_held,omitempty"`
 }
 
 // A HeldFile is a dispute that is held back.

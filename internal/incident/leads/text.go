@@ -48,7 +48,11 @@ func (l *Leads) WriteLists(w io.Writer, most int) {
 	section(w, "Holders, the strongest lead first", l.Holders, most, func(h *Holder) { h.writeText(w, most) })
 	section(w, "Keys that are not ruled stolen", l.Keys, most, func(k *Key) { k.writeText(w) })
 	section(w, "Whom to ask", l.Ask, most, func(q *Question) {
-		fmt.Fprintf(w, "  %s: %s, by %s\n", q.label(), explain.Entries(q.Entries), explain.ShortKeys(q.Keys))
+		if q.OnlyHeld {
+			fmt.Fprintf(w, "  %s: whether %q is its own, and true\n", q.label(), q.Held[0].File)
+		} else {
+			fmt.Fprintf(w, "  %s: %s, by %s\n", q.label(), explain.Entries(q.Entries), explain.ShortKeys(q.Keys))
+		}
 	})
 }
 

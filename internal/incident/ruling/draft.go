@@ -52,6 +52,8 @@ type DraftTheft struct {
 	Genuine []uint64 `json:"genuine,omitempty"`
 	// Disowned has the changes that an accepted dispute left to this theft, which are voided if the start is moved past them.
 	Disowned []uint64 `json:"disowned,omitempty"`
+	// Postponed says that the trustees moved the start to a later entry, so that no dispute moves it back.
+	Postponed bool `json:"postponed,omitempty"`
 	// Unused says that the log need not name the key.
 	Unused bool `json:"unused,omitempty"`
 }

@@ -8,7 +8,7 @@ import (
 	"meridian.example/cadastre/sig"
 )
 
-func TestMergingNeverShortensATheftAndNamesNothingTwice(t *testing.T) {
+func TestADisputeNeverShortensATheftAndNamesNothingTwice(t *testing.T) {
 	early, late, timed := sig.PublicKey{1}, sig.PublicKey{2}, sig.PublicKey{3}
 	resolved := rules.Ruling{Stolen: []rules.Theft{{Key: early, From: 10, Except: []uint64{30}}, {Key: late, From: 50}, {Key: timed, From: 5}}}
 	d := DraftOf(resolved)
@@ -25,7 +25,11 @@ func TestMergingNeverShortensATheftAndNamesNothingTwice(t *testing.T) {
 		Void:   added.Void,
 	}
 	for range 2 {
-		if d.Merge(added, resolved); !d.NamesTheSame(want) || d.NamesTheSame(added) {
+		for _, theft := range added.Stolen {
+			d.DateBack(theft.Key, theft.From, resolved)
+			d.Confirm(theft.Key, theft.Except)
+		}
+		if d.Disown([]Disowned{{Void: added.Void[0]}}); !d.NamesTheSame(want) || d.NamesTheSame(added) {
 			t.Errorf("the draft is %+v", d)
 		}
 	}
