@@ -1,4 +1,4 @@
-# A branch in a hole is offered as a cut (open)
+# A branch in a hole was offered as a cut
 
 **Found by** a model that read [the fix for a later receipt](anew-receipt-hides-the-backups-cut.md). Another, acting as its tester, showed it on the real programs.
 
@@ -11,6 +11,6 @@
 
 **Cause.** `head.EndsInHole` can compare a tree with the newest note only up to the hole. Inside it, a branch and a true copy look alike.
 
-**Why it is open.** To refuse every unwitnessed end there would refuse an honest mirror's or replica's copy too. To revert would give up whole backups with no thief at all. The refusal could say which cuts are witnessed, and point to those. There was no time to test that.
+**Fix, in 0.15.0.** A cut may end in a hole of the newest note only at the record's head, a cosigned or escrowed note, or a tree that the witnesses' retained checkpoints vouch for. An honest copy then loses only rounds that nothing vouches for. The list of cuts already asked the witnesses, and `--cut-at` and the trustees' check now do too, or they would refuse a listed backup whose note was stripped.
 
-**Test.** `TestKnownIssueABranchInAHoleIsOfferedAsACut` is expected to fail.
+**Test.** `TestABranchInAHoleIsNoCut`, which was an expected failure. One assertion of `TestALaterReceiptDoesNotHideTheCutAtABackupsEnd` is reversed: a backup with no note and no witness is now refused.

@@ -76,6 +76,14 @@ func (ev *Evidence) attested() []checkpoint.Tree {
 	return trees
 }
 
+// ErrUnwitnessed refuses a cut that ends in a hole of the newest note. No hash there tells a true copy from a branch that a stolen log key signed.
+var ErrUnwitnessed = errors.New("the cut ends among the lost entries of a later cosigned history, and no witnesses vouch for it, so an intruder may have written its end")
+
+// isWitnessed reports whether the trustees or a quorum of witnesses are known to have signed or voted for a tree.
+func (ev *Evidence) isWitnessed(t checkpoint.Tree) bool {
+	return t == ev.Floor || slices.Contains(ev.attested(), t) || slices.ContainsFunc(ev.Cosigned, func(c Cosigned) bool { return c.Note.Tree == t })
+}
+
 // keepsEverySavedUpdate reports whether h contains every note and attested tree, and every mirror's answer that the witnesses do not exclude.
 //
 // An honest mirror cosigned each saved update. In an epoch of the old kind it takes a round only once it holds the
@@ -226,6 +234,9 @@ func (ev *Evidence) cutAt(pool *stitch.Pool, at checkpoint.Tree, base *stitch.Tr
 	tree := ev.prove(pool, at, stitch.Exhaustive)
 	if tree == nil {
 		return nil, fmt.Errorf("the sources hold no history of %d entries with root %s that continues the latest record", at.Size, at.Root)
+	}
+	if EndsInHole(tree, base) && !ev.isWitnessed(at) {
+		return nil, ErrUnwitnessed
 	}
 	if base = ev.mustKeep(pool, tree, base); !contains(tree, treeOf(base)) {
 		return nil, fmt.Errorf("the cut gives up a history of %d entries, with root %s, that a quorum of witnesses cosigned and the sources hold", base.Size(), base.Root())

@@ -62,7 +62,7 @@ type Evidence struct {
 	Witnesses, Mirrors []Answer
 	Cosigned           []Cosigned
 	Escrowed           []Escrowed
-	// Vouched are trees that the witnesses' retained checkpoints show to be witnessed. They bear only on the list of cuts.
+	// Vouched are trees that the witnesses' retained checkpoints show to be witnessed. They bear only on cuts.
 	Vouched []checkpoint.Tree
 	// Unread names the mirrors whose copies, and so whose notes, were not read.
 	Unread []string

@@ -263,14 +263,17 @@ func TestALaterReceiptDoesNotHideTheCutAtABackupsEnd(t *testing.T) {
 		ev := evidence().answer(25, later.grow("true", 5)).cosign(between, names(0, 25)).cosign(later, names(0, 25))
 		ev.MayGiveUp = true
 		listing, want := *ev, []Cut{{Tree: founding.tree()}, {Tree: backup.tree()}, {Tree: later.tree()}}
-		listing.Vouched = []checkpoint.Tree{backup.tree()} // as only the list of cuts is told
+		listing.Vouched = []checkpoint.Tree{backup.tree()}
 		if hasNote {
 			listing, want = *ev.cosign(backup, names(0, 25)), want[1:]
 		}
 		if cuts := Cuts(listing, pool); !slices.Equal(cuts, want) {
 			t.Errorf("with the backup's note %t, the cuts are %v, want %v", hasNote, cuts, want)
 		}
-		if h, err := CutAt(*ev, pool, backup.tree()); err != nil || !slices.Contains(h.Abandoned(), later.tree()) {
+		if _, err := CutAt(*ev, pool, backup.tree()); errors.Is(err, ErrUnwitnessed) == hasNote {
+			t.Errorf("with the backup's note %t, and no witness to vouch for it, its cut gives %v", hasNote, err)
+		}
+		if h, err := CutAt(listing, pool, backup.tree()); err != nil || !slices.Contains(h.Abandoned(), later.tree()) {
 			t.Errorf("with the backup's note %t, its cut gives %+v, %v", hasNote, h, err)
 		}
 		if risk := AtRisk(*ev, pool, backup.tree()); risk.First > backup.tree().Size {
@@ -325,7 +328,7 @@ func TestKnownIssueNoCutGoesBehindTheLatestRecord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueABranchInAHoleIsOfferedAsACut(t *testing.T) {
+func TestABranchInAHoleIsNoCut(t *testing.T) {
 	backup := founding.grow("true", 3)
 	junk, later := backup.grow("junk", 2), backup.grow("true", 11)
 	liar := stitch.NewSparse("liar")
@@ -338,6 +341,9 @@ func TestKnownIssueABranchInAHoleIsOfferedAsACut(t *testing.T) {
 		t.Fatalf("the cuts are %v, want the backup's among them, and none marked", cuts)
 	}
 	if slices.Contains(cuts, Cut{Tree: junk.tree()}) {
-		t.Skip("known issue: one mirror's branch is offered like a backup, beside a later note")
+		t.Error("one mirror's branch is offered like a backup, beside a later note")
+	}
+	if _, err := CutAt(*ev, pool, junk.tree()); !errors.Is(err, ErrUnwitnessed) {
+		t.Errorf("a cut at that branch gives %v", err)
 	}
 }

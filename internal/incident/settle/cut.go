@@ -31,8 +31,8 @@ func ParseCut(text string) (t checkpoint.Tree, err error) {
 
 // cut gives s the head at CutAt, or a refusal.
 func (q *Search) cut(s *Standing) {
-	ev, at := q.evidence(s), *q.CutAt
-	h, err := head.CutAt(ev, s.Copies.Pool, at)
+	at := *q.CutAt
+	h, err := q.cutAt(s, at)
 	if needless, ok := errors.AsType[*head.Needless](err); ok {
 		if s.Head = needless.Head; s.Head.Tree.Contains(at.Size, at.Root) {
 			q.Log.Printf("nothing is cut, since %v", err)

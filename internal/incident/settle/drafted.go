@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
@@ -48,7 +47,7 @@ func (q *Search) FaultsOfHead(s *Standing, record *trust.Record) (wrong []string
 		if s.Head.Excluded {
 			wrong = append(wrong, "cosigners whose answers it lacks prove that the end of its head was never saved, so have it drafted again")
 		}
-	} else if _, err := head.CutAt(q.evidence(s), s.Copies.Pool, record.Head); err != nil {
+	} else if _, err := q.cutAt(s, record.Head); err != nil {
 		wrong = append(wrong, fmt.Sprintf("it cuts the log, but here %v: run recover again with the same sources", err))
 	}
 	return wrong
@@ -62,7 +61,7 @@ func (q *Search) Outdated(ctx context.Context, record *trust.Record) (string, er
 		return "", ctx.Err() // the record's own audit says that its head is gone
 	}
 	if len(record.Abandoned) > 0 {
-		if _, err := head.CutAt(q.evidence(s), s.Copies.Pool, record.Head); err != nil {
+		if _, err := q.cutAt(s, record.Head); err != nil {
 			return err.Error(), ctx.Err()
 		}
 	}

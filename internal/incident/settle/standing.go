@@ -27,7 +27,7 @@ type Standing struct {
 
 	// Heard is what the cosigners of the newest epoch said.
 	Heard cosigners.Heard
-	// retained gives the witnesses' checkpoints, which only the list of cuts needs.
+	// retained gives the witnesses' checkpoints, which only cuts need.
 	retained retainedFunc
 	// pinned is the record that names the head, or nil.
 	pinned *trust.Record

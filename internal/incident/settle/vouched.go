@@ -3,6 +3,7 @@ package settle
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -34,7 +35,19 @@ func (q *Search) retainedBy(ctx context.Context, heard cosigners.Heard) retained
 }
 
 // cuts lists those that the trustees could name.
-func (q *Search) cuts(s *Standing) []head.Cut {
+func (q *Search) cuts(s *Standing) []head.Cut { return head.Cuts(q.vouchedEvidence(s), s.Copies.Pool) }
+
+// cutAt is head.CutAt. It waits for the witnesses' retained checkpoints only if the cut needs them.
+func (q *Search) cutAt(s *Standing, at checkpoint.Tree) (*head.Head, error) {
+	h, err := head.CutAt(q.evidence(s), s.Copies.Pool, at)
+	if errors.Is(err, head.ErrUnwitnessed) {
+		return head.CutAt(q.vouchedEvidence(s), s.Copies.Pool, at)
+	}
+	return h, err
+}
+
+// vouchedEvidence adds to the evidence, for each source, the longest part that the witnesses vouch for.
+func (q *Search) vouchedEvidence(s *Standing) head.Evidence {
 	ev := q.evidence(s)
 	enough := ev.Quorum
 	if ev.Escrow { // an honest witness cosigns only what a quorum has voted for
@@ -51,7 +64,7 @@ func (q *Search) cuts(s *Standing) []head.Cut {
 			ev.Vouched = append(ev.Vouched, agreed[enough-1])
 		}
 	}
-	return head.Cuts(ev, s.Copies.Pool)
+	return ev
 }
 
 // mayVouchForMore reports whether some outstanding witnesses could lengthen what enough of them agree with. agreed is longest first.
