@@ -163,7 +163,7 @@ func (p *plainReplay) applied(act *rules.Act, out *rules.Outcome, why *replay.Re
 	case *entry.Erase:
 		p.erasures = append(p.erasures, rules.Erasure(op, out.Order))
 	}
-	if parties := act.Op.Parties(); len(parties) > 0 && parties[0] == entry.Pool && !out.Order {
+	if parties := act.Op.Parties(); act.Op.Code() == entry.CodeEnrol || len(parties) > 0 && parties[0] == entry.Pool && !out.Order {
 		p.review = append(p.review, act.Index)
 	}
 	applied := telling{op: act.Op, act: act, ranked: p.txn.Meta().Version >= 3}

@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/internal/base/spill"
 )
 
-// A Reviewed is a change that was applied on the authority of the pool's contacts.
+// A Reviewed is an enrolment, or a change that was applied on the authority of the pool's contacts.
 // Transfers to the pool and the pool's records are not among those.
 type Reviewed struct {
 	Index  uint64

@@ -80,7 +80,7 @@ func (r *Result) save(w io.Writer, header, reference string, writeState func(io.
 
 // Logic is the version of all that an audit works out from a log. Raise it whenever a saved state, verdict,
 // remark or check of seals may differ from what this program would find. Work of another version is done again.
-const Logic = 3
+const Logic = 4
 
 // logicMark stands for Logic in a summary. Releases up to 0.11.0 had flags there, none above 1<<62.
 const logicMark = 1<<62 + Logic

@@ -25,6 +25,15 @@ func findingsOf(result *replay.Result) *Findings {
 	return f
 }
 
+func TestAnEnrolmentIsListedForReview(t *testing.T) {
+	var l incidenttest.Log
+	l.Enrol("SHELL", sig.KeyFromSeed([32]byte{2}))
+	f := findingsOf(l.Replay(t))
+	if c := f.Reviewed(uint64(len(l.Entries) - 1)); c == nil || f.Reviewable != 1 {
+		t.Errorf("the findings count %d changes to review, and list %+v", f.Reviewable, f.Review)
+	}
+}
+
 func TestLaterActionsOfTheRegistrarPushNoTheftOutOfReview(t *testing.T) {
 	testenv.Slow(t)
 	const room = 32 << 20

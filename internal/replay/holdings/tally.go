@@ -10,7 +10,7 @@ import (
 
 // A Tally is what a replay gathers in order, besides the state and the skips.
 type Tally struct {
-	// Reviewable counts the changes that were applied on the authority of the pool's
+	// Reviewable counts the enrolments, and the changes that were applied on the authority of the pool's
 	// contacts. Transfers to the pool and the pool's records are not among them.
 	Reviewable uint64
 	// Erasures are the marks of the valid Erase changes, in order.
@@ -54,16 +54,18 @@ func (t *Tally) add(w *Work, r *result) {
 	if op, ok := a.Op.(*entry.Erase); ok {
 		t.Erasures = append(t.Erasures, rules.Erasure(op, r.order))
 	}
-	if !r.order && isForPool(a.Op) {
+	if !r.order && isRegistrars(a.Op) {
 		w.Review = append(w.Review, a)
 		t.Reviewable++
 	}
 }
 
-// isForPool reports whether op acts for the pool, and not on a record.
-func isForPool(op entry.Op) bool {
+// isRegistrars reports whether op stands on the registrar's word: it enrols a holder, or acts for the pool and not on a record.
+func isRegistrars(op entry.Op) bool {
 	switch op := op.(type) {
-	case *entry.RecordOp, *entry.Enrol:
+	case *entry.Enrol:
+		return true
+	case *entry.RecordOp:
 		return false
 	case *entry.SetFields: // this is common, and Parties allocates
 		return op.Holder == entry.Pool

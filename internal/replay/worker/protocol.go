@@ -39,7 +39,7 @@ import (
 
 // The version in the paths covers the formats of entries and of package wire too, and replay.Logic.
 const (
-	prefix    = "/worker/v10/"
+	prefix    = "/worker/v11/"
 	helloPath = prefix + "hello" // answered with a greeting
 	pingPath  = prefix + "ping"
 	provePath = prefix + "prove" // takes a proofOrder
