@@ -71,9 +71,12 @@ func TestAFollowerThatIsKilledInAnAlarmKeepsItsLastTrueSeal(t *testing.T) {
 	for _, n := range s.Witnesses {
 		s.Check(s.Kill(n))
 	}
-	s.restart(s.first, unharmed)
-	if st := s.await(s.first, "serving", func(st api.Status) bool { return st.Serving }); st.Checkpoint != lastTrue {
-		t.Errorf("it serves %s, after %s", st.Checkpoint, lastTrue)
+	loseState := func(dir string) error { return os.Remove(archive.StatePath(dir)) }
+	for _, harm := range []func(string) error{unharmed, loseState} {
+		s.restart(s.first, harm)
+		if st := s.await(s.first, "serving", func(st api.Status) bool { return st.Serving }); st.Checkpoint != lastTrue {
+			t.Errorf("it serves %s, after %s", st.Checkpoint, lastTrue)
+		}
 	}
 }
 
@@ -97,20 +100,25 @@ func TestAFollowerThatIsKilledAfterARecoveryDoesNotServeWhatWasVoided(t *testing
 	// A loss of power spares only what is synced at once: the records, and the last checkpoint that was served.
 	shownPath := filepath.Join(s.first.Dir, "shown")
 	records, shown := archive.ReadRecords(s.first.Dir), site.Must(os.ReadFile(shownPath))
-	s.Check(oldDisk(s.first.Dir))
-	s.Check(archive.PutRecord(s.first.Dir, 2, records[1]))
-	s.Check(os.WriteFile(shownPath, shown, 0o644))
-	s.Check(s.Start(t.Context(), s.first))
-	looks := 0
-	s.await(s.first, "past its start", func(st api.Status) bool {
-		if st.Serving {
-			t.Fatalf("it serves %s, where the holder is %s", st.Checkpoint, s.HolderOf(s.clientOf(s.first), "10.200.0.1"))
+	for i, record := range [][]byte{records[1], []byte("damaged")} {
+		if i > 0 {
+			s.Check(s.Kill(s.first))
 		}
-		if st.Checked != nil {
-			looks++
-		}
-		return looks == 100
-	})
+		s.Check(oldDisk(s.first.Dir))
+		s.Check(archive.PutRecord(s.first.Dir, 2, record))
+		s.Check(os.WriteFile(shownPath, shown, 0o644))
+		s.Check(s.Start(t.Context(), s.first))
+		looks := 0
+		s.await(s.first, "past its start", func(st api.Status) bool {
+			if st.Serving {
+				t.Fatalf("with the record %.7q, it serves %s", record, st.Checkpoint)
+			}
+			if st.Checked != nil {
+				looks++
+			}
+			return looks == 100
+		})
+	}
 	s.startUpstreams()
 	s.Check(s.Start(t.Context(), s.second))
 	s.awaitCurrent()

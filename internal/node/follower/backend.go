@@ -91,7 +91,7 @@ func (b *backend) feedState() (*state.State, feeds.Source) {
 		return nil, feeds.Source{}
 	}
 	s := b.standing.Load()
-	return s.legitimate.state, feeds.Source{Checkpoint: s.legitimate.number, Cosigned: s.legitimate.time, Unsealed: s.alarm != nil}
+	return s.legitimate.state, feeds.Source{Checkpoint: s.legitimate.number, Cosigned: s.legitimate.time, Unsealed: s.alarm != nil, CutOff: b.upstreams.areCutOff()}
 }
 
 // Stalled implements server.Reader.
@@ -183,7 +183,9 @@ func (b *backend) keepCurrent(ctx context.Context) {
 		is = is && !b.feeds.IsAhead()
 		if s.alarm != nil && !best.recoveredSince(s.legitimate.cosigned) {
 			// No newer checkpoint would change its answers. A floor past the alarm was never served, and the last true seal was stored before it.
-			is = (was || !b.seeking.Load()) && (s.alarm.Index < b.floor.Size || !s.sealed.number.Less(b.floor))
+			// But a floor in a later epoch may follow a recovery.
+			pastAlarm := s.alarm.Index < b.floor.Size && b.floor.Epoch <= s.legitimate.number.Epoch
+			is = (was || !b.seeking.Load()) && (pastAlarm || !s.sealed.number.Less(b.floor))
 		}
 		b.answering.Store(is)
 		if is && !was {

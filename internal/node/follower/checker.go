@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/node/server/logindex"
@@ -48,7 +47,7 @@ type checker struct {
 	log       *slog.Logger
 
 	// shown is the newest checkpoint that readers may have seen, in this run or an earlier one.
-	shown cosigned
+	shown floor
 	// peers are the upstreams that the archive knows.
 	peers []string
 	// seekAt, unless zero, is when to look for a later true seal before the alarm.
@@ -62,13 +61,11 @@ func (c *checker) resume(ctx context.Context) {
 		return
 	}
 	// The stored state may be older than a recovery that was served. It is then only where the replay begins, and reach raises any later alarm.
-	if !c.shown.recoveredSince(c.sealed.cosigned) {
+	if !c.shown.verifiedBy(c.archive.Chain()).recoveredSince(c.sealed.cosigned) {
 		c.raise(c.disk.storedAlarm(c.sealed.chain))
 	}
-	if note, err := checkpoint.Parse(c.archive.Checkpoint()); err == nil {
-		if stored, err := verified(c.archive.Chain(), note); err == nil && stored.newer(c.sealed.cosigned) && c.holds(note.Tree) {
-			_ = c.take(ctx, &offer{cosigned: stored}) // the next offer leads over the same entries
-		}
+	if stored := c.disk.lastSealed(); stored.newer(c.sealed.cosigned) && c.holds(stored.note.Tree) {
+		_ = c.take(ctx, &offer{cosigned: stored}) // the next offer leads over the same entries
 	}
 	c.publish()
 }
@@ -169,7 +166,12 @@ func (c *checker) seekTrueSeal(ctx context.Context) {
 	defer c.publish()
 	c.seekAt = time.Time{}
 	chain := c.legitimate.chain
-	p := position{cosigned: c.upstreams.lastRetained(ctx, chain, max(c.sealed.number.Size, findings.LatestRecoverySize(chain))+1, c.alarm.Index)}
+	low, high := max(c.sealed.number.Size, findings.LatestRecoverySize(chain))+1, c.alarm.Index
+	p := position{cosigned: c.upstreams.lastRetained(ctx, chain, low, high)}
+	// The cosigners keep only some checkpoints, and an earlier run may have served a later one.
+	if served := c.disk.lastSealed(); served.newer(p.cosigned) && low <= served.number.Size && served.number.Size <= high {
+		p.cosigned = served
+	}
 	var alarm *findings.Alarm
 	var err error
 	switch r := (replayer{c.archive}); {

@@ -41,7 +41,11 @@ func (u *upstreams) survey(ctx context.Context) {
 	u.mu.Lock()
 	chain, best, heard := u.lead, u.best.number, gate.Survey{}
 	u.mu.Unlock()
+	asked := time.Now()
 	found, err := u.askWitnesses(ctx, chain, heard)
+	if err == nil {
+		u.noteWitnessed(checkpoint.Number{Epoch: found.Chain.Current().Number, Size: found.Newest.Size}, asked)
+	}
 	askingMirrors, cancel := context.WithTimeout(ctx, mirrorsPatience)
 	defer cancel()
 	size := cosigners.Saved(askingMirrors, u.cosigners, found.Chain, heard, best.Size)
@@ -131,6 +135,27 @@ func (u *upstreams) seemCurrent() bool {
 	checked := u.surveyed || u.best.isFresh()
 	u.mu.Unlock()
 	return checked && !u.areBehind()
+}
+
+func (u *upstreams) noteWitnessed(newest checkpoint.Number, asked time.Time) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.witnessed, u.witnessedAt = newest, asked
+}
+
+// cutOffAfter has room for checkpoints to stop coming, and for a survey after that.
+const cutOffAfter = 10 * time.Second
+
+// areCutOff reports whether nothing recent shows that the upstreams' newest checkpoint is the registry's: neither
+// its cosignatures, nor a quorum of witnesses. The witnesses tell a registry whose writes have stopped from a lost link.
+func (u *upstreams) areCutOff() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !u.best.number.Less(u.witnessed) {
+		u.caughtUpAt = u.witnessedAt
+	}
+	// The wall clock goes on while the machine is suspended.
+	return time.Since(u.best.time).Abs() > cutOffAfter && time.Since(u.caughtUpAt.Round(0)).Abs() > cutOffAfter
 }
 
 // fenceOf returns the trustees' order that closed an epoch, if one is known.

@@ -114,11 +114,7 @@ func follow(ctx context.Context, c *checker, up *upstreams, startFrom string) {
 	}
 	for complained := (time.Time{}); ctx.Err() == nil; {
 		c.seekTrueSeal(ctx)
-		o := up.next(ctx, c.legitimate.cosigned)
-		// What readers were last shown comes first, since a later checkpoint may seal nothing true. The mirrors hold its entries, unless a recovery gave them up.
-		if c.legitimate.number.Less(c.shown.number) && (o == nil || !o.recoveredSince(c.shown)) {
-			o = &offer{cosigned: c.shown}
-		}
+		o := c.shownOr(up.next(ctx, c.legitimate.cosigned))
 		if o == nil {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -17,7 +18,9 @@ import (
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
+	"meridian.example/cadastre/internal/registry/feeds"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
@@ -56,6 +59,7 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 		status := gate.Status{Epoch: 1, Ready: true}
 		for _, size := range o.cosigned {
 			status.Recent = append(status.Recent, checkpoint.Tree{Size: size})
+			status.LogSignature, _ = epoch.CheckLog(trusttest.Sign(epoch, checkpoint.Tree{Size: size}))
 		}
 		nonce, _ := entry.ParseHash(q.URL.Query().Get("nonce"))
 		status.Signature = trusttest.Key(host).Sign(status.Digest(o.chain.ID(), nonce))
@@ -66,20 +70,29 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body))}, nil
 }
 
-// silences returns how long a follower's upstreams do not seem current, at most a minute: after a start, and after each of some pauses.
-func (o outage) silences(t *testing.T) (all []time.Duration) {
-	o.chain = trusttest.Found(t, trusttest.Founding(4, 3, 0))
+func outageChain(t *testing.T) *trust.Chain {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 0))
 	addresses := trust.Addresses{Cosigners: map[string]string{}}
-	for _, w := range o.chain.Current().Config.Witnesses.Members {
+	for _, w := range chain.Current().Config.Witnesses.Members {
 		addresses.Cosigners[w.Name] = "http://" + w.Name
 	}
-	o.chain = o.chain.WithAddresses(addresses)
+	return chain.WithAddresses(addresses)
+}
+
+func startUpstreams(t *testing.T, chain *trust.Chain, network http.RoundTripper) *upstreams {
+	web := &http.Client{Transport: network}
+	cfg := Config{Trust: chain, From: []string{"http://stale", "http://other"}, Logger: slog.New(slog.DiscardHandler)}
+	u := newUpstreams(cfg, chain, web, cosign.NewClientOver(web))
+	go u.keepPolling(t.Context())
+	go u.keepSurveying(t.Context())
+	return u
+}
+
+// silences returns how long a follower's upstreams do not seem current, at most a minute: after a start, and after each of some pauses.
+func (o outage) silences(t *testing.T) (all []time.Duration) {
+	o.chain = outageChain(t)
 	synctest.Test(t, func(t *testing.T) {
-		web := &http.Client{Transport: o}
-		cfg := Config{Trust: o.chain, From: []string{"http://stale", "http://other"}, Logger: slog.New(slog.DiscardHandler)}
-		u := newUpstreams(cfg, o.chain, web, cosign.NewClientOver(web))
-		go u.keepPolling(t.Context())
-		go u.keepSurveying(t.Context())
+		u := startUpstreams(t, o.chain, o)
 		for pause := range 10 {
 			began := time.Now()
 			for time.Since(began) < time.Minute && (!u.heardEnough() || !u.seemCurrent()) {
@@ -116,8 +129,53 @@ func TestSlowWitnessesStillKeepAFollowerFromAnOldCheckpoint(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAFollowerThatStartsWaitsForWitnessesThatHang(t *testing.T) {
-	if silences := (outage{witnesses: hangs}).silences(t); silences[0] > farLag {
-		t.Skipf("known issue: it is silent for %v", silences[0])
+// Witnesses that hang may only be slow, and about to show later rounds.
+func TestAFollowerThatStartsAnswersNothingWhileItWaitsForWitnessesThatHang(t *testing.T) {
+	if silence := (outage{witnesses: hangs}).silences(t)[0]; silence < callLimit || silence > callLimit+surveyEvery+pollEvery {
+		t.Errorf("it is silent for %v", silence)
 	}
+}
+
+func TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*outage)
+		gives  bool
+	}{
+		"writes have only stopped":      {func(*outage) {}, true},
+		"the witnesses refuse":          {func(o *outage) { o.witnesses = refuses }, false},
+		"the witnesses hang":            {func(o *outage) { o.witnesses = hangs }, false},
+		"one round reaches no upstream": {func(o *outage) { o.cosigned = []uint64{10, 11} }, false},
+		"two rounds reach no upstream":  {func(o *outage) { o.cosigned = []uint64{10, 11, 12} }, false},
+	} {
+		sound := outage{chain: outageChain(t), cosigned: []uint64{9, 10}}
+		changed := sound
+		c.change(&changed)
+		synctest.Test(t, func(t *testing.T) {
+			var network changingNetwork
+			network.Store(&sound)
+			u := startUpstreams(t, sound.chain, &network)
+			b, live := &backend{upstreams: u, log: u.log}, new(feeds.Live)
+			best := cosigned{new(checkpoint.Signed), checkpoint.Number{Epoch: 1, Size: 10}, time.Now().Add(-time.Hour), sound.chain}
+			b.standing.Store(&standing{legitimate: position{best, state.Empty()}})
+			go b.keepCurrent(t.Context())
+			go live.Run(t.Context(), b.feedState, u.log)
+			time.Sleep(farLag)
+			for _, step := range []struct {
+				network *outage
+				after   time.Duration
+				gives   bool
+			}{{&sound, time.Minute, true}, {&changed, cutOffAfter + time.Second, c.gives}, {&sound, time.Minute, true}} {
+				network.Store(step.network)
+				if time.Sleep(step.after); (live.Current() != nil) != step.gives {
+					t.Errorf("%s: it gives filters: %v", name, !step.gives)
+				}
+			}
+		})
+	}
+}
+
+type changingNetwork struct{ atomic.Pointer[outage] }
+
+func (n *changingNetwork) RoundTrip(q *http.Request) (*http.Response, error) {
+	return n.Load().RoundTrip(q)
 }

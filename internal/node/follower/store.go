@@ -112,6 +112,14 @@ func (d *store) read() (position, error) {
 	return position{at, s}, nil
 }
 
+// lastSealed returns the sealed checkpoint that was last stored, or none. It may be later than the stored state.
+func (d *store) lastSealed() (c cosigned) {
+	if note, err := checkpoint.Parse(d.archive.Checkpoint()); err == nil {
+		c, _ = verified(d.archive.Chain(), note)
+	}
+	return c
+}
+
 // storedAlarm returns the first alarm raised here that holds answers, and that no recovery in chain has dealt with.
 func (d *store) storedAlarm(chain *trust.Chain) (first *findings.Alarm) {
 	all, err := findings.ReadAlarms(d.archive.Dir, chain)

@@ -96,6 +96,11 @@ type upstreams struct {
 	surveyed bool
 	// openEpoch, unless zero, is the epoch that a quorum of witnesses has since shown to be the newest, with no fence.
 	openEpoch uint64
+	// No fully cosigned checkpoint was later than witnessed at witnessedAt, as a quorum of witnesses showed.
+	witnessed   checkpoint.Number
+	witnessedAt time.Time
+	// caughtUpAt is the last witnessedAt whose checkpoint the upstreams have shown too.
+	caughtUpAt time.Time
 	// improved is closed when best changes.
 	improved   chan struct{}
 	improvedAt time.Time

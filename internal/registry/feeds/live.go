@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -72,12 +73,20 @@ func (l *Live) Problem(now time.Time) string {
 	return "writing these feeds fails or hangs, so they are out of date: " + strings.Join(late, ", ")
 }
 
-// Current returns the newest feed, or nil while there is no current state.
+var errCutOff = errors.New("neither a fresh checkpoint nor a quorum of witnesses shows that the follower is current: check its links to them and its upstreams")
+
+// Current returns the feed to give filters from, or nil while there is no current state. Unlike
+// a file or a WHOIS answer, a filter names no checkpoint, so its reader cannot tell that it is old.
 func (l *Live) Current() *Feed {
 	if taken := l.taken.Load(); taken == nil || HasLapsed(*taken) {
 		return nil
 	}
-	return l.current.Load()
+	feed := l.current.Load()
+	if feed != nil && feed.CutOff {
+		l.NoteWithheld(errCutOff)
+		return nil
+	}
+	return feed
 }
 
 // HasLapsed reports whether what was current at a time may no longer be taken for that.

@@ -6,6 +6,7 @@ package feeds
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
@@ -23,10 +24,14 @@ type Source struct {
 	Cosigned   time.Time
 	// Unsealed is set during an intrusion, when the state is the legitimate one and the checkpoint seals another.
 	Unsealed bool
+	// CutOff is set while nothing shows that the registry has not moved on.
+	CutOff bool
 }
 
 // Options say what feeds have beside what holders signed.
 type Options struct {
+	// Registry is the registry's name, which stands where a validator names the trust anchor.
+	Registry string
 	// PoolAS0 adds a route from AS0 for the free pool, so that routers call any announcement of it invalid.
 	PoolAS0 bool
 	// NameServers are those of the registry's own zones. The first is the primary.
@@ -76,7 +81,8 @@ func (f Feed) WriteVRP(w io.Writer) (int, error) {
 	// StayRTR stops serving a file whose buildtime is a day old, so a feed that is cut off does not last for ever.
 	fmt.Fprintf(out, `{"metadata":{"buildtime":%q,"generated":%d,"checkpoint":%q,"sealed":%t},`+"\n"+`"roas":[`,
 		f.Cosigned.UTC().Format(time.RFC3339), f.Cosigned.Unix(), f.Checkpoint, !f.Unsealed)
-	count := f.writeOrigins(out, "maxLength", "")
+	anchor, _ := json.Marshal(f.Registry) // which cannot fail for a string
+	count := f.writeOrigins(out, "maxLength", `,"ta":`+string(anchor))
 	fmt.Fprint(out, "\n],\n\"aspas\":[")
 	comma := ""
 	f.customers.Scan(func(d routes.Data) bool {
