@@ -136,7 +136,11 @@ func (f file) unlock(path string) (*sig.PrivateKey, error) {
 	}
 	var key *sig.PrivateKey
 	raw, err := withPassphrase(path, func(passphrase []byte) (any, error) {
-		return ssh.ParseRawPrivateKeyWithPassphrase(f.locked, passphrase)
+		raw, err := ssh.ParseRawPrivateKeyWithPassphrase(f.locked, passphrase)
+		if err != nil { // the library knows fewer ciphers than OpenSSH
+			err = fmt.Errorf("%w: rewrite the file with `ssh-keygen -p -Z aes256-ctr -f FILE`, which keeps the key", err)
+		}
+		return raw, err
 	})
 	if err == nil {
 		key, err = privateOf(raw)

@@ -3,6 +3,7 @@ package keyfile
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/term"
 
@@ -10,10 +11,12 @@ import (
 )
 
 // New makes a key in a file that must not exist. Unless plain is set, it is put under the passphrase that
-// PassphraseVariable gives. Only a person is asked for one, so that a script which reads the public key is never held up.
+// PassphraseVariable gives. Without that it asks, if it runs at a terminal.
+// It says on standard error if the key has no passphrase.
 func New(path string, plain bool) (sig.PublicKey, error) {
 	key := sig.GenerateKey()
-	atTerminal := term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stdout.Fd()))
+	// A person may redirect any stream, most often to keep the public key.
+	atTerminal := slices.ContainsFunc([]*os.File{os.Stdin, os.Stdout, os.Stderr}, func(f *os.File) bool { return term.IsTerminal(int(f.Fd())) })
 	_, absent := os.Lstat(path) // if it exists, the write refuses
 	var text []byte
 	if !plain && absent != nil && (atTerminal || os.Getenv(PassphraseVariable) != "") {
@@ -22,10 +25,14 @@ func New(path string, plain bool) (sig.PublicKey, error) {
 			return sig.PublicKey{}, err
 		}
 	}
-	if text == nil {
-		return key.Public(), sig.WriteKeyFile(path, key)
+	if text != nil {
+		return key.Public(), sig.WriteKeyText(path, text)
 	}
-	return key.Public(), sig.WriteKeyText(path, text)
+	if err := sig.WriteKeyFile(path, key); err != nil {
+		return sig.PublicKey{}, err
+	}
+	fmt.Fprintf(os.Stderr, "The key %q has no passphrase, so whoever reads the file can sign. `cadastre key protect` adds one.\n", path)
+	return key.Public(), nil
 }
 
 // LockUnderNew is Lock with a NewPassphrase. It returns nil if the person gives none.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -18,7 +19,11 @@ import (
 // atTerminal runs cadastre, and types an answer at each prompt.
 func (p *person) atTerminal(status int, args []string, answers ...string) string {
 	p.Helper()
-	cmd := p.command(site.Program, args...)
+	return p.converse(p.command(site.Program, args...), status, answers...)
+}
+
+func (p *person) converse(cmd *exec.Cmd, status int, answers ...string) string {
+	p.Helper()
 	terminal := site.Must(pty.Start(cmd))
 	defer terminal.Close()
 	screen, shown := bufio.NewReader(terminal), ""
@@ -29,7 +34,7 @@ func (p *person) atTerminal(status int, args []string, answers ...string) string
 	rest, _ := io.ReadAll(screen) // which fails once the program has gone
 	_ = cmd.Wait()
 	if shown += string(rest); cmd.ProcessState.ExitCode() != status || strings.Contains(shown, "sésame") {
-		p.Fatalf("%v: status %d, want %d and no echo:\n%s", args, cmd.ProcessState.ExitCode(), status, shown)
+		p.Fatalf("%v: status %d, want %d and no echo:\n%s", cmd.Args, cmd.ProcessState.ExitCode(), status, shown)
 	}
 	return shown
 }
@@ -76,4 +81,39 @@ func TestProtectingAKeyKeepsIt(t *testing.T) {
 	p.write("passphrase", []byte("\ufeffthird sésame\r\n"))
 	p.run(0, "", site.Program, backup...)
 	p.run(1, "private key", site.Program, "lookup", "meta:", "--trust", s.Trust, "--save", "key")
+}
+
+func TestAPersonIsAskedForAPassphraseWhereverThePublicKeyGoes(t *testing.T) {
+	t.Parallel()
+	p := newPerson(t)
+	for name, script := range map[string]string{
+		"file": `"$0" key new file > file.pub`, "variable": `KEY=$("$0" key new variable)`,
+		"both": `"$0" key new both > both.pub 2>&1`, "loop": `"$0" key new loop < /dev/null`,
+	} {
+		if p.converse(p.command("sh", "-c", script, site.Program), 0, "open sésame", "open sésame"); p.isPlain(name) {
+			t.Errorf("%s writes a plain key", script)
+		}
+	}
+}
+
+func TestNoKeyIsWrittenPlainInSilence(t *testing.T) {
+	t.Parallel()
+	p := newPerson(t)
+	p.run(0, `"script" has no passphrase`, site.Program, "key", "new", "script")
+	p.run(0, `"flag" has no passphrase`, site.Program, "key", "new", "flag", "--plain")
+	if public := site.Must(p.command(site.Program, "key", "new", "piped").Output()); len(public) != 65 {
+		t.Errorf("a script reads %q", public)
+	}
+}
+
+func TestAKeyUnderAnotherCipherIsRefusedWithAWayOn(t *testing.T) {
+	t.Parallel()
+	p := newPerson(t)
+	p.env = append(p.env, "CADASTRE_PASSPHRASE_FILE="+p.write("passphrase", []byte("open sésame\n")))
+	for _, cipher := range []string{"aes256-gcm@openssh.com", "chacha20-poly1305@openssh.com", "aes128-ctr"} {
+		p.run(0, "", "ssh-keygen", "-t", "ed25519", "-N", "open sésame", "-Z", cipher, "-f", cipher)
+		p.run(1, "ssh-keygen -p -Z aes256-ctr", site.Program, "key", "protect", cipher)
+		p.run(0, "", "ssh-keygen", "-p", "-Z", "aes256-ctr", "-P", "open sésame", "-N", "open sésame", "-f", cipher)
+		p.run(0, "", site.Program, "key", "protect", cipher)
+	}
 }
