@@ -35,6 +35,7 @@ func (f *liveFeedFlags) open(public *publicFlags, registry string) (*feeds.Live,
 	if err != nil || f.dir == "" && public.whois == "" {
 		return nil, err
 	}
+	options.Registry = registry
 	live := &feeds.Live{Dir: f.dir, Zones: zones, Options: options}
 	public.irr = irr.Dialect(registry, live.Current, live.NoteWithheld)
 	return live, nil

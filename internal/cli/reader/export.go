@@ -59,6 +59,8 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 		return err
 	case len(zones) > 1 || len(zones) > 0 && format.Name != "zone":
 		return errors.New("--zone names the one zone that --format zone writes")
+	case len(zones) > 0 && flags.out == "":
+		return errors.New("a whole zone's serial must follow that of the file that it replaces, so name that file with --out")
 	case options.PoolAS0 && format.Name != "vrp" && format.Name != "slurm":
 		return errors.New("--as0 goes with --format vrp or slurm")
 	}

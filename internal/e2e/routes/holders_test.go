@@ -31,7 +31,7 @@ func TestAHolderIsToldWhatAChangeWouldEnd(t *testing.T) {
 	s.Expect(s.run("change show sale"), "warning   it ends route 10.1.0.0/16")
 	s.run("change submit sale", "--key", s.Keys.Registrars[0])
 	s.run("transfer 10.1.128.0/17 --to VICTIM --key victim.key --key other.key", "--key", s.Keys.Registrars[0])
-	s.Expect(s.run("export --format vrp"), `\{"prefix":"10.1.5.0/24","maxLength":24,"asn":64500\}`, "!10.1.0.0/16")
+	s.Expect(s.run("export --format vrp"), `\{"prefix":"10.1.5.0/24","maxLength":24,"asn":64500,"ta":"[^"]+"\}`, "!10.1.0.0/16")
 	s.run("route add 10.1.0.0/16 AS64499 --key victim.key")
 	s.run("route remove 10.1.5.0/24 AS64500 --key victim.key")
 	s.Expect(s.run("lookup 10.1.5.9"), "netname: OURS", "route 10.1.0.0/16 AS64499", "!AS64496", "!10.1.5.0/24")
@@ -88,6 +88,7 @@ func TestBgpq4ExpandsASetOfAnySize(t *testing.T) {
 			t.Errorf("the proof for %s has %d bytes", query, len(s.read("proof")))
 		}
 	}
+	s.run("route as-set remove AS64496:AS-VICTIM AS-ELSEWHERE --key victim.key") // another registry's, with which there is no filter
 	s.run("route add 2001:db8::/32 AS64496 --key victim.key")
 	s.run("route add 10.1.0.0/16 AS64496 --key victim.key")
 
@@ -97,7 +98,7 @@ func TestBgpq4ExpandsASetOfAnySize(t *testing.T) {
 	// A follower that is starved of time closes the connection, so each answer is waited for.
 	for args, want := range map[string]string{
 		"AS64496": "10.1.0.0/16\n", "-6 AS64496": "2001:db8::/32", "-6 AS-VICTIM": "2001:db8::/32", "-j -t AS-VICTIM": "4200099999", "AS64511:AS-LARGE": "10.2.0.0/16",
-		"-A AS-VICTIM": "10.1.0.0/16\nip prefix-list NN permit 10.2.0.0/16\n", "-S RIPE,RADB -L 1 AS-VICTIM": "10.1.0.0/16",
+		"-A AS-VICTIM": "10.1.0.0/16\nip prefix-list NN permit 10.2.0.0/16\n", "-L 1 AS-VICTIM": "10.1.0.0/16",
 	} {
 		s.await(want, func() string { return bgpq4(args) })
 	}
@@ -149,4 +150,13 @@ func TestCommandsStillWorkUnderVersion4(t *testing.T) {
 	page := s.firstPage(set)
 	s.run("route as-set replace --key victim.key "+set, "AS1")
 	s.Expect(s.run("lookup --json", page), "!as-set-page")
+}
+
+func TestCompareFailsOnProvidersThatNoHolderSigned(t *testing.T) {
+	s := newScene(t)
+	s.run("route providers AS64496 AS64500 --key victim.key")
+	s.run("export --format vrp --out own.json")
+	s.Expect(s.run("route compare own.json"), "Compared 1 of 1 published lists of providers: 0 unsigned")
+	s.write("rpki.json", `{"roas":[],"aspas":[{"customer":"AS64496","providers":["AS64666"]}]}`)
+	s.refused("route compare rpki.json", "providers of AS64496: AS64666, where VICTIM signed AS64500")
 }

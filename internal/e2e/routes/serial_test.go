@@ -13,6 +13,7 @@ import (
 
 func TestAnExportOverAZoneRaisesItsSerialForNewNameServers(t *testing.T) {
 	s := newScene(t)
+	s.refused("export --format zone --zone 10.in-addr.arpa --zone-ns a.example", "--out")
 	for _, name := range []string{"ten.zone", "ten.zone.gz"} {
 		serial := func(server string) int {
 			s.run("export --format zone --zone 10.in-addr.arpa --out", name, "--zone-ns", server)

@@ -45,6 +45,7 @@ func ParseFormat(name string, differences bool) (Format, error) {
 }
 
 func (v View) feed() feeds.Feed {
+	v.Feeds.Registry = v.Registry
 	return feeds.Feed{Index: feeds.NewIndex(v.State), Source: feeds.Source{Checkpoint: v.Checkpoint, Cosigned: v.Time}, Options: v.Feeds}
 }
 

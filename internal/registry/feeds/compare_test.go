@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -58,6 +59,35 @@ func TestRoutesOfNumbersThatLeftTheRegistryAreNotCompared(t *testing.T) {
 		route, _ := routes.NewRoute(block(prefix), 64511, 0)
 		if unsigned, compared := Compare(w.State, []routes.Route{route}); len(unsigned) != want || compared != want {
 			t.Errorf("%s: %v of %d are unsigned, want %d of %[4]d", prefix, unsigned, compared, want)
+		}
+	}
+}
+
+func TestPublishedProvidersThatNoHolderSignedAreListed(t *testing.T) {
+	w := newWorld("AS1-AS3")
+	w.apply(w.create(1, block("AS1"), routes.FieldProviders, "AS10 AS11"), w.create(1, block("AS3"), routes.FieldProviders, "AS0"))
+	for aspas, want := range map[string]string{
+		`"aspas":[{"customer_asid":1,"providers":[11,10]},{"customer_asid":4,"providers":[666]}]`:                                 "",
+		`"aspas":[{"customer":"AS1","providers":["AS10"]},{"customer":"AS1","providers":["AS11"]},{"customer":3,"providers":[]}]`: "",
+		`"aspas":[{"customer":"AS1","providers":["AS10","AS11"]},{"customer":"AS1","providers":["AS666"]}]`:                       "AS1 [AS10 AS11 AS666]",
+		`"aspas":[{"customer_asid":1,"providers":[10]}]`:                                                                          "AS1 [AS10]",
+		`"aspas":[{"customer_asid":2,"providers":[0]}]`:                                                                           "AS2 [AS0]",
+		`"provider_authorizations":{"ipv4":[],"ipv6":[{"customer_asid":3,"providers":[666]}]}`:                                    "AS3 [AS666]",
+		`"aspas":[{"client":1,"providers":[666]}]`:                                                                                "refused",
+		`"aspas":[{"customer":1,"provider_set":[666]}]`:                                                                           "refused",
+		`"aspas":[{"customer":1,"providers":[{"asid":666}]}]`:                                                                     "refused",
+	} {
+		got := ""
+		published, err := ParseVRP([]byte(`{"roas":[],` + aspas + `}`))
+		if err != nil {
+			got = "refused"
+		}
+		unsigned, _ := CompareProviders(w.State, published.Providers)
+		for _, u := range unsigned {
+			got += fmt.Sprint(u.Customer, " ", u.Providers)
+		}
+		if got != want {
+			t.Errorf("%s: got %q, want %q (%v)", aspas, got, want, err)
 		}
 	}
 }

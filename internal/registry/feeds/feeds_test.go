@@ -1,6 +1,8 @@
 package feeds
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -63,7 +65,7 @@ func routesIn(t testing.TB, f Feed) []routes.Route {
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, &file)
 	}
-	return list
+	return list.Routes
 }
 
 func TestAFeedHasARouteFromItsSigningUntilAnyOfItsNumbersMove(t *testing.T) {
@@ -163,25 +165,42 @@ func TestThePoolIsPublishedAsAS0AndOnlyUnsignedRoutesAreListed(t *testing.T) {
 	}
 	more, err := ParseVRP([]byte(`{"roas":[{"asn":"AS1","prefix":"10.0.16.0/20"},{"asn":"AS1","prefix":"10.0.0.0/16","maxLength":24},
 		{"asn":2,"prefix":"10.1.0.0/24"},{"asn":0,"prefix":"10.0.0.0/8"},{"asn":2,"prefix":"192.0.2.0/24"}]}`))
-	if unsigned, _ := Compare(w.State, append(got, more...)); err != nil || fmt.Sprint(unsigned) != "[route 10.0.0.0/8 AS0 route 10.0.0.0/16 AS1 max-length 24 route 10.1.0.0/24 AS2]" {
+	if unsigned, _ := Compare(w.State, append(got, more.Routes...)); err != nil || fmt.Sprint(unsigned) != "[route 10.0.0.0/8 AS0 route 10.0.0.0/16 AS1 max-length 24 route 10.1.0.0/24 AS2]" {
 		t.Errorf("got %v, %v", unsigned, err)
 	}
 }
 
 func TestAValidatorsFileMayBeginWithAByteOrderMark(t *testing.T) {
-	if list, err := ParseVRP([]byte("\ufeff" + `{"roas":[{"asn":1,"prefix":"10.0.0.0/16"}]}` + "\r\n")); len(list) != 1 {
+	if list, err := ParseVRP([]byte("\ufeff" + `{"roas":[{"asn":1,"prefix":"10.0.0.0/16"}]}` + "\r\n")); len(list.Routes) != 1 {
 		t.Errorf("got %v, %v", list, err)
 	}
 }
 
 func FuzzParseVRP(f *testing.F) {
 	f.Add(`{"roas":[{"asn":"AS1","prefix":"10.0.0.0/16","maxLength":24},{"asn":1}]}`)
+	f.Add(`{"roas":[],"aspas":[{"customer":"AS1","providers":[2,"AS3"]}],"provider_authorizations":{"ipv4":[{"customer_asid":1,"providers":[]}]}}`)
 	f.Fuzz(func(t *testing.T, file string) {
 		list, _ := ParseVRP([]byte(file))
-		for _, r := range list {
+		for customer, providers := range list.Providers {
+			if len(providers) == 0 || !slices.IsSorted(providers) {
+				t.Errorf("%s has %v", customer, providers)
+			}
+		}
+		for _, r := range list.Routes {
 			if !r.Prefix.IsValid() || int(r.MaxLength) < r.Prefix.Bits() {
 				t.Errorf("got %v", r)
 			}
 		}
 	})
+}
+
+func TestEachRouteOfAFeedNamesATrustAnchor(t *testing.T) {
+	w, name := newWorld("10.0.0.0/16"), `a "registry"`
+	w.apply(w.create(1, block("10.0.0.0/16"), "route-as1", "max-length 20"), &entry.AddNumbers{Range: block("10.1.0.0/16")})
+	var file bytes.Buffer
+	_, _ = Feed{Index: NewIndex(w.State), Options: Options{Registry: name, PoolAS0: true}}.WriteVRP(&file)
+	var parsed struct{ ROAs []struct{ TA string } }
+	if err := json.Unmarshal(file.Bytes(), &parsed); err != nil || len(parsed.ROAs) != 2 || parsed.ROAs[0].TA != name || parsed.ROAs[1].TA != name {
+		t.Errorf("%v:\n%s", err, &file)
+	}
 }

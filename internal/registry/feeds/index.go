@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
 
@@ -135,4 +136,30 @@ func (x *Index) Members(name string) ([]string, error) {
 		return false
 	})
 	return inforce.Members(x.state, name)
+}
+
+// CouldHaveSet reports whether a set's name begins with one of this registry's AS numbers. If so, and
+// the set is not here, it is nowhere. Any other name may be that of another registry's set.
+func (x *Index) CouldHaveSet(name string) bool {
+	_, owner, err := routes.ParseSetName(name)
+	if err != nil {
+		return false
+	}
+	_, found := firstHoldingHere(x.state, owner.Range())
+	return found
+}
+
+// firstHoldingHere returns the first holding of some numbers that has not left for another registry.
+func firstHoldingHere(s *state.State, numbers number.Range) (rules.Holding, bool) {
+	for holding := range s.EachHolding(numbers) {
+		if isHere(s, holding) {
+			return holding, true
+		}
+	}
+	return rules.Holding{}, false
+}
+
+func isHere(s *state.State, holding rules.Holding) bool {
+	holder, _ := s.Holder(holding.Holder)
+	return holding.Holder == entry.Pool || holder.OtherRegistry() == ""
 }

@@ -22,13 +22,15 @@ const (
 	noSetName = "F Missing required set name for A query\n"
 )
 
-// answer returns the reply to a query. It never repeats the query's text. An error means that a set cannot
-// be given whole. No reply can say so: after "D" or "F", bgpq4 prints an empty filter, and exits with status 0.
+// answer returns the reply to a query. It never repeats the query's text. An error means that what was
+// asked cannot be given whole. No reply can say so: after "D" or "F", bgpq4 prints a filter, and exits with status 0.
 func answer(x *feeds.Index, source, query string) (reply string, err error) {
 	if name, found := strings.CutPrefix(query, "!a"); found {
 		reply, err = setPrefixes(x, name)
 	} else if name, found := strings.CutPrefix(query, "!i"); found {
 		reply, err = setMembers(x, name)
+	} else if names, found := strings.CutPrefix(query, "!s"); found && names != "-lc" {
+		reply, err = success, checkSources(source, names)
 	} else {
 		reply = answerWithoutSets(x, source, query)
 	}
@@ -36,6 +38,16 @@ func answer(x *feeds.Index, source, query string) (reply string, err error) {
 		return notFound, nil
 	}
 	return reply, err
+}
+
+// checkSources refuses any source but ours. Another may have a different set of the same name, and further routes.
+func checkSources(ours, names string) error {
+	for name := range strings.SplitSeq(names, ",") {
+		if name = strings.TrimSpace(name); !strings.EqualFold(name, ours) {
+			return fmt.Errorf("the source %.40q is not served here: give bgpq4 no source, or -S %s", name, ours)
+		}
+	}
+	return nil
 }
 
 func answerWithoutSets(x *feeds.Index, source, query string) string {
@@ -50,8 +62,6 @@ func answerWithoutSets(x *feeds.Index, source, query string) string {
 		return data([]string{"Cadastre"})
 	case query == "s-lc":
 		return data([]string{source})
-	case verb == 's': // scripts name the sources that they know, and this server has just one
-		return success
 	case verb == 'g', verb == '6':
 		origin, err := routes.ParseASN(argument)
 		if err != nil {
@@ -94,31 +104,62 @@ func setPrefixes(x *feeds.Index, argument string) (string, error) {
 	if argument == "" {
 		return noSetName, nil
 	}
-	name, _ := routes.ParseMember(argument)
-	origins, err := expand(x.Members, name)
+	origins, err := expand(membersIn(x), setName(argument))
 	return prefixes(x, origins, !only6, !only4), err
 }
 
 func setMembers(x *feeds.Index, argument string) (string, error) {
 	argument, deep := strings.CutSuffix(argument, ",1")
-	name, _ := routes.ParseMember(argument)
 	if deep {
-		origins, err := expand(x.Members, name)
+		origins, err := expand(membersIn(x), setName(argument))
 		return data(texts(origins)), err
 	}
-	members, err := x.Members(name)
+	members, err := membersIn(x)(setName(argument))
 	return data(members), err
+}
+
+// setName returns a set's name in its one spelling. What is no such name, as that of a route set, is quoted for the log.
+func setName(argument string) string {
+	if name, err := routes.ParseMember(argument); err == nil {
+		return name
+	}
+	return fmt.Sprintf("%.40q", argument)
+}
+
+// foreignSets are names that may be those of other registries' sets, whose members are unknown here.
+type foreignSets []string
+
+// mostNamed bounds the foreign sets that one line of the log names.
+const mostNamed = 100
+
+func (names foreignSets) Error() string {
+	return fmt.Sprintf("sets that this registry does not have (%d) would leave the filter short: to accept that, give bgpq4 EXCEPT %s",
+		len(names), strings.Join(names[:min(len(names), mostNamed)], " "))
+}
+
+// membersIn returns x.Members, but with state.ErrNoSet only for a set that no other registry can have.
+func membersIn(x *feeds.Index) func(string) ([]string, error) {
+	return func(name string) ([]string, error) {
+		members, err := x.Members(name)
+		if errors.Is(err, state.ErrNoSet) && !x.CouldHaveSet(name) {
+			return nil, foreignSets{name}
+		}
+		return members, err
+	}
 }
 
 // mostExpanded bounds the members that one query reads, repeats included. The Internet has under 200,000 AS numbers.
 const mostExpanded = 10_000_000
 
-// expand returns the AS numbers in a set and in those that it leads to, which may form a cycle or be another registry's.
+// expand returns the AS numbers in a set and in those that it leads to, which may form a cycle.
 func expand(membersOf func(string) ([]string, error), name string) (origins []routes.ASN, _ error) {
 	seen, read := map[string]bool{name: true}, 0
+	var foreign foreignSets
 	for waiting := []string{name}; len(waiting) > 0; waiting = waiting[1:] {
 		members, err := membersOf(waiting[0])
-		if err != nil && (waiting[0] == name || !errors.Is(err, state.ErrNoSet)) {
+		if names, ok := errors.AsType[foreignSets](err); ok {
+			foreign = append(foreign, names...)
+		} else if err != nil && (waiting[0] == name || !errors.Is(err, state.ErrNoSet)) {
 			return nil, err
 		}
 		if read += len(members); read > mostExpanded {
@@ -134,6 +175,9 @@ func expand(membersOf func(string) ([]string, error), name string) (origins []ro
 				origins = append(origins, origin)
 			}
 		}
+	}
+	if len(foreign) > 0 {
+		return nil, fmt.Errorf("%s: %w", name, foreign)
 	}
 	slices.Sort(origins)
 	return origins, nil

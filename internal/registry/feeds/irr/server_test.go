@@ -69,7 +69,7 @@ func TestNoFilterIsGivenWithoutTheMembersOfALostPage(t *testing.T) {
 }
 
 // bgpq4 runs that program against a follower of r on loopback.
-func bgpq4(t *testing.T, r *servertest.Registry, set string) (string, error) {
+func bgpq4(t *testing.T, r *servertest.Registry, args string) (string, error) {
 	if _, err := exec.LookPath("bgpq4"); err != nil {
 		testenv.Lacks(t, "bgpq4 is not installed")
 	}
@@ -77,7 +77,7 @@ func bgpq4(t *testing.T, r *servertest.Registry, set string) (string, error) {
 	address := servertest.Front(t, r, server.Limits{}, func(ln net.Listener) server.Frontend {
 		return whois.Frontend(ln, slog.New(slog.DiscardHandler), Dialect("T", func() *feeds.Feed { return feed }, func(error) {}))
 	})
-	filter, err := exec.CommandContext(t.Context(), "bgpq4", "-h", address, "-p", set).Output()
+	filter, err := exec.CommandContext(t.Context(), "bgpq4", append([]string{"-h", address, "-p"}, strings.Fields(args)...)...).Output()
 	return string(filter), err
 }
 
@@ -103,5 +103,48 @@ func TestTooManyMembersGetNoReplyThatEmptiesAFilter(t *testing.T) {
 	_, err := expand(func(string) ([]string, error) { return make([]string, mostExpanded+1), nil }, "AS1:AS-A")
 	if err == nil || errors.Is(err, state.ErrNoSet) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// withTwoSets has a set that is whole, and one that names other registries' sets.
+func withTwoSets(t *testing.T) *servertest.Registry {
+	r := servertest.NewUnder(t, rules.SetsVersion)
+	r.Do(&entry.AddNumbers{Range: servertest.Range("AS64496-AS64497")}, "registrar")
+	r.Member("ALPHA", "AS64496")
+	r.Member("BETA", "10.2.0.0/16")
+	r.Describe("BETA", entry.KindHolding, "10.2.0.0/16", "route-as1", "max-length 16")
+	r.ChangeSet("ALPHA", rules.SetAdd, "AS64496:AS-OWN", "AS1", "AS64496:AS-ENDED", "AS64497:AS-OF-THE-POOL")
+	r.ChangeSet("ALPHA", rules.SetAdd, "AS64496:AS-ALL", "AS64496:AS-OWN", "AS-ELSEWHERE", "AS2:AS-ABROAD")
+	return r
+}
+
+func wantFilters(t *testing.T, r *servertest.Registry, given map[string]bool) {
+	t.Helper()
+	for args, want := range given {
+		if filter, err := bgpq4(t, r, args); (err == nil) != want || strings.Contains(filter, "permit 10.2.0.0/16") != want {
+			t.Errorf("bgpq4 %s gives %q, %v", args, filter, err)
+		}
+	}
+}
+
+func TestAnotherSourcesSetIsNotAnsweredWithOurs(t *testing.T) {
+	r := withTwoSets(t)
+	wantFilters(t, r, map[string]bool{
+		"T::AS64496:AS-OWN": true, "-S t AS64496:AS-OWN": true,
+		"OTHER::AS64496:AS-OWN": false, "-S OTHER AS1": false, "-S T,OTHER AS64496:AS-OWN": false,
+	})
+	if reply, logged := ask(r, "!sOTHER"); reply != "" || !strings.Contains(logged, "-S T") {
+		t.Errorf("got %q, and the log has %q", reply, logged)
+	}
+}
+
+func TestNoFilterIsShortOfAnotherRegistrysSetUnlessThatIsExcepted(t *testing.T) {
+	r := withTwoSets(t)
+	wantFilters(t, r, map[string]bool{
+		"AS64496:AS-OWN": true, "AS64496:AS-ALL EXCEPT AS-ELSEWHERE AS2:AS-ABROAD": true,
+		"AS64496:AS-ALL": false, "-t -j AS64496:AS-ALL": false, "AS64496:AS-ALL EXCEPT AS-ELSEWHERE": false, "AS-ELSEWHERE": false, "RS-ROUTES": false,
+	})
+	if reply, logged := ask(r, "!a4AS64496:AS-ALL"); reply != "" || !strings.Contains(logged, "EXCEPT AS-ELSEWHERE AS2:AS-ABROAD") {
+		t.Errorf("got %q, and the log has %q", reply, logged)
 	}
 }
