@@ -32,6 +32,21 @@ func (l *loader) readComment(in *lines) {
 // otherEndMark ends the dumps of some other programs.
 const otherEndMark = "# EOF"
 
+// shortDump is the most objects of a file that a person wrote, or can read to its end.
+const shortDump = 100
+
+// checkEnd asks about a dump that does not show where it ends, since only its producer knows whether that is all.
+// A later dump can be followed by a whole one, so it is asked about only if the registry would lose an object.
+func (l *loader) checkEnd(in *lines, objects int, last *paragraph) {
+	if in.atEnd {
+		return
+	}
+	l.mayBeCut = true
+	if objects > shortDump && l.options.Rows == nil {
+		l.lose(LossUnmarkedEnd, last.at, Note, "the dump stops after this object, the last of %d, and has no end mark, so it may have been cut", objects)
+	}
+}
+
 // fullDump is how many held rows a dump must speak of to be taken for a dump of the
 // whole registry. Fewer are a handful of objects that were added by hand.
 const fullDump = 10

@@ -18,25 +18,6 @@ func registry(n int) (rows string, objects []string) {
 	return rows, objects
 }
 
-func TestNothingIsLostUnlessThatLossIsNamed(t *testing.T) {
-	rows, objects := registry(20)
-	for loss, files := range map[string][]string{
-		LossLongFields:    {alpha + strings.Repeat("remarks: a long story\n", 1000)},
-		LossOrphans:       {alpha + "\ninetnum: 192.0.2.0/24\n"},
-		LossIncomplete:    {rows, strings.Join(objects[:19], "")},
-		LossAbuseContacts: {alpha + "abuse-c: DESK1\n"},
-	} {
-		for accepted := range losses {
-			_, err := loadWith(t, Options{AcceptLoss: []string{accepted}}, files...)
-			if refused := err != nil && strings.Contains(err.Error(), "--accept-loss "+loss); refused != (accepted != loss) || !refused && err != nil {
-				t.Errorf("%s, with %s accepted: got %v", loss, accepted, err)
-			}
-		}
-	}
-	if _, err := loadWith(t, Options{}, rows, strings.Join(objects, "")); err != nil {
-		t.Errorf("the whole dump: %v", err)
-	}
-}
 
 func TestPersonalDataNeedsADecision(t *testing.T) {
 	// The phone number is in an object that ends up inside another's duplicate-objects.
@@ -88,7 +69,11 @@ func TestARareAddressIsPublishedOnlyIfItsFieldIsNamed(t *testing.T) {
 	for i := range 2 * strayShare {
 		fmt.Fprintf(&dump, "\ninetnum: 10.0.%d.%d/32\ndescr: Customer\n", i/256, i%256)
 	}
-	for want, o := range map[int]Options{0: {}, 2: {Publish: []string{"descr"}}} {
+	dump.WriteString(otherEndMark + "\n")
+	if _, err := loadWith(t, Options{}, dump.String()); err == nil || !strings.Contains(err.Error(), "--accept-loss personal-lines") {
+		t.Errorf("with no flag: got %v", err)
+	}
+	for want, o := range map[int]Options{0: {AcceptLoss: []string{LossPersonalLines}}, 2: {Publish: []string{"descr"}}} {
 		items, _ := contentsWith(t, o, dump.String())
 		if got := items["assignment 10.0.0.0/17"]; strings.Count(got, "jo@") != want || !strings.Contains(got, "Bakery") {
 			t.Errorf("with --publish %q: got %s", o.Publish, got)

@@ -26,7 +26,7 @@ const (
 )
 
 func columns(line []byte) []string {
-	cols := strings.Split(string(decode(line)), "|")
+	cols := strings.Split(string(line), "|")
 	for i, c := range cols {
 		cols[i] = strings.TrimSpace(c)
 	}
@@ -42,6 +42,9 @@ type claim struct {
 
 func (l *loader) readDelegated(in *lines) error {
 	in.next()
+	if err := l.decodeLine(in); err != nil {
+		return err
+	}
 	header := columns(in.text)
 	if major, _, _ := strings.Cut(header[0], "."); major != "2" || len(header) < 4 {
 		return fmt.Errorf("%s: %.60q is not the header of a delegated file of version 2", in.at, in.text)
@@ -58,6 +61,9 @@ func (l *loader) readDelegated(in *lines) error {
 	for in.next() {
 		if len(in.text) == 0 || in.comment() {
 			continue
+		}
+		if err := l.decodeLine(in); err != nil {
+			return err
 		}
 		cols := columns(in.text)
 		if len(cols) >= 6 && strings.EqualFold(cols[5], "summary") {
@@ -134,7 +140,7 @@ func (l *loader) addRow(cols []string, issuer string, in *lines) error {
 	for _, f := range [][2]string{ // in order of name
 		{rpsl.FieldCountry, cols[colCountry]}, {rpsl.FieldDate, cols[colDate]}, {rpsl.FieldRegistry, cols[colRegistry]}, {rpsl.FieldStatus, status}, {rpsl.FieldTail, tail},
 	} {
-		if f[1] != "" && (f[0] != rpsl.FieldTail || !l.omits(f[0])) {
+		if f[1] != "" && (f[0] != rpsl.FieldTail || !l.omitsValue(f[0], in.at)) {
 			h.row = h.row.With(f[0], f[1])
 		}
 	}

@@ -52,6 +52,10 @@ func (o Options) Load(paths ...string) (*Result, error) {
 	}
 	defer memory.FrugalEarly()()
 	l := newLoader(o)
+	var err error
+	if l.charset, err = parseCharset(o.Charset); err != nil {
+		return nil, err
+	}
 	for _, path := range paths {
 		saved, err := l.readFile(path)
 		if err != nil {
@@ -94,9 +98,10 @@ type loader struct {
 	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.
 	mailboxes    map[contactName]string
 	contactsRead int
-	firstOfClass map[string]Place // of each class that is not imported
+	lost         map[lossKey]*Loss
 
 	options  Options
+	charset  charset
 	omitted  map[string]bool // the names in options.Omit that were met
 	public   fields.Disclosure
 	personal map[string][]Place // by field name
@@ -123,8 +128,8 @@ type holding struct {
 
 func newLoader(o Options) *loader {
 	return &loader{
-		report:  &Report{Findings: []Finding{}, Public: []fields.PublicField{}, NotImported: map[string]int{}, Withheld: map[string]int{}},
-		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, firstOfClass: map[string]Place{},
+		report:  &Report{Findings: []Finding{}, Lost: []Loss{}, Public: []fields.PublicField{}, NotImported: map[string]int{}, Withheld: map[string]int{}},
+		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, lost: map[lossKey]*Loss{},
 		store: newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }
@@ -189,7 +194,7 @@ func (l *loader) read(in *lines) error {
 		case delegatedRow.Match(in.text):
 			return fmt.Errorf("%s: this delegated file has lost its header line, without which it cannot be known to be complete; download it again", in.at)
 		}
-		if _, _, ok := cutAttribute(in.text); ok {
+		if _, _, ok := cutAttribute(in.text); ok || isDeleted(in.text) {
 			return l.readRPSL(in)
 		}
 		return fmt.Errorf("%s: this is neither a delegated-extended file (columns between |) nor an RPSL dump (name: value lines), plain or gzipped; it starts %.60q",

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -12,7 +13,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
 	"meridian.example/cadastre/entry"
@@ -136,10 +136,6 @@ func TestHowAFileWasSavedChangesNothing(t *testing.T) {
 		"UTF-16": func(s string) string {
 			s, _ = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(s)
 			return s
-		},
-		"Latin-1 among UTF-8": func(s string) string {
-			latin, _ := charmap.ISO8859_1.NewEncoder().String("São")
-			return strings.Replace(s, "São", latin, 1)
 		},
 	} {
 		if got, _ := contents(t, save(dump), save(rows)); !reflect.DeepEqual(got, want) {
@@ -277,9 +273,11 @@ func TestSavedManifestIsTheSameImportOrIsRefused(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	f.Add(fixture(f, "delegated"), fixture(f, "dump.db"))
-	f.Fuzz(func(t *testing.T, a, b string) {
-		l := newLoader(sampleLosses)
+	f.Add(fixture(f, "delegated"), fixture(f, "dump.db"), "")
+	f.Add(routed, "*xxte: 10.0.0.0/24\ndescr: \xe3\x1b\n\nroute: 10.0.0.0/24\norigin: AS1\nsource: X\n", "utf-8,gbk")
+	f.Fuzz(func(t *testing.T, a, b, charset string) {
+		l := newLoader(Options{AcceptLoss: slices.Collect(maps.Keys(losses)), Publish: []string{"address"}})
+		l.charset, _ = parseCharset(charset)
 		if l.read(newLines("a", strings.NewReader(a))) != nil || l.read(newLines("b", strings.NewReader(b))) != nil {
 			return
 		}

@@ -22,6 +22,7 @@ func largeDump(t *testing.T) string {
 		numbers := fmt.Sprintf("10.%d.%d.0/24", n/256, n%256)
 		dump = fmt.Appendf(dump, "inetnum: %s\nremarks: %s\nstatus: ASSIGNED PA\nsource: TEST\n\n", numbers, remarksOf(numbers))
 	}
+	dump = append(dump, otherEndMark+"\n"...)
 	path := filepath.Join(t.TempDir(), "dump")
 	if err := os.WriteFile(path, dump, 0o644); err != nil || len(dump) < fieldRoom+2*fieldPage {
 		t.Fatal(len(dump), err)

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -117,13 +115,4 @@ func readError(at Place, err error) error {
 		return fmt.Errorf("%s: the gzip data is damaged (%w); download the file again", at.File, err)
 	}
 	return fmt.Errorf("reading %s: %w", at.File, err)
-}
-
-// decode returns a value as UTF-8. Registries' dumps hold each value in the
-// encoding it was typed in, so one file mixes UTF-8 with Latin-1.
-func decode(value []byte) []byte {
-	if !utf8.Valid(value) {
-		value, _ = charmap.Windows1252.NewDecoder().Bytes(value) // it replaces, and never fails
-	}
-	return value
 }

@@ -55,7 +55,7 @@ func readManifest(path string, in *bufio.Reader) (*Result, error) {
 		return nil, fmt.Errorf("%s: the manifest is not of version 1; make it again with this release's cadastre import", path)
 	}
 	first := entry.Hash(head[len(manifestVersion):])
-	report := &Report{Manifest: first, Findings: []Finding{}}
+	report := &Report{Manifest: first, Findings: []Finding{}, Lost: []Loss{}}
 	counts := map[entry.What]*int{
 		entry.ImportHolder:  &report.Holders,
 		entry.ImportHolding: &report.Holdings,

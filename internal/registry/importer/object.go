@@ -19,6 +19,7 @@ type object struct {
 	number.Range
 	at     Place
 	stored storedFields
+	source source
 	// These spare most passes over the objects from reading their fields.
 	hasOrg, hasLinks bool
 }
@@ -60,7 +61,7 @@ var importedClasses = []string{"inetnum", "inet6num", "aut-num", "organisation"}
 // "role" can be ordinary attributes too, so they count only after the closing source.
 func (p *paragraph) secondKey() string {
 	imported := slices.Contains(importedClasses, string(p.name(p.attrs[0])))
-	routing := slices.Contains(routingClasses, string(p.name(p.attrs[0])))
+	routing := p.deleted || slices.Contains(routingClasses, string(p.name(p.attrs[0])))
 	closed := false
 	for _, a := range p.attrs[1:] {
 		name := p.name(a)
@@ -81,6 +82,11 @@ func (l *loader) addParagraph(p *paragraph) {
 	key := rpsl.Uncomment(string(p.value(p.attrs[0])))
 	if second := p.secondKey(); second != "" {
 		l.report.add(p.at, Conflict, "the %s object has a second key, in its attribute %q; is an empty line missing before it?", class, second)
+		return
+	}
+	if p.deleted {
+		l.report.Objects.LeftOut++
+		l.count(LossDeleted, "", p.at)
 		return
 	}
 	if slices.Contains(routingClasses, class) {
@@ -105,14 +111,13 @@ func (l *loader) addParagraph(p *paragraph) {
 			l.report.add(p.at, Conflict, "%.40q is not a class of object; is there a stray empty line before it?", class)
 		}
 		l.report.Objects.OtherClasses++
-		if l.report.NotImported[class]++; l.report.NotImported[class] == 1 {
-			l.firstOfClass[class] = p.at
-		}
+		l.count(LossOtherClasses, class, p.at)
 		if class == "role" || class == "person" || class == "irt" {
 			l.addContact(class, key, p)
 		}
 		return
 	}
+	source := sourceOf(p)
 	// Such an object adds nothing to its row but a source. A later dump keeps it whole, since that is compared with an export.
 	if p.madeUp && l.options.Rows == nil && err == nil {
 		p.attrs = slices.DeleteFunc(p.attrs, func(a attribute) bool { return string(p.name(a)) == "source" })
@@ -133,7 +138,7 @@ func (l *loader) addParagraph(p *paragraph) {
 	case class == "organisation":
 		l.orgs = append(l.orgs, organisation{key, fields, p.at})
 	default:
-		o := object{Range: r, at: p.at}
+		o := object{Range: r, at: p.at, source: source}
 		l.setFields(&o, fields)
 		l.objects = append(l.objects, o)
 		if r.Family == number.ASN && r.First == r.Last {
@@ -163,7 +168,7 @@ func (l *loader) fields(p *paragraph) (entry.Fields, error) {
 		if rpsl.Reserved(string(name)) || routes.IsField(string(name)) {
 			return nil, fmt.Errorf("the attribute %q has a name that the import itself fills in; rename it", name)
 		}
-		if len(bytes.Trim(value, "\n")) > 0 && (!l.omits(string(name)) || slices.Contains(contactLinks, string(name))) {
+		if len(bytes.Trim(value, "\n")) > 0 && (!l.omitsValue(string(name), p.at) || slices.Contains(contactLinks, string(name))) {
 			fields = codec.AppendBytes(codec.AppendBytes(fields, name), value)
 		}
 		value = value[:0]

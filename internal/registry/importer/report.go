@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -50,7 +49,7 @@ type Objects struct {
 	Organisations int `json:"organisations"`
 	Routing       int `json:"routing"`    // routes, domains and AS sets
 	Duplicates    int `json:"duplicates"` // kept inside, or identical to, another
-	LeftOut       int `json:"left_out"`   // each has a finding
+	LeftOut       int `json:"left_out"`   // each is counted as a loss
 	OtherClasses  int `json:"other_classes"`
 }
 
@@ -65,12 +64,24 @@ type Report struct {
 	Findings []Finding  `json:"findings"`
 	// PeriodEnd is the last day that a delegated file's header says it covers, as YYYYMMDD, or "".
 	PeriodEnd string `json:"-"`
-	// NotImported counts the objects of other classes, by class.
+	// Lost counts all that the registry does not keep as the files have it, in order of name.
+	Lost []Loss `json:"losses"`
+	// Decoded says what was read in another character set than UTF-8.
+	Decoded Decoded `json:"decoded,omitzero"`
+	// NotImported is Lost for other classes, by class.
 	NotImported map[string]int `json:"not_imported,omitempty"`
 	// Public lists the fields that enter the log.
 	Public []fields.PublicField `json:"public_fields"`
-	// Withheld counts, by field, the values that lose a line of personal data.
+	// Withheld is Lost for lines of personal data, by field.
 	Withheld map[string]int `json:"withheld,omitempty"`
+}
+
+// Decoded counts the lines that --charset has changed, and gives the first, so that a person can see if the set is right.
+type Decoded struct {
+	Charset string `json:"charset"`
+	Lines   int    `json:"lines"`
+	First   Place  `json:"first"`
+	Text    string `json:"text"`
 }
 
 func (r *Report) add(at Place, kind, format string, args ...any) {
@@ -107,7 +118,11 @@ func (r *Report) Print(w io.Writer, limit int) {
 		unit := map[string]string{"delegated": "delegated rows", "rpsl": "RPSL objects", "manifest": "manifest items"}
 		fmt.Fprintf(w, "%s: %d %s\n", f.Path, f.Items, unit[f.Format])
 	}
+	if d := r.Decoded; d.Lines > 0 {
+		fmt.Fprintf(w, "Read as %s: %d lines, such as %s: %.80q\n", d.Charset, d.Lines, d.First, d.Text)
+	}
 	r.printPublic(w)
+	PrintLosses(w, r.Lost)
 	fmt.Fprintf(w, "Conflicts: %d, orphans: %d, duplicates: %d, notes: %d\n", r.Count(Conflict), r.Count(Orphan), r.Count(Duplicate), r.Count(Note))
 	if r.Count(Conflict) > 0 {
 		return
@@ -115,9 +130,6 @@ func (r *Report) Print(w io.Writer, limit int) {
 	if o := r.Objects; o.Read > 0 {
 		fmt.Fprintf(w, "Objects: %d = %d holdings' own records + %d assignments + %d organisations + %d routes, domains and sets + %d duplicates + %d left out + %d of other classes\n",
 			o.Read, o.Holdings, o.Assignments, o.Organisations, o.Routing, o.Duplicates, o.LeftOut, o.OtherClasses)
-	}
-	for _, class := range slices.Sorted(maps.Keys(r.NotImported)) {
-		fmt.Fprintf(w, "Not imported: %d %s objects, a class that the registry does not keep\n", r.NotImported[class], class)
 	}
 	fmt.Fprintf(w, "Holders: %d, holdings: %d, records: %d\nManifest: %s\n", r.Holders, r.Holdings, r.Records, r.Manifest)
 }
@@ -133,9 +145,6 @@ func (r *Report) printPublic(w io.Writer) {
 	}
 	if len(list) > 0 {
 		fmt.Fprintf(w, "Public for good: %s\n", strings.Join(list, ", "))
-	}
-	for _, field := range slices.Sorted(maps.Keys(r.Withheld)) {
-		fmt.Fprintf(w, "Left out: the lines with an e-mail address or a name in %d value(s) of %s; --publish %[2]s keeps them\n", r.Withheld[field], field)
 	}
 }
 

@@ -60,12 +60,6 @@ func TestAFieldThatIsNotKnownToBePublicNeedsADecision(t *testing.T) {
 	}
 }
 
-func TestAValueThatBreaksItsStandardIsKeptAndNoted(t *testing.T) {
-	items, report := contents(t, alpha+"country: UK\n")
-	if items["holding 10.0.0.0/16"] != `country="UK", org="ALPHA"` || report.Count(Note) != 1 {
-		t.Errorf("got %v and %v", items, report.Findings)
-	}
-}
 
 func TestAnObjectOverSeveralRowsIsNotHiddenByThem(t *testing.T) {
 	const rows = "2|example|1|2|20100101|20260101|+0000\nexample|KE|ipv4|10.0.0.0|128|20200101|allocated|H1\nexample|KE|ipv4|10.0.0.128|64|20200101|allocated|H1\n"

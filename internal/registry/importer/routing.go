@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unique"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
@@ -22,7 +23,8 @@ var routingClasses = []string{"route", "route6", "as-set", "domain"}
 // A routingObject is a route or a domain.
 type routingObject struct {
 	routes.Data
-	at Place
+	at     Place
+	source source
 }
 
 // A routingRecord is what the import has for one prefix or AS number.
@@ -37,7 +39,7 @@ type routingRecords map[number.Range]*routingRecord
 
 func (all routingRecords) open(numbers number.Range, at Place) *routingRecord {
 	if all[numbers] == nil {
-		all[numbers] = &routingRecord{routingObject: routingObject{routes.Data{Numbers: numbers}, at}}
+		all[numbers] = &routingRecord{routingObject: routingObject{Data: routes.Data{Numbers: numbers}, at: at}}
 	}
 	return all[numbers]
 }
@@ -67,6 +69,13 @@ func (p *paragraph) values(name string) (values []string) {
 
 // addRouting keeps only what routers and name servers use of an object.
 func (l *loader) addRouting(class, key string, p *paragraph) {
+	// The old database hides such a route from queries. So it counts as absent, and a later dump that marks one withdraws it.
+	if slices.ContainsFunc(p.values("rpki-ov-state"), func(state string) bool { return strings.EqualFold(state, "invalid") }) {
+		l.report.Objects.LeftOut++
+		l.lose(LossInvalidRoutes, p.at, Orphan, "the dump marks the route %.50q as RPKI-invalid, so it is left out: the feeds would make it valid", key)
+		return
+	}
+	l.countUnkept(class, p)
 	var d routes.Data
 	var err error
 	l.report.Objects.Routing++
@@ -81,8 +90,63 @@ func (l *loader) addRouting(class, key string, p *paragraph) {
 	if err != nil {
 		l.loseRouting(routingKey(class, key, p), fmt.Errorf("%s: %w", class, err))
 	} else if class != "as-set" {
-		l.routing = append(l.routing, routingObject{d, p.at})
+		l.routing = append(l.routing, routingObject{d, p.at, sourceOf(p)})
 	}
+}
+
+// keptAttributes are those that an export gives back, by class. The source is that of the registry.
+var keptAttributes = map[string][]string{
+	"route":  {"source", "origin", routes.AttributeMaxLength},
+	"route6": {"source", "origin", routes.AttributeMaxLength},
+	"domain": {"source", "nserver", "ds-rdata"},
+	"as-set": {"source", "members", routes.AttributeOwner},
+}
+
+// countUnkept counts the other attributes of a routing object.
+func (l *loader) countUnkept(class string, p *paragraph) {
+	for _, a := range p.attrs[1:] {
+		name, value := string(p.name(a)), p.value(a)
+		switch isKept := slices.Contains(keptAttributes[class], name); {
+		case len(value) == 0:
+		case !isKept && !l.omitsValue(name, p.at):
+			l.count(LossRoutingAttributes, class+" "+name, p.at)
+		case isKept && name == "nserver" && strings.Contains(rpsl.Uncomment(string(value)), " "):
+			l.count(LossRoutingAttributes, "domain glue address", p.at)
+		}
+	}
+}
+
+// A source is the database that an object says it is from, in upper case. Millions of objects share a few.
+type source = unique.Handle[string]
+
+func sourceOf(p *paragraph) source { return unique.Make(strings.ToUpper(rpsl.Word(p.lines("source")))) }
+
+// dropOtherSources leaves out the routing objects of databases that have none of the registry's numbers. Anyone
+// can register a route in some, such as RIPE-NONAUTH, and here it would count as its holder's word.
+func (l *loader) dropOtherSources(holdings []holding) {
+	own := map[source]bool{unique.Make(""): true}
+	for _, name := range l.options.OwnSources {
+		own[unique.Make(strings.ToUpper(name))] = true
+	}
+	for _, h := range l.rows {
+		own[unique.Make(strings.ToUpper(get(h.row, rpsl.FieldRegistry)))] = true
+	}
+	for i := range l.objects {
+		if o := &l.objects[i]; !own[o.source] {
+			over := spans.Overlapping(holdings, o.Range)
+			own[o.source] = homeless(o, over) == "" && over[0].holder != nil
+		}
+	}
+	isOther := func(s source, at Place) bool {
+		if !own[s] {
+			l.report.Objects.Routing--
+			l.report.Objects.LeftOut++
+			l.count(LossOtherSource, fmt.Sprintf("%.40q", s.Value()), at)
+		}
+		return !own[s]
+	}
+	l.routing = slices.DeleteFunc(l.routing, func(o routingObject) bool { return isOther(o.source, o.at) })
+	l.sets = slices.DeleteFunc(l.sets, func(o setObject) bool { return isOther(o.source, o.at) })
 }
 
 func (l *loader) loseRouting(o LeftOut, why error) {
@@ -126,6 +190,7 @@ func readDomain(key string, p *paragraph) (d routes.Data, err error) {
 
 // placeRouting gathers the objects by their numbers, which one holder must have.
 func (l *loader) placeRouting(holdings []holding, paired map[string]*holder) routingRecords {
+	l.dropOtherSources(holdings)
 	records := routingRecords{}
 	// Which of too many origins are lost must not depend on the order of the files.
 	slices.SortStableFunc(l.routing, func(a, b routingObject) int {

@@ -38,7 +38,7 @@ members: AS4
 `
 
 func TestRoutesDomainsAndSetsJoinTheRecordsOfTheirNumbers(t *testing.T) {
-	items, _ := contentsWith(t, Options{}, routed)
+	items, _ := contentsWith(t, Options{AcceptLoss: []string{LossRoutingAttributes}}, routed)
 	expect(t, items, map[string]string{
 		"holding 10.0.0.0/16": `org="ALPHA", route-as1="max-length 16", route-as2="max-length 16"`,
 		"holding 10.0.1.0/24": `reverse-ns="ns.alpha.example", route-as1="max-length 25"`,
@@ -48,7 +48,7 @@ func TestRoutesDomainsAndSetsJoinTheRecordsOfTheirNumbers(t *testing.T) {
 			t.Errorf("want %s in %s", want, items["holding AS1"])
 		}
 	}
-	items, _ = contentsWith(t, Options{AcceptLoss: []string{"route"}}, routed)
+	items, _ = contentsWith(t, Options{AcceptLoss: []string{"route", LossRoutingAttributes}}, routed)
 	expect(t, items, map[string]string{"holding 10.0.0.0/16": `org="ALPHA"`})
 }
 

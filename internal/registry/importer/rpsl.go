@@ -23,6 +23,8 @@ type paragraph struct {
 	autNum autNum
 	// madeUp says that rpsl.MadeUp came before it.
 	madeUp bool
+	// deleted says that the old database has deleted it.
+	deleted bool
 }
 
 func (p *paragraph) name(a attribute) []byte  { return p.text[a.name:a.value] }
@@ -55,9 +57,23 @@ func cutAttribute(line []byte) (name, value []byte, ok bool) {
 	return name, value, ok && len(name) > 0
 }
 
+// deletedMark is what IRRd 2 and 3 write over the start of a deleted object, which stays in their dumps.
+const deletedMark = "*xx"
+
+func isDeleted(line []byte) bool {
+	if !bytes.HasPrefix(line, []byte(deletedMark)) {
+		return false
+	}
+	_, _, ok := cutAttribute(line[1:])
+	return ok
+}
+
 // addLine adds an attribute, or continues the last one.
 func (p *paragraph) addLine(line []byte) bool {
 	var value, comment []byte
+	if len(p.attrs) == 0 && isDeleted(line) {
+		line, p.deleted = line[1:], true
+	}
 	if len(p.attrs) > 0 && continues(line) {
 		value = bytes.TrimLeft(line[1:], " \t")
 		comment = p.cutComment()
@@ -81,8 +97,8 @@ func (p *paragraph) addLine(line []byte) bool {
 	if string(p.name(p.attrs[0])) == "aut-num" {
 		p.autNum.readLine(p.name(p.attrs[len(p.attrs)-1]), value)
 	}
-	for _, c := range decode(value) {
-		if c < ' ' || c == 0x7f {
+	for _, c := range value {
+		if c == '\t' {
 			c = ' '
 		}
 		p.text = append(p.text, c)
@@ -140,6 +156,11 @@ func (l *loader) readRPSL(in *lines) error {
 		if len(p.attrs) == 0 {
 			p.at = in.at
 		}
+		if !in.comment() {
+			if err := l.decodeLine(in); err != nil {
+				return err
+			}
+		}
 		switch {
 		case len(in.text) == 0:
 			end()
@@ -180,7 +201,7 @@ func (l *loader) readRPSL(in *lines) error {
 	if read == other && l.contactsRead == contactsBefore {
 		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
 	}
-	l.mayBeCut = l.mayBeCut || !in.atEnd
+	l.checkEnd(in, read, previous)
 	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
 	return nil
 }

@@ -23,6 +23,7 @@ type setObject struct {
 	// admits are the maintainers whose aut-nums may join by member-of (RFC 2622, 5.1).
 	admits []string
 	at     Place
+	source source
 }
 
 // mostSetBytes of sets fit an entry beside the largest aut-num.
@@ -49,9 +50,9 @@ type autNum struct {
 func (a *autNum) readLine(attribute, value []byte) {
 	switch string(attribute) {
 	case "mnt-by":
-		a.maintainers = append(a.maintainers, names(string(decode(value)))...)
+		a.maintainers = append(a.maintainers, names(string(value))...)
 	case "member-of":
-		a.memberOf = append(a.memberOf, names(string(decode(value)))...)
+		a.memberOf = append(a.memberOf, names(string(value))...)
 	}
 }
 
@@ -67,6 +68,7 @@ func readSetHead(key string, p *paragraph) setObject {
 
 func (l *loader) addSet(key string, p *paragraph) (err error) {
 	set := readSetHead(key, p)
+	set.source = sourceOf(p)
 	if !routes.IsSetName(set.name) {
 		return fmt.Errorf("%.40q is not a set's name", key)
 	}
@@ -206,7 +208,7 @@ func (p *setPlacer) place(o *setObject, org *holder) error {
 	if err != nil {
 		return err
 	}
-	next := *cmp.Or(p.records[owner], &routingRecord{routingObject: routingObject{routes.Data{Numbers: owner}, o.at}})
+	next := *cmp.Or(p.records[owner], &routingRecord{routingObject: routingObject{Data: routes.Data{Numbers: owner}, at: o.at}})
 	set := routes.Set{Name: o.name}
 	if _, _, err := routes.ParseSetName(o.name); err != nil {
 		for taken := true; taken; taken = p.taken[set.Name] {
