@@ -46,7 +46,7 @@ func (r *registry) planWith(options importer.Options, texts ...string) *reconcil
 	options.Rules = func() uint64 { return s.Meta().Version }
 	founded := View{State: s, Time: time.Unix(1767225600, 0), founding: r.founded()}
 	options.Rows = founded.StoredRows
-	return must(reconcile.Make(s, r.tree.Size, founded, must(options.Load(saved(r.t, texts...)...)), must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
+	return must(reconcile.Make(s, r.tree.Size, founded, must(tolerant(options).Load(saved(r.t, texts...)...)), must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
 }
 
 func (r *registry) take(steps []reconcile.Step) {

@@ -56,12 +56,18 @@ func (r *registry) check(errs ...error) {
 	}
 }
 
+// tolerant accepts the losses that most dumps of these tests have, and that leave out no object.
+func tolerant(o importer.Options) importer.Options {
+	o.AcceptLoss = append([]string{importer.LossBadValues, importer.LossRoutingAttributes, importer.LossUnmarkedEnd}, o.AcceptLoss...)
+	return o
+}
+
 func foundRegistry(t *testing.T, options importer.Options, files ...string) *registry {
 	draft, dir := trusttest.Founding(3, 2, 0), t.TempDir()
 	if options.Rules != nil {
 		draft.Config.Rules = uint32(options.Rules())
 	}
-	f := must(found.Draft(&found.Roster{Registry: draft.Registry, Config: draft.Config, Pool: draft.Pool}, must(options.Load(files...)).Chunks))
+	f := must(found.Draft(&found.Roster{Registry: draft.Registry, Config: draft.Config, Pool: draft.Pool}, must(tolerant(options).Load(files...)).Chunks))
 	trusttest.Approve(f.Record)
 	r := &registry{t: t, founding: must(f.Finish(dir))}
 	r.chain, r.archive = r.founding, must(archive.Open(filepath.Join(dir, found.SeedDir), archive.Options{}))
