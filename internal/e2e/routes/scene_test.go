@@ -36,7 +36,7 @@ origin: AS64497
 
 as-set: AS-VICTIM
 members: AS64496, AS64496:AS-CUSTOMERS, AS-ELSEWHERE
-mnt-by: VICTIM-MNT
+owner-as: AS64496
 
 aut-num: AS64511
 org: NO-ADDRESSES

@@ -18,7 +18,6 @@ func registry(n int) (rows string, objects []string) {
 	return rows, objects
 }
 
-
 func TestPersonalDataNeedsADecision(t *testing.T) {
 	// The phone number is in an object that ends up inside another's duplicate-objects.
 	const dump = alpha + "e-mail: jo@example.net\n\ninetnum: 10.0.1.0/24\nphone: +1 555 0100\n\ninetnum: 10.0.1.0/24\nnetname: SHOP\n"

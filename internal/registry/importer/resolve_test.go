@@ -60,7 +60,6 @@ func TestAFieldThatIsNotKnownToBePublicNeedsADecision(t *testing.T) {
 	}
 }
 
-
 func TestAnObjectOverSeveralRowsIsNotHiddenByThem(t *testing.T) {
 	const rows = "2|example|1|2|20100101|20260101|+0000\nexample|KE|ipv4|10.0.0.0|128|20200101|allocated|H1\nexample|KE|ipv4|10.0.0.128|64|20200101|allocated|H1\n"
 	const dump, row = "inetnum: 10.0.0.0 - 10.0.0.191\nnetname: WHOLE\norg: ORG-A\n\norganisation: ORG-A\n",
