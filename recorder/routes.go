@@ -136,11 +136,15 @@ func (l *load) askForFilter(n *node) {
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(time.Second))
-	fmt.Fprintf(conn, "!!\n!g%s\n!i%s\n!q\n", r.Query, setName)
+	queries := []string{"!g" + r.Query}
+	if l.setters > 0 { // otherwise the registry lacks the set's AS number, and the follower would close the connection
+		queries = append(queries, "!i"+setName)
+	}
+	fmt.Fprintf(conn, "!!\n%s\n!q\n", strings.Join(queries, "\n"))
 	reply, _ := io.ReadAll(conn)
 	parts := filterReply.FindAllStringSubmatch(string(reply), -1)
 	s, err := status(n)
-	if r.End, r.At = now(), s.Checkpoint; len(parts) != 2 || err != nil || !s.Serving {
+	if r.End, r.At = now(), s.Checkpoint; len(parts) != len(queries) || err != nil || !s.Serving {
 		return
 	}
 	r.Saw.Routes = slices.Sorted(slices.Values(strings.Fields(parts[0][1])))
