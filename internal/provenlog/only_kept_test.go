@@ -76,14 +76,14 @@ func TestSlowNodesDoNotDragOutTheSearchForWhatIsOnlyKept(t *testing.T) {
 func TestOneNodesWordDoesNotHideThatOnlyTheOwnCopyHasAChunk(t *testing.T) {
 	t.Parallel()
 	whole, lost, liar, onlyKept := nodesWithAChunk(t)
-	earlierLiar := probedAt(http.NotFoundHandler(), liar, "/held/")
+	refusing := probedAt(http.NotFoundHandler(), liar, "/held/")
 	for name, c := range map[string]struct {
 		nodes []http.Handler
 		alone int
 	}{
-		"one lies":                               {[]http.Handler{liar, lost, lost}, 1},
-		"one has it":                             {[]http.Handler{whole, lost, lost}, 0},
-		"two of an earlier release are not read": {[]http.Handler{earlierLiar, earlierLiar}, 0},
+		"one lies":                          {[]http.Handler{liar, lost, lost}, 1},
+		"one has it":                        {[]http.Handler{whole, lost, lost}, 0},
+		"two that refuse the call are read": {[]http.Handler{refusing, refusing}, 1},
 	} {
 		if alone := onlyKept(c.nodes...); len(alone) != c.alone {
 			t.Errorf("%s: chunks %v are called only kept", name, alone)

@@ -43,7 +43,7 @@ func setPause(ctx context.Context, cmd *cobra.Command, c *operator.Client, reque
 	return outputHeld(cmd, struct {
 		operator.Pausing
 		operator.Held
-	}{request, held}, held, done)
+	}{request, held}, done)
 }
 
 func holdCommand() *cobra.Command {
@@ -70,7 +70,7 @@ It does not stop an intruder who has the log key or an operator's key. Only a fe
 		if err != nil {
 			return err
 		}
-		return outputHeld(cmd, held, held, fmt.Sprintf("Held: %s. The trustees' orders still pass.", held.Hold))
+		return outputHeld(cmd, held, fmt.Sprintf("Held: %s. The trustees' orders still pass.", held.Hold))
 	})
 }
 
@@ -94,13 +94,10 @@ func releaseCommand() *cobra.Command {
 		for _, h := range held.Overlapping {
 			done += fmt.Sprintf("\nStill in force: %s.", h)
 		}
-		return outputHeld(cmd, held, held, done)
+		return outputHeld(cmd, held, done)
 	})
 }
 
-func outputHeld(cmd *cobra.Command, result any, held operator.Held, done string) error {
-	if held.Warning != "" {
-		fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: %s\n", output.Printable(held.Warning))
-	}
+func outputHeld(cmd *cobra.Command, result any, done string) error {
 	return output.Print(cmd, result, func(w io.Writer) { fmt.Fprintln(w, done) })
 }

@@ -36,7 +36,7 @@ func TestStalledUploadsTakeBoundedMemory(t *testing.T) {
 		t.Run(path[1:], func(t *testing.T) {
 			f := setUp(t)
 			f.save(logtest.Tiny(0, 0, 600)...)
-			sent := append(upload{f.signed().Origin, 0, 600}.append(nil, false), junk...)[:size]
+			sent := append(upload{f.signed().Origin, 0, 600}.append(nil), junk...)[:size]
 			fitting := uploadRoom / len(sent)
 			replies := make(chan int, fitting+1)
 			for range fitting + 1 {

@@ -14,7 +14,7 @@ func TestJunkUploadReadsNoEntries(t *testing.T) {
 	const count, size = 200, 32 << 10
 	f := setUp(t)
 	f.save(slices.Repeat([][]byte{make([]byte, size)}, count)...)
-	junk := append(upload{f.signed().Origin, count - 1, count}.append(nil, false), 0, 0, 0) // an empty entry, and no proof
+	junk := append(upload{f.signed().Origin, count - 1, count}.append(nil), 0, 0, 0) // an empty entry, and no proof
 	// The mirror's upkeep allocates too, but not during every try.
 	least := uint64(math.MaxUint64)
 	for range 50 {

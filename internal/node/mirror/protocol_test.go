@@ -97,20 +97,15 @@ func TestUploadIsReadInTheSpecsFormAndInThatOfTheLastRelease(t *testing.T) {
 	}
 }
 
-func TestOnlyAnEpochThatEscrowsIsFedInTheSpecsForm(t *testing.T) {
-	t.Parallel()
-	for f, twoBytes := range map[*fixture]bool{setUp(t): true, setUpVoting(t): false} {
-		honest := f.mirror.Handler()
-		f.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body) // A call that is cut short fails below.
-			if r.URL.Path == addEntriesPath && bytes.HasPrefix(body, []byte{0}) != twoBytes {
-				http.Error(w, "malformed add-entries request", http.StatusBadRequest)
-				return
-			}
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			honest.ServeHTTP(w, r)
-		}))))
-		f.save([]byte("first"))
+func TestAnUploadIsSentInTheSpecsFormAndReadInTheDraftsToo(t *testing.T) {
+	u := upload{"origin", 1, 5}
+	if !bytes.HasPrefix(u.append(nil), []byte("\x06origin")) {
+		t.Errorf("it is sent as %q", u.append(nil))
+	}
+	for _, body := range [][]byte{u.append(nil), u.append([]byte{0})} {
+		if got, err := readUpload(bufio.NewReader(bytes.NewReader(body))); got != u || err != nil {
+			t.Errorf("%q is read as %v: %v", body, got, err)
+		}
 	}
 }
 
@@ -140,8 +135,8 @@ func TestStalledUploadHoldsUpNobody(t *testing.T) {
 func FuzzUpload(f *testing.F) {
 	holes := merkle.Holes{{Level: 1, N: 1}}
 	p := entryPackage{start: 1, end: 5, entries: logtest.Tiny(0, 1, 5), proof: make([]merkle.Hash, 2)}
-	f.Add(p.append(upload{"origin", 1, 5}.append(nil, false), holes))
-	f.Add(p.append(upload{"origin", 1, 5}.append(nil, true), holes))
+	f.Add(p.append(upload{"origin", 1, 5}.append(nil), holes))
+	f.Add(p.append(upload{"origin", 1, 5}.append([]byte{0}), holes))
 	f.Add([]byte("12\n3\n\n"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = parseProgress(body)

@@ -91,8 +91,6 @@ type Pusher struct {
 	buf    segment.Buffer
 	slack  time.Duration // the present round's
 	onFed  func()        // likewise
-	// draftForm is for a round of an epoch of the old kind, whose mirror may be of release 0.7.0. See upload.append.
-	draftForm bool
 	// stepKeys is how many documents are likely to fit in a step, or 0 if all have so far.
 	stepKeys int
 
@@ -131,7 +129,7 @@ func (p *Pusher) Push(ctx context.Context, r Round) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.slack, p.onFed, p.draftForm = r.Slack, r.Fed, r.Votes == nil
+	p.slack, p.onFed = r.Slack, r.Fed
 	if s.Origin != p.origin {
 		p.origin, p.pending, p.aligned = s.Origin, 0, false
 		if size, ok := r.likelySize(s); ok {

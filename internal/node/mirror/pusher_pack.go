@@ -15,7 +15,7 @@ func (p *Pusher) pack(log logstore.Source, u upload) (body []byte, end uint64, k
 
 // packUntil is pack, but starts no package at or after until.
 func (p *Pusher) packUntil(log logstore.Source, u upload, until uint64) (body []byte, end uint64, keys []document.Key, err error) {
-	body, holes := u.append(nil, p.draftForm), log.Holes()
+	body, holes := u.append(nil), log.Holes()
 	var ahead [][]byte // the entries from at on
 	for count, at := 0, u.start; ; count++ {
 		if at >= until || count >= maxPackages || len(body) > maxBody {

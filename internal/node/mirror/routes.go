@@ -34,8 +34,6 @@ const (
 
 	// untilParameter stops add-entries before an entry whose documents have yet to be sent.
 	untilParameter = "until"
-	// takesUntilPath is asked by a leader of release 0.7.0, before it uses untilParameter.
-	takesUntilPath = "/takes-until"
 )
 
 // uploadRoom is the memory for the unsigned bodies that are arriving.
@@ -84,7 +82,6 @@ func (m *Mirror) uploadRoutes(logKey *archive.Guard) (t witness.Table) {
 	t.Add("POST "+addCosignedPath, witness.Verifies, m.loggingFaults(m.serveAddCosigned))
 	t.Add("POST "+addVotesPath, witness.Verifies, m.loggingFaults(m.serveAddVotes))
 	t.Add("POST "+addEntriesPath, witness.Verifies, http.HandlerFunc(addEntries))
-	t.Add("POST "+takesUntilPath, witness.Slight, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) }))
 	t.Add("POST "+addDocumentsPath, witness.Signed, logKey.Require(addDocuments))
 	t.Add("POST "+addVerdictsPath, witness.Signed, logKey.Require(addVerdicts))
 	t.Add("POST "+certificates.AddPath, witness.Signed, logKey.Require(m.loggingFaults(m.serveAddCertificate).ServeHTTP))

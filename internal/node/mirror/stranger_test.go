@@ -29,7 +29,7 @@ func TestNoSignatureIsVerifiedUnderAMirrorsLock(t *testing.T) {
 	redated := trusttest.Cosign(f.signed(), time.Now().Add(time.Hour), f.chain.Current().Config.Cosigners()...)
 	redated.Signatures[len(redated.Signatures)-1].Data[20] ^= 1
 	own := f.signed()
-	beyond := upload{own.Origin, 7, 7}.append(nil, false)
+	beyond := upload{own.Origin, 7, 7}.append(nil)
 	for call, junk := range map[string]func(){
 		addCosignedPath:   func() { _ = f.mirror.addCosigned(redated) },
 		addCheckpointPath: func() { _ = f.mirror.addCheckpoint(gate.Request{Old: 1, Signed: own}) },

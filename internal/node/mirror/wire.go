@@ -21,14 +21,8 @@ type upload struct {
 	start, end uint64
 }
 
-// Release 0.7.0 followed a draft of tlog-mirror, in which the origin's size took two bytes. No origin
-// is empty or has over 255 bytes, so the first byte tells the two apart: only that form starts with zero.
-
-// append writes the head as tlog-mirror v0.1.0 has it, or in the form of release 0.7.0.
-func (u upload) append(b []byte, draftForm bool) []byte {
-	if draftForm {
-		b = append(b, 0)
-	}
+// append writes the head as tlog-mirror v0.1.0 has it.
+func (u upload) append(b []byte) []byte {
 	b = append(append(b, byte(len(u.origin))), u.origin...)
 	b = binary.BigEndian.AppendUint64(b, u.start)
 	return appendSized(binary.BigEndian.AppendUint64(b, u.end), nil) // no ticket
@@ -38,7 +32,7 @@ func readUpload(r *bufio.Reader) (upload, error) {
 	var buf segment.Buffer
 	var bounds [16]byte
 	size, err := r.ReadByte()
-	if err == nil && size == 0 {
+	if err == nil && size == 0 { // In an epoch that does not escrow, a leader of 0.14.0 gives the origin's size in two bytes.
 		size, err = r.ReadByte()
 	}
 	origin := make([]byte, size)

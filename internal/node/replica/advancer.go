@@ -117,11 +117,6 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	} else if tree != rd.to {
 		return invalid(rd.from.Size, "the round's entries do not have the root that it claims")
 	}
-	if len(rd.record) > 0 {
-		if err := archive.MarkRules(a.archive.Dir, p.epoch().Config.Rules); err != nil {
-			return err
-		}
-	}
 	a.line.Store(new(l[:i+1]))
 	if err := a.store(rd); err != nil {
 		return err

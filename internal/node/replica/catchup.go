@@ -9,7 +9,6 @@ import (
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/logstore"
 	"meridian.example/cadastre/internal/store/archive/tiles"
-	"meridian.example/cadastre/internal/store/statesync"
 	"meridian.example/cadastre/state"
 )
 
@@ -63,9 +62,6 @@ func (a *advancer) firstState(ctx context.Context, o *offer) (*offer, *state.Sta
 		return nil, nil, errors.New("no peer shows a state")
 	}
 	fetched, s, err := a.transfer.fetch(ctx, o, state.Empty())
-	if errors.Is(err, statesync.ErrNotServed) {
-		fetched, s, err = a.transfer.fetchWhole(ctx, o.from)
-	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +27,6 @@ type forwarder struct {
 	// sender and lostCalls go into each [attempt].
 	sender    uint64
 	lostCalls atomic.Uint64
-	// unjoinedTerm is the last term whose leader was of release 0.7.0 or 0.8.0, and so took no parcels.
-	unjoinedTerm atomic.Uint64
 }
 
 func (c *forwarder) deliver(requests []*request, admitted func()) {
@@ -49,50 +46,14 @@ func (c *forwarder) deliver(requests []*request, admitted func()) {
 		c.awaitLoss(ctx, to)
 		cancel()
 	})()
-	leader := c.group.Client(to.Leader)
-	path := parcelPath
-	if slices.ContainsFunc(requests, hasGroup) {
-		path = groupsPath
+	reply, err := c.group.Client(to.Leader).Open(ctx, parcelPath+asSeenQuery(requests), appendRequests(a, requests...))
+	if err != nil {
+		c.fail(err, requests...)
+		return
 	}
-	if path == groupsPath || c.unjoinedTerm.Load() != to.Term {
-		reply, err := leader.Open(ctx, path+asSeenQuery(requests), appendRequests(a, requests...))
-		if err == nil {
-			defer reply.Close()
-			admitted()
-			c.fail(io.ErrUnexpectedEOF, readAnswers(reply, requests)...)
-			return
-		}
-		if !errors.Is(err, peer.ErrNoSuchCall) {
-			c.fail(err, requests...)
-			return
-		}
-		if path == groupsPath {
-			c.deliverUngrouped(requests, admitted)
-			return
-		}
-		c.unjoinedTerm.Store(to.Term)
-	}
-	admitted() // such a leader does not say when
-	var wg sync.WaitGroup
-	for _, q := range requests {
-		wg.Go(func() { c.deliverAlone(ctx, leader, a, q) })
-	}
-	wg.Wait()
-}
-
-// deliverUngrouped refuses the requests that have a group, and delivers the others.
-func (c *forwarder) deliverUngrouped(requests []*request, admitted func()) {
-	var others []*request
-	for _, q := range requests {
-		if hasGroup(q) {
-			q.answerAll(undone(errNoGroups))
-		} else {
-			others = append(others, q)
-		}
-	}
-	if others != nil {
-		c.deliver(others, admitted)
-	}
+	defer reply.Close()
+	admitted()
+	c.fail(io.ErrUnexpectedEOF, readAnswers(reply, requests)...)
 }
 
 // leaderMayReturn is how long a call outlasts its leader's heartbeats, if no election begins.
@@ -109,16 +70,6 @@ func (c *forwarder) awaitLoss(ctx context.Context, of consensus.Status) {
 		if now.Term != of.Term || !sleep.For(ctx, parcelGap) {
 			return
 		}
-	}
-}
-
-func (c *forwarder) deliverAlone(ctx context.Context, leader *peer.Client, a attempt, q *request) {
-	reply, err := leader.Call(ctx, submitPath, appendRequests(a, q))
-	var decisions []decision
-	if err == nil && bounded.JSON(reply, &decisions, nil) == nil && len(decisions) == len(q.batch) {
-		q.decided <- decisions
-	} else {
-		c.fail(err, q)
 	}
 }
 

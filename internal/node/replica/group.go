@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
@@ -13,14 +12,7 @@ import (
 // A sale ends what only a later change can write again, and a hold that began between the two would
 // refuse that change. So a sender may put them in a group, which is held whole or not at all.
 
-var (
-	errWithGroup = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
-	errNoGroups  = &rules.Refusal{Code: "group", Reason: "the leader is of a release before 0.14.0, and takes no group: upgrade it, or send the changes without one"}
-)
-
-func hasGroup(q *request) bool {
-	return slices.ContainsFunc(q.batch, func(s server.Submission) bool { return s.Group != 0 })
-}
+var errWithGroup = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
 
 // A group is a run of one batch's changes with the same api.Submission.Group. It is guarded by the leader's mu.
 type group struct {

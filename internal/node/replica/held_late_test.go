@@ -70,21 +70,6 @@ func TestRequestWithNoTicketUndoesNothing(t *testing.T) {
 	}
 }
 
-func TestPauseGetsItsTicketThroughAReplicaThatLacksThatCall(t *testing.T) {
-	g := newRegistry(t, 3)
-	upgraded, mux := g.operator(0, g.keys[2]), http.NewServeMux()
-	mux.HandleFunc(operator.PathPause, func(w http.ResponseWriter, req *http.Request) {
-		reply, err := upgraded.Call(req.Context(), req.URL.Path, peek(req))
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
-		}
-		_, _ = w.Write(reply)
-	})
-	g.standIn(2, mux)
-	g.pause(2, true)
-	g.eventually("the pause is in force", func() bool { return g.at(0).holdsCopy.Load().In(1).Pause != nil })
-}
-
 func TestEachEditCarriesTheTicketThatItsCommandTook(t *testing.T) {
 	g := newRegistry(t, 1)
 	issued := operator.Ticket{Issuer: 7, Number: 9}

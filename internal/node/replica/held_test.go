@@ -71,8 +71,8 @@ func (g *registry) pause(i int, paused bool) {
 	g.t.Helper()
 	c := g.operator(i, operatorKey)
 	g.eventually("the operator's word is confirmed", func() bool {
-		held, err := c.Pause(g.t.Context(), operator.Pausing{Paused: paused, Reason: "an alarm"})
-		return err == nil && held.Warning == ""
+		_, err := c.Pause(g.t.Context(), operator.Pausing{Paused: paused, Reason: "an alarm"})
+		return err == nil
 	})
 }
 

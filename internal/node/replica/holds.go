@@ -119,8 +119,7 @@ func editCall[Request any](do func(*leader, context.Context, Request) (*operator
 	return inJSON(func(l *leader, ctx context.Context, request Request) (*operator.Held, error) {
 		reply, err := do(l, ctx, request)
 		if errors.Is(err, holds.ErrExpired) {
-			fresh, err := l.ticket(ctx, struct{}{})
-			return &operator.Held{Expired: true, Fresh: fresh}, err
+			return &operator.Held{Expired: true}, nil
 		}
 		return reply, err
 	})
@@ -210,7 +209,7 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
 	inOrder, made := k.Tickets.InOrder(asked, edit), false
-	warning, err := k.Apply(ctx, func(list holds.List) (holds.List, error) {
+	err := k.Apply(ctx, func(list holds.List) (holds.List, error) {
 		list, err := inOrder(list)
 		made = made || err == nil
 		return list, err
@@ -218,7 +217,7 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 	if made && err != nil {
 		l.log.Warn("an operator's request is not confirmed, but may be in force", "what", asked.Subject, "request", asked.Wish, "cause", err)
 	}
-	return &operator.Held{Warning: warning}, err
+	return new(operator.Held), err
 }
 
 // awaitCovered returns once the changes that list covers, and that were admitted before it, are saved or dropped.

@@ -128,15 +128,3 @@ func (in *intake) serveParcel(w http.ResponseWriter, req *http.Request) {
 
 // answerGap lets the answers that one round releases share a write.
 const answerGap = time.Millisecond
-
-func (in *intake) serveSubmit(w http.ResponseWriter, req *http.Request) {
-	p, err := in.receive(w, req, 1)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	var decisions []decision
-	p.admitted, p.decided = func() {}, func(_ int, d []decision) { decisions = d }
-	in.decideForwarded(req.Context(), p)
-	writeJSON(w, decisions)
-}

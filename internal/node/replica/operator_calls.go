@@ -120,10 +120,6 @@ func inJSON[Request, Reply any](do func(*leader, context.Context, Request) (Repl
 func (o *operatorCalls) atLeader(do leaderCall) http.HandlerFunc {
 	return o.uploads.Charge(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		reply, err := o.runAtLeader(w, req, do)
-		if errors.Is(err, peer.ErrNoSuchCall) { // the leader is not upgraded yet
-			http.NotFound(w, req)
-			return
-		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return

@@ -59,7 +59,7 @@ func TestRequestsShareAParcelWhileTheLeaderIsBusyAndLeaveALeaderThatHangs(t *tes
 func TestABadSignatureSpoilsNoOtherRequestOfItsParcel(t *testing.T) {
 	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
-	for _, route := range []string{"at the leader", "from a follower", "as to an earlier release"} {
+	for _, route := range []string{"at the leader", "from a follower"} {
 		var got []decision
 		g.eventually("one leader decides a parcel "+route, func() bool {
 			r := g.at(g.follower())
@@ -69,9 +69,6 @@ func TestABadSignatureSpoilsNoOtherRequestOfItsParcel(t *testing.T) {
 			to := r.raftStatus()
 			if to.Leader == 0 {
 				return false
-			}
-			if route == "as to an earlier release" {
-				r.forwarder.unjoinedTerm.Store(to.Term)
 			}
 			forged := g.fresh()
 			forged.Change.Signatures[0].Value[40] ^= 1

@@ -16,12 +16,10 @@ import (
 const (
 	// parcelPath takes an attempt and any number of batches. The reply's header comes once they
 	// are admitted, and then an [answer] for each, on a line of its own.
-	parcelPath = "/replica/parcel/v1"
-	// groupsPath is parcelPath for a parcel with a group. A leader that would ignore the group lacks it.
-	groupsPath = "/replica/parcel/v2"
-	// submitPath takes an attempt and one batch, and gives its decisions. Releases 0.7.0 and 0.8.0 have no other.
-	submitPath = "/replica/submit"
-	closedPath = "/replica/closed"
+	parcelPath = "/replica/parcel/v2"
+	// plainParcelPath is the same call, at which release 0.14.0 sends a parcel that has no group.
+	plainParcelPath = "/replica/parcel/v1"
+	closedPath      = "/replica/closed"
 )
 
 // A parcel is several clients' batches, which reach the leader together and are each decided by itself.
@@ -116,7 +114,7 @@ func readParcel(from io.Reader, most int) (p parcel, _ error) {
 }
 
 // asSeenArgument has a digit for each of a parcel's submissions: 1 for AsSeen, plus 2 for NoAssignments, plus 4 if it
-// continues a group. It is in the URL because a leader of release 0.11.0 would refuse a body that had anything more.
+// continues a group.
 const asSeenArgument = "as-seen"
 
 func asSeenQuery(requests []*request) string {

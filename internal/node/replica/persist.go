@@ -68,10 +68,6 @@ func (s *persister) persist(p *sealedState) error {
 		return nil
 	}
 	if p.epoch().Number != s.persisted.Epoch {
-		// A replica that caught up has not applied the epoch's round.
-		if err := archive.MarkRules(s.archive.Dir, p.epoch().Config.Rules); err != nil {
-			return err
-		}
 		if err := s.archive.PutRecords(p.chain.Files()); err != nil {
 			return err
 		}

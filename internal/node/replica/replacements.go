@@ -22,7 +22,7 @@ func (l *leader) replace(ctx context.Context, change operator.Replacement) (any,
 	}
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
-	_, err = k.Apply(ctx, holds.AddReplaced(sealed))
+	err = k.Apply(ctx, holds.AddReplaced(sealed))
 	return nil, err
 }
 
@@ -33,7 +33,7 @@ func (l *leader) squareReplacements(k *holds.Keeper) {
 	}
 	sealed, err := l.raft.SealedReplacements()
 	if len(k.Copy().In(k.Chain.Current().Number).Unlisted(sealed)) > 0 {
-		_, err = k.Apply(l.ctx, holds.AddReplaced(sealed))
+		err = k.Apply(l.ctx, holds.AddReplaced(sealed))
 	}
 	if err != nil && l.ctx.Err() == nil {
 		l.log.Warn("the witnesses may lack a replica's replacement", "cause", err)

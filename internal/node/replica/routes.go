@@ -16,8 +16,7 @@ import (
 func (r *Replica) privateRoutes() *http.ServeMux {
 	mux, g := http.NewServeMux(), r.group
 	mux.Handle("POST "+parcelPath, g.ForReplicas(r.intake.serveParcel))
-	mux.Handle("POST "+groupsPath, g.ForReplicas(r.intake.serveParcel))
-	mux.Handle("POST "+submitPath, g.ForReplicas(r.intake.serveSubmit))
+	mux.Handle("POST "+plainParcelPath, g.ForReplicas(r.intake.serveParcel))
 	mux.Handle("POST "+closedPath, g.ForReplicas(r.intake.serveClosed))
 	mux.Handle("POST "+peer.PingPath, g.ForReplicas(func(http.ResponseWriter, *http.Request) {}))
 	mux.Handle("POST "+diskPath, g.ForReplicas(r.handover.serveDisk))

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -14,7 +12,6 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/bounded"
-	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -22,9 +19,6 @@ import (
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
 )
-
-// wholeStatePath is how replicas of 0.7.0 and 0.8.0 give and take a state: its claim on one line, and then its snapshot.
-const wholeStatePath = "/replica/state"
 
 // A stateTransfer gives this replica's saved state to its peers, and fetches theirs.
 type stateTransfer struct {
@@ -71,7 +65,6 @@ func (t *stateTransfer) mount(mux *http.ServeMux) {
 		return v.State, encoded
 	})
 	mux.Handle("POST "+statesync.Path, t.group.ForReplicas(peer.InTurns(peer.PartsAtOnce, parts.ServeHTTP)))
-	mux.Handle("POST "+wholeStatePath, t.group.ForReplicas(peer.InTurns(peer.WholesAtOnce, t.serveWhole)))
 }
 
 // fetch returns a state that is close to the one wanted, and the offer that it belongs to. It fetches only what
@@ -84,9 +77,7 @@ func (t *stateTransfer) fetch(ctx context.Context, wanted *offer, own *state.Sta
 		if cancel(); err == nil {
 			return o, s, nil
 		}
-		if from == wanted.from || !errors.Is(err, statesync.ErrNotServed) { // only the first is asked for the whole
-			faults = errors.Join(faults, err)
-		}
+		faults = errors.Join(faults, err)
 	}
 	if errors.Is(faults, context.DeadlineExceeded) {
 		t.turn = min(2*t.turn, longestTurn)
@@ -123,54 +114,10 @@ func (t *stateTransfer) fetchFrom(ctx context.Context, from uint64, wanted *offe
 	return o, s, err
 }
 
-func (t *stateTransfer) serveWhole(w http.ResponseWriter, _ *http.Request) {
-	v := t.saved()
-	o, err := offerOf(v)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	writeJSON(w, o.claim)
-	_ = v.State.WriteSnapshot(w) // the reader sees a short snapshot
-}
-
-// fetchWhole is fetch from a peer of 0.7.0 or 0.8.0. The caller checks the state against its seal.
-func (t *stateTransfer) fetchWhole(ctx context.Context, from uint64) (*offer, *state.State, error) {
-	// It cannot be resumed, so it gets no turn: it goes on for as long as it arrives at a fair rate.
-	ctx, arrived, cancel := fetch.AtFairRate(t.turn)(ctx)
-	defer cancel()
-	body, err := t.group.Client(from).Open(ctx, wholeStatePath, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer body.Close()
-	t.begun = nil // or else both would be in memory
-	arriving := io.TeeReader(body, arrived)
-	in := json.NewDecoder(arriving)
-	var c claim
-	if err := in.Decode(&c); err != nil {
-		return nil, nil, fmt.Errorf("the state of replica %d: %w", from, err)
-	}
-	o, err := t.verify(c, from)
-	if err != nil {
-		return nil, nil, fmt.Errorf("the state of replica %d: %w", from, err)
-	}
-	rest := bufio.NewReader(io.MultiReader(in.Buffered(), arriving))
-	_, _ = rest.Discard(1) // the claim's newline; a failure repeats below
-	s, err := state.ReadSnapshot(rest)
-	return o, s, err
-}
-
 // fetchIfQuicker returns no state if a replay should close the gap sooner.
 func (t *stateTransfer) fetchIfQuicker(ctx context.Context, wanted *offer, own *state.State, g gap) (o *offer, s *state.State, err error) {
 	if g.fetchTime() < g.replayTime() {
 		o, s, err = t.fetch(ctx, wanted, own)
-	}
-	if errors.Is(err, statesync.ErrNotServed) {
-		if g.wholeTime() >= g.replayTime() {
-			return nil, nil, nil
-		}
-		o, s, err = t.fetchWhole(ctx, wanted.from)
 	}
 	// A catch-up has copied so many entries, and their replay needs no peer.
 	if err != nil && ctx.Err() == nil && g.entries <= segment.Size {
@@ -191,7 +138,7 @@ type gap struct {
 }
 
 const (
-	replayPerEntry, fetchPerKey, loadPerKey = 20 * time.Microsecond, 3 * time.Microsecond, time.Microsecond / 2
+	replayPerEntry, fetchPerKey = 20 * time.Microsecond, 3 * time.Microsecond
 	// alwaysReplayed is how many entries are replayed whatever that costs, since only a replay checks them against the rules.
 	alwaysReplayed = 200_000
 )
@@ -202,5 +149,3 @@ func (g gap) replayTime() time.Duration { return time.Duration(g.entries) * repl
 func (g gap) fetchTime() time.Duration {
 	return time.Duration(min(2*g.entries, g.keys))*g.perEntry + time.Duration(min(g.entries, g.keys))*fetchPerKey
 }
-
-func (g gap) wholeTime() time.Duration { return time.Duration(g.keys) * (g.perEntry + loadPerKey) }

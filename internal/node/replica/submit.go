@@ -244,11 +244,7 @@ func (u *submitter) ask(ctx context.Context, status consensus.Status, batch []se
 		return u.finder.refuseAll(ctx, batch, *refusal)
 	}
 	for {
-		decisions := u.outbox.send(ctx, status, batch)
-		if slices.Contains(decisions, undone(errNoGroups)) { // no leader has looked whether they are saved
-			return u.finder.refuseAll(ctx, batch, undone(errNoGroups))
-		}
-		if decisions != nil {
+		if decisions := u.outbox.send(ctx, status, batch); decisions != nil {
 			return decisions
 		}
 		if !slices.ContainsFunc(batch, u.finder.isOpen) { // as on arrival

@@ -46,7 +46,7 @@ func TestUnreadRepliesDoNotPileUpAtThePrivatePort(t *testing.T) {
 	g.hold(g.save(0, g.fresh()))
 	routes := g.at(0).privateRoutes()
 	for path, method := range map[string]string{
-		newestPath: "POST", droppedPath: "POST", wholeStatePath: "POST", statesync.Path + "offer": "POST",
+		newestPath: "POST", droppedPath: "POST", statesync.Path + "offer": "POST",
 		"/log/checkpoint": "GET", "/archive/epochs/1": "GET",
 		operator.PathReport: "GET", operator.PathMetrics: "GET", operator.PathHeap: "GET",
 	} {

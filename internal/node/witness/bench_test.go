@@ -26,17 +26,13 @@ func BenchmarkSnapshot(b *testing.B) {
 		}
 	}
 	defer s.Close()
-	for name, hasClock := range map[string]bool{"clock": true, "retained": false} {
-		b.Run(name, func(b *testing.B) {
-			w := serveStore(b, s, hasClock)
-			for b.Loop() {
-				rows, err := client.Rows(b.Context(), w, chain, 0)
-				if err != nil {
-					b.Fatal(err)
-				}
-				b.ReportMetric(float64(len(rows)), "rows")
-			}
-		})
+	w := serveStore(b, s)
+	for b.Loop() {
+		rows, err := client.Rows(b.Context(), w, chain, 0)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(len(rows)), "rows")
 	}
 }
 

@@ -19,16 +19,9 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// serveStore serves a store's shared calls. One of release 0.7.0 has no clock.
-func serveStore(t testing.TB, store *witness.Store, hasClock bool) trust.Cosigner {
-	mux := witness.NewPort(witness.UploadRoom, witness.Routes(store))
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !hasClock && r.URL.Path == "/clock" {
-			http.NotFound(w, r)
-			return
-		}
-		mux.ServeHTTP(w, r)
-	}))
+// serveStore serves a store's shared calls.
+func serveStore(t testing.TB, store *witness.Store) trust.Cosigner {
+	server := httptest.NewServer(witness.NewPort(witness.UploadRoom, witness.Routes(store)))
 	t.Cleanup(server.Close)
 	w := store.Chain().Current().Config.Witnesses.Members[0]
 	w.URL = server.URL
@@ -42,7 +35,7 @@ func sizesOf(rows []clock.Row) (sizes []uint64) {
 	return sizes
 }
 
-func TestClockAndRetainedGiveTheSameRowsOverManyPages(t *testing.T) {
+func TestClockGivesEveryRowOverManyPages(t *testing.T) {
 	testenv.Slow(t)
 	const hours, dead = clock.PageRows + 500, 300
 	founding := tt.Found(t, tt.Founding(1, 1, 0))
@@ -64,18 +57,16 @@ func TestClockAndRetainedGiveTheSameRowsOverManyPages(t *testing.T) {
 		want = append(want, want[hour]+1+30*uint64(hour/400%5/4))
 		grow(chain, l, want[hour+1], hour)
 	}
-	for _, hasClock := range []bool{true, false} {
-		for _, skip := range []int{0, hours - 300} {
-			rows, err := client.Rows(t.Context(), serveStore(t, store, hasClock), chain, want[skip]*uint64(min(skip, 1)))
-			if err != nil || !slices.Equal(sizesOf(rows), want[skip:]) {
-				t.Fatalf("clock %t, from row %d: %d rows, want %d: %v", hasClock, skip, len(rows), len(want[skip:]), err)
-			}
-			if last := rows[len(rows)-1]; last.Time != 3600*hours || last.Tree != l.Tree(want[hours]) || last.Adjacent != hasClock {
-				t.Errorf("clock %t: the last row is %+v", hasClock, last)
-			}
-			if skip == 0 && slices.ContainsFunc(rows[:hours-3600], func(r clock.Row) bool { return r.Adjacent }) {
-				t.Error("a row of a thinned tier claims that nothing is missing before it")
-			}
+	for _, skip := range []int{0, hours - 300} {
+		rows, err := client.Rows(t.Context(), serveStore(t, store), chain, want[skip]*uint64(min(skip, 1)))
+		if err != nil || !slices.Equal(sizesOf(rows), want[skip:]) {
+			t.Fatalf("from row %d: %d rows, want %d: %v", skip, len(rows), len(want[skip:]), err)
+		}
+		if last := rows[len(rows)-1]; last.Time != 3600*hours || last.Tree != l.Tree(want[hours]) || !last.Adjacent {
+			t.Errorf("the last row is %+v", last)
+		}
+		if skip == 0 && slices.ContainsFunc(rows[:hours-3600], func(r clock.Row) bool { return r.Adjacent }) {
+			t.Error("a row of a thinned tier claims that nothing is missing before it")
 		}
 	}
 }
@@ -104,7 +95,7 @@ func TestRowsAreAdjacentOnlyWhereNothingWasLost(t *testing.T) {
 	store = open()
 	defer store.Close()
 	cosign(6, 90)
-	rows, err := client.Rows(t.Context(), serveStore(t, store, true), chain, 0)
+	rows, err := client.Rows(t.Context(), serveStore(t, store), chain, 0)
 	must(t, err)
 	all := sizesOf(rows)
 	adjacent := sizesOf(slices.DeleteFunc(rows, func(r clock.Row) bool { return !r.Adjacent }))

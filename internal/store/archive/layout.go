@@ -42,7 +42,7 @@ const (
 
 var (
 	marker = durable.Stamp("cadastre archive 1")
-	// rules4Marker stands for the same layout. See MarkRules.
+	// rules4Marker stands for the same layout. Releases up to 0.14.0 wrote it, to keep 0.4.0 out.
 	rules4Marker = durable.Stamp("cadastre archive 4")
 )
 
@@ -91,16 +91,6 @@ func checkMarker(dir string) (present bool, err error) {
 		return false, fmt.Errorf("the archive in %s %w; use the release that wrote it", dir, ErrVersion)
 	}
 	return string(b) == marker, nil
-}
-
-// MarkRules is for a replica that enters an epoch under this version of the rules. Release 0.4.0
-// would apply version 3 in any later one's place, so its directory gets a stamp which that release refuses.
-func MarkRules(dir string, version uint32) error {
-	path := filepath.Join(dir, markerName)
-	if have, _ := readFile(path, 1024); version < 4 || string(have) == rules4Marker {
-		return nil
-	}
-	return durable.WriteFile(path, []byte(rules4Marker), 0o644)
 }
 
 // Create makes the layout in dir, or whatever it lacks.

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	// ErrNotServed reports a node that lets nobody fetch its state in parts, as those before release 0.9.0.
+	// ErrNotServed reports a node that lets nobody fetch its state in parts.
 	ErrNotServed = errors.New("it does not serve its state in parts")
 	// ErrMovedOn means that a fetch can go on with a new offer.
 	ErrMovedOn = errors.New("it no longer keeps the state that it offered")

@@ -16,7 +16,7 @@ import (
 // leadAfterPause returns a leader that has lost a confirmed pause, and whose calls each take what lag says.
 func (w *world) leadAfterPause(lag func(trust.Cosigner) time.Duration) *replica {
 	r := w.lead(nil)
-	if _, err := r.apply(Pause("an alarm", time.Now())); err != nil {
+	if err := r.apply(Pause("an alarm", time.Now())); err != nil {
 		w.t.Fatal(err)
 	}
 	r.Close()

@@ -72,7 +72,7 @@ type Keeper struct {
 	editing sync.Mutex // held from reading the copy to committing the next
 
 	mu        sync.Mutex
-	waiting   []chan tally       // for the next edition that confirms
+	waiting   []chan struct{}    // for the next edition that confirms
 	readAgain context.CancelFunc // has read start afresh, if that has begun
 }
 
@@ -124,22 +124,22 @@ func (k *Keeper) hasHeard() bool {
 }
 
 // Apply puts an edit in force at once, and returns when a quorum of witnesses keeps the result.
-func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err error) {
+func (k *Keeper) Apply(ctx context.Context, edit Edit) error {
 	if !k.hasHeard() {
 		if _, err := k.commit(edit, gate.Edition{}); err != nil {
-			return "", err
+			return err
 		}
 		if err := k.AwaitHeard(ctx); errors.Is(err, ErrUnheard) {
-			return "", k.unconfirmed()
+			return k.unconfirmed()
 		}
 	}
 	if _, err := k.commit(edit, gate.Edition{}); err != nil { // again, if the witnesses' list has replaced the copy
-		return "", err
+		return err
 	}
 	if k.LogKey == nil {
-		return "", errKeyless
+		return errKeyless
 	}
-	stored := make(chan tally, 1)
+	stored := make(chan struct{})
 	k.mu.Lock()
 	k.waiting = append(k.waiting, stored)
 	k.mu.Unlock()
@@ -148,15 +148,12 @@ func (k *Keeper) Apply(ctx context.Context, edit Edit) (warning string, err erro
 	default:
 	}
 	select {
-	case t := <-stored:
-		if t.outdated > 0 {
-			warning = fmt.Sprintf("At least %d witnesses cannot keep this, so it could be lost with three replicas: they are of release 0.7.0, or their proxies refuse POST /holds", t.outdated)
-		}
-		return warning, nil
+	case <-stored:
+		return nil
 	case <-k.ctx.Done():
-		return "", ErrEnded
+		return ErrEnded
 	case <-ctx.Done():
-		return "", k.unconfirmed()
+		return k.unconfirmed()
 	}
 }
 
@@ -263,12 +260,12 @@ func (k *Keeper) keep() {
 			return
 		}
 		list := k.sign(c)
-		switch t, err := k.offer(offering, list); {
+		switch later, err := k.offer(offering, list); {
 		case err != nil:
 			return
-		case t.latest != nil && t.latest.Epoch == k.epoch.Number: // from a witness that the read did not wait for
-			heard, number = t.latest.Number, t.latest.Number-1
-		case number >= heard+2 && (k.offerToNext(offering, list) != nil || !k.confirm(covered, t)):
+		case later != nil && later.Epoch == k.epoch.Number: // from a witness that the read did not wait for
+			heard, number = later.Number, later.Number-1
+		case number >= heard+2 && (k.offerToNext(offering, list) != nil || !k.confirm(covered)):
 			return
 		}
 	}
@@ -286,7 +283,7 @@ func (k *Keeper) takeWake() int {
 }
 
 // confirm answers the first n edits that wait, and reports whether another came.
-func (k *Keeper) confirm(n int, t tally) bool {
+func (k *Keeper) confirm(n int) bool {
 	// A successor may have heard the witnesses before they stored this edition.
 	if !k.Leads() {
 		k.stop(ErrEnded)
@@ -294,7 +291,7 @@ func (k *Keeper) confirm(n int, t tally) bool {
 	}
 	k.mu.Lock()
 	for _, stored := range k.waiting[:n] {
-		stored <- t
+		close(stored)
 	}
 	k.waiting = k.waiting[n:]
 	k.mu.Unlock()

@@ -29,13 +29,12 @@ type world struct {
 	down     []string
 	liars    []string // they acknowledge every offer, and show nothing
 	outdated []string
-	status   int // with which the outdated refuse
 }
 
 func newWorld(t *testing.T, v2 bool) *world {
 	founding := tt.Founding(7, 5, 3)
 	founding.V2 = v2
-	return &world{t: t, chain: tt.Found(t, founding), kept: map[string]*gate.HoldList{}, status: http.StatusNotFound}
+	return &world{t: t, chain: tt.Found(t, founding), kept: map[string]*gate.HoldList{}}
 }
 
 func (w *world) names(places ...int) (names []string) {
@@ -85,7 +84,7 @@ func (w *world) answer(name string, req gate.HoldsRequest) (later *gate.HoldList
 	case slices.Contains(w.down, name):
 		return nil, errors.New("down")
 	case slices.Contains(w.outdated, name):
-		return nil, gate.Refuse(w.status, "no such call")
+		return nil, gate.Refuse(http.StatusNotFound, "no such call")
 	case slices.Contains(w.liars, name):
 	case req.Offer != nil && (kept == nil || kept.Less(req.Offer.Edition)):
 		w.kept[name] = req.Offer
@@ -95,7 +94,7 @@ func (w *world) answer(name string, req gate.HoldsRequest) (later *gate.HoldList
 	return later, nil
 }
 
-func (r *replica) apply(edit Edit) (warning string, err error) {
+func (r *replica) apply(edit Edit) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	return r.Apply(ctx, edit)
@@ -139,7 +138,7 @@ func TestNoLeaderGoesBackBehindAConfirmedEdit(t *testing.T) {
 						reason = fmt.Sprint(turn, ".", step)
 						edit = Pause(reason, time.Now())
 					}
-					if _, err := r.apply(edit); err == nil {
+					if err := r.apply(edit); err == nil {
 						possible = nil
 					}
 					possible, logs = append(possible, reason), append(logs, r.copy.Load())
@@ -162,7 +161,7 @@ func TestListThatIsFullOfLongReasonsStillTakesAPause(t *testing.T) {
 		if !strings.Contains(err.Error(), "shorter reasons") {
 			t.Fatalf("the holds ended with: %v", err)
 		}
-		if _, err := r.apply(Pause(reason, noon)); err != nil {
+		if err := r.apply(Pause(reason, noon)); err != nil {
 			t.Fatal(err)
 		}
 		if err := r.sign(r.copy.Load()).Check(w.chain); err != nil {
@@ -175,45 +174,10 @@ func TestDeposedLeaderConfirmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newWorld(t, true).lead(nil)
 		r.deposed.Store(true)
-		if _, err := r.apply(Pause("an alarm", time.Now())); !errors.Is(err, ErrEnded) {
+		if err := r.apply(Pause("an alarm", time.Now())); !errors.Is(err, ErrEnded) {
 			t.Fatalf("the pause gave %v", err)
 		}
 	})
-}
-
-func TestWitnessesOfTheLastReleaseStopNoPauseAndGetItOnceUpgraded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, false)
-		w.outdated = w.names(0, 1, 2, 3, 4, 5, 6)
-		r := w.lead(nil)
-		if warning, err := r.apply(Pause("an alarm", time.Now())); err != nil || warning == "" {
-			t.Fatalf("the pause gave the warning %q and the error %v", warning, err)
-		}
-		w.change(func() { w.outdated = nil })
-		time.Sleep(2 * offerEvery)
-		r.Close()
-		if next := w.lead(nil); !next.hears() || next.reason() != "an alarm" {
-			t.Fatalf("after the upgrade and the loss of Raft's log, the pause is %q", next.reason())
-		}
-	})
-}
-
-// Release 0.7.0 saved writes through a proxy that passes only the calls which that release makes.
-func TestProxyThatKnowsOnlyTheLastReleasesCallsStopsNoWrite(t *testing.T) {
-	for status, isAnswer := range map[int]bool{401: true, 403: true, 405: true, 501: true, 429: false, 500: false, 502: false, 503: false} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, false)
-			w.outdated, w.status = w.names(0, 1, 2), status
-			r := w.lead(nil)
-			if r.hears() != isAnswer {
-				t.Fatalf("status %d counts as an answer: %t", status, !isAnswer)
-			}
-			w.change(func() { w.down = w.names(3, 4) })
-			if warning, err := r.apply(Pause("an alarm", time.Now())); warning == "" && err == nil {
-				t.Errorf("with status %d, a pause that two witnesses keep is confirmed with no warning", status)
-			}
-		})
-	}
 }
 
 // Only a thief of the log key signs such a list, which outlasts the upkeep that retires the key.
@@ -232,7 +196,7 @@ func TestListThatNoLeaderWouldSignStopsNoWriteAndNoPause(t *testing.T) {
 				if !r.hears() || !r.copy.Load().In(1).IsEmpty() {
 					t.Fatal("the leader admits nothing, or has taken the list")
 				}
-				if _, err := r.apply(Pause("an alarm", time.Now())); err != nil {
+				if err := r.apply(Pause("an alarm", time.Now())); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -240,21 +204,28 @@ func TestListThatNoLeaderWouldSignStopsNoWriteAndNoPause(t *testing.T) {
 	}
 }
 
-func TestUnsignedNotFoundIsNoAnswerUnderARecordOfVersion2(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, true)
-		w.outdated = w.names(0, 1, 2)
-		if w.lead(nil).hears() {
-			t.Fatal("four witnesses were enough")
-		}
-	})
+// Nobody signed such a refusal, and a witness that gives it keeps no list.
+func TestWitnessesThatRefuseTheCallConfirmNoPause(t *testing.T) {
+	for _, v2 := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, v2)
+			w.outdated = w.names(0, 1, 2)
+			r := w.lead(nil)
+			if r.hears() {
+				t.Fatal("four witnesses were enough")
+			}
+			if err := r.apply(Pause("an alarm", noon)); err == nil {
+				t.Error("a pause that four witnesses keep was confirmed")
+			}
+		})
+	}
 }
 
 func TestUpkeepHandsTheListToWitnessesThatAreNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, true)
 		r, next := w.lead(nil), tt.Group("newcomer", 4, 3)
-		_, err := r.apply(Pause("an alarm", time.Now()))
+		err := r.apply(Pause("an alarm", time.Now()))
 		if err := errors.Join(err, r.HandOn(t.Context(), next)); err != nil {
 			t.Fatal(err)
 		}

@@ -3,7 +3,6 @@ package holds
 import (
 	"context"
 	"encoding/json"
-	"net/http"
 	"slices"
 	"time"
 
@@ -20,16 +19,10 @@ const (
 	offerEvery = time.Minute
 )
 
-// A tally is what enough witnesses said to one request.
-type tally struct {
-	latest   *gate.HoldList // if any is later than the request's
-	outdated int            // witnesses that lack the call, and so keep nothing
-}
-
-// An answer is one witness's part of a tally.
+// An answer is one witness's reply to a request.
 type answer struct {
-	from sig.PublicKey
-	tally
+	from  sig.PublicKey
+	later *gate.HoldList // if it has one that is later than the request's
 }
 
 // read returns the latest list that is later than have. It ends once no more witnesses are silent than a quorum
@@ -43,9 +36,9 @@ func (k *Keeper) read(have gate.Edition) (*gate.HoldList, error) {
 		k.mu.Unlock()
 		// A witness that an upkeep is moving may be at either of its URLs.
 		anywhere := trust.Group{Members: slices.Concat(group.Members, k.movedWitnesses())}
-		t, err := k.poll(ctx, anywhere, inAnyRound(group), k.asking(gate.HoldsRequest{Have: have}))
+		later, err := k.poll(ctx, anywhere, inAnyRound(group), k.asking(gate.HoldsRequest{Have: have}))
 		if stop(); err == nil || k.ctx.Err() != nil {
-			return t.latest, err
+			return later, err
 		}
 	}
 }
@@ -72,7 +65,7 @@ func inAnyRound(group trust.Group) int {
 }
 
 // offer returns once a quorum of the epoch's witnesses keeps list. The rest are asked until ctx ends.
-func (k *Keeper) offer(ctx context.Context, list *gate.HoldList) (tally, error) {
+func (k *Keeper) offer(ctx context.Context, list *gate.HoldList) (later *gate.HoldList, _ error) {
 	group := k.epoch.Config.Witnesses
 	return k.poll(ctx, group, group.Quorum, k.asking(gate.HoldsRequest{Offer: list, Have: list.Edition}))
 }
@@ -85,8 +78,8 @@ func (k *Keeper) asking(req gate.HoldsRequest) question {
 	return func(w trust.Cosigner) (*gate.HoldList, error) { return k.Ask(k.ctx, w, k.Chain, req) }
 }
 
-// poll asks the witnesses that are not stock until ctx ends, and returns once need have answered.
-func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask question) (t tally, _ error) {
+// poll asks the witnesses that are not stock until ctx ends, and returns once need have answered, with the latest list of any.
+func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask question) (latest *gate.HoldList, _ error) {
 	answers, enough := make(chan answer, len(group.Members)), make(chan struct{})
 	defer close(enough)
 	for _, w := range group.Members {
@@ -98,28 +91,22 @@ func (k *Keeper) poll(ctx context.Context, group trust.Group, need int, ask ques
 		select {
 		case a := <-answers:
 			heard[a.from] = true
-			t.outdated += a.outdated
-			if a.latest != nil && (t.latest == nil || t.latest.Less(a.latest.Edition)) {
-				t.latest = a.latest
+			if a.later != nil && (latest == nil || latest.Less(a.later.Edition)) {
+				latest = a.later
 			}
 		case <-ctx.Done():
-			return t, context.Cause(ctx)
+			return latest, context.Cause(ctx)
 		}
 	}
-	return t, nil
+	return latest, nil
 }
 
 // keepAsking sends one witness's first answer. It is in no hurry once enough have answered.
 func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, ask question, answers chan<- answer, enough <-chan struct{}) {
 	for pauses, answered := retry.Doubling(2*firstRetry, offerEvery), false; ; {
 		list, err := ask(w)
-		a := answer{w.Key, tally{latest: list}}
-		// Under a record of version 2 a quorum has this call, so a refusal, which nobody signed, need not be believed.
-		if lacksCall(err) && !k.epoch.Record.V2 {
-			a.outdated, err = 1, nil
-		}
 		if err == nil && !answered {
-			answers <- a
+			answers <- answer{w.Key, list}
 			answered = true
 		}
 		longest := lastRetry
@@ -136,13 +123,4 @@ func (k *Keeper) keepAsking(ctx context.Context, w trust.Cosigner, ask question,
 			return
 		}
 	}
-}
-
-// lacksCall reports whether err is what a witness of release 0.7.0 says, or a proxy that passes only that release's calls.
-func lacksCall(err error) bool {
-	switch gate.StatusOf(err) {
-	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented:
-		return true
-	}
-	return false
 }

@@ -20,7 +20,7 @@ func TestUnconfirmedEditSaysThatStockWitnessesDoNotCount(t *testing.T) {
 		defer r.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if _, err := r.Apply(ctx, Pause("an alarm", noon)); err == nil || !strings.Contains(err.Error(), "stock") {
+		if err := r.Apply(ctx, Pause("an alarm", noon)); err == nil || !strings.Contains(err.Error(), "stock") {
 			t.Errorf("the error is %v", err)
 		}
 	})

@@ -18,7 +18,7 @@ var (
 	// ErrExpired means that a ticket is not of these Tickets. Only a command that still runs can take another.
 	ErrExpired = errors.New("the request was meant for an earlier leader")
 
-	errNoTicket  = errors.New("nothing was changed, since a request of release 0.11.0 could undo a later command: upgrade the operator's program, and repeat it")
+	errNoTicket  = errors.New("nothing was changed, since a request with no ticket could undo a later command: upgrade the operator's program, and repeat it")
 	errOvertaken = errors.New("a later command on the same pause or hold has overtaken this one, and stands: see cadastre status")
 )
 

@@ -3,12 +3,10 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"meridian.example/cadastre/api"
@@ -52,7 +50,7 @@ type Report struct {
 	Records []*trust.Record `json:"records"`
 	// Rules is the newest version of the rules that it knows.
 	Rules uint32 `json:"rules"`
-	// Lines is its trust.Lines, or 0 at release 0.7.0.
+	// Lines is its trust.Lines.
 	Lines int `json:"lines"`
 }
 
@@ -90,12 +88,8 @@ type Held struct {
 	Hold *api.Hold `json:"hold,omitempty"`
 	// Overlapping are the holds that stay on some numbers of a released range.
 	Overlapping []api.Hold `json:"overlapping,omitempty"`
-	// Warning says why the witnesses do not keep it yet, during an upgrade.
-	Warning string `json:"warning,omitempty"`
 	// Expired means only that the ticket is of another leader. A Client then takes a new one.
 	Expired bool `json:"expired,omitempty"`
-	// Fresh comes with Expired, for a Client whose replica does not pass PathTicket on.
-	Fresh Ticket `json:"fresh,omitzero"`
 }
 
 // A Client makes the calls on one replica.
@@ -157,12 +151,9 @@ func (c *Client) Release(ctx context.Context, what string) (Held, error) {
 	return c.edit(ctx, PathRelease, &h, &h.Ticket)
 }
 
-// Ticket returns the leader's next ticket. It is zero if that or this replica is of release 0.11.0, which has none.
+// Ticket returns the leader's next ticket.
 func (c *Client) Ticket(ctx context.Context) (t Ticket, _ error) {
 	reply, err := c.Call(ctx, PathTicket, []byte("{}"))
-	if errors.Is(err, peer.ErrNoSuchCall) {
-		return t, nil
-	}
 	if err == nil {
 		err = bounded.JSON(reply, &t, nil)
 	}
@@ -174,19 +165,16 @@ const editPatience = 20 * time.Second
 
 // edit sends a request, of which ticket is a field.
 func (c *Client) edit(ctx context.Context, path string, request any, ticket *Ticket) (Held, error) {
-	// A replica of release 0.11.0 passes only the edit on. Its leader then answers a ticket that it never gave with a fresh one.
-	fallback := Ticket{Number: math.MaxUint64}
 	for began := time.Now(); time.Since(began) < editPatience; {
 		taken, err := c.Ticket(ctx)
 		if err != nil {
 			return Held{}, err
 		}
-		*ticket = cmp.Or(taken, fallback)
+		*ticket = taken
 		held, err := c.send(ctx, path, request)
 		if err != nil || !held.Expired {
 			return held, err
 		}
-		fallback = held.Fresh
 	}
 	return Held{}, ErrUnfinished
 }
@@ -196,7 +184,7 @@ func (c *Client) send(ctx context.Context, path string, request any) (held Held,
 	if err == nil {
 		body, err = c.Call(ctx, path, body)
 	}
-	if err != nil || len(body) == 0 { // release 0.7.0 sends no reply
+	if err != nil || len(body) == 0 { // a replacement has no reply
 		return held, err
 	}
 	err = bounded.JSON(body, &held, nil)

@@ -11,7 +11,7 @@ import (
 )
 
 // Holds has a witness store any list that req offers. It returns the witness's own list,
-// verified, if that is later than req.Have. A witness of release 0.7.0 refuses with 404.
+// verified, if that is later than req.Have.
 func (c *Client) Holds(ctx context.Context, to trust.Cosigner, chain *trust.Chain, req gate.HoldsRequest) (*gate.HoldList, error) {
 	_, _ = rand.Read(req.Nonce[:]) // never fails
 	body, _ := json.Marshal(req)   // none of its types can fail

@@ -27,34 +27,9 @@ type Retained struct {
 // [low, high], from every epoch in chain, oldest first. If it holds more, they
 // are evenly spread and include the first and the last. A limit of 1 gives the last.
 func (c *Client) Retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) ([]Retained, error) {
-	checkpoints, err := c.retained(ctx, from, chain, low, high, limit, "")
-	for _, p := range checkpoints {
-		if _, err := chain.Epoch(p.Number.Epoch).CheckLog(p.Signed); err != nil {
-			return nil, err
-		}
-	}
-	return checkpoints, err
-}
-
-// KeptParameter asks for no checkpoint that is CutOff.
-const KeptParameter = "kept"
-
-// CutOff reports whether a checkpoint is longer than the head on which the next epoch opened.
-func CutOff(chain *trust.Chain, n checkpoint.Number) bool {
-	next := chain.Epoch(n.Epoch + 1)
-	return next != nil && n.Size > next.Record.Head.Size
-}
-
-// kept is Retained for rows, so it skips the log's signatures. It asks for none that is CutOff:
-// those share their sizes with later epochs', and the log key can make enough of them to fill any sample.
-func (c *Client) kept(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int) ([]Retained, error) {
-	return c.retained(ctx, from, chain, low, high, limit, "&"+KeptParameter)
-}
-
-func (c *Client) retained(ctx context.Context, from trust.Cosigner, chain *trust.Chain, low, high uint64, limit int, more string) ([]Retained, error) {
 	limit = min(limit, MaxRetained)
 	path := fmt.Sprintf("/retained?low=%d&high=%d&limit=%d&epoch=%d", low, min(high, checkpoint.MaxSize), limit, chain.Current().Number)
-	reply, err := c.search(ctx, from, call{path: path + more, limit: MaxRetained << 11})
+	reply, err := c.search(ctx, from, call{path: path, limit: MaxRetained << 11})
 	if err != nil {
 		return nil, err
 	}
@@ -75,11 +50,23 @@ func (c *Client) retained(ctx context.Context, from trust.Cosigner, chain *trust
 	return checkpoints, nil
 }
 
+// KeptParameter asks for no checkpoint that is CutOff.
+const KeptParameter = "kept"
+
+// CutOff reports whether a checkpoint is longer than the head on which the next epoch opened.
+func CutOff(chain *trust.Chain, n checkpoint.Number) bool {
+	next := chain.Epoch(n.Epoch + 1)
+	return next != nil && n.Size > next.Record.Head.Size
+}
+
 func verifyRetained(from trust.Cosigner, chain *trust.Chain, s *checkpoint.Signed) (Retained, error) {
 	if s == nil {
 		return Retained{}, errors.New("its list of checkpoints has a gap")
 	}
 	e, err := chain.EpochOf(s.Origin)
+	if err == nil {
+		_, err = e.CheckLog(s)
+	}
 	if err != nil {
 		return Retained{}, err
 	}

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"filippo.io/torchwood"
-	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
 	"meridian.example/cadastre/internal/base/fetch"
@@ -38,19 +36,11 @@ func (h handler) held(w http.ResponseWriter, r *http.Request) {
 
 // Probe has a node check all of a whole chunk. That finds what an honest node has lost, with no download.
 func (c *Client) Probe(chunk uint64) error {
-	err := c.eachPart(chunk, segment.BlockSize, func(ctx context.Context, n uint64) error {
+	return c.eachPart(chunk, segment.BlockSize, func(ctx context.Context, n uint64) error {
 		body, err := c.get(ctx, fmt.Sprint(heldPath, n), int64(len(heldReply)))
 		if fetch.IsAbsent(err) || fetch.StatusOf(err) == http.StatusForbidden || err == nil && string(body) != heldReply {
 			return errors.ErrUnsupported
 		}
-		return err
-	})
-	if !errors.Is(err, errors.ErrUnsupported) {
-		return err
-	}
-	// Releases up to 0.12.0 lack that call, but check a whole tile before they serve any of it.
-	return c.eachPart(chunk, segment.TileSize, func(ctx context.Context, n uint64) error {
-		_, err := c.get(ctx, torchwood.TilePath(tlog.Tile{H: segment.TileLevel, L: -1, N: int64(n), W: 1}), 2+segment.MaxEntry)
 		return err
 	})
 }
