@@ -22,9 +22,9 @@ func (c *Change) names(field string) bool {
 	return named
 }
 
-// signedAs counts the signers, discounted or not, that have one of these roles at the holder.
+// signedAs counts the signers, discounted or not, that count in one of these roles at the holder.
 func (s *State) signedAs(a Act, holder Hash, roles byte) int {
-	return Count(slices.Concat(a.Keys, a.discounted), func(k Key) bool { return s.Has(holder, k, roles) })
+	return Count(slices.Concat(a.Keys, a.discounted), func(k Key) bool { return s.counts(a.Change, holder, k, roles) })
 }
 
 func (s *State) registrars(a Act) int { return s.signedAs(a, Pool, RoleTransfer) }
@@ -64,7 +64,7 @@ func (s *State) tooFewKeys(a Act) bool {
 	short := func(threshold string) bool { return s.shortOfDemand(a, threshold) }
 	standing := s.Holders[a.Holder].Fields["routing-threshold"].Value
 	switch {
-	case a.Op == AddContact, a.Op == SetRole && a.Flag, a.Op == Move:
+	case a.addsContact(), a.Op == SetRole && a.Flag, a.Op == Move:
 		return short(standing)
 	case a.Op == SetFields && a.names("routing-threshold"):
 		return short(standing) || short(a.Fields["routing-threshold"])
@@ -97,6 +97,6 @@ func (s *State) breaksPolicy(a Act, holder Hash) bool {
 	foreign := func(handle string) bool { return strings.HasPrefix(handle, "OTHER-REGISTRY") }
 	guarded := a.names("last-resort-policy") ||
 		(foreign(fields["handle"].Value) || foreign(a.Fields["handle"])) && Count([]string{"handle", "other-registry", "other-registry-rdap"}, a.names) > 0
-	needsThreshold := a.Op == Move || a.Op == AddContact && custodial || (a.Op == Enrol || a.Op == SetFields) && guarded
+	needsThreshold := a.Op == Move || a.addsContact() && custodial || (a.Op == Enrol || a.Op == SetFields) && guarded
 	return needsThreshold && s.registrars(a) < pool.Thresholds[RoleTransfer].Need
 }

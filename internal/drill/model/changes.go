@@ -24,6 +24,7 @@ const (
 	notHeld
 	noRecord
 	voided
+	limitedKey
 )
 
 // An Act is a change at its place in the log, after the rulings.
@@ -115,7 +116,7 @@ func (s *State) missed(a Act, short []demand, k Key) bool {
 		return true
 	}
 	return Count(short, func(d demand) bool {
-		return s.Has(d.Holder, k, d.Role) || s.trustee(k) && s.Holders[d.Holder].LastResort
+		return s.counts(a.Change, d.Holder, k, d.Role) || s.trustee(k) && s.Holders[d.Holder].LastResort
 	}) > 0
 }
 
@@ -149,7 +150,7 @@ func (s *State) authority(a Act) (short []demand, ok bool) {
 	}
 	for _, d := range s.Demands(a.Change) {
 		_, exists := s.Holders[d.Holder]
-		have := Count(a.Keys, func(k Key) bool { return s.Has(d.Holder, k, d.Role) })
+		have := Count(a.Keys, func(k Key) bool { return s.counts(a.Change, d.Holder, k, d.Role) })
 		if !exists || have < d.Need && !s.order(d.Holder, a.Keys) {
 			short = append(short, d)
 		}
@@ -164,7 +165,7 @@ func (s *State) add(holder Hash, m Member, stamp Stamp, w Write) {
 // readd replaces a contact, but keeps the stamp of its details if that is the higher.
 func (s *State) readd(a Act, holder Hash, m Member) {
 	old, stamp := s.Contacts[Seat{holder, m.Key}], a.rank.judged
-	c := Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.detailsAt(a.At), Write: s.writeOver(a, old.Write)}
+	c := Contact{Live: true, Floor: stamp, Roles: m.Roles, Details: m.detailsAt(a.At), Limit: a.Limit, Write: s.writeOver(a, old.Write)}
 	if old.DetailsStamp.exceeds(stamp) {
 		c.DetailsStamp = old.DetailsStamp
 		s.Met[Case{What: "details' stamp kept"}]++
@@ -172,17 +173,23 @@ func (s *State) readd(a Act, holder Hash, m Member) {
 	s.Contacts[Seat{holder, m.Key}] = c
 }
 
-func (s *State) mayAdd(a Act, seat Seat) Fault {
+// barsAddition checks what comes before the freshness of an add-contact, a put-contact or a binding.
+func (s *State) barsAddition(a Act, seat Seat) Fault {
 	if s.stolen(seat.Key) {
 		return stolenKey
 	}
-	if a.rank.applies && !s.newer(a.Stamp, seat.parts()...) {
-		return superseded
-	}
-	if s.predatesReplacement(a, seat.Holder) || !s.Contacts[seat].fresh(a.rank.judged, s.Version) {
+	if a.rank.applies && !s.newer(a.Stamp, seat.parts()...) || s.predatesReplacement(a, seat.Holder) {
 		return superseded
 	}
 	return none
+}
+
+func (s *State) mayAdd(a Act, seat Seat) Fault {
+	f := s.barsAddition(a, seat)
+	if f == none && !s.Contacts[seat].fresh(a.rank.judged, s.Version) {
+		return superseded
+	}
+	return f
 }
 
 func (s *State) remember(m Mark) Fault {
@@ -277,6 +284,11 @@ func (s *State) byOrder(a Act, party Hash) bool {
 }
 
 func (s *State) bind(a Act) Fault {
+	several := Count(a.Seats, func(seat Seat) bool { return seat.Holder != a.firstParty() }) > 0
+	if s.Version >= 8 && several && Count(a.Seats, func(seat Seat) bool { return !s.Holders[seat.Holder].Imported }) > 0 {
+		s.Met[Case{What: "an order for several holders, not all imported"}]++
+		return superseded
+	}
 	for _, seat := range a.Seats {
 		if !s.replaces(seat) {
 			if f := s.mayAdd(a, seat); f != none {
@@ -302,7 +314,10 @@ func (s *State) bind(a Act) Fault {
 func (s *State) applyToContact(a Act) Fault {
 	c := s.Contacts[a.Seat()]
 	switch a.Op {
-	case AddContact:
+	case AddContact, PutContact:
+		if a.Op == PutContact && c.Live {
+			return s.put(a)
+		}
 		f := s.mayAdd(a, a.Seat())
 		if f == none {
 			s.readd(a, a.Holder, a.Member)
@@ -325,6 +340,8 @@ func (s *State) applyToContact(a Act) Fault {
 			return noContact
 		case !c.Live:
 			return none
+		case a.Flag && a.Role != RoleEdit && c.Limit != Range{}:
+			return limitedKey
 		case a.Flag:
 			c.Roles |= a.Role
 		default:

@@ -40,7 +40,7 @@ func (c *Change) Provides(atoms Atoms) (things []Thing) {
 	switch c.Op {
 	case Enrol:
 		things = append(things, HolderExists(c.ID))
-	case AddContact:
+	case AddContact, PutContact:
 		contact(c.Seat(), c.Member.Roles)
 	case BindKeys:
 		for _, seat := range c.Seats {
@@ -74,6 +74,11 @@ func (c *Change) overrides() (things []Thing) {
 	var seats []Seat
 	switch c.Op {
 	case AddContact, RemoveContact:
+		seats = []Seat{c.Seat()}
+	case PutContact:
+		if c.Limit == (Range{}) {
+			return c.Provides(nil)
+		}
 		seats = []Seat{c.Seat()}
 	case BindKeys:
 		seats = c.Seats
@@ -118,7 +123,7 @@ func (all claims) lapse(s *State, c *Change) {
 	for _, binding := range c.Seats {
 		for t, old := range all {
 			onContact := t.holder == binding.Holder && (t.kind == "contact" || t.kind == "role")
-			if s.replaces(binding) && onContact && (old.class == ClassUnauthorized || old.At < c.Stamp.Seen) {
+			if s.replaces(binding) && onContact && (old.class == ClassUnauthorized || old.class == ClassInapplicable || old.At < c.Stamp.Seen) {
 				old.replaced = true
 				all[t] = old
 				s.Met[Case{What: "a claim ended by a replacement"}]++
@@ -146,9 +151,9 @@ func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things [
 	have := 0
 	for _, k := range slices.Concat(a.Keys, a.discounted) {
 		role := HasRole(Seat{d.Holder, k}, d.Role)
-		if s.Has(d.Holder, k, d.Role) {
+		if s.counts(a.Change, d.Holder, k, d.Role) {
 			have++
-		} else if c, claimed := all.find(a, role); claimed && (withShadowed || !c.shadowed) {
+		} else if c, claimed := all.find(a, role); claimed && a.within(c.Limit) && (withShadowed || !c.shadowed) {
 			have++
 			things = append(things, role)
 		}
@@ -166,7 +171,7 @@ func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things [
 // account returns the claims that account for all that a lacked, or nil.
 func (all claims) account(s *State, a Act, o Outcome) (links []uint64) {
 	var lacked []Thing
-	if o.Fault == noContact {
+	if o.Fault == noContact || o.Fault == limitedKey {
 		lacked = append(lacked, ContactExists(a.Seat()))
 	}
 	if o.Fault == noAuthority && a.Op == BindKeys {

@@ -26,7 +26,7 @@ func (s *State) breaksCustody(a Act, after *State) bool {
 		return writesMark || a.names("custody-id") ||
 			a.names("custody") && hasMark && Count(custodians, isContact) > 0 ||
 			a.names("custodian-keys") && forPool && len(custodians)+len(after.custodians()) > 0
-	case AddContact:
+	case AddContact, PutContact:
 		approves := func(k Key) bool { return !slices.Contains(custodians, k) && s.Has(Pool, k, RoleTransfer) }
 		return hasMark && Count(slices.Concat(a.Keys, a.discounted), approves) == 0
 	}

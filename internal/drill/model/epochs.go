@@ -32,13 +32,13 @@ const Newest = 7
 
 // versionAt returns the version of the first recovery whose head holds this
 // entry, or the newest if there is none.
-func versionAt(epochs []Epoch, index uint64) int {
+func (l *Log) versionAt(epochs []Epoch, index uint64) int {
 	for _, e := range recoveries(epochs) {
 		if index < e.Index {
 			return e.Version
 		}
 	}
-	return Newest
+	return l.Newest
 }
 
 // A Ruling is one recovery's own.

@@ -64,7 +64,7 @@ func (s *State) irregularity(a Act) string {
 	case (handled || a.Op == Move) && s.registrars(a) == 0:
 		return "unapproved"
 	case a.Op == Enrol && len(a.Setup.Members) > 256,
-		a.Op == AddContact && !s.Contacts[a.Seat()].Live && s.contacts(holder) >= 256:
+		a.addsContact() && !s.Contacts[a.Seat()].Live && s.contacts(holder) >= 256:
 		return "too-many-contacts"
 	case s.breaksCustody(a, after):
 		return "breaks-custody"

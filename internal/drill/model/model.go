@@ -138,6 +138,7 @@ type Contact struct {
 	RoleStamps   [RoleManage + 1]Stamp
 	Details      Document
 	DetailsStamp Stamp
+	Limit        Range // zero unless it is a key with a range
 	Write        Write
 }
 

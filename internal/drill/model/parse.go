@@ -22,6 +22,7 @@ const (
 	SetDetails    = 7
 	BindKeys      = 8
 	Erase         = 9
+	PutContact    = 10
 	AddNumbers    = 16
 	Move          = 17
 	AddEvidence   = 18
@@ -60,6 +61,7 @@ type Change struct {
 
 	Holder, Buyer Hash
 	Member        Member
+	Limit         Range // of a put-contact, or zero
 	Setup         Setup
 	Seats         []Seat
 	Fields        map[string]string
@@ -82,7 +84,7 @@ type signature struct {
 
 func (c *Change) Seat() Seat { return Seat{c.Holder, c.Member.Key} }
 
-// ParseChange returns nil unless b is a well-formed change.
+// ParseChange returns nil unless b is a well-formed change in some version of the rules.
 func ParseChange(b []byte) *Change {
 	r, c := &reader{b: b, bad: len(b) > MaxEntry}, &Change{}
 	r.oneOf(1)
@@ -118,6 +120,12 @@ func (c *Change) readOperation(r *reader) {
 		c.Role, c.Need = r.oneOf(RoleTransfer, RoleManage), r.threshold()
 	case AddContact:
 		c.Member = r.contact()
+	case PutContact:
+		if c.Member = r.contact(); r.flag() {
+			c.Limit = r.numbers()
+			r.require(c.Member.Roles == RoleEdit)
+		}
+		r.require(c.Member.Roles != 0)
 	case RemoveContact:
 		c.Member.Key = r.key()
 	case SetRole:

@@ -95,7 +95,7 @@ func (c *Change) tableSubjects(version int) (written, further, noted []Hash) {
 	case RemoveContact:
 		written, further = c.Seat().roles(), []Hash{c.Seat().subject(ofContact)}
 		noted = []Hash{c.Seat().subject(ofDetails)}
-	case AddContact:
+	case AddContact, PutContact:
 		written, further = []Hash{c.Seat().subject(ofContact)}, c.Seat().parts()
 	case SetRole:
 		written, further = []Hash{c.Seat().subject(ofRole, c.Role)}, []Hash{c.Seat().subject(ofContact)}

@@ -8,7 +8,9 @@ import (
 // A Log is parsed entries, with their signatures checked.
 type Log struct {
 	Entries []Parsed
-	atoms   Atoms
+	// Newest is the version that judges the entries in no recovery's head. Read sets it to the constant.
+	Newest int
+	atoms  Atoms
 }
 
 type Parsed struct {
@@ -22,7 +24,7 @@ type Parsed struct {
 // Read parses entries by index. A nil entry is a hole, and one that is left out
 // stands for a seal.
 func Read(entries map[uint64][]byte) *Log {
-	l := &Log{}
+	l := &Log{Newest: Newest}
 	var named []Range
 	for _, index := range slices.Sorted(maps.Keys(entries)) {
 		b := entries[index]
@@ -80,13 +82,13 @@ func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine
 			}
 			continue
 		}
-		if p.Change == nil {
+		if p.Change == nil || p.Change.Op == PutContact && s.Version < Ranged {
 			if earlier.Find(p.Index) != nil || !s.Load(p.Index, p.chunk) {
 				q = append(q, Verdict{Index: p.Index, ID: Digest("cadastre/malformed/v1", p.bytes), Class: ClassUnauthorized, Fault: malformed})
 			}
 			continue
 		}
-		a := Act{Change: p.Change, At: p.Index, Keys: p.signers, version: versionAt(epochs, p.Index)}
+		a := Act{Change: p.Change, At: p.Index, Keys: p.signers, version: l.versionAt(epochs, p.Index)}
 		for _, e := range epochs {
 			e.Ruling.judge(&a)
 		}

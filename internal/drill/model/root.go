@@ -94,7 +94,11 @@ func (s *State) putHolders(t trie) {
 			if c.Details != (Document{}) {
 				details = encode(true, c.Details)
 			}
-			t.put(0xc0, key, encode(c.Floor, c.Roles, c.RoleStamps[RoleEdit], c.RoleStamps[RoleTransfer], c.RoleStamps[RoleManage], details, c.DetailsStamp, c.Write))
+			value := encode(c.Floor, c.Roles, c.RoleStamps[RoleEdit], c.RoleStamps[RoleTransfer], c.RoleStamps[RoleManage], details, c.DetailsStamp, c.Write)
+			if c.Limit != (Range{}) {
+				value = encode(value, c.Limit)
+			}
+			t.put(0xc0, key, value)
 		case c.Write != Write{}:
 			t.put(0xe8, key, encode(c.Floor, c.Write))
 		case c.Floor != Stamp{}:

@@ -14,6 +14,8 @@ const (
 	ClassSuperseded
 	ClassVoided
 	ClassDependent
+	_
+	ClassInapplicable
 )
 
 // A Verdict is the judgment of an entry that failed, wholly or in part.
@@ -54,6 +56,8 @@ func (all claims) verdict(s *State, a Act, o Outcome) *Verdict {
 		v.Class = ClassUnauthorized
 		if v.Links = all.account(s, a, o); v.Links != nil {
 			v.Class = ClassDependent
+		} else if a.version >= 8 && slices.Contains([]Fault{noContact, limitedKey, notHeld, noRecord}, v.Fault) {
+			v.Class = ClassInapplicable
 		}
 	}
 	return v
