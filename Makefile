@@ -36,7 +36,7 @@ E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./
 # The fault tests limit how long a cluster may stall, and bring their own load. They run alone,
 # so that the other packages cannot starve them.
 FAULTS  := ./internal/drill/faults
-# These scripts show open bugs. Some flood a cluster, so they run alone too.
+# These show open bugs of speed and memory, so they run alone too.
 KNOWN   := ./internal/e2e/known
 
 # A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
@@ -58,12 +58,12 @@ test-all: enough-files
 	@$(MAKE) --no-print-directory test-known
 
 test-known: enough-files
-	$(GO) $(TEST) -parallel $$((($$(nproc) + 2) / 3)) $(KNOWN)
+	$(GO) $(TEST) $(KNOWN)
 
 test-faults: enough-files
 	$(GO) $(TEST) $(FAULTS)
 
-# All but the fault tests and the scripts of open bugs, at full size.
+# All but the fault tests and those of open bugs, at full size.
 test-slow: enough-files
 	@$(GO) $(TEST) $(SLOW) $(filter-out $(SLOW) $(FAULTS) $(KNOWN),$(PACKAGES))
 

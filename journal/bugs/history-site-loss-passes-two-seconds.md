@@ -6,6 +6,8 @@
 
 **Cause.** Four waits add up: the old leader's draft, the election, the inherited round and the edit's own. The inherited round took three trips to the mirrors, and a client waited at a cut-off leader until that gave up.
 
+By a trace with mirrors 110 ms away, those are 0.4 s, 0.2 s, 0.6 s and 0.65 to 0.85 s. Nearly all the slow edits were sent in the 1.1 s before the loss.
+
 **Fix.** In part. Followers keep a challenge from each mirror. A new leader asks for the inherited round's cosignature with an empty upload, beside its other first calls. A client prefers a replica with a later term.
 
 **Test.** `TestNewLeaderNeedsOneTripForARoundThatTheMirrorHasCosigned`, `TestUpdateDoesNotWaitAtALeaderThatHasBeenReplaced`. The script still fails: 3 of 18 losses, on an overloaded machine. All three were cuts that hold packets back, and the slowest saved edit took about 2.3 s.
