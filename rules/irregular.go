@@ -188,6 +188,10 @@ func NeedsApproval(op entry.Op) bool {
 
 func approved(r Reader, a *Act) bool { return isApproved(keyringOf(r), a) }
 
+// LapseMargin is how long before its expiry a leader begins to refuse a transfer. A round that was admitted is
+// saved whenever the cosigners return, and a transfer that they date after its expiry raises an alarm.
+const LapseMargin = 2 * time.Hour
+
 // HasLapsed reports whether op may no longer be logged at that time.
 func HasLapsed(op *entry.Transfer, at time.Time) bool {
 	return op.Expires != 0 && at.Unix() > 0 && uint64(at.Unix()) > op.Expires

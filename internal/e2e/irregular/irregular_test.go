@@ -43,14 +43,10 @@ func (s *scene) sale(r string, expires time.Time) *entry.Transfer {
 	return &entry.Transfer{From: s.acme, To: s.buyer, Range: site.Block(r), Expires: uint64(expires.Unix())}
 }
 
-// justLapsed returns a sale that lapses while the log is idle. One more round follows than a stall could explain.
+// justLapsed returns a sale that lapses while the log is idle.
 func (s *scene) justLapsed() *entry.Transfer {
 	sale := s.sale("10.200.0.0/24", time.Now())
 	time.Sleep(time.Until(time.Unix(int64(sale.Expires)+1, 0)))
-	for range 3 {
-		s.Forge(s.Disk, true, func(*intruder.Intruder) {})
-		time.Sleep(time.Until(time.Unix(time.Now().Unix()+1, 0))) // a witness retains one checkpoint a second
-	}
 	return sale
 }
 

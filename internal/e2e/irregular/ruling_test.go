@@ -149,7 +149,7 @@ func TestASaleThatLapsedLongBeforeTheAuditIsListed(t *testing.T) {
 			site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
 		}
 	})
-	s.says(0, "IRREGULAR:   1", s.auditArgs()...) // an honest round that stalled looks the same
+	s.says(findings.FoundStatus, "IRREGULAR:   1", s.auditArgs()...)
 	s.wantIrregular(map[uint64]string{late: "lapsed"})
 	s.Refused(findings.UndecidedIrregular, []string{fmt.Sprintf("%d (lapsed)", late), "Nothing has been fenced"}, "--irregular", "void")
 }

@@ -112,14 +112,9 @@ func (k Book) Around(index uint64) *Brackets {
 	return k.split(func(m Mark) bool { return m.Size <= index })
 }
 
-// CosignedSince returns a time from which on an honest witness cosigned n checkpoints that end before the entry at index, or zero.
-func (k Book) CosignedSince(n int, index uint64) time.Time {
-	return timeOf(largest(k.Group.Credible(), k.Witnesses, func(marks []Mark) uint32 {
-		if before := sort.Search(len(marks), func(i int) bool { return marks[i].Size > index }); before >= n {
-			return marks[before-n].second
-		}
-		return 0
-	}))
+// Latest returns a time that an honest witness's clock has reached, or zero.
+func (k Book) Latest() time.Time {
+	return timeOf(largest(k.Group.Credible(), k.Around(math.MaxUint64).last, secondOf))
 }
 
 // smallest returns the nth smallest of the items' values, counting from 1, or zero if they are fewer.
@@ -166,6 +161,11 @@ func (b *Brackets) Seen(test func(time.Time) bool) (count int) {
 
 // Dated counts the witnesses that have a mark on the earlier side.
 func (b *Brackets) Dated() int { return len(b.last) }
+
+// UnseenUntil returns a time before which an honest witness had not cosigned the later side, or zero.
+func (b *Brackets) UnseenUntil() time.Time {
+	return timeOf(largest(b.group.Credible(), b.unseen, func(second uint32) uint32 { return second }))
+}
 
 // unsavedUntil returns a time before which the later side was not saved, or zero. The log key can show an old
 // checkpoint, at any time, to all the witnesses that it left out of a quorum. With the liars, they are still short of one.

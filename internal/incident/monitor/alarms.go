@@ -79,15 +79,12 @@ func followsTrueSeal(found replay.FalseSeals, entries [][]byte, start uint64) bo
 
 // firstIrregular returns the alarm for a replay's first irregular change from index first on, or nil.
 func (m *monitor) firstIrregular(ctx context.Context, r *replay.Result, first uint64) *findings.Alarm {
-	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), m.sightings.latest(), r, first, m.auditor.Dir)
-	if quiet > 0 && c == nil {
-		c = m.sightings.firstLapsed(r, first)
-	}
+	c, quiet := ruling.FirstIrregular(ctx, snapshots.From(m.auditor.Client, m.auditor.Chain, first), m.lastCosignedAt(), r, first, m.auditor.Dir)
 	if quiet > 0 {
 		if err := findings.NoteIrregularFrom(m.auditor.Dir, first); err != nil {
 			m.auditor.Log.Printf("WARNING: run an audit before any recovery here, since an irregular change could not be noted: %v", err)
 		}
-		m.auditor.Log.Printf("WARNING: the witnesses do not show that %d transfers were saved before they lapsed. A stalled round or an outage explains that, and an audit lists them", quiet)
+		m.auditor.Log.Printf("WARNING: the witnesses do not show that %d transfers were saved before they lapsed. Witnesses that are down, or have thinned their checkpoints, explain that, and an audit lists them", quiet)
 	}
 	if c == nil {
 		return nil

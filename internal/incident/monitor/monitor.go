@@ -49,7 +49,8 @@ type monitor struct {
 	// raised are the alarms to watch past, and warned has the places of those that it has met again.
 	raised    []findings.Alarm
 	warned    *sync.Map
-	sightings *sightings
+	// cosigned is the time of the freshest checkpoint that a source has shown, or nil.
+	cosigned *atomic.Pointer[time.Time]
 }
 
 // Follow audits the registry with a, and then checks each new entry as the witnesses
@@ -69,7 +70,7 @@ func FollowPastAlarms(ctx context.Context, a audit.Auditor) error {
 
 func watch(ctx context.Context, a audit.Auditor, raised []findings.Alarm) error {
 	a.Purpose = audit.ForMonitor
-	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool), raised: raised, warned: new(sync.Map), sightings: new(sightings)}
+	m := &monitor{auditor: a, sealsBehind: new(atomic.Bool), raised: raised, warned: new(sync.Map), cosigned: new(atomic.Pointer[time.Time])}
 	ctx, stop := context.WithCancelCause(ctx)
 	var beside sync.WaitGroup
 	// The other audits outlive each follower, or a burst of entries could end them early.

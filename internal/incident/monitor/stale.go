@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -65,23 +66,28 @@ func (m *monitor) watchCosigned(ctx context.Context, location string, times chan
 			continue
 		}
 		newest := m.lastCosigned(c)
-		m.sightings.add(newest)
+		if newest.After(m.lastCosignedAt()) {
+			m.cosigned.Store(&newest)
+		}
 		select {
-		case times <- newest.time:
+		case times <- newest:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (m *monitor) lastCosigned(c *archive.Copy) (newest sighting) {
+// lastCosignedAt returns m.cosigned, or zero.
+func (m *monitor) lastCosignedAt() time.Time { return *cmp.Or(m.cosigned.Load(), new(time.Time)) }
+
+func (m *monitor) lastCosigned(c *archive.Copy) (newest time.Time) {
 	for _, note := range c.Checkpoints() {
 		signed, err := checkpoint.Parse(note)
 		if err != nil {
 			continue
 		}
 		verified, err := m.auditor.Chain.Current().Verify(signed)
-		if err == nil && verified.Time.After(newest.time) {
-			newest = sighting{verified.Tree.Size, verified.Time}
+		if err == nil && verified.Time.After(newest) {
+			newest = verified.Time
 		}
 	}
 	return newest

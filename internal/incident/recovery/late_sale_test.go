@@ -13,7 +13,7 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// sellLate logs a sale that lapses after the last checkpoint, as one in a stalled round does.
+// sellLate logs a sale that lapses after the last checkpoint.
 func (s *scene) sellLate(in *intruder.Intruder) {
 	sale := &entry.Transfer{From: s.Probe.Holder, To: entry.Pool, Range: s.Probe.Stolen, Expires: uint64(time.Now().Unix())}
 	for !rules.HasLapsed(sale, time.Now()) {
@@ -70,7 +70,7 @@ func TestALateSaleFailsNoCheckOfOldSeals(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASaleThatLapsedOnAnIdleLogRaisesNoAlarm(t *testing.T) {
+func TestASaleThatLapsedOnAnIdleLogRaisesAnAlarm(t *testing.T) {
 	s, in, _ := breakIn(t)
 	s.sellLate(in)
 	s.options = s.attempt("audit")
@@ -79,6 +79,6 @@ func TestKnownIssueASaleThatLapsedOnAnIdleLogRaisesNoAlarm(t *testing.T) {
 		t.Fatalf("the irregular changes are %+v", f.Irregulars)
 	}
 	if f.FirstAlarm(f.Chain()) == nil {
-		t.Skip("known issue: the sale passes for one in a stalled round")
+		t.Error("it raises no alarm")
 	}
 }

@@ -59,7 +59,7 @@ func findIrregular(r *replay.Result, first uint64, timings *spill.Array[timing])
 				c.kind = cmp.Or(remark.Besides, later, rules.PartOfName)
 				c.excused = c.kind == rules.PartOfName
 			}
-			c.noAlarm = c.kind == rules.Undated || c.kind == rules.Lapsed && when != surelyLate
+			c.noAlarm = c.kind == rules.Undated || c.kind == rules.Lapsed && when != late
 			if !yield(c) {
 				return
 			}

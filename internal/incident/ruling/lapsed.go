@@ -2,7 +2,6 @@ package ruling
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -26,7 +25,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, witnessed func() 
 		heard, b = h, h.Around(index)
 		when = b.Enclosing()
 	}
-	now, admissions := time.Now(), admissions{witnesses: witnesses}
+	now := time.Now()
 	witnessed = sync.OnceValue(witnessed)
 	for remark := range r.Remarks(first) {
 		if !remark.Expires {
@@ -49,8 +48,8 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, witnessed func() 
 			}), remark.Index)
 		}
 		if found := timingOf(op, when); found != inTime {
-			if found == perhapsLate && rules.HasLapsed(op, admissions.earliest(ctx, remark.Index)) {
-				found = surelyLate
+			if found == perhapsLate && rules.HasLapsed(op, b.UnseenUntil()) {
+				found = late
 			}
 			timings.Set(remark.Index, found)
 			unanswered = unanswered || found == notDated && wentUnanswered(heard)
@@ -61,7 +60,7 @@ func findLapsed(ctx context.Context, witnesses *snapshots.Set, witnessed func() 
 
 // clockOf returns the time of the witnesses' newest checkpoints, as findLapsed wants it.
 func clockOf(ctx context.Context, witnesses *snapshots.Set) func() time.Time {
-	return func() time.Time { return witnesses.Most(ctx).CosignedSince(1, math.MaxUint64) }
+	return func() time.Time { return witnesses.Most(ctx).Latest() }
 }
 
 // wentUnanswered reports whether asking again, with more witnesses up, may tell more.
@@ -90,11 +89,12 @@ const (
 	inTime timing = iota
 	// notDated includes a transfer in a round that few witnesses cosigned, or from before most of them joined.
 	notDated
-	// perhapsLate includes a transfer around whose expiry the witnesses have thinned their
-	// checkpoints. Only the trustees can tell, which is why a lapsed change is always doubtful.
+	// perhapsLate is a transfer around whose expiry the witnesses have thinned their checkpoints. On a quiet
+	// log the next that they retain can be days later than an honest sale, so that raises no alarm.
 	perhapsLate
-	// surelyLate had lapsed before an honest leader could have admitted it, however long its round stalled.
-	surelyLate
+	// late is one that an honest witness had not yet seen at its expiry. A leader refuses a transfer
+	// rules.LapseMargin before then, so only an intruder or a stall that long can cause it.
+	late
 )
 
 func timingOf(op *entry.Transfer, logged dating.Period) timing {

@@ -8,6 +8,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/incident/dating"
 	"meridian.example/cadastre/internal/incident/incidenttest"
+	"meridian.example/cadastre/rules"
 )
 
 func TestWitnessesThatCameLaterDoNotShowThatATransferWasLate(t *testing.T) {
@@ -49,5 +50,38 @@ func TestASlowClockHidesNoLapsedSale(t *testing.T) {
 		if c, quiet := FirstIrregular(t.Context(), up.SnapshotsFrom(first), seen, r, first, t.TempDir()); c == nil && quiet == 0 {
 			t.Errorf("a monitor whose last checkpoint is of %v passes the sale", seen)
 		}
+	}
+}
+
+// Of forty witnesses, 12 show nothing and 9 say that the sale came in time.
+func TestLiarsAndAnOutageSilenceNoAlarmForASaleThatLapsedOnAnIdleLog(t *testing.T) {
+	const expiry = 100
+	r, sale := salesExpiring(t, expiry)
+	up := incidenttest.Retaining(t, incidenttest.Forty(t), func(witness int) []incidenttest.Sighting {
+		seen := []incidenttest.Sighting{{Epoch: 1, Size: sale, Second: 1}, {Epoch: 1, Size: sale + 1, Second: expiry + 1, Adjacent: true}}
+		if witness < 12 {
+			return nil
+		} else if witness < 21 {
+			seen[1].Second = 2
+		}
+		return seen
+	}, func(int, *http.Request) {})
+	for _, from := range []uint64{0, sale} { // as an audit and a monitor ask
+		if c, _ := FirstIrregular(t.Context(), up.SnapshotsFrom(from), time.Time{}, r, from, t.TempDir()); c == nil || c.Irregular != rules.Lapsed {
+			t.Errorf("the alarm from entry %d is %+v", from, c)
+		}
+	}
+}
+
+// The sale is saved on a Friday, just within the leader's margin. The witnesses retain that hour's first checkpoint, and then Monday's.
+func TestThinnedCheckpointsRaiseNoAlarmAtAnHonestSale(t *testing.T) {
+	const friday, monday = 60, 3 * 24 * 3600
+	r, sale := salesExpiring(t, friday+uint64(rules.LapseMargin.Seconds()))
+	up := incidenttest.Retaining(t, incidenttest.Forty(t), func(witness int) []incidenttest.Sighting {
+		isLiar := witness < 9
+		return []incidenttest.Sighting{{Epoch: 1, Size: sale, Second: 1}, {Epoch: 1, Size: sale + 2, Second: monday, Adjacent: isLiar}}
+	}, func(int, *http.Request) {})
+	if c, quiet := FirstIrregular(t.Context(), up.SnapshotsFrom(0), time.Time{}, r, 0, t.TempDir()); c != nil || quiet != 1 {
+		t.Errorf("the alarm is %+v, and %d sales are only listed", c, quiet)
 	}
 }
