@@ -160,10 +160,14 @@ func Aliases(s *state.State, numbers number.Range) []string {
 	cell := firstCell(Name(numbers), s.Record(Name(numbers)))
 	for f := range cell.Fields.Rows() {
 		if string(f.Name) == routes.FieldAliases && (cell.IsAsImported(f) || s.Meta().HasSets()) {
-			return slices.DeleteFunc(strings.Fields(string(f.Value)), func(name string) bool { return !strings.HasPrefix(name, numbers.String()+":") })
+			return ownAliases(numbers, string(f.Value))
 		}
 	}
 	return nil
+}
+
+func ownAliases(numbers number.Range, value string) []string {
+	return slices.DeleteFunc(strings.Fields(value), func(name string) bool { return !strings.HasPrefix(name, numbers.String()+":") })
 }
 
 // ShortNames gives the short name of each set that goes by one. If the registrar gave one twice, the first in order of full name has it.

@@ -156,12 +156,50 @@ func (u *Undoing) In(s *state.State) []Undone {
 	})
 }
 
+// A routing is what a record says, with the sets that go by their short names.
+type routing struct {
+	routes.Data
+	aliases []string
+}
+
+func (u *Undoing) routingOf(piece state.Record, holder entry.HolderID) routing {
+	r := routing{Data: Of(piece, holder, func(number.Range) bool { return true })}
+	// Before version 7 only imported aliases count, and an answer does not show which those are.
+	if u.adoption != math.MaxUint64 {
+		r.aliases = ownAliases(r.Numbers, piece.Fields[routes.FieldAliases])
+	}
+	return r
+}
+
+// after is After for the change at an index.
+func (u *Undoing) after(r routing, index uint64, op *entry.RecordOp) routing {
+	value, isNamed := op.Fields.Map()[routes.FieldAliases]
+	switch {
+	case isNamed && index >= u.adoption:
+		r.aliases = ownAliases(r.Numbers, value)
+	case isNamed || op.Replaces():
+		r.aliases = nil
+	}
+	r.Data = After(r.Data, op)
+	return r
+}
+
+func (r routing) lines() []string {
+	lines := r.Lines()
+	for _, set := range r.aliases {
+		if name, _, err := routes.ParseSetName(set); err == nil { // an intruder can log any text
+			lines = append(lines, fmt.Sprintf("short name %s of %s", routes.ShortName(name), name))
+		}
+	}
+	return lines
+}
+
 // A comparison is one record as the recovery leaves it, and as the fallen changes had.
 type comparison struct {
 	holder            string
-	recovered, served routes.Data
+	recovered, served routing
 	// since is what counted once the entry at an index had ended the record, if its holder then merged into it.
-	since func(index uint64) (routes.Data, bool)
+	since func(index uint64) (routing, bool)
 	// dropped is the index of the last fallen transfer that would have dropped the record.
 	dropped uint64
 	// ended is that of the last fallen deletion before written, the oldest write that the recovered record shows.
@@ -192,7 +230,7 @@ func (u *Undoing) Among(answers iter.Seq[*state.Answer]) (all []Undone) {
 		for v, op := range u.fallen {
 			if record := routingChange(v, op); record != nil {
 				if c := records[record.Name.Range]; c != nil && v.Index > c.dropped {
-					c.apply(v.Index, record)
+					u.apply(c, v.Index, record)
 					u.applyToSets(c, v.Index, record)
 				}
 			}
@@ -214,7 +252,7 @@ func (u *Undoing) Among(answers iter.Seq[*state.Answer]) (all []Undone) {
 	return all
 }
 
-func (c *comparison) apply(index uint64, op *entry.RecordOp) {
+func (u *Undoing) apply(c *comparison, index uint64, op *entry.RecordOp) {
 	if op.Action == entry.CodeDeleteRecord && index < c.written {
 		if served, merged := c.since(index); merged {
 			c.served = served
@@ -223,12 +261,13 @@ func (c *comparison) apply(index uint64, op *entry.RecordOp) {
 		}
 		return
 	}
-	c.served = After(c.served, op)
+	c.served = u.after(c.served, index, op)
 }
 
 func (u *Undoing) compare(a *state.Answer) *comparison {
 	numbers := a.Query.Range
-	c := &comparison{recovered: routes.Data{Numbers: numbers}, served: routes.Data{Numbers: numbers}, sets: map[string]*setComparison{}}
+	none := routing{Data: routes.Data{Numbers: numbers}}
+	c := &comparison{recovered: none, served: none, sets: map[string]*setComparison{}}
 	for span := range u.moved.Overlapping(numbers) {
 		c.dropped = max(c.dropped, span.Value)
 	}
@@ -239,12 +278,11 @@ func (u *Undoing) compare(a *state.Answer) *comparison {
 	written := uint64(math.MaxUint64)
 	for _, piece := range a.Records {
 		if piece.Name == Name(numbers) && piece.Index < written {
-			holdsAll := func(number.Range) bool { return true }
-			c.recovered, written = Of(piece, a.Holder.ID, holdsAll), piece.Index
+			c.recovered, written = u.routingOf(piece, a.Holder.ID), piece.Index
 			holder := a.Holder.ID
-			c.since = func(index uint64) (routes.Data, bool) {
+			c.since = func(index uint64) (routing, bool) {
 				later, merged := piece.MergedSince(index)
-				return Of(later, holder, holdsAll), merged
+				return u.routingOf(later, holder), merged
 			}
 		}
 	}
@@ -260,9 +298,9 @@ func (u *Undoing) compare(a *state.Answer) *comparison {
 	return c
 }
 
-func without(d, other routes.Data) (lines []string) {
-	others := other.Lines()
-	for _, line := range d.Lines() {
+func without(r, other routing) (lines []string) {
+	others := other.lines()
+	for _, line := range r.lines() {
 		if !slices.Contains(others, line) {
 			lines = append(lines, line)
 		}
