@@ -1,6 +1,6 @@
-# On a quiet log, a sale that lapsed any time ago raises no alarm (partly open)
+# On a quiet log, a sale that lapsed any time ago raised no alarm
 
-**Found by** a model acting as tester of the fixes to irregular changes. The README's [known issues](../../KNOWN-ISSUES.md) name its test.
+**Found by** a model acting as tester of the fixes to irregular changes.
 
 - **Kind:** WRONG (the new manual admits it)
 - **Needs:** the log key, and an expired signed sale
@@ -16,7 +16,9 @@ So if ten fully cosigned checkpoints lack the sale and are dated after its expir
 
 **Test.** `TestFreshCosignaturesTellAnIdleLogFromAStalledRound`. With the real programs, a sale that was logged after 66 idle seconds raised no alarm before, and does now.
 
-## Why no fix exists
+**Fix, in 0.15.0.** A leader refuses a sale in its last two hours, and [every sale that is dated after its expiry](../lapsed-sales.md) raises the alarm. `TestASaleThatLapsedOnAnIdleLogRaisesAnAlarm` was an expected failure.
+
+## Why no fix seemed to exist
 
 Take a sale that expires at T, after the last saved round. In one history an honest leader admits it just before T, and its round stalls for an hour. In the other an intruder holds it for that hour, and then logs it.
 The entries, the trees and the time of each tree's first cosignature are the same. The first must raise no alarm, since any member could otherwise raise a false one, and the second must.

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/incident/findings"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
 )
@@ -21,6 +22,13 @@ func (s *scene) sellLate(in *intruder.Intruder) {
 	}
 	must(in.Log(sale, keys(s.Key(history.VictimKey), s.Key("first registrar"))))
 	s.save(in)
+}
+
+// sellUndated is sellLate while the witnesses do not show when they cosigned the sale, which raises no alarm.
+func (s *scene) sellUndated(in *intruder.Intruder) {
+	index := in.Size()
+	s.showOnly(func(r clock.Row) bool { return r.Tree.Size <= index }, s.witnesses...)
+	s.sellLate(in)
 }
 
 // monitorUntil starts a monitor, and returns a function that waits for its first line with any of the phrases.
@@ -50,7 +58,7 @@ func (s *scene) monitorUntil(phrases ...string) func() string {
 func TestAMonitorNotesALateSaleForTheCheckBeforeTheFence(t *testing.T) {
 	s, in, _ := breakIn(t)
 	warned := s.monitorUntil("before they lapsed")
-	s.sellLate(in)
+	s.sellUndated(in)
 	if warned(); !findings.KnowsOfIrregular(s.options.Dir, s.chain) {
 		t.Error("the monitor's directory does not know of the sale")
 	}
@@ -64,7 +72,7 @@ func TestALateSaleFailsNoCheckOfOldSeals(t *testing.T) {
 	for range 1 << 18 { // more than a monitor checks before it follows
 		s.check(in.Raw(seal))
 	}
-	s.sellLate(in)
+	s.sellUndated(in)
 	if line := s.monitorUntil("seals are checked up to", "could not check")(); strings.Contains(line, "could not") {
 		t.Error(line)
 	}
