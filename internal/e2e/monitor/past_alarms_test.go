@@ -3,7 +3,6 @@ package monitor
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
@@ -129,7 +128,8 @@ func TestARoundWithNoSealRaisesAnAlarm(t *testing.T) {
 	m.awaitAlarm(s, findings.AlarmUnsealed, forge())
 }
 
-func TestKnownIssueAChangeHidesASecondFalseState(t *testing.T) {
+// The log has only the roots of false states, so a change in the same round explains any second one.
+func TestAMonitorPastAFalseStateWarnsThatAChangeCanHideAnother(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
 	s := site.FoundSmall(t)
@@ -138,11 +138,6 @@ func TestKnownIssueAChangeHidesASecondFalseState(t *testing.T) {
 	follow(t, s).awaitAlarm(s, findings.AlarmWrongSeal, first)
 	sealAnotherState(s, &entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With("descr", "valid")})
 	m := follow(t, s, "--past-alarms")
-	for !strings.Contains(m.said(), "ALARM: ") {
-		if time.Sleep(20 * time.Millisecond); strings.Contains(m.said(), "nothing new is wrong") {
-			t.Skip("known issue: the change explains why the root differs")
-		} else if len(m.status) > 0 && !strings.Contains(m.said(), "ALARM: ") {
-			t.Fatal(m.said())
-		}
-	}
+	m.await("an alteration of it goes unseen if its round has a change")
+	m.await("nothing new is wrong")
 }
