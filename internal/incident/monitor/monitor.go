@@ -47,8 +47,8 @@ type monitor struct {
 	// sealsBehind asks the audits that run beside the follower to check the old seals.
 	sealsBehind *atomic.Bool
 	// raised are the alarms to watch past, and warned has the places of those that it has met again.
-	raised    []findings.Alarm
-	warned    *sync.Map
+	raised []findings.Alarm
+	warned *sync.Map
 	// cosigned is the time of the freshest checkpoint that a source has shown, or nil.
 	cosigned *atomic.Pointer[time.Time]
 }
