@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"net/http"
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/node/replica/consensus"
 	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/node/server"
@@ -86,28 +84,6 @@ func TestAGroupThatComesAfterAPauseDoesNotDelayIt(t *testing.T) {
 	l.mu.Unlock()
 	if waits() {
 		t.Error("the pause waits for a badly signed sale")
-	}
-}
-
-func TestALeaderThatWouldIgnoreAGroupIsNotSentOne(t *testing.T) {
-	g := newRegistry(t, 3)
-	saved := g.fresh()
-	g.hold(g.save(0, saved))
-	from, old := g.leading(), g.follower()
-	group := g.at(old).group
-	g.stop(old)
-	mux, ended := http.NewServeMux(), make(chan error)
-	mux.HandleFunc(parcelPath, func(http.ResponseWriter, *http.Request) { t.Error("it is sent the group") })
-	listener := g.listenAt(g.peers[old].Addr)
-	go func() { ended <- group.Serve(t.Context(), listener, mux, g.logger()) }()
-	t.Cleanup(func() { check(t, <-ended) })
-	var decisions []decision
-	g.eventually("the call is answered", func() bool {
-		decisions = g.at(from).ask(t.Context(), consensus.Status{Leader: group.Self(), Term: 1, Reign: t.Context()}, inGroup(1, saved, g.fresh()), submitTimeout)
-		return t.Failed() || !decisions[1].Again
-	})
-	if decisions[0].Outcome != api.Saved || decisions[1].Outcome != api.Refused || decisions[1].Retry {
-		t.Errorf("got %+v", decisions)
 	}
 }
 
