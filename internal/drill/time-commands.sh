@@ -1,34 +1,25 @@
 #!/bin/bash
 # time-commands.sh BIN HISTORY PART...
-# Times the commands that read the log, on a standard history. One line each; "WRONG" if a check fails.
+# Times the commands that read the log, on a standard history. One line each; "WRONG" if a check fails. It needs jq and GNU time.
 # Parts: cold, ago, ruling, scan, mirrors, distant (each a bench recover); explain, export, backup and verify (which use the last one's run/);
 # live (needs KEEP=1 and room for five copies); whole.
 B=$(realpath $1) D=$(realpath $2); shift 2
 R=$D/run/recovery-1 M=$D/run/data/mirror0 W=${WORK:-$D/run/w} C=$B/cadastre
-x() { python3 -c "import json,sys; e=json.load(open('$D/expected.json')); print($1)"; }
-changes=$(x 'e["changes"]') head=$(x 'e["head"]["size"]') stolen=$(x 'e["probe"]["stolen"]') record=$(x 'e["probe"]["record"]')
-forgery=$(x '[v["index"] for v in e["verdicts"] if v["class"]=="dependent"][0]')
+x() { jq -r "$1" $D/expected.json; }
+changes=$(x .changes) head=$(x .head.size) stolen=$(x .probe.stolen) record=$(x .probe.record)
+forgery=$(x 'first(.verdicts[] | select(.class == "dependent")).index')
 bench() { # name, flags
   local name=$1; shift
-  $B/cadastre-drill bench recover --dir $D --json "$@" 2>$D/$name.log | python3 -c "
-import json,sys
-try: r=json.load(sys.stdin)
-except Exception: print('$name FAILED', open('$D/$name.log').read()[-200:]); sys.exit()
-u=r.get('rulings'); a=r['phases'].get('audit_beforehand_s')
-print('$name %.1fs %.1fG'%(r['seconds'],r['peak_memory_bytes']/2**30), 'audit %.1f'%a if a else '', 'try %.1f withdraw %.1f'%(u['tried_s'],u['withdrawn_s']) if u else '', 'WRONG %s'%r['wrong'][0][:120] if r['wrong_verdicts'] else 'ok')"
+  $B/cadastre-drill bench recover --dir $D --json "$@" 2>$D/$name.log | jq -cer --arg name $name \
+    '{$name, seconds, peak_memory_bytes, audit_s: .phases.audit_beforehand_s, rulings, WRONG: .wrong[0]} | del(..|nulls)' ||
+    echo "$name FAILED $(tail -c 200 $D/$name.log)"
   [ -n "$KEEP" ] || rm -rf $D/run/data/replica-*; mkdir -p $W
 }
-t() { # name, a pattern that the output must have, command
-  python3 - "$@" <<'P'
-import os,subprocess,sys,tempfile,time
-name,want,*cmd=sys.argv[1:]
-start=time.time(); err=tempfile.TemporaryFile('w+')
-p=subprocess.Popen(cmd,stdout=subprocess.PIPE,stderr=err)
-found=subprocess.run(['grep','-acE',want],stdin=p.stdout,capture_output=True).returncode==0
-_,status,use=os.wait4(p.pid,0); err.seek(0)
-print(name,'%.2fs %.0fcpu %.1fG'%(time.time()-start,use.ru_utime+use.ru_stime,use.ru_maxrss/2**20),'ok' if found and status==0 else 'WRONG '+err.read()[-120:].strip())
-P
-}
+t() ( # name, a pattern that the output must have, command
+  name=$1 want=$2; shift 2; set -o pipefail
+  /usr/bin/time -qo $D/usage -f '%es %Ucpu %MkB' "$@" 2>$D/$name.log | grep -acE "$want" >/dev/null && result=ok || result="WRONG $(tail -c 120 $D/$name.log)"
+  echo "$name $(cat $D/usage) $result"
+)
 for part; do case $part in
 cold) bench cold;;
 ago) bench ago --audited-ago $((changes/8 < 7200000 ? changes/8 : 7200000));;
