@@ -179,6 +179,9 @@ func (s *sender) takeRefusals(ctx context.Context, t *failover, reply api.Submit
 			s.giveUp(w, w.last, false)
 		default:
 			s.giveUp(w, w.last, false)
+			if unknown, ok := errors.AsType[*UnknownError](w.result.Err); ok {
+				unknown.Refused = true
+			}
 		}
 	}
 }

@@ -130,15 +130,6 @@ func (c *Client) DraftAt(head *Head, op entry.Op, documents ...entry.Document) *
 	}
 }
 
-// DraftAfter makes later drafts outrank a stamp of their own head, even if the clock has been set back since that was made.
-func (c *Client) DraftAfter(stamp entry.Stamp) {
-	for {
-		if last := c.sequence.Load(); c.sequence.CompareAndSwap(last, max(last, stamp.Seq)) {
-			return
-		}
-	}
-}
-
 // nextSequence follows the clock, so that it rises from one process to the
 // next too. Nothing but this order depends on the clock being right.
 func (c *Client) nextSequence() uint64 {

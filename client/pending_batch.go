@@ -1,29 +1,19 @@
 package client
 
 import (
-	"context"
 	"crypto/rand"
 	"encoding/json"
-	"os"
 	"path/filepath"
-	"slices"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/base/durable"
 )
 
-const (
-	batchExt   = ".batch"
-	awaitedExt = ".awaited" // follows a batch's name
-)
+const batchExt = ".batch"
 
-// A Batch is a note of changes that were sent together, and may yet be saved. It has
-// no documents, and is for a caller that overtakes such changes rather than resends them.
+// A Batch is a note of changes that were sent together, and may yet be saved. It has no documents.
 type Batch struct {
 	Changes []*entry.Change
-	// Awaited means that a running process was still waiting for their outcome when the note was read.
-	Awaited bool
 	path    string
 }
 
@@ -37,23 +27,10 @@ func (p Pending) KeepBatch(changes []*entry.Change) (*Batch, error) {
 	return b, b.Replace(changes)
 }
 
-// Await marks the batch as Awaited until done is called, or the process dies.
-func (b *Batch) Await() (done func(), err error) {
-	lock, err := durable.LockFile(b.path + awaitedExt)
-	if err != nil {
-		return nil, err
-	}
-	return func() {
-		_ = os.Remove(b.path + awaitedExt) // one that stays is not locked, and goes with its note
-		_ = lock.Close()
-	}, nil
-}
-
 // Replace leaves only these changes in the note. With none, the note goes.
 func (b *Batch) Replace(changes []*entry.Change) error {
 	b.Changes = changes
 	if len(changes) == 0 {
-		_ = os.Remove(b.path + awaitedExt) // there is one only after a kill
 		return removeNote(b.path)
 	}
 	entries := make([][]byte, len(changes))
@@ -79,7 +56,7 @@ func (p Pending) Batches() (batches []*Batch, err error) {
 			return nil, unreadNote(err)
 		}
 		if len(changes) > 0 {
-			batches = append(batches, &Batch{Changes: changes, Awaited: durable.IsLocked(path + awaitedExt), path: path})
+			batches = append(batches, &Batch{Changes: changes, path: path})
 		}
 	}
 	return batches, nil
@@ -98,29 +75,4 @@ func parseBatch(file []byte) (changes []*entry.Change, err error) {
 		changes = append(changes, change)
 	}
 	return changes, nil
-}
-
-// ForgetOvertaken ends the notes of the changes that a saved change of the batches has overtaken, as its own reply would have.
-func (c *Client) ForgetOvertaken(ctx context.Context, batches []*Batch) error {
-	noted, err := c.Pending().notes()
-	if err != nil {
-		return err
-	}
-	for _, b := range batches {
-		for _, change := range b.Changes {
-			overtaken := func(n note) bool { return n.overtakenBy(&Change{Change: change}, 0) }
-			numbers, ofNumbers := entry.Addresses(change.Op)
-			if !ofNumbers || !slices.ContainsFunc(noted, overtaken) {
-				continue
-			}
-			logged, err := c.FindLogged(ctx, history.Subject{Range: numbers}, change)
-			if len(logged) > 0 {
-				noted, err = slices.DeleteFunc(noted, overtaken), c.Pending().forget(overtaken)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -14,8 +14,8 @@ import (
 	"meridian.example/cadastre/internal/base/retry"
 )
 
-// TakeTurn keeps other callers with this memory waiting until end is first called, or the process dies. It is for the
-// time from reading the registry to noting the batches, in which a later run could not see what this one will send.
+// TakeTurn keeps other callers with this memory waiting until end is first called, or the process dies. It is for
+// a whole run of many changes, since a slow run's unsent changes could otherwise undo a later one.
 // If another has the turn, TakeTurn calls waiting once. It fails if that process shows no life for the client's timeout.
 func (p Pending) TakeTurn(ctx context.Context, waiting func()) (end func(), err error) {
 	if err := durable.Reporting.MkdirAll(p.dir, 0o700); err != nil {

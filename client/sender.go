@@ -154,7 +154,7 @@ func (s *sender) giveUp(w *write, cause error, temporary bool) {
 	s.doubtful.Store(w.id, true)
 	sent := *w.change // other calls may be reading the caller's
 	sent.InDoubt = true
-	w.result.Err = &UnknownError{cause, &sent}
+	w.result.Err = &UnknownError{Cause: cause, Change: &sent}
 }
 
 // settle checks a replica's claim that w is saved, and ends w if it is proven.

@@ -32,6 +32,8 @@ type UnknownError struct {
 	Cause error
 	// Change is the one to submit again. It has InDoubt set, so another client may.
 	Change *Change
+	// Refused means that the last attempt was refused, and not merely for the moment. An earlier one may still arrive.
+	Refused bool
 }
 
 func (e *UnknownError) Error() string {

@@ -52,6 +52,17 @@ func TestExcelsSeparatorLineIsSkipped(t *testing.T) {
 	}
 }
 
+func TestDittoMarksSwallowNoRow(t *testing.T) {
+	for _, file := range []string{
+		"range,netname,descr\nAS1,A,text\nAS2,B,\"\nAS3,C,\"\n",
+		"descr,range\ntext,AS1\n\",AS2\n\",AS3\n",
+	} {
+		if rows, err := Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), "the row of") {
+			t.Errorf("%q: got %+v, %v", file, rows, err)
+		}
+	}
+}
+
 func TestDoubtfulFileIsRefusedWithItsLine(t *testing.T) {
 	for file, want := range map[string]string{
 		"":                                            "first row",
@@ -131,9 +142,7 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 	if _, err := plan("range,a\n", true); err == nil {
 		t.Error("an empty export would delete everything")
 	}
-	sync("range,b\n10.1.0.0/16,\n10.1.0.128-10.1.1.3,5\n", true,
-		"delete assignment 10.1.0.0/24", "delete assignment 10.1.1.0/24", `create assignment 10.1.0.128-10.1.1.3: b="5"`+keeps,
-		`create assignment 10.1.0.128/25: b="5"`+keeps, `create assignment 10.1.1.0/30: b="5"`+keeps, "delete assignment 10.1.0.128/25", "delete assignment 10.1.1.0/30")
+	sync("range,b\n10.1.0.0/16,\n10.1.0.0/23,5\n", true, "delete assignment 10.1.0.0/24", "delete assignment 10.1.1.0/24", `create assignment 10.1.0.0/23: b="5"`+keeps)
 
 	// A colleague's edit between the plan and its application is not overwritten.
 	p := must(plan("range,b\n10.1.0.0/16,mine\n", false))
@@ -146,17 +155,17 @@ func TestSyncSendsOnlyTheDifference(t *testing.T) {
 	}
 }
 
-func TestLongSyncMakesRoomBeforeItCreates(t *testing.T) {
+func TestALongSyncGivesEachStepItsOwnReceipt(t *testing.T) {
 	r := servertest.New(t)
 	r.Member("ALICE", "10.1.0.0/16")
 	c := must(client.New(r.Trust, client.Options{Dir: t.TempDir(), Replicas: []string{r.URL()}}))
 	defer c.Close()
 	const count = api.MaxBulkChanges + 100
-	for _, offset := range []uint64{0, 2} { // each of the second rows cuts across two of the first
+	for _, offset := range []uint64{0, 2} { // each of the second rows replaces one of the first
 		var rows []Row
 		for i := range uint64(count) {
 			first := 10<<24 + 1<<16 + 4*(count-i) + offset
-			rows = append(rows, Row{Line: int(i) + 2, Range: number.Range{Family: number.IPv4, First: number.From64(first), Last: number.From64(first + 3)}})
+			rows = append(rows, Row{Line: int(i) + 2, Range: number.Range{Family: number.IPv4, First: number.From64(first), Last: number.From64(first + 3 - offset)}})
 		}
 		p := must(NewPlan(t.Context(), c, "alice", rows, true))
 		for i, result := range p.Apply(t.Context(), c, trusttest.Key("ALICE")) {

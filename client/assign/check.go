@@ -73,9 +73,6 @@ func checkAdmissible(steps []Step, existing []state.Record) error {
 		stored[place{piece.Name, piece.Range}] = piece.Fields
 	}
 	for _, step := range steps {
-		if step.Precaution {
-			continue
-		}
 		op, is := step.Op, map[string]string{}
 		was := stored[place{op.Name, op.Addresses}]
 		maps.Copy(is, was)
@@ -115,7 +112,7 @@ func checkPruned(found matching, rows []Row) error {
 func checkApproved(ctx context.Context, c *client.Client, steps []Step, registry fields.Registry, keys []sig.PublicKey) error {
 	for _, step := range steps {
 		what := fields.RecordApproval(registry, step.Op)
-		if what == "" || step.Precaution {
+		if what == "" {
 			continue
 		}
 		pool, err := c.Holder(ctx, entry.Pool.String())

@@ -75,28 +75,22 @@ func (r Row) name() entry.Name { return assignment(r.Range) }
 
 func assignment(r number.Range) entry.Name { return entry.Name{Kind: entry.KindAssignment, Range: r} }
 
-// split returns the pieces of the record with the row's name, and those of other records that the row lists too.
-func (m matching) split(row Row) (named, others []state.Record) {
+// named returns the ranges of the pieces of the record with the row's name. The row may list other records' pieces too.
+func (m matching) named(row Row) (ranges []number.Range) {
 	for _, piece := range m.pieces[row.Range] {
 		if piece.Name == row.name() {
-			named = append(named, piece)
-		} else {
-			others = append(others, piece)
+			ranges = append(ranges, piece.Range)
 		}
 	}
-	return named, others
+	return ranges
 }
 
-// isNamed reports whether some of a record with the row's name exists.
-func (m matching) isNamed(row Row) bool {
-	named, _ := m.split(row)
-	return len(named) > 0
-}
-
-// hasLostAPart reports whether the record with the row's name has a gap. Another record's piece fills none.
-func (m matching) hasLostAPart(row Row) bool {
-	named, _ := m.split(row)
-	return len(named) > 0 && len(gapsIn(row.Range, named)) > 0
+// lostParts returns the gaps in the record with the row's name, if that exists. Another record's piece fills none.
+func (m matching) lostParts(row Row) []number.Range {
+	if named := m.named(row); len(named) > 0 {
+		return row.Range.Without(number.Union(named...))
+	}
+	return nil
 }
 
 // leftovers returns the extents that will be left of the records that stay although no
@@ -122,19 +116,6 @@ func (m matching) leftovers() (extents []placed) {
 	return extents
 }
 
-// kept returns the pieces that stay, each with the row that lists it.
-func (m matching) kept(rows []Row) (pieces []kept) {
-	for _, row := range rows {
-		for _, piece := range m.pieces[row.Range] {
-			pieces = append(pieces, kept{piece, row})
-		}
-	}
-	for _, piece := range m.unlisted {
-		pieces = append(pieces, kept{Record: piece})
-	}
-	return pieces
-}
-
 // stayingRuns returns the runs that pruning leaves.
 func (m matching) stayingRuns() []state.Record {
 	return runsOf(slices.Concat(slices.Collect(maps.Values(m.pieces))...))
@@ -144,7 +125,7 @@ func (m matching) stayingRuns() []state.Record {
 func (m matching) after(rows []Row) []placed {
 	ranges := m.leftovers()
 	for _, row := range rows {
-		if len(m.pieces[row.Range]) == 0 || m.isNamed(row) {
+		if len(m.pieces[row.Range]) == 0 || len(m.named(row)) > 0 {
 			ranges = append(ranges, placed{Line: row.Line, Range: row.Range})
 		}
 	}
@@ -155,7 +136,7 @@ func (m matching) after(rows []Row) []placed {
 func (m matching) edits(rows []Row, options Options) (edits []Row) {
 	for _, row := range rows {
 		want := options.selectFields(row)
-		if len(m.pieces[row.Range]) == 0 || m.hasLostAPart(row) {
+		if len(m.pieces[row.Range]) == 0 || len(m.lostParts(row)) > 0 {
 			edits = append(edits, Row{Line: row.Line, Fields: differences(nil, want)})
 		}
 		for _, piece := range m.pieces[row.Range] {

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/registry/approval"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
@@ -17,7 +18,7 @@ import (
 
 // A Plan is the changes that make the registry match a file.
 type Plan struct {
-	// Steps has the deletions first, since they may make room for the rest. But a row that replaces one is tried before it, and so are its stand-ins.
+	// Steps has the deletions first. But a row that replaces one is sent before it.
 	Steps []Step
 	// Unchanged counts the rows that already match.
 	Unchanged int
@@ -25,65 +26,27 @@ type Plan struct {
 	Unlisted []entry.Name
 	// Public are the fields that the steps write.
 	Public []PublicField
-	// Noted, if set, is called by Apply before it sends anything, once other runs from the same memory can see the steps.
-	Noted func()
 
 	// head is from before anything was read, so that the leader refuses to
 	// overwrite whatever somebody else has written since.
 	head   *client.Head
 	holder entry.HolderID
-	// earlier are the notes of the holder's unsettled steps, which this plan may overtake.
-	earlier []*client.Batch
+	// abandoned are the earlier changes that Options.Afresh gives up.
+	abandoned *UnsettledError
 	// pruning is how many of the first steps delete what the file does not list.
 	pruning int
 	// reshaped are the records that the steps cut down to the pieces that rows list.
 	reshaped map[entry.Name]bool
-	// restored are the records that the steps make whole.
-	restored map[entry.Name]bool
-	special  map[*entry.RecordOp]special
-	// crossing are the creations of the rows that must wait for a deletion.
-	crossing map[*entry.RecordOp]Step
-	// standsFor has the row's creation for each step of a stand-in.
-	standsFor map[*entry.RecordOp]*entry.RecordOp
-}
-
-// A special step is settled after the steps before it, and before those after it.
-type special struct {
-	// stamp, unless it is zero, is the one to sign.
-	stamp entry.Stamp
-	// isMarker means that the step changes nothing. It is drafted at the latest head, and not with stamp.
-	isMarker bool
-	// isListed means that a row lists the piece that a marker guards.
-	isListed bool
-	// needs are earlier steps. Unless all are saved, this one is not sent.
-	needs []*entry.RecordOp
-	// replaces are the pieces that the step writes over, as they were read.
-	replaces []state.Record
-	// rivalOf are noted creations with the same stamp. Whatever keeps this step out keeps them out too, if they have the same signers.
-	rivalOf []noted
 }
 
 // A Step is one change, and the line that asks for it, or 0 if the file does not list its assignment.
 type Step struct {
 	Line int
 	Op   *entry.RecordOp
-	// Precaution means that the file does not ask for the step. It only
-	// keeps out a change whose outcome an earlier run left unknown.
-	Precaution bool
-	// StandIn means that the step creates or deletes a record which covers some of its row's numbers until the row is saved.
-	StandIn bool
 	// Refusal is set if it is known already that the step cannot be made. Apply does not send it, and returns this.
 	Refusal error
-}
-
-func (s Step) createsRow() bool {
-	return s.Op.Action == entry.CodeCreateRecord && s.Line > 0 && !s.StandIn
-}
-
-// Failed reports whether a step's result leaves work for another run.
-// A precaution that is refused for good does not: the change that it was to keep out was there first.
-func (s Step) Failed(r client.Result) bool {
-	return r.Err != nil && (!s.Precaution || !isTurnedDown(r.Err))
+	// Commands are the arguments of the cadastre commands, less their keys, by which a person can make a refused step.
+	Commands [][]string
 }
 
 // EmptyCells says what an empty cell does to a field that has a value.
@@ -105,6 +68,9 @@ type Options struct {
 	Omit, Publish []string
 	// Signers are the keys that will sign. A row that states one of the registry's facts needs the registrar's among them.
 	Signers []sig.PublicKey
+	// Afresh plans although earlier changes are unsettled, and has Apply forget them. It is off because one that is still
+	// on its way could then undo this run. Turn it on if they were a mistake, or can no longer be wanted.
+	Afresh bool
 }
 
 // NewPlan is Compare with no option but Prune.
@@ -115,7 +81,7 @@ func NewPlan(ctx context.Context, c *client.Client, holderName string, rows []Ro
 // Compare plans the changes that make the holder's assignments match rows. A row
 // outside the holder's numbers, one that partly overlaps another assignment, a
 // value that readers cannot use, or anything that options do not allow, fails
-// the whole plan.
+// the whole plan. So do earlier changes whose outcome is unknown, with an *[UnsettledError].
 func Compare(ctx context.Context, c *client.Client, holderName string, rows []Row, options Options) (*Plan, error) {
 	options, err := options.normalised(rows)
 	if err != nil {
@@ -128,13 +94,12 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{
-		head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}, restored: map[entry.Name]bool{},
-		special: map[*entry.RecordOp]special{}, standsFor: map[*entry.RecordOp]*entry.RecordOp{},
-	}
-	sent, err := plan.readUnsettled(c)
-	if err != nil {
+	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}}
+	if plan.abandoned, err = findUnsettled(c, holder.ID, rows, options.Prune); err != nil {
 		return nil, err
+	}
+	if len(plan.abandoned.Changes) > 0 && !options.Afresh {
+		return nil, plan.abandoned
 	}
 	held, err := c.Held(ctx, holder.ID)
 	if err != nil {
@@ -146,7 +111,6 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	existing := slices.DeleteFunc(slices.Clone(records), func(r state.Record) bool { return r.Name.Kind != entry.KindAssignment })
 	found := match(existing, rows, options.Prune)
-	sent.leaveUnlisted(found)
 	if err := cmp.Or(checkPruned(found, rows), checkRows(held, found.after(rows))); err != nil {
 		return nil, err
 	}
@@ -157,51 +121,42 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		plan.Unlisted = append(plan.Unlisted, piece.Name)
 	}
 	if options.EmptyCells != RemoveFields {
-		options.EmptyCells = KeepFields // not even to overtake a step may an empty cell remove a value
+		options.EmptyCells = KeepFields // or a new record's empty cell would remove a value that a recovery brings back
 	}
 
 	plan.prune(found, rows)
 	plan.pruning = len(plan.Steps)
-	plan.restoreAll(found, rows, options)
-	edits := plan.edits(found, rows, sent, options)
-	var standIns []standIn
-	if options.Prune {
-		runs := runsOf(existing)
-		plan.crossing = crossingRows(slices.Concat(plan.Steps, edits), runs)
-		standIns = plan.findStandIns(rows, runs, sent)
-		plan.overtakeCreations(sent, sent.unwanted(held, existing, rows, standIns, found), found)
-	}
-	plan.Steps = append(plan.Steps, edits...)
-	plan.addStandIns(standIns)
-	plan.guard(sent, found.kept(rows), edits)
+	plan.addRows(found, rows, options)
+	plan.refuseCrossing(rows, runsOf(existing), options)
 	if err := checkAdmissible(plan.Steps, existing); err != nil {
 		return nil, err
 	}
 	if err := checkApproved(ctx, c, plan.Steps, approval.NewRecords(holder, records), options.Signers); err != nil {
 		return nil, err
 	}
-	plan.spareReplaced(ctx, c)
 	return plan, nil
 }
 
-// edits returns the steps that give the rows their fields, and counts the rows that match already.
-func (p *Plan) edits(found matching, rows []Row, sent unsettled, options Options) (steps []Step) {
+// addRows plans the steps that give the rows their fields, and counts the rows that match already.
+func (p *Plan) addRows(found matching, rows []Row, options Options) {
 	for _, row := range rows {
-		before := len(steps)
+		before := len(p.Steps)
 		pieces, want := found.pieces[row.Range], options.selectFields(row)
+		if gaps := found.lostParts(row); len(gaps) > 0 {
+			p.Steps = append(p.Steps, p.refuseLostPart(row, want, gaps, options))
+		}
 		for _, piece := range pieces {
-			if fields := sent.overtake(piece, want); len(fields) > 0 {
-				steps = append(steps, p.step(row.Line, entry.CodeEditRecord, piece.Name, piece.Range, fields))
+			if fields := differences(piece.Fields, want); len(fields) > 0 {
+				p.add(row.Line, entry.CodeEditRecord, piece.Name, piece.Range, fields)
 			}
 		}
 		if len(pieces) == 0 {
-			steps = append(steps, p.step(row.Line, entry.CodeCreateRecord, row.name(), row.Range, p.head.Keeping(want).Map()))
+			p.add(row.Line, entry.CodeCreateRecord, row.name(), row.Range, p.head.Keeping(want).Map())
 		}
-		if len(steps) == before && !p.restored[row.name()] {
+		if len(p.Steps) == before {
 			p.Unchanged++
 		}
 	}
-	return steps
 }
 
 func (p *Plan) step(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) Step {
@@ -214,16 +169,38 @@ func (p *Plan) step(line int, action entry.Code, name entry.Name, at number.Rang
 	}}
 }
 
-func (p *Plan) add(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) *entry.RecordOp {
-	step := p.step(line, action, name, at, fields)
-	p.Steps = append(p.Steps, step)
-	return step.Op
+func (p *Plan) add(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string) {
+	p.Steps = append(p.Steps, p.step(line, action, name, at, fields))
 }
 
-func (p *Plan) addSpecial(line int, action entry.Code, name entry.Name, at number.Range, fields map[string]string, how special) *entry.RecordOp {
-	op := p.add(line, action, name, at, fields)
-	p.special[op] = how
-	return op
+// creations returns the places of the steps that create a row.
+func (p *Plan) creations() (steps []int) {
+	for i, step := range p.Steps {
+		if step.Op.Action == entry.CodeCreateRecord {
+			steps = append(steps, i)
+		}
+	}
+	return steps
+}
+
+// replacements returns those of the creations that overlap a deletion.
+func (p *Plan) replacements() []int {
+	deletions := make([]int, p.pruning)
+	for i := range deletions {
+		deletions[i] = i
+	}
+	overlapsPruned := p.overlapsAny(deletions)
+	return slices.DeleteFunc(p.creations(), func(i int) bool { return !overlapsPruned(i) })
+}
+
+// overlapsAny returns a test of whether a step shares a number with one of these.
+func (p *Plan) overlapsAny(steps []int) func(step int) bool {
+	var ranges []number.Range
+	for _, i := range steps {
+		ranges = append(ranges, p.Steps[i].Op.Addresses)
+	}
+	ranges = number.Union(ranges...)
+	return func(step int) bool { return len(spans.Overlapping(ranges, p.Steps[step].Op.Addresses)) > 0 }
 }
 
 // prune deletes each run in one step where it can, since what is left of one might not nest. For the
@@ -243,7 +220,7 @@ func (p *Plan) prune(found matching, rows []Row) {
 	}
 	staying := found.stayingRuns()
 	for _, row := range rows {
-		if len(found.pieces[row.Range]) == 0 || found.hasLostAPart(row) { // it may be saved before the cuts
+		if len(found.pieces[row.Range]) == 0 { // it may be saved before the cuts
 			staying = append(staying, state.Record{Name: row.name(), Range: row.Range})
 		}
 	}

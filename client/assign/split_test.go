@@ -2,10 +2,8 @@ package assign
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
@@ -13,59 +11,6 @@ import (
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )
-
-const whole, across = "10.1.0.0/24", "10.1.0.64-10.1.0.191"
-
-func (s *syncer) change(action entry.Code, name, at string, fields entry.Fields) {
-	s.t.Helper()
-	record := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(name))}
-	s.r.Do(&entry.RecordOp{Action: action, Holder: s.holder, Name: record, Addresses: must(number.Parse(at)), Fields: fields}, "ALICE")
-}
-
-func (s *syncer) create(name string) { s.change(entry.CodeCreateRecord, name, name, nil) }
-
-// order has the trustees create a record, which need not nest.
-func (s *syncer) order(name string) {
-	record := entry.Name{Kind: entry.KindAssignment, Range: must(number.Parse(name))}
-	s.r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.holder, Name: record, Addresses: record.Range}, "trustee-1", "trustee-2", "trustee-3")
-}
-
-func (s *syncer) split(name, at string) {
-	s.change(entry.CodeEditRecord, name, at, entry.Fields{}.With("remarks", "part"))
-}
-
-func (s *syncer) lose(name, at string) { s.change(entry.CodeDeleteRecord, name, at, nil) }
-
-func rowsOf(ranges ...string) string { return strings.Join(ranges, ",A,a\n") + ",A,a\n" }
-
-// match fails the test unless one run makes the registry match the ranges.
-func (s *syncer) match(options Options, ranges ...string) {
-	s.t.Helper()
-	s.apply(s.plan(rowsOf(ranges...), options))
-	if steps := s.plan(rowsOf(ranges...), options).Steps; len(steps) > 0 {
-		s.t.Errorf("the file was synced, and yet it takes: %s", steps[0].Op)
-	}
-}
-
-func TestRestoringNamesTheFieldThatItWouldRemoveAndStopsNoOtherRow(t *testing.T) {
-	t.Parallel()
-	s := newSyncer(t)
-	s.change(entry.CodeCreateRecord, whole, whole, entry.Fields{}.With("e-mail", "noc@example.net"))
-	s.lose(whole, "10.1.0.128/25")
-	plan := s.plan(rowsOf(whole)+rowB, Options{})
-	var failures []error
-	for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
-		if plan.Steps[i].Failed(result) {
-			failures = append(failures, result.Err)
-		}
-	}
-	if len(failures) != 1 || !strings.Contains(failures[0].Error(), `"e-mail"`) {
-		t.Errorf("the failures are %v", failures)
-	}
-	if s.field("10.1.0.1", "e-mail") != "noc@example.net" || s.field("10.1.0.1", "netname") != "A" || s.field("10.1.1.1", "netname") != "B" {
-		t.Errorf("the sync left %q", s.records())
-	}
-}
 
 func TestSyncPrunesASplitRecordAroundAnother(t *testing.T) {
 	t.Parallel()
@@ -88,29 +33,6 @@ func TestRowIsCheckedAgainstRecordsAndNotTheirParts(t *testing.T) {
 	s.match(Options{Prune: true}, "10.1.0.0/25", "10.1.0.128/25", across)
 }
 
-func TestLateCreationInsideASplitRecordIsOvertaken(t *testing.T) {
-	t.Parallel()
-	s := newSyncer(t)
-	s.create(whole)
-	s.delay(s.plan(rowsOf(across), Options{}))
-	s.split(whole, "10.1.0.128/25")
-	s.match(Options{Prune: true}, whole)
-	left := s.records()
-	s.deliver()
-	if now := s.records(); !maps.Equal(now, left) {
-		t.Errorf("the sync left %s, and the late step made that %s", slices.Collect(maps.Keys(left)), slices.Collect(maps.Keys(now)))
-	}
-}
-
-func TestDoomedCreationAcrossASplitRecordFailsNoSync(t *testing.T) {
-	t.Parallel()
-	s, prune := newSyncer(t), Options{Prune: true}
-	s.create("10.1.0.0/25")
-	s.split("10.1.0.0/25", "10.1.0.64/26")
-	s.delay(s.plan(rowsOf(across), prune))
-	s.match(prune, "10.1.0.0/25")
-}
-
 func TestPartIsPrunedAfterTheRecordThatTheRestWouldCross(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
@@ -118,20 +40,6 @@ func TestPartIsPrunedAfterTheRecordThatTheRestWouldCross(t *testing.T) {
 	s.create(across)
 	s.split(whole, "10.1.0.128/25")
 	s.match(Options{Prune: true}, "10.1.0.0/25")
-}
-
-func TestLateCreationDoesNotDoubleAListedPiece(t *testing.T) {
-	t.Parallel()
-	const piece = "10.1.0.0/25"
-	s := newSyncer(t)
-	s.create(whole)
-	s.split(whole, piece)
-	s.delay(s.plan(rowsOf(whole, piece), Options{}))
-	s.match(Options{Prune: true}, piece)
-	s.deliver()
-	if pieces := must(s.c.Assignments(t.Context(), must(number.Parse(whole)))); len(pieces) != 1 {
-		t.Errorf("one row has left %d pieces", len(pieces))
-	}
 }
 
 func TestOneRunPrunesPartsOfTwoNestedRecords(t *testing.T) {
@@ -201,7 +109,8 @@ func TestAPruningFileThatPassesItsDryRunIsSavedAmongRecordsThatCross(t *testing.
 			if random.IntN(3) == 0 || slices.Contains(rows, row) {
 				continue
 			}
-			if _, err := s.compare(rowsOf(slices.Concat(rows, []string{row})...), Options{Prune: true}); err == nil {
+			plan, err := s.compare(rowsOf(slices.Concat(rows, []string{row})...), Options{Prune: true})
+			if err == nil && !slices.ContainsFunc(plan.Steps, func(step Step) bool { return step.Refusal != nil }) {
 				rows = append(rows, row)
 			}
 		}
@@ -211,10 +120,59 @@ func TestAPruningFileThatPassesItsDryRunIsSavedAmongRecordsThatCross(t *testing.
 		before := s.records()
 		plan := s.plan(rowsOf(rows...), Options{Prune: true})
 		for i, result := range plan.Apply(t.Context(), s.c, trusttest.Key("ALICE")) {
-			if plan.Steps[i].Failed(result) {
+			if result.Err != nil {
 				t.Errorf("seed %d: syncing %q to %q: %s: %v", seed, before, rows, plan.Steps[i].Op, result.Err)
 				break
 			}
 		}
+	}
+}
+
+func TestANewRowDoesNotKeepARecordFromBeingCutDown(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.create(whole)
+	s.split(whole, "10.1.0.80/28")
+	s.match(Options{Prune: true}, "10.1.0.80/28", "10.1.0.64/26")
+}
+
+// newSplitRemainder has only the lower half of a record, in two parts.
+func newSplitRemainder(t *testing.T) *syncer {
+	s := newSyncer(t)
+	s.create(whole)
+	s.lose(whole, upper)
+	s.split(whole, "10.1.0.0/26")
+	return s
+}
+
+func TestPruningKeepsAListedRemainderInTwoParts(t *testing.T) {
+	t.Parallel()
+	s := newSplitRemainder(t)
+	s.match(Options{Prune: true}, lower)
+	if s.field("10.1.0.1", "remarks") != "part" {
+		t.Errorf("the field with no column is gone: %q", s.records())
+	}
+}
+
+func TestRowListsARemainderInTwoParts(t *testing.T) {
+	t.Parallel()
+	s := newSplitRemainder(t)
+	s.match(Options{}, lower)
+	if pieces := s.records(); len(pieces) != 2 {
+		t.Errorf("the row made a second record: %q", pieces)
+	}
+}
+
+func TestRowAcrossASharedRecordStopsTheSync(t *testing.T) {
+	t.Parallel()
+	const shared = "10.1.0.64-10.1.0.255"
+	s := newSyncer(t)
+	buyer := s.r.Member("BOB", "10.2.0.0/16")
+	s.create(shared)
+	s.lose(shared, "10.1.0.96/27")
+	s.r.Do(&entry.Transfer{From: s.holder, To: buyer, Range: must(number.Parse(upper)), KeepAssignments: true}, "ALICE", "BOB", "registrar")
+	s.change(entry.CodeCreateRecord, shared, "10.1.0.64/26", nil)
+	if _, err := s.compare(rowsOf(lower), Options{}); err == nil {
+		t.Error("a row that partly overlaps the record is taken")
 	}
 }

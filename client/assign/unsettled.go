@@ -1,222 +1,135 @@
 package assign
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
 )
 
-// A step that an earlier run left unknown may still be on its way, and would undo a
-// later run that found nothing to do. Sending it again would settle it, but would
-// also make a mistake that the file has since corrected. So the later run overtakes
-// it: it writes what the file wants with a higher stamp, and the leader refuses the old step.
+// An UnsettledError means that earlier runs from the client's memory sent changes whose outcome is unknown. One may
+// still be on its way, and would undo a run that had found nothing to do. So no plan is made until they are settled.
+type UnsettledError struct {
+	// Changes are in the order of their stamps.
+	Changes []*client.Change
 
-// A noted step is one that an earlier run sent, and that may yet be saved.
-type noted struct {
-	*entry.Change
-	op *entry.RecordOp
-	// awaited means that the run which sent it is still going.
-	awaited bool
-	// single means that a command sent it by itself.
-	single bool
+	batches []*client.Batch
+	// singles are those of the changes that a command sent by itself.
+	singles []*client.Change
 }
 
-// unsettled holds the noted steps by their record, in the order of their stamps.
-type unsettled map[entry.Name][]noted
+func (u *UnsettledError) Error() string {
+	return fmt.Sprintf("the outcome of %d earlier change(s) is unknown, such as: %s", len(u.Changes), u.Changes[0].Op)
+}
 
-// readUnsettled returns the holder's noted steps, and keeps their notes for Apply to remove.
-// The change of a single command counts as a step too.
-func (p *Plan) readUnsettled(c *client.Client) (unsettled, error) {
+// findUnsettled returns the noted changes to a holder's assignments. Those of single
+// commands count only if the file has a say in their numbers.
+func findUnsettled(c *client.Client, holder entry.HolderID, rows []Row, prune bool) (*UnsettledError, error) {
 	batches, batchErr := c.Pending().Batches()
 	singles, singleErr := c.Pending().Changes()
-	context := c.DraftAt(p.head, nil).Context
-	steps := unsettled{}
-	add := func(change *entry.Change, awaited, single bool) {
-		op, ok := change.Op.(*entry.RecordOp)
-		if !ok || change.Context != context || p.hasExpired(change) {
-			return
-		}
-		steps[op.Name] = append(steps[op.Name], noted{change, op, awaited, single})
-		if change.Stamp.Seen == p.head.Tree.Size {
-			c.DraftAfter(change.Stamp)
-		}
-	}
+	u := new(UnsettledError)
 	for _, batch := range batches {
-		if !slices.Contains(batch.Changes[0].Parties(), p.holder) {
+		if !slices.Contains(batch.Changes[0].Parties(), holder) {
 			continue
 		}
-		p.earlier = append(p.earlier, batch)
+		u.batches = append(u.batches, batch)
 		for _, change := range batch.Changes {
-			add(change, batch.Awaited, false)
+			u.Changes = append(u.Changes, &client.Change{Change: change, InDoubt: true})
 		}
 	}
 	for _, change := range singles {
-		if op, ok := change.Op.(*entry.RecordOp); ok && op.Holder == p.holder && op.Name.Kind == entry.KindAssignment {
-			add(change.Change, true, true) // its command may be running, or be run again
-		}
-	}
-	for _, list := range steps {
-		slices.SortFunc(list, func(a, b noted) int { return a.Stamp.Compare(b.Stamp) })
-	}
-	return steps, errors.Join(batchErr, singleErr)
-}
-
-// leaveUnlisted lets the changes of single commands land on the records of which the file says nothing.
-func (u unsettled) leaveUnlisted(found matching) {
-	for _, piece := range found.unlisted {
-		if _, listed := found.lines[piece.Name]; !listed && len(u[piece.Name]) > 0 {
-			u[piece.Name] = slices.DeleteFunc(u[piece.Name], func(n noted) bool { return n.single })
-		}
-	}
-}
-
-func (p *Plan) hasExpired(change *entry.Change) bool {
-	return p.head.Tree.Size > change.Stamp.Seen+rules.Window
-}
-
-// forgetOvertaken removes from the notes the steps that can no longer be saved.
-// The rest stay, even if this plan agrees with them, since the next file may not.
-func (p *Plan) forgetOvertaken(changes []*client.Change, results []client.Result) {
-	if len(p.earlier) == 0 {
-		return
-	}
-	saved := map[entry.Name][]noted{}
-	lost := map[*entry.Change]bool{}
-	for i, step := range p.Steps {
-		if results[i].Err == nil {
-			saved[step.Op.Name] = append(saved[step.Op.Name], noted{Change: changes[i].Change, op: step.Op})
-		}
-		for _, late := range p.special[step.Op].rivalOf {
-			if changes[i] != nil && isTurnedDown(results[i].Err) && haveSameSigners(changes[i].Change, late.Change) {
-				lost[late.Change] = true
-			}
-		}
-	}
-	p.forget(func(change *entry.Change) bool {
 		op, ok := change.Op.(*entry.RecordOp)
-		return !ok || p.hasExpired(change) || lost[change] ||
-			slices.ContainsFunc(saved[op.Name], func(later noted) bool { return keepsOut(later, noted{Change: change, op: op}) })
-	})
-}
-
-// keepsOut reports whether a saved step makes the leader refuse another to the same record.
-func keepsOut(saved, late noted) bool {
-	if late.op.Action == entry.CodeEditRecord && saved.Stamp.Seen > late.Stamp.Seen {
-		return saved.op.Addresses.Overlaps(late.op.Addresses)
-	}
-	return !saved.Stamp.Less(late.Stamp) && outranks(saved.op, late.op)
-}
-
-func isTurnedDown(err error) bool {
-	refusal, ok := errors.AsType[*client.RefusedError](err)
-	return ok && !refusal.Temporary
-}
-
-func haveSameSigners(a, b *entry.Change) bool {
-	return slices.EqualFunc(a.Signatures, b.Signatures, func(x, y entry.Signature) bool { return x.Key == y.Key })
-}
-
-// forget removes some steps from the notes of earlier runs.
-func (p *Plan) forget(isOver func(*entry.Change) bool) {
-	for _, batch := range p.earlier {
-		if left := slices.DeleteFunc(slices.Clone(batch.Changes), isOver); len(left) < len(batch.Changes) {
-			_ = batch.Replace(left) // a note that stays only makes the next run write more
+		if ok && op.Holder == holder && op.Name.Kind == entry.KindAssignment &&
+			(prune || slices.ContainsFunc(rows, func(row Row) bool { return row.Range.Overlaps(op.Addresses) })) {
+			u.Changes, u.singles = append(u.Changes, change), append(u.singles, change)
 		}
 	}
+	slices.SortStableFunc(u.Changes, func(a, b *client.Change) int { return a.Stamp.Compare(b.Stamp) })
+	return u, errors.Join(batchErr, singleErr)
 }
 
-// outranks reports whether a saved step makes the leader refuse an earlier one to the same record.
-func outranks(later, earlier *entry.RecordOp) bool {
-	if !later.Addresses.Overlaps(earlier.Addresses) {
-		return false
+// Settle sends the changes again as they were signed, and hands keep, which may be nil, the receipts of those that are saved.
+// A mistaken one is then saved too, for the next plan to correct. It returns a *[client.UnknownError] if one can still be saved later.
+func (u *UnsettledError) Settle(ctx context.Context, c *client.Client, keep func([]*receipt.Receipt) error) (saved int, _ error) {
+	results := c.SubmitPatiently(ctx, u.Changes)
+	receipts := receiptsOf(results)
+	if keep != nil {
+		if err := keep(receipts); err != nil {
+			return len(receipts), err
+		}
 	}
-	if later.Action != entry.CodeEditRecord || earlier.Action != entry.CodeEditRecord {
+	pieces, readErr := piecesOfRefused(ctx, c, results)
+	open := map[entry.ID]bool{}
+	var unknown error
+	for i, r := range results {
+		if client.OutcomeOf(r.Err) == api.Unknown && (readErr != nil || !wasRefused(r) || canStillApply(u.Changes[i], pieces)) {
+			open[u.Changes[i].ID()], unknown = true, fmt.Errorf("%s: %w", u.Changes[i].Op, r.Err)
+		}
+	}
+	if unknown != nil {
+		unknown = fmt.Errorf("%d earlier change(s) may yet be saved, such as %w", len(open), unknown)
+	}
+	return len(receipts), errors.Join(unknown, readErr, u.forgetAllBut(c, open))
+}
+
+// wasRefused reports whether the latest attempt was refused, although an earlier one may still arrive.
+func wasRefused(r client.Result) bool {
+	unknown, ok := errors.AsType[*client.UnknownError](r.Err)
+	return ok && unknown.Refused
+}
+
+func piecesOfRefused(ctx context.Context, c *client.Client, results []client.Result) (map[entry.Name][]state.Record, error) {
+	var ranges []number.Range
+	for _, r := range results {
+		if unknown, ok := errors.AsType[*client.UnknownError](r.Err); ok && unknown.Refused {
+			numbers, _ := entry.Addresses(unknown.Change.Op)
+			ranges = append(ranges, numbers)
+		}
+	}
+	if len(ranges) == 0 {
+		return nil, nil
+	}
+	found, err := c.Assignments(ctx, number.Union(ranges...)...)
+	pieces := map[entry.Name][]state.Record{}
+	for _, piece := range found {
+		pieces[piece.Name] = append(pieces[piece.Name], piece)
+	}
+	return pieces, err
+}
+
+// canStillApply reports whether a change that the leader has just refused could pass later, as once a hold has ended. It cannot if its
+// record has been written since it was drafted. Nor can an edit or a deletion whose record is gone, since a new one would outrank it.
+func canStillApply(refused *client.Change, pieces map[entry.Name][]state.Record) bool {
+	op, ok := refused.Op.(*entry.RecordOp)
+	if !ok {
 		return true
 	}
-	written := later.Fields.Map()
-	for name := range earlier.Fields.Map() {
-		if _, both := written[name]; both {
-			return true
-		}
-	}
-	return false
-}
-
-// overtake returns the fields to write so that a piece has those that its row wants, and so that
-// no unsettled step undoes them. They go in an edit, since a creation would wipe whatever the same key
-// has written meanwhile. An edit of any field outranks an earlier deletion or creation too.
-//
-// A step that undoes nothing that the file asks for is left to land. It may be that
-// of another run that is still going, and overtaking it would undo a saved change.
-func (u unsettled) overtake(piece state.Record, want map[string]string) map[string]string {
-	fields := differences(piece.Fields, want)
-	for _, step := range u[piece.Name] {
-		op := step.op
-		if !op.Addresses.Overlaps(piece.Range) {
+	exists := false
+	for _, piece := range pieces[op.Name] {
+		if !piece.Range.Overlaps(op.Addresses) {
 			continue
 		}
-		sent := op.Fields.Map()
-		for name, value := range differences(sent, want) {
-			if _, writes := sent[name]; writes || op.Action != entry.CodeEditRecord {
-				fields[name] = value
-			}
+		if exists = true; piece.Index >= refused.Stamp.Seen {
+			return false
 		}
 	}
-	return fields
+	return exists || op.Action == entry.CodeCreateRecord
 }
 
-// unwanted returns the records that an unsettled step would create, and that the registry
-// lacks and the plan does not create. One that the leader would refuse once the rows are saved is left out.
-func (u unsettled) unwanted(held []number.Range, existing []state.Record, rows []Row, standIns []standIn, found matching) (names []entry.Name) {
-	known := map[entry.Name]bool{}
-	for _, piece := range existing {
-		known[piece.Name] = true
+func (u *UnsettledError) forgetAllBut(c *client.Client, open map[entry.ID]bool) error {
+	var failures []error
+	if settled := slices.DeleteFunc(slices.Clone(u.singles), func(change *client.Change) bool { return open[change.ID()] }); len(settled) > 0 {
+		failures = append(failures, c.Pending().SettleMany(settled, false))
 	}
-	for _, s := range standIns {
-		known[s.name] = true
+	for _, batch := range u.batches {
+		failures = append(failures, batch.Replace(slices.DeleteFunc(batch.Changes, func(change *entry.Change) bool { return !open[change.ID()] })))
 	}
-	staying := found.leftovers()
-	for _, row := range rows {
-		if len(found.pieces[row.Range]) == 0 || found.isNamed(row) {
-			known[row.name()] = true
-			staying = append(staying, placed{Range: row.Range})
-		}
-	}
-	for name, steps := range u {
-		if known[name] || !slices.ContainsFunc(steps, noted.createsRecord) {
-			continue
-		}
-		isHeld := slices.ContainsFunc(held, func(r number.Range) bool { return r.Contains(name.Range) })
-		crossed := slices.ContainsFunc(staying, func(r placed) bool {
-			return r.Range.Overlaps(name.Range) && !r.Range.Contains(name.Range) && !name.Range.Contains(r.Range)
-		})
-		if isHeld && !crossed {
-			names = append(names, name)
-		}
-	}
-	slices.SortFunc(names, entry.Name.Compare)
-	return names
-}
-
-func (n noted) createsRecord() bool {
-	return n.op.Action == entry.CodeCreateRecord && n.op.Addresses == n.op.Name.Range
-}
-
-// overtakeCreations creates each record and deletes it. The leader
-// deletes only what exists, so it takes both steps to leave a higher stamp.
-func (p *Plan) overtakeCreations(sent unsettled, names []entry.Name, found matching) {
-	for _, name := range names {
-		if len(found.pieces[name.Range]) == 0 {
-			p.add(0, entry.CodeCreateRecord, name, name.Range, nil)
-			p.add(0, entry.CodeDeleteRecord, name, name.Range, nil)
-			continue
-		}
-		// A row has this range, so the record is not to be pruned if it is saved first.
-		p.rivalCreations(slices.DeleteFunc(slices.Clone(sent[name]), func(n noted) bool { return !n.createsRecord() }))
-	}
+	return errors.Join(failures...)
 }

@@ -1,89 +1,251 @@
 package assign
 
 import (
-	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
-	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/receipt"
 )
 
-func TestDittoMarksSwallowNoRow(t *testing.T) {
-	for _, file := range []string{
-		"range,netname,descr\nAS1,A,text\nAS2,B,\"\nAS3,C,\"\n",
-		"descr,range\ntext,AS1\n\",AS2\n\",AS3\n",
-	} {
-		if rows, err := Parse([]byte(file)); err == nil || !strings.Contains(err.Error(), "the row of") {
-			t.Errorf("%q: got %+v, %v", file, rows, err)
-		}
-	}
-}
-
-// delayer is a replica that keeps what it is sent, to pass it on later.
-type delayer struct {
-	*servertest.Registry
-	mu   sync.Mutex
-	held []server.Submission
-}
-
-func (d *delayer) Submit(_ context.Context, batch []server.Submission) (results []server.Result) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.held = append(d.held, batch...)
-	for range batch {
-		results = append(results, server.Result{Outcome: api.Unknown})
-	}
-	return results
-}
-
-func TestStepLeftUnknownDoesNotUndoALaterSync(t *testing.T) {
-	testenv.Slow(t)
-	const good = "range,netname\n10.1.0.0/28,GOOD\n10.1.1.0/28,KEPT\n"
-	for name, mistaken := range map[string]string{
-		"an edit":    strings.Replace(good, "GOOD", "MISTAKE", 1),
-		"a deletion": strings.Replace(good, "10.1.0.0/28,GOOD\n", "", 1),
-		"a creation": good + "10.1.2.0/28,MISTAKE\n",
+func TestNoLateStepUndoesALaterSync(t *testing.T) {
+	prune, remove := Options{Prune: true}, Options{EmptyCells: RemoveFields}
+	for name, mistake := range map[string]struct {
+		rows    string
+		options Options
+	}{
+		"an edit":         {"10.1.0.0/28,MISTAKE,a\n", prune},
+		"a removed field": {"10.1.0.0/28,A,\n", remove},
+		"a deletion":      {rowB, prune},
+		"a creation":      {rowA + rowB + "10.1.2.0/28,MISTAKE,a\n", prune},
+		"a replacement":   {whole + ",MISTAKE,a\n" + rowB, prune},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, memory := servertest.New(t), t.TempDir()
-			r.Member("ALICE", "10.1.0.0/16")
-			c := must(client.New(r.Trust, client.Options{Dir: memory, Replicas: []string{r.URL()}}))
-			defer c.Close()
-			plan := func(file string) *Plan {
-				return must(NewPlan(t.Context(), c, "ALICE", must(Parse([]byte(file))), true))
+			t.Parallel()
+			s := newSyncer(t)
+			s.apply(s.plan(rowA+rowB, prune))
+			good := s.cells()
+			s.delay(s.plan(mistake.rows, mistake.options))
+			if _, err := s.compareOnly(rowA+rowB, prune); err == nil {
+				t.Fatal("a plan is made while a step is on its way")
 			}
-			apply := func(p *Plan, via *client.Client, want api.Outcome) {
-				t.Helper()
-				for _, result := range p.Apply(t.Context(), via, trusttest.Key("ALICE")) {
-					if client.OutcomeOf(result.Err) != want {
-						t.Fatalf("a step ends with %v, want %s", result.Err, want)
+			s.apply(s.plan(rowA+rowB, prune))
+			if s.expectNoLateEffect(); !maps.Equal(s.cells(), good) || len(must(s.c.Pending().Batches())) > 0 {
+				t.Errorf("the registry has %q, or a note remains", s.cells())
+			}
+		})
+	}
+}
+
+// Runs of random files leave their steps on the way, and some arrive. A last run that prunes and
+// succeeds must leave a registry that matches its file, and that none of the other steps can change.
+func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
+	ranges := []string{whole, lower, upper, "10.1.0.0/26", "10.1.1.0/28"}
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSyncer(t), rand.New(rand.NewPCG(seed, 0))
+			pick := func(from ...string) string { return from[random.IntN(len(from))] }
+			draw := func() (string, Options) {
+				for {
+					var file strings.Builder
+					for _, i := range random.Perm(len(ranges))[:1+random.IntN(len(ranges))] {
+						fmt.Fprintf(&file, "%s,%s,%s\n", ranges[i], pick("", "A", "B"), pick("", "a", "b"))
+					}
+					options := Options{Prune: true, EmptyCells: EmptyCells(pick("keep", "remove"))}
+					refused := slices.ContainsFunc(s.plan(file.String(), options).Steps, func(step Step) bool { return step.Refusal != nil })
+					if refused != s.listsARecordWithAGap(file.String()) {
+						t.Fatalf("%q is refused: %t; the registry has %q", file.String(), refused, s.cells())
+					}
+					if !refused {
+						return file.String(), options
 					}
 				}
 			}
-			apply(plan("range,netname,descr\n10.1.0.0/28,GOOD,has no column later\n10.1.1.0/28,KEPT,\n"), c, api.Saved)
-
-			slow := &delayer{Registry: r}
-			delayed := must(client.New(r.Trust, client.Options{Dir: memory, Replicas: []string{servertest.Serve(t, slow, server.Config{})}, Timeout: time.Second}))
-			defer delayed.Close()
-			apply(plan(mistaken), delayed, api.Unknown)
-			apply(plan(good), c, api.Saved)
-			slow.mu.Lock()
-			defer slow.mu.Unlock()
-			r.Submit(t.Context(), slow.held)
-
-			if steps := plan(good).Steps; len(steps) > 0 {
-				t.Errorf("the file was synced, and yet it takes: %s", steps[0].Op)
+			s.create(whole)
+			if random.IntN(2) == 0 {
+				s.split(whole, pick(lower, "10.1.0.0/26"))
 			}
-			if fields := must(c.Find(t.Context(), "10.1.0.0/28")).Records[0].Fields; fields["descr"] == "" {
-				t.Errorf("the field with no column is gone: %v", fields)
+			if random.IntN(3) == 0 {
+				s.lose(whole, upper)
+			}
+			for range 3 {
+				s.delay(s.plan(draw()))
+				for _, step := range s.onTheirWay {
+					if random.IntN(3) == 0 {
+						s.r.Submit(t.Context(), []server.Submission{step})
+					}
+				}
+			}
+			file, options := draw()
+			s.apply(s.plan(file, options))
+			random.Shuffle(len(s.onTheirWay), func(i, j int) { s.onTheirWay[i], s.onTheirWay[j] = s.onTheirWay[j], s.onTheirWay[i] })
+			s.expectNoLateEffect()
+			for _, step := range s.plan(file, options).Steps {
+				t.Errorf("the file was synced, and yet it takes: %s", step.Op)
 			}
 		})
+	}
+}
+
+// listsARecordWithAGap shares no code with the plan.
+func (s *syncer) listsARecordWithAGap(file string) bool {
+	for line := range strings.Lines(file) {
+		name := must(number.Parse(strings.Split(line, ",")[0]))
+		size, live := name.Last.Lo-name.First.Lo+1, uint64(0)
+		for _, piece := range must(s.c.Assignments(s.t.Context(), name)) {
+			if piece.Name.Range == name {
+				live += piece.Range.Last.Lo - piece.Range.First.Lo + 1
+			}
+		}
+		if 0 < live && live < size {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAStepThatIsRefusedOnlyForNowStaysUnknown(t *testing.T) {
+	for name, rows := range map[string]string{"an edit": "10.1.0.0/28,MISTAKE,a\n", "a creation": rowA + "10.1.0.16/28,MISTAKE,a\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, prune := newSyncer(t), Options{Prune: true}
+			s.apply(s.plan(rowA, prune))
+			s.delay(s.plan(rows, prune))
+			s.c = s.via(s.holding(whole))
+			if _, err := s.compare(rowA, prune); client.OutcomeOf(err) != api.Unknown {
+				t.Fatalf("under a hold, the run ends with %v", err)
+			}
+			s.c = s.via(s.r)
+			s.apply(s.plan(rowA, prune))
+			s.expectNoLateEffect()
+		})
+	}
+}
+
+func TestAStepThatCanNeverBeSavedStopsNoSync(t *testing.T) {
+	const name = "10.1.0.0/28"
+	for since, write := range map[string]func(*syncer){
+		"an edit":    func(s *syncer) { s.change(entry.CodeEditRecord, name, name, entry.Fields{}.With("netname", "LATER")) },
+		"a deletion": func(s *syncer) { s.lose(name, name) },
+	} {
+		t.Run(since, func(t *testing.T) {
+			t.Parallel()
+			s := newSyncer(t)
+			s.apply(s.plan(rowA, Options{}))
+			s.delay(s.plan(name+",MISTAKE,a\n", Options{}))
+			s.create("10.1.9.0/24") // so that the next write has a later head
+			write(s)
+			s.apply(s.plan(rowA, Options{}))
+			s.expectNoLateEffect()
+		})
+	}
+}
+
+func TestAFreshSyncSendsNoEarlierMistake(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.apply(s.plan(rowA+rowB, Options{}))
+	good := s.cells()
+	s.delay(s.plan(rowB, Options{Prune: true}))
+	s.apply(s.plan(rowB, Options{Afresh: true}))
+	if s.apply(s.plan(rowB, Options{})); !maps.Equal(s.cells(), good) {
+		t.Errorf("the registry has %q", s.cells())
+	}
+}
+
+func TestAStoppedRunLeavesNoUnsentStepForTheNext(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.apply(s.plan(rowA+rowB, Options{}))
+	s.delay(s.plan(rowB+"10.1.2.0/28,NEVER SENT,a\n", Options{Prune: true}))
+	if s.plan(rowB, Options{}); len(s.records()) != 1 {
+		t.Errorf("only the deletion was sent, and the registry has %q", s.records())
+	}
+}
+
+func TestALateCommandDoesNotUndoASync(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.match(Options{}, whole)
+	name := assignment(servertest.Range(whole))
+	late := must(s.c.Draft(t.Context(), &entry.RecordOp{Action: entry.CodeDeleteRecord, Holder: s.holder, Name: name, Addresses: name.Range}))
+	late.Stamp.Seq += uint64(time.Hour.Microseconds()) // the clock has been set back since
+	late.Sign(trusttest.Key("ALICE"))
+	must(0, s.c.Pending().Keep(entry.Hash{1}, late))
+	if s.plan(rowB, Options{}); len(s.records()) != 1 {
+		t.Error("a file of another row sent the command's change")
+	}
+	s.match(Options{}, whole)
+	s.onTheirWay = []server.Submission{{Change: late.Change}}
+	s.expectNoLateEffect()
+}
+
+// Earlier releases noted every step of a run before they sent any, in a file for each request.
+func TestNotedStepsAreSentAgainInTheOrderOfTheirStamps(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	s.match(Options{}, lower)
+	for _, step := range s.plan(rowsOf(across), Options{Prune: true}).Steps {
+		change := must(s.c.Draft(t.Context(), step.Op))
+		change.Sign(trusttest.Key("ALICE"))
+		must(s.c.Pending().KeepBatch([]*entry.Change{change.Change}))
+	}
+	if steps := s.plan(rowsOf(across), Options{Prune: true}).Steps; len(steps) > 0 {
+		t.Errorf("it still takes: %s", steps[0].Op)
+	}
+}
+
+func TestReceiptsThatCouldNotBeKeptAreHandedOverByTheNextRun(t *testing.T) {
+	t.Parallel()
+	s, full := newSyncer(t), errors.New("the disk is full")
+	var handed int
+	keeper := func(failure error) func([]*receipt.Receipt) error {
+		handed = 0
+		return func(receipts []*receipt.Receipt) error {
+			for _, proof := range receipts {
+				must(proof.Verify(s.r.Trust))
+				handed++
+			}
+			return failure
+		}
+	}
+	if _, err := s.plan(rowA+rowB, Options{}).ApplyAndKeep(t.Context(), s.c, keeper(full), trusttest.Key("ALICE")); !errors.Is(err, full) {
+		t.Fatal(err)
+	}
+	for _, failure := range []error{full, nil} {
+		_, err := s.compareOnly(rowA+rowB, Options{})
+		earlier, found := errors.AsType[*UnsettledError](err)
+		if !found {
+			t.Fatalf("the steps are forgotten: %v", err)
+		}
+		if _, err = earlier.Settle(t.Context(), s.c, keeper(failure)); !errors.Is(err, failure) || handed != 2 {
+			t.Errorf("got %d receipts and %v, want 2 and %v", handed, err, failure)
+		}
+	}
+	must(s.compareOnly(rowA+rowB, Options{}))
+}
+
+func TestTwoRunsKeepTheirOwnNotesOfOneChange(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	plan := s.plan(rowB, Options{})
+	same := []*entry.Change{s.c.DraftAt(plan.head, plan.Steps[0].Op).Change}
+	must(s.c.Pending().KeepBatch(same))
+	must(0, must(s.c.Pending().KeepBatch(same)).Replace(nil))
+	if notes := must(s.c.Pending().Batches()); len(notes) != 1 {
+		t.Errorf("one run has ended, and the other has %d notes", len(notes))
 	}
 }

@@ -23,14 +23,3 @@ func LockFile(path string) (io.Closer, error) {
 	}
 	return lock{f}, nil
 }
-
-// IsLocked reports whether somebody holds LockFile's lock on a file.
-func IsLocked(path string) bool {
-	f, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	// A shared lock, so that two who ask at once do not take each other for the holder.
-	return errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-}

@@ -7,9 +7,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/node/server"
 )
 
 // loses runs a command whose submission gets no reply, and does not arrive.
@@ -83,12 +81,6 @@ func TestACommandIsNewOnceASyncInDoubtHasOvertakenIt(t *testing.T) {
 	d.must("change submit " + files[0] + " --memory " + t.TempDir())
 	d.write("rows.csv", []byte("range,netname\n10.1.9.0/24,SYNC\n"))
 	d.loses(sync)
-	c, err := client.New(d.Trust, client.Options{Dir: d.path("memory")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	batches, _ := c.Pending().Batches()
-	d.Submit(t.Context(), []server.Submission{{Change: batches[0].Changes[0]}})
 	d.must(sync)
 	if d.must(edit); fieldsAt(d.View().State, entry.KindAssignment, "10.1.9.0/24")["netname"] != "HAND" {
 		t.Error("the record has the sync's value")

@@ -9,8 +9,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
@@ -33,12 +35,12 @@ type recordSync struct {
 }
 
 type syncStep struct {
-	Line       int         `json:"line,omitempty"`
-	Says       string      `json:"says"`
-	Precaution bool        `json:"precaution,omitempty"`
-	StandIn    bool        `json:"stand_in,omitempty"`
-	Outcome    api.Outcome `json:"outcome,omitempty"`
-	Error      string      `json:"error,omitempty"`
+	Line    int         `json:"line,omitempty"`
+	Says    string      `json:"says"`
+	Outcome api.Outcome `json:"outcome,omitempty"`
+	Error   string      `json:"error,omitempty"`
+	// Commands are the lines by which a person can make a step that the sync refuses.
+	Commands []string `json:"commands,omitempty"`
 }
 
 type syncResult struct {
@@ -58,7 +60,8 @@ func recordSyncCommand() *cobra.Command {
 
 The first row names the columns. One is "range", and each other is a field, which
 is public for good. Fields without a column are left alone.
-Running it again is safe: only what still differs is sent.`,
+Running it again is safe: it settles what an earlier run left unknown, and then
+sends only what still differs.`,
 		Args: cobra.ExactArgs(2),
 		RunE: s.run,
 	}
@@ -70,6 +73,7 @@ Running it again is safe: only what still differs is sent.`,
 	cmd.Flags().StringVar((*string)(&s.allowed.EmptyCells), "empty-cells", "", "`keep|remove` a field that has a value and an empty cell (default: stop)")
 	cmd.Flags().StringSliceVar(&s.allowed.Omit, "omit", nil, "leave out these `columns`")
 	cmd.Flags().StringSliceVar(&s.allowed.Publish, "publish", nil, "publish these `columns`, although they may hold personal data")
+	cmd.Flags().BoolVar(&s.allowed.Afresh, "afresh", false, "forget the earlier changes whose outcome is unknown, and do not send them again; one may still be saved")
 	return cmd
 }
 
@@ -96,39 +100,95 @@ func (s *recordSync) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	endTurn := func() {}
 	if !s.dryRun {
-		endTurn, err = c.Pending().TakeTurn(cmd.Context(), func() {
-			fmt.Fprintln(cmd.ErrOrStderr(), "Waiting for another record sync from this memory to finish reading the registry.")
+		endTurn, err := c.Pending().TakeTurn(cmd.Context(), func() {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Waiting for another record sync from this memory to finish.")
 		})
 		if err != nil {
 			return err
 		}
+		defer endTurn()
+		output.SurviveClosedOutput()
 	}
-	defer endTurn()
-	unsettled, err := c.Pending().Batches()
-	if err != nil {
-		return err
-	}
-	plan, err := assign.Compare(cmd.Context(), c, args[0], rows, s.allowed)
+	plan, err := s.plan(cmd, c, args[0], rows)
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[1], err)
 	}
-	plan.Noted = endTurn
 	result := syncResult{Steps: []syncStep{}, Unchanged: plan.Unchanged, Unlisted: plan.Unlisted, Public: plan.Public}
 	for _, step := range plan.Steps {
-		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Precaution: step.Precaution, StandIn: step.StandIn})
+		result.Steps = append(result.Steps, syncStep{Line: step.Line, Says: step.Op.String(), Commands: commandLines(cmd, step.Commands)})
 	}
 	if s.dryRun {
 		err = foreseeRefusals(plan, &result)
-	} else if err = s.apply(cmd, c, plan, keys, &result); err == nil {
-		warnIfStillNoted(cmd, c.ForgetOvertaken(cmd.Context(), unsettled))
+	} else {
+		err = s.apply(cmd, c, plan, keys, &result)
 	}
 	printErr := output.Print(cmd, result, func(w io.Writer) { s.print(w, result) })
 	if err != nil || result.Saved == 0 {
 		return errors.Join(err, printErr)
 	}
 	return afterSaving("every change is saved", printErr)
+}
+
+// plan first settles the changes that earlier runs left unknown. A dry run sends nothing, so it only lists them.
+func (s *recordSync) plan(cmd *cobra.Command, c *client.Client, holder string, rows []assign.Row) (*assign.Plan, error) {
+	plan, err := assign.Compare(cmd.Context(), c, holder, rows, s.allowed)
+	if earlier, found := errors.AsType[*assign.UnsettledError](err); found {
+		for _, change := range earlier.Changes {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Sent earlier, with an unknown outcome:", change.Op)
+		}
+		if !s.dryRun {
+			if err = s.settle(cmd, c, earlier); err == nil {
+				plan, err = assign.Compare(cmd.Context(), c, holder, rows, s.allowed)
+			}
+		}
+	}
+	if _, unsettled := errors.AsType[*assign.UnsettledError](err); unsettled || client.OutcomeOf(err) == api.Unknown {
+		return nil, unsettledError{err}
+	}
+	return plan, err
+}
+
+func (s *recordSync) settle(cmd *cobra.Command, c *client.Client, earlier *assign.UnsettledError) error {
+	keep, err := s.keeper()
+	if err != nil {
+		return err
+	}
+	saved, err := earlier.Settle(cmd.Context(), c, keep)
+	fmt.Fprintf(cmd.ErrOrStderr(), "Sent those again, and %d of %d are saved.\n", saved, len(earlier.Changes))
+	if saved > 0 && client.OutcomeOf(err) != api.Unknown {
+		return afterSaving("an earlier run's changes are saved", err)
+	}
+	return err
+}
+
+const unsettledAdvice = "The next run sends them again first. If they are a mistake, or stay refused, add --afresh to forget them."
+
+// An unsettledError stops a sync before it plans.
+type unsettledError struct{ error }
+
+func (unsettledError) ExitCode() int   { return output.StatusUnknown }
+func (e unsettledError) Error() string { return e.error.Error() + "\n" + unsettledAdvice }
+
+// commandLines spells out commands, with the flags by which this one signs and reaches the registry.
+func commandLines(cmd *cobra.Command, commands [][]string) (lines []string) {
+	var flags []string
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if !slices.Contains([]string{"key", "memory", "replica", "trust"}, flag.Name) {
+			return
+		}
+		values := []string{flag.Value.String()}
+		if list, repeats := flag.Value.(pflag.SliceValue); repeats {
+			values = list.GetSlice()
+		}
+		for _, value := range values {
+			flags = append(flags, "--"+flag.Name, value)
+		}
+	})
+	for _, words := range commands {
+		lines = append(lines, output.CommandLine(slices.Concat(words, flags)...))
+	}
+	return lines
 }
 
 // foreseeRefusals marks the steps that a real run would not send, and fails as that run would.
@@ -146,16 +206,19 @@ func foreseeRefusals(plan *assign.Plan, result *syncResult) error {
 	return writeError{fmt.Errorf("%d change(s) cannot be made; for one, %w", len(refusals), refusals[0])}
 }
 
-func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, keys []*sig.PrivateKey, result *syncResult) error {
-	if s.receipts != "" {
-		if err := cmp.Or(os.MkdirAll(s.receipts, 0o755), outfile.Check(filepath.Join(s.receipts, "0.tlog-proof"))); err != nil {
-			return err
-		}
+// keeper returns what stores receipts, or nil if none are wanted.
+func (s *recordSync) keeper() (func([]*receipt.Receipt) error, error) {
+	if s.receipts == "" {
+		return nil, nil
 	}
-	output.SurviveClosedOutput()
-	var keep func([]*receipt.Receipt) error
-	if s.receipts != "" {
-		keep = func(receipts []*receipt.Receipt) error { return saveReceipts(s.receipts, receipts) }
+	err := cmp.Or(os.MkdirAll(s.receipts, 0o755), outfile.Check(filepath.Join(s.receipts, "0.tlog-proof")))
+	return func(receipts []*receipt.Receipt) error { return saveReceipts(s.receipts, receipts) }, err
+}
+
+func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Plan, keys []*sig.PrivateKey, result *syncResult) error {
+	keep, err := s.keeper()
+	if err != nil {
+		return err
 	}
 	results, err := plan.ApplyAndKeep(cmd.Context(), c, keep, keys...)
 	var worst error
@@ -166,10 +229,10 @@ func (s *recordSync) apply(cmd *cobra.Command, c *client.Client, plan *assign.Pl
 			result.Saved++
 			continue
 		}
-		step.Error = r.Err.Error()
-		if plan.Steps[i].Failed(r) {
-			worst = worse(worst, r.Err)
-		}
+		step.Error, worst = r.Err.Error(), worse(worst, r.Err)
+	}
+	if client.OutcomeOf(worst) == api.Unknown {
+		worst = fmt.Errorf("%w\nSome may yet be saved. %s", worst, unsettledAdvice)
 	}
 	if worst != nil {
 		return errors.Join(writeError{fmt.Errorf("%d change(s) are not in effect; for one, %w", len(plan.Steps)-result.Saved, worst)}, err)
@@ -203,14 +266,11 @@ func receiptName(dir string, r *receipt.Receipt) string {
 func (s *recordSync) print(w io.Writer, result syncResult) {
 	for _, step := range result.Steps {
 		fmt.Fprintln(w, step.Says)
-		if step.Precaution {
-			fmt.Fprintln(w, "  (only to keep out a change whose outcome an earlier run left unknown)")
-		}
-		if step.StandIn {
-			fmt.Fprintf(w, "  (a stand-in, which covers these numbers until line %d is saved)\n", step.Line)
-		}
 		if step.Error != "" {
 			fmt.Fprintf(w, "  %s\n", step.Error)
+		}
+		for _, line := range step.Commands {
+			fmt.Fprintf(w, "    %s\n", line)
 		}
 	}
 	for _, name := range result.Unlisted {

@@ -191,7 +191,8 @@ func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 		hiding(entry.KindAssignment, restored, "descr"), cut)
 	s.run("record create --key victim.key", created, "netname=NEW")
 	s.run("record create --key victim.key --replace", replaced, "netname=NEW")
-	s.run("record sync --key victim.key VICTIM", s.write("rows.csv", "range,netname\n"+synced+",NEW\n"+restored+",NEW\n"))
+	s.run("record sync --key victim.key VICTIM", s.write("rows.csv", "range,netname\n"+synced+",NEW\n"))
+	s.run("record create --key victim.key", restored, "netname=NEW") // as a sync advises for a record that has lost a part
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	for _, prefix := range []string{created, synced, restored} {
