@@ -17,7 +17,7 @@
 - The two kinds of row are refused, with the `record` commands that make them. What they were to replace stays. The other rows go on.
 - A row that overlaps a deletion still goes before it. That is three lines, and keeps a customer from having no record.
 
-The product lost about 650 lines net. `pending/` is read as before, and the rules keep their marker.
+The product lost about 800 lines net. `pending/` is read as before, and the rules keep their marker.
 
 ## Options that lost
 
