@@ -34,6 +34,9 @@ func newTrial() *trial {
 // Roles implements rules.Upper.
 func (*trial) Roles(entry.HolderID, sig.PublicKey) entry.Roles { return entry.AllRoles }
 
+// EditRange implements rules.Upper.
+func (*trial) EditRange(entry.HolderID, sig.PublicKey) (none number.Range) { return none }
+
 // Held implements rules.Upper.
 func (*trial) Held(_ entry.HolderID, r number.Range, dst []number.Range) []number.Range {
 	return append(dst, r)

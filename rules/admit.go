@@ -78,7 +78,7 @@ func admit(d *meter, a *Act, now time.Time) error {
 	if key, signed := stolenSigner(d, a); signed {
 		return refuse(StolenKey.String(), "the trustees ruled that key %s was stolen: sign the change again without it", key)
 	}
-	if err := checkSetForm(d.Meta(), a.Op); err != nil {
+	if err := cmp.Or(CheckKnown(d.Meta().Version, a.Op), checkSetForm(d.Meta(), a.Op)); err != nil {
 		return err
 	}
 	if IsSetChange(d.Meta(), a.Op) {
@@ -92,6 +92,9 @@ func admit(d *meter, a *Act, now time.Time) error {
 	out.Misses = d.known(out.Misses)
 	if op, ok := a.Op.(*entry.AddNumbers); ok && len(out.Misses) > 0 {
 		return refuse(RefusedOverlap, "%s overlaps %s, which is already in the registry", op.Range, out.Misses[0].Range)
+	}
+	if op, ok := a.Op.(*entry.BindKeys); ok && out.Fault == Superseded && tiesHolders(d, op) {
+		return refuse(RefusedVersion, "from version %d of the rules, an order binds keys for several holders only if all were imported: draft one order for each of the others", PutVersion)
 	}
 	if err := out.Err(); err != nil {
 		return err
@@ -113,6 +116,18 @@ func admit(d *meter, a *Act, now time.Time) error {
 		return ErrTooWide
 	}
 	return err
+}
+
+// CheckKnown refuses an operation that this version of the rules does not have yet.
+func CheckKnown(version uint64, op entry.Op) error {
+	if Knows(version, op.Code()) {
+		return nil
+	}
+	what := "a " + op.Code().String()
+	if put, ok := op.(*entry.AddContact); ok && !put.Range.IsZero() {
+		what = "a key with a range"
+	}
+	return refuse(RefusedVersion, "%s needs version %d of the rules, and this epoch has version %d: the trustees adopt it with `cadastre operator upkeep --newest-rules`", what, PutVersion, version)
 }
 
 // admitValid judges a change whose trial was clean.
@@ -232,8 +247,8 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	}
 	was := m.d.Contact(id, next.key)
 	// Nothing that a contact writes may keep it from losing a role.
-	restrains := !next.Live || was.Roles&^next.Roles != 0
-	if m.a.Op.Code() == entry.CodeAddContact && was.Last.Signer != SignerOf(next.key) {
+	restrains := !next.Live || was.Roles&^next.Roles != 0 || narrows(was, next.Contact)
+	if _, adds := m.a.Op.(*entry.AddContact); adds && was.Last.Signer != SignerOf(next.key) {
 		restrains = false // its signer may not know of the roles that another key has just given
 	}
 	if err := m.unseenOn(contactOrHolder{id, next.key}, was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {
@@ -251,6 +266,11 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	}
 	holder, _ := m.d.Holder(id)
 	return m.staffed(id, entry.RoleManage, holder.Need(entry.RoleManage), &next.key)
+}
+
+// narrows reports whether a contact loses some of the numbers that it may edit to a range.
+func narrows(was, is Contact) bool {
+	return was.Roles&entry.RoleEdit != 0 && !is.Range.IsZero() && !is.Range.Contains(was.Range)
 }
 
 // staffed refuses to leave a holder unable to meet a threshold, except by an order.

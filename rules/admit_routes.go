@@ -86,7 +86,7 @@ func demandOn(k Keyring, op entry.Op, was Record) demand {
 
 // LacksDemandedKeys reports whether the signers of op are fewer than a holder demands, whatever the records hold.
 func LacksDemandedKeys(k Keyring, op entry.Op, signers []sig.PublicKey) bool {
-	return demandOn(k, op, nil).isUnmet(k, &Act{Signers: signers})
+	return demandOn(k, op, nil).isUnmet(k, &Act{Op: op, Signers: signers})
 }
 
 type everyoneDemands struct{ Keyring }

@@ -13,8 +13,24 @@ import (
 type authority interface {
 	Meta() *Meta
 	Holder(id entry.HolderID) (Holder, bool)
-	// Roles are those of a live contact, and otherwise none.
+	// Roles is Contact.UnlimitedRoles.
 	Roles(id entry.HolderID, key sig.PublicKey) entry.Roles
+	Ranges
+}
+
+// Ranges knows the contacts that are limited to a range.
+type Ranges interface {
+	// EditRange is Contact.EditRange.
+	EditRange(id entry.HolderID, key sig.PublicKey) number.Range
+}
+
+// countsInRange reports whether key is a contact with a range, and op lies inside that.
+func countsInRange(ranges Ranges, id entry.HolderID, key sig.PublicKey, op entry.Op) bool {
+	if _, isRecord := op.(*entry.RecordOp); !isRecord {
+		return false
+	}
+	limit := ranges.EditRange(id, key)
+	return !limit.IsZero() && entry.RoleEdit.For(op, limit) != 0
 }
 
 func authorityOf(r Reader) authority {
@@ -38,14 +54,22 @@ type Upper interface {
 type contactRoles struct{ Reader }
 
 func (r contactRoles) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
-	return r.Contact(id, key).Roles
+	return r.Contact(id, key).UnlimitedRoles()
+}
+
+func (r contactRoles) EditRange(id entry.HolderID, key sig.PublicKey) number.Range {
+	return r.Contact(id, key).EditRange()
 }
 
 // upper reads those layers from a whole state.
 type upper struct{ Store }
 
 func (u upper) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
-	return u.Contact(id, key).Roles
+	return u.Contact(id, key).UnlimitedRoles()
+}
+
+func (u upper) EditRange(id entry.HolderID, key sig.PublicKey) number.Range {
+	return u.Contact(id, key).EditRange()
 }
 
 func (u upper) Held(id entry.HolderID, r number.Range, dst []number.Range) []number.Range {
@@ -75,7 +99,8 @@ func roleFor(op entry.Op) (role entry.Roles, alone bool) {
 // A Party is a holder's thresholds and contacts, for a caller that has no whole state.
 type Party struct {
 	Transfer, Manage int
-	Contact          func(sig.PublicKey) (roles entry.Roles, live bool)
+	// Contact gives the roles that count for the change in question: see entry.Roles.For.
+	Contact func(sig.PublicKey) (roles entry.Roles, live bool)
 }
 
 // Authorizes reports whether signers have the authority that the rules ask of the party's own contacts for op.
@@ -92,6 +117,8 @@ func (p Party) Authorizes(op entry.Op, signers []sig.PublicKey) bool {
 type soleParty struct{ Party }
 
 func (soleParty) Meta() *Meta { return new(Meta) }
+
+func (soleParty) EditRange(entry.HolderID, sig.PublicKey) (none number.Range) { return none }
 
 func (p soleParty) Holder(entry.HolderID) (Holder, bool) {
 	return Holder{Transfer: Threshold{Need: uint8(p.Transfer)}, Manage: Threshold{Need: uint8(p.Manage)}}, true
@@ -113,7 +140,7 @@ func (o *Outcome) authorize(up authority, a *Act, id entry.HolderID, op entry.Op
 	role, alone := roleFor(op)
 	have := 0
 	for _, key := range a.Signers {
-		if up.Roles(id, key)&role != 0 {
+		if up.Roles(id, key)&role != 0 || countsInRange(up, id, key, op) {
 			have++
 		}
 	}
@@ -128,7 +155,7 @@ func (o *Outcome) authorize(up authority, a *Act, id entry.HolderID, op entry.Op
 	if exists && have >= need {
 		return true
 	}
-	hasRole := func(key sig.PublicKey) bool { return up.Roles(id, key)&role != 0 }
+	hasRole := func(key sig.PublicKey) bool { return up.Roles(id, key)&role != 0 || countsInRange(up, id, key, op) }
 	o.Shortfalls = append(o.Shortfalls, Shortfall{
 		Holder: id,
 		Role:   role,

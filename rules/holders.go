@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -107,16 +108,22 @@ func (u *update) replaceable(c Contact) bool {
 	return u.over(highest)
 }
 
+// mayEnter requires that neither a ruling nor a later order keeps the change from giving key a role.
+func (u *update) mayEnter(id entry.HolderID, key sig.PublicKey) bool {
+	return u.require(!u.s.Marked(stolen(key)), StolenKey) && u.notReplaced(id) && u.notAmended(id, key)
+}
+
 // addable requires that the change may make key a contact afresh.
 func (u *update) addable(id entry.HolderID, key sig.PublicKey) bool {
-	return u.require(!u.s.Marked(stolen(key)), StolenKey) && u.notReplaced(id) && u.notAmended(id, key) && u.replaceable(u.s.Contact(id, key))
+	return u.mayEnter(id, key) && u.replaceable(u.s.Contact(id, key))
 }
 
 // add replaces a contact. A higher stamp on its details stays, so that the
 // change which wrote them cannot apply again.
-func (u *update) add(id entry.HolderID, c entry.Contact) {
+func (u *update) add(id entry.HolderID, c entry.Contact, limit number.Range) {
 	was := u.s.Contact(id, c.Key)
 	added := newContact(c, u.a.Stamp, u.writeOver(was.Last))
+	added.Range = limit
 	if u.a.Stamp.Less(was.DetailsStamp) {
 		added.DetailsStamp = was.DetailsStamp
 	}
@@ -124,10 +131,42 @@ func (u *update) add(id entry.HolderID, c entry.Contact) {
 }
 
 func (u *update) addContact(op *entry.AddContact) {
-	u.Effect = u.allowed(op.Holder) && u.addable(op.Holder, op.Contact.Key)
-	if u.Effect {
-		u.add(op.Holder, op.Contact)
+	if !u.allowed(op.Holder) {
+		return
 	}
+	if op.IsPut() {
+		if c := u.s.Contact(op.Holder, op.Contact.Key); c.Live {
+			u.putOver(c, op)
+			return
+		}
+	}
+	u.Effect = u.addable(op.Holder, op.Contact.Key)
+	if u.Effect {
+		u.add(op.Holder, op.Contact, op.Range)
+	}
+}
+
+// putOver applies a put-contact to the live contact c. It leaves the floor, so that it supersedes nothing that it keeps.
+func (u *update) putOver(c Contact, op *entry.AddContact) {
+	named := op.NamedRoles()
+	if !c.Range.IsZero() { // or an edit role that nobody granted afresh would lose its limit
+		named = entry.AllRoles
+	}
+	highest := c.Floor
+	for i := range c.RoleStamps {
+		if named&(1<<i) != 0 {
+			highest, c.RoleStamps[i] = highest.Max(c.RoleStamps[i]), u.a.Stamp
+		}
+	}
+	u.Effect = u.mayEnter(op.Holder, op.Contact.Key) && u.over(highest)
+	if !u.Effect {
+		return
+	}
+	c.Roles, c.Range, c.Last = c.Roles&^named|op.Contact.Roles, op.Range, u.writeOver(c.Last)
+	if details := op.Contact.Details; !details.IsZero() {
+		c.Details, c.DetailsStamp = refer(details, u.a.Index), c.DetailsStamp.Max(u.a.Stamp)
+	}
+	u.s.PutContact(op.Holder, op.Contact.Key, c)
 }
 
 func (u *update) removeContact(op *entry.RemoveContact) {
@@ -152,7 +191,8 @@ func (u *update) setRole(op *entry.SetRole) {
 	c := u.s.Contact(op.Holder, op.Key)
 	stamp := &c.RoleStamps[bits.TrailingZeros8(uint8(op.Role))]
 	// Revoking from an absent contact succeeds, so that a victim's repair stands.
-	u.Effect = u.notReplaced(op.Holder) && u.over(c.Floor.Max(*stamp)) && u.require(c.Live || !op.Grant, NoContact)
+	u.Effect = u.notReplaced(op.Holder) && u.over(c.Floor.Max(*stamp)) && u.require(c.Live || !op.Grant, NoContact) &&
+		u.require(c.Range.IsZero() || !op.Grant || op.Role == entry.RoleEdit, LimitedKey)
 	if u.Effect && c.Live {
 		c.Roles &^= op.Role
 		if op.Grant {
@@ -189,7 +229,7 @@ func (u *update) bindKeys(op *entry.BindKeys) {
 			u.Shortfalls = append(u.Shortfalls, Shortfall{Holder: b.Holder, Absent: !exists, Need: 1})
 		}
 	}
-	if u.Fault != None {
+	if u.Fault != None || !u.require(!tiesHolders(u.s, op), Superseded) {
 		return
 	}
 	replaces := func(b entry.Binding) bool { return meta.ranked() && b.Replaces() }
@@ -206,9 +246,20 @@ func (u *update) bindKeys(op *entry.BindKeys) {
 	}
 	for _, b := range op.Bindings {
 		if !replaces(b) {
-			u.add(b.Holder, entry.Contact{Key: b.Key, Roles: entry.AllRoles})
+			u.add(b.Holder, entry.Contact{Key: b.Key, Roles: entry.AllRoles}, number.Range{})
 		}
 	}
+}
+
+// tiesHolders reports whether op names several holders, of which a ruling could void one's
+// enrolment. The order would then fall for them all, so from version 8 it is never valid.
+func tiesHolders(r Reader, op *entry.BindKeys) bool {
+	isAnother := func(b entry.Binding) bool { return b.Holder != op.Bindings[0].Holder }
+	isEnrolled := func(b entry.Binding) bool {
+		holder, _ := r.Holder(b.Holder)
+		return !holder.Imported
+	}
+	return r.Meta().since8() && slices.ContainsFunc(op.Bindings, isAnother) && slices.ContainsFunc(op.Bindings, isEnrolled)
 }
 
 func (u *update) erase(op *entry.Erase) {

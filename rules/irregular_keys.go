@@ -3,6 +3,7 @@ package rules
 import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -14,7 +15,7 @@ func (m *Meta) CountsKeys() bool { return m.since5() }
 
 // A Keyring is all that counting those keys reads of the holders.
 type Keyring interface {
-	// HasRole reports whether key is a contact of the holder with any of the roles.
+	// HasRole reports whether key is a contact of the holder with any of the roles, and no range.
 	HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool
 	// Demand is Holder.Demand.
 	Demand(id entry.HolderID) int
@@ -30,7 +31,11 @@ func keyringOf(r Reader) Keyring {
 type stateKeyring struct{ Reader }
 
 func (k stateKeyring) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool {
-	return k.Contact(id, key).Roles&roles != 0
+	return k.Contact(id, key).UnlimitedRoles()&roles != 0
+}
+
+func (k stateKeyring) EditRange(id entry.HolderID, key sig.PublicKey) number.Range {
+	return k.Contact(id, key).EditRange()
 }
 
 func (k stateKeyring) Demand(id entry.HolderID) int {
@@ -41,9 +46,11 @@ func (k stateKeyring) Demand(id entry.HolderID) int {
 // countSigners counts a's signers that are a holder's contacts with any of the roles. A key
 // that a ruling discounts still counts, since the leader could not know of the theft.
 func countSigners(k Keyring, a *Act, id entry.HolderID, roles entry.Roles) (n int) {
+	ranges, mayEdit := k.(Ranges)
+	mayEdit = mayEdit && roles&entry.RoleEdit != 0
 	for _, keys := range [...][]sig.PublicKey{a.Signers, a.Discounted} {
 		for _, key := range keys {
-			if k.HasRole(id, key, roles) {
+			if k.HasRole(id, key, roles) || mayEdit && countsInRange(ranges, id, key, a.Op) {
 				n++
 			}
 		}

@@ -52,13 +52,13 @@ type Copy struct {
 // MayLackKeys reports whether c may be irregular for want of a signature. It is given the version of the
 // rules, the contacts and the pool's transfer threshold as they were then, and demands that are no lower.
 func (c Copy) MayLackKeys(version uint64, k Keyring, quorum int) bool {
-	logged, dropped := &Act{Op: c.Op, Signers: c.Have}, &Act{Signers: c.Missing}
+	logged, dropped := &Act{Op: c.Op, Signers: c.Have}, &Act{Op: c.Op, Signers: c.Missing}
 	registrars := countSigners(k, logged, entry.Pool, entry.RoleTransfer)
 	if NeedsApproval(c.Op) && registrars == 0 {
 		return true
 	}
 	// The registrar's key that is left on a claim may be the custodian's, which does not count.
-	if c.Op.Code() == entry.CodeAddContact && isApproved(k, dropped) {
+	if _, adds := c.Op.(*entry.AddContact); adds && isApproved(k, dropped) {
 		return true
 	}
 	if !(&Meta{Version: version}).CountsKeys() {

@@ -134,6 +134,19 @@ type Contact struct {
 	Details      DocumentRef
 	DetailsStamp entry.Stamp
 	Last         Write
+	// Range, unless zero, limits the contact to editing the records inside it.
+	Range number.Range
+}
+
+// UnlimitedRoles are those in which c counts for any change. A contact with a range has none.
+func (c Contact) UnlimitedRoles() entry.Roles { return c.Roles.For(nil, c.Range) }
+
+// EditRange is c's range while it has the edit role, and otherwise zero.
+func (c Contact) EditRange() number.Range {
+	if c.Roles&entry.RoleEdit == 0 {
+		return number.Range{}
+	}
+	return c.Range
 }
 
 // DocumentRef locates a document: its hash, and the entry that brought it.

@@ -124,8 +124,10 @@ func (h *Holder) ConfirmCustody(pool *Holder) {
 
 // A Contact is a key that acts for a holder.
 type Contact struct {
-	Key     sig.PublicKey     `json:"key"`
-	Roles   entry.Roles       `json:"roles"`
+	Key   sig.PublicKey `json:"key"`
+	Roles entry.Roles   `json:"roles"`
+	// Range, unless zero, limits the key to editing the records inside it.
+	Range   number.Range      `json:"range,omitzero"`
 	Details rules.DocumentRef `json:"details,omitzero"`
 	Origin
 }
@@ -288,7 +290,7 @@ func (s *State) confirmCustody(h *Holder) {
 }
 
 func showContact(key sig.PublicKey, c rules.Contact) Contact {
-	return Contact{Key: key, Roles: c.Roles, Details: c.Details, Origin: Origin{Index: c.Last.Index, Order: c.Last.Order}}
+	return Contact{Key: key, Roles: c.Roles, Range: c.Range, Details: c.Details, Origin: Origin{Index: c.Last.Index, Order: c.Last.Order}}
 }
 
 func showHolding(h rules.Holding, handle string) Holding {

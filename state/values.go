@@ -104,7 +104,11 @@ func appendContact(b []byte, c rules.Contact) []byte {
 	if c.Details != (rules.DocumentRef{}) {
 		b = appendDocument(b, c.Details)
 	}
-	return appendWrite(c.DetailsStamp.Append(b), c.Last)
+	b = appendWrite(c.DetailsStamp.Append(b), c.Last)
+	if c.Range.IsZero() {
+		return b
+	}
+	return c.Range.Append(b)
 }
 
 func decodeContact(b []byte, live bool) (rules.Contact, error) {
@@ -120,6 +124,9 @@ func decodeContact(b []byte, live bool) (rules.Contact, error) {
 	}
 	if live || r.Len() > 0 {
 		c.Last = readWrite(&r)
+	}
+	if live && r.Len() > 0 {
+		c.Range = r.Range()
 	}
 	return c, r.Finish()
 }

@@ -26,7 +26,10 @@ func contact(holder entry.HolderID, key sig.PublicKey) seat { return seat{holder
 // exists stands in for a role, to name the claim that a seat exists.
 const exists entry.Roles = 0
 
-// claim is the index of a skipped change above a threshold's value and three
+// placeOf is where a seat keeps its claim on a role.
+func placeOf(role entry.Roles) int { return bits.Len8(uint8(role)) }
+
+// claim is the index of a skipped change above a threshold's value and four
 // flags, or 0 for none.
 type claim uint64
 
@@ -36,7 +39,9 @@ const (
 	isShadowed
 	// isForged is set if the change was unauthorized, and so cannot have been an order.
 	isForged
-	indexShift = 11
+	// hasRange is set on a claim to the edit role in a range, which Judge.ranges has.
+	hasRange
+	indexShift = 12
 )
 
 func (c claim) need() int { return int(uint8(c)) }
@@ -51,8 +56,11 @@ func (c claim) link(v *Verdict) bool {
 
 // on returns the claim on a seat that counts in judging a skip.
 func (j *Judge) on(s seat, role entry.Roles, skip *Skip) claim {
-	c := j.seats.Get(s)[bits.Len8(uint8(role))]
+	c := j.seats.Get(s)[placeOf(role)]
 	if s.isContact && skip.version() >= 4 && j.replaced[s.holder].ends(c) {
+		return 0
+	}
+	if c&hasRange != 0 && role.For(skip.Op, j.ranges.Get(s)) == 0 {
 		return 0
 	}
 	return c
@@ -63,6 +71,8 @@ type edit struct {
 	seat
 	overrides, provides uint8
 	need                uint8
+	// limit is the range, if any, of the edit role that it provides.
+	limit number.Range
 }
 
 // editsOf visits what op, whose ID is id, does to each seat.
@@ -73,7 +83,7 @@ func editsOf(op entry.Op, id entry.ID, visit func(edit)) {
 	case *entry.Enrol:
 		visit(edit{seat: seat{holder: id}, provides: existence})
 	case *entry.AddContact:
-		visit(edit{seat: contact(op.Holder, op.Contact.Key), overrides: all, provides: existence | bitsOf(op.Contact.Roles)})
+		visit(edit{seat: contact(op.Holder, op.Contact.Key), overrides: existence | bitsOf(op.NamedRoles()), provides: existence | bitsOf(op.Contact.Roles), limit: op.Range})
 	case *entry.RemoveContact:
 		visit(edit{seat: contact(op.Holder, op.Key), overrides: all})
 	case *entry.BindKeys:
@@ -106,6 +116,7 @@ func Seats(op entry.Op, visit func(entry.HolderID, sig.PublicKey)) {
 func (j *Judge) Claim(op entry.Op, v *Verdict) {
 	if j.seats == nil {
 		j.seats = spill.NewMap[seat, [4]claim](j.Scratch)
+		j.ranges = spill.NewMap[seat, number.Range](j.Scratch)
 		j.holdings = spill.NewMap[entry.HolderID, stretches](j.Scratch)
 		j.records = spill.NewMap[entry.Name, stretches](j.Scratch)
 		j.pages = spill.NewMap[claimedPage, claim](j.Scratch)
@@ -123,6 +134,10 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 			} else if e.overrides>>i&1 != 0 && c != 0 {
 				claims[i] |= isShadowed
 			}
+		}
+		if !e.limit.IsZero() {
+			claims[placeOf(entry.RoleEdit)] |= hasRange
+			j.ranges.Set(e.seat, e.limit)
 		}
 		j.seats.Set(e.seat, claims)
 	})

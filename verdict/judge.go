@@ -34,6 +34,7 @@ type Judge struct {
 	Scratch string
 
 	seats    *spill.Map[seat, [4]claim]
+	ranges   *spill.Map[seat, number.Range]
 	holdings *spill.Map[entry.HolderID, stretches]
 	records  *spill.Map[entry.Name, stretches]
 	pages    *spill.Map[claimedPage, claim]
@@ -63,12 +64,12 @@ func (j *Judge) Next(s *Skip, earlier *Verdict) Verdict {
 	return v
 }
 
-// Proves returns the fault for which s would be unauthorized, or rules.None if it
+// Proves returns the fault for which s would be unauthorized or inapplicable, or rules.None if it
 // would be of another class. It leaves no claim.
 func (j *Judge) Proves(s *Skip) rules.Fault {
 	var v Verdict
 	j.classify(s, &v)
-	if v.Class != Unauthorized {
+	if !v.Class.IsUnexplained() {
 		return rules.None
 	}
 	return v.Fault
@@ -89,7 +90,7 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 		for _, short := range s.Outcome.Shortfalls {
 			explained = j.explainShortfall(short, s, v) && explained
 		}
-	case rules.NoContact:
+	case rules.NoContact, rules.LimitedKey:
 		explained = j.on(contactOf(s.Op), exists, s).link(v)
 	case rules.None:
 		explained = j.explainMisses(s, v)
@@ -99,7 +100,7 @@ func (j *Judge) classify(s *Skip, v *Verdict) {
 		}
 	}
 	if !explained {
-		v.Class, v.ReliedOn = Unauthorized, nil
+		v.Class, v.ReliedOn = Unexplained(v.Fault, s.version()), nil
 		return
 	}
 	v.Class = Dependent

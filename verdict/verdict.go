@@ -46,6 +46,17 @@ func (c Class) String() string {
 	return classNames[c]
 }
 
+// Unexplained is the class that a version of the rules gives a change with this fault, if no claim, ruling or stamp accounts for it.
+func Unexplained(fault rules.Fault, version uint64) Class {
+	if fault.LacksState() && version >= rules.PutVersion {
+		return Inapplicable
+	}
+	return Unauthorized
+}
+
+// IsUnexplained reports whether c is Unauthorized or Inapplicable. No honest leader logs such a change, so either raises the alarm.
+func (c Class) IsUnexplained() bool { return c == Unauthorized || c == Inapplicable }
+
 // Reason is what a fault means in a verdict of this class.
 func (c Class) Reason(fault rules.Fault) string {
 	// The fault's own words would tell an innocent buyer that its signature was lacking.

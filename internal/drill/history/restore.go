@@ -167,6 +167,8 @@ func (r *restorer) redo(kind moveKind, at moment, fields fieldSet) error {
 // The planner knows who may, and a recovery checks that it was right.
 type allowAll struct{ rules.Reader }
 
+func (*allowAll) EditRange(entry.HolderID, sig.PublicKey) (none number.Range) { return none }
+
 func (*allowAll) Roles(entry.HolderID, sig.PublicKey) entry.Roles { return entry.AllRoles }
 
 func (*allowAll) PutOrdered(rules.Subject, entry.Stamp) {

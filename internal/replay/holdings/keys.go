@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/sig"
 )
 
@@ -70,6 +71,14 @@ func (v *view) noteServes(h *holder, key sig.PublicKey, roles entry.Roles) {
 	v.note(stage.Effect{Kind: stage.Serves, Holder: h.number, Bytes: append(key[:], byte(roles))})
 }
 
+func (v *view) noteLimit(h *holder, key sig.PublicKey, limit number.Range) {
+	b := key[:]
+	if !limit.IsZero() {
+		b = limit.Append(b)
+	}
+	v.note(stage.Effect{Kind: stage.Limits, Holder: h.number, Bytes: b})
+}
+
 func unlessEditor(roles entry.Roles) entry.Roles {
 	if roles&entry.RoleEdit != 0 {
 		return 0
@@ -84,7 +93,7 @@ func (s *holderShard) nonEditorsOf(id *entry.HolderID) map[sig.PublicKey]entry.R
 		for _, page := range s.contacts.Pages() {
 			for i := range page {
 				if c := &page[i]; c.Value.Live {
-					s.putNonEditor(&c.Key, unlessEditor(c.Value.Roles))
+					s.putNonEditor(&c.Key, unlessEditor(c.Value.UnlimitedRoles()))
 				}
 			}
 		}

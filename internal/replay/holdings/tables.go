@@ -76,7 +76,7 @@ type contactKey struct {
 // rolesOf is given the holder's hash.
 func (s *holderShard) rolesOf(id *entry.HolderID, hash uint32, key *sig.PublicKey) entry.Roles {
 	if c := s.contacts.Find(hashContact(hash, key), &contactKey{*id, *key}); c != nil {
-		return c.Value.Roles
+		return c.Value.UnlimitedRoles()
 	}
 	return 0
 }

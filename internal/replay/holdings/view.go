@@ -207,6 +207,9 @@ func (v *view) Roles(id entry.HolderID, key sig.PublicKey) entry.Roles {
 	return v.rolesOf(&id, &key)
 }
 
+// EditRange lets the rules use Roles. They ask it only about a change to a record.
+func (*view) EditRange(entry.HolderID, sig.PublicKey) number.Range { panic(noRecords) }
+
 // rolesOf is Roles without the stand-ins.
 func (v *view) rolesOf(id *entry.HolderID, key *sig.PublicKey) entry.Roles {
 	if isPool(id) {
@@ -269,14 +272,18 @@ func (v *view) PutContact(id entry.HolderID, key sig.PublicKey, c rules.Contact)
 	k := contactKey{id, key}
 	hash := hashContact(v.lastHash, &key)
 	was := &s.contacts.Get(hash, &k).Value
-	if (c.Roles^was.Roles)&entry.RoleEdit != 0 {
-		v.note(stage.Effect{Kind: stage.Edits, Holder: h.number, Bytes: key[:], Flag: c.Roles&entry.RoleEdit != 0})
+	had, has := was.UnlimitedRoles(), c.UnlimitedRoles()
+	if (has^had)&entry.RoleEdit != 0 {
+		v.note(stage.Effect{Kind: stage.Edits, Holder: h.number, Bytes: key[:], Flag: has&entry.RoleEdit != 0})
 	}
-	if c.Roles != was.Roles {
-		v.noteRoles(s, h, &k, was.Roles, c.Roles)
+	if has != had {
+		v.noteRoles(s, h, &k, had, has)
+	}
+	if limit := c.EditRange(); limit != was.EditRange() {
+		v.noteLimit(h, key, limit)
 	}
 	if same(&h.signer, &key) {
-		h.signerRoles = c.Roles
+		h.signerRoles = has
 	}
 	if was.Live {
 		h.staff--

@@ -3,6 +3,7 @@ package records
 import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/replay/stage"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -32,6 +33,26 @@ func (u *upper) followKeys(e *stage.Effect) {
 	if k.roles[w] = entry.Roles(value); value == 0 {
 		delete(k.roles, w)
 	}
+}
+
+func (u *upper) followLimit(e *stage.Effect) {
+	var w word
+	w.set(&u.holders[e.Holder].id, e.Bytes)
+	encoded := e.Bytes[len(sig.PublicKey{}):]
+	if len(encoded) == 0 {
+		delete(u.limits, w)
+		return
+	}
+	var limit number.Range
+	number.DecodeInto(&limit, encoded)
+	u.limits[w] = limit
+}
+
+// EditRange implements rules.Ranges.
+func (u *upper) EditRange(id entry.HolderID, key sig.PublicKey) number.Range {
+	var w word
+	w.set(&id, key[:])
+	return u.limits[w]
 }
 
 // HasRole implements rules.Keyring: for the pool, and for all roles together of a holder with a demand.

@@ -79,7 +79,7 @@ type Shard struct {
 // New returns the plan's nth shard, with no records.
 func New(plan *stage.Plan, n int) *Shard {
 	s := &Shard{plan: plan, number: n, earlier: plan.Earlier.Finder(), sets: state.Empty().Begin()}
-	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, orders: map[rules.Subject]entry.Stamp{}}
+	s.upper = upper{plan: plan, numbers: map[entry.HolderID]uint32{}, orders: map[rules.Subject]entry.Stamp{}, limits: map[word]number.Range{}}
 	s.upper.titles.KeepsPlaces = true
 	// Small arrays would share their cache lines with those of other shards.
 	s.reader = reader{shard: s, near: make([]*title, 0, 32)}

@@ -22,8 +22,10 @@ type upper struct {
 	numbers map[entry.HolderID]uint32
 	editors editors
 	keyring keyring
-	titles  spans.Map[holding]
-	orders  map[rules.Subject]entry.Stamp
+	// limits has the keys with a range. They are no editors, so their changes never take the short way.
+	limits map[word]number.Range
+	titles spans.Map[holding]
+	orders map[rules.Subject]entry.Stamp
 	// pairs is nil unless the plan checks seals.
 	pairs *state.Writer
 	// near is the titles over the addresses of the change in hand. signer, if not nil, is its only one.
@@ -86,6 +88,8 @@ func (u *upper) follow(e *effect) {
 		}
 	case stage.Demands, stage.Serves:
 		u.followKeys(&e.Effect)
+	case stage.Limits:
+		u.followLimit(&e.Effect)
 	case stage.Added:
 		u.titles.Insert(e.Numbers, holding{holder: e.Holder})
 	case stage.Moved:

@@ -41,6 +41,8 @@ const (
 	// Serves gives the key in Bytes the roles in the byte after it. Only the pool's contacts have
 	// that effect, and those without the edit role of a holder that has ever had a Demands.
 	Serves
+	// Limits gives the key in Bytes the rules.Contact.EditRange that follows it, or none. Edits and Serves leave out such a key.
+	Limits
 	// Imported says that the import chunk at its index was applied. Its Holder is the
 	// period of the last change before it, as of which tombstones were pruned.
 	Imported

@@ -86,6 +86,9 @@ func (c *Chunk) AddRoutine(p *Plan, place uint16, change *entry.Change) bool {
 		holder, other, documents = op.From, sig.PublicKey(op.To), op.Evidence
 		r.Expires, r.Flag = op.Expires, op.KeepAssignments
 	case *entry.AddContact:
+		if !op.Range.IsZero() {
+			return false
+		}
 		holder, other, details, r.Roles = op.Holder, op.Contact.Key, op.Contact.Details, op.Contact.Roles
 	case *entry.RemoveContact:
 		holder, other = op.Holder, op.Key
@@ -142,8 +145,9 @@ func (rs *Routines) Op(r *Routine, spare *Ops) entry.Op {
 		details = entry.Hash(documents[0])
 	}
 	switch r.Code {
-	case entry.CodeAddContact:
-		spare.add = entry.AddContact{Holder: *holder, Contact: entry.Contact{Key: *rs.Contact(r), Roles: r.Roles, Details: details}}
+	case entry.CodeAddContact, entry.CodePutContact:
+		contact := entry.Contact{Key: *rs.Contact(r), Roles: r.Roles, Details: details}
+		spare.add = entry.AddContact{Holder: *holder, Contact: contact, Put: r.Code == entry.CodePutContact}
 		return &spare.add
 	case entry.CodeRemoveContact:
 		spare.remove = entry.RemoveContact{Holder: *holder, Key: *rs.Contact(r)}
