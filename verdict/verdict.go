@@ -57,6 +57,9 @@ func Unexplained(fault rules.Fault, version uint64) Class {
 // IsUnexplained reports whether c is Unauthorized or Inapplicable. No honest leader logs such a change, so either raises the alarm.
 func (c Class) IsUnexplained() bool { return c == Unauthorized || c == Inapplicable }
 
+// IsRootCause reports whether c is a class that Dependent verdicts lead back to, other than a mere repetition.
+func (c Class) IsRootCause() bool { return c.IsUnexplained() || c == Voided }
+
 // Reason is what a fault means in a verdict of this class.
 func (c Class) Reason(fault rules.Fault) string {
 	// The fault's own words would tell an innocent buyer that its signature was lacking.

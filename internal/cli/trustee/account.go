@@ -90,7 +90,7 @@ func writeLeftStanding(w io.Writer, f *findings.Findings, record *trust.Record) 
 	named := slices.Clone(record.Ruling.Stolen)
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
-		if f.Told(c) || c.Class != verdict.Unauthorized && c.Forged == rules.None {
+		if f.Told(c) || !c.Class.IsUnexplained() && c.Forged == rules.None {
 			continue
 		}
 		for _, key := range c.Signers {

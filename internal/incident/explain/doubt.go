@@ -30,7 +30,7 @@ func (d *Doubt) String() string {
 // Doubt returns nil unless the change had the authority of its parties, and failed only
 // for want of something that a false seal before it may have shown.
 func (c Case) Doubt(change *findings.Change) *Doubt {
-	if change.Class != verdict.Unauthorized {
+	if !change.Class.IsUnexplained() {
 		return nil
 	}
 	if seal, may := c.MayRestOnFalseSeal(c.chain(), change.Index, change.Fault); may {

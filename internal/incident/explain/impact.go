@@ -76,7 +76,7 @@ type Touched struct {
 }
 
 func isRootCause(c *findings.Change) bool {
-	return c.Class == verdict.Unauthorized || c.Class == verdict.Voided
+	return c.Class.IsRootCause()
 }
 
 // Impact works it out.
@@ -173,15 +173,16 @@ func (im *Impact) countUnlisted(f *findings.Findings) {
 		told = nil
 	}
 	fresh := func(class verdict.Class) int { return f.Classes[class] - told[class] }
+	unexplained := fresh(verdict.Unauthorized) + fresh(verdict.Inapplicable)
 	// Only listed changes say whether they are forged as well as voided, so the rest count as judged.
-	all := max(im.Proven+im.Judged, fresh(verdict.Unauthorized)+fresh(verdict.Voided)-im.InDoubt)
+	all := max(im.Proven+im.Judged, unexplained+fresh(verdict.Voided)-im.InDoubt)
 	forged := 0
 	for i := range f.Quarantine {
 		if change := &f.Quarantine[i]; !f.Told(change) && change.Forged != rules.None {
 			forged++
 		}
 	}
-	im.Proven = max(im.Proven, fresh(verdict.Unauthorized)+forged-im.InDoubt)
+	im.Proven = max(im.Proven, unexplained+forged-im.InDoubt)
 	im.Judged = max(0, all-im.Proven)
 	im.Dependent = max(im.Dependent, fresh(verdict.Dependent))
 }

@@ -75,13 +75,13 @@ func (f *Findings) AddReplay(r *replay.Result, recovered uint64) {
 	}
 }
 
-// RootCauses returns the unauthorized and voided changes, those with the most
+// RootCauses returns the unauthorized, inapplicable and voided changes, those with the most
 // dependents first, and the number of each one's dependents by index.
 func (f *Findings) RootCauses() ([]*Change, map[uint64]int) {
 	dependents := map[uint64]int{}
 	roots := map[uint64]*Change{}
 	for i, c := range f.Quarantine {
-		if c.Class == verdict.Unauthorized || c.Class == verdict.Voided {
+		if c.Class.IsRootCause() {
 			roots[c.Index] = &f.Quarantine[i]
 		}
 		for _, cause := range c.Causes {

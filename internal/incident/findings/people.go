@@ -61,7 +61,7 @@ func (f *Findings) AddPeople(chain *trust.Chain, s *state.State, certified *verd
 		if c.Op == entry.CodeEnrol.String() {
 			f.nameUnenrolled(c)
 		}
-		if c.Class == verdict.Unauthorized || c.Class == verdict.Voided {
+		if c.Class.IsRootCause() {
 			f.addOwners(s, c)
 		}
 	}

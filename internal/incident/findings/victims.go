@@ -92,7 +92,7 @@ func (h *harms) of(id entry.HolderID, earlier bool) *Harm {
 
 func (h *harms) add(v *verdict.Verdict, change *entry.Change, earlier bool) {
 	transfer, isTransfer := change.Op.(*entry.Transfer)
-	isRootCause := v.Class == verdict.Unauthorized || v.Class == verdict.Voided
+	isRootCause := v.Class.IsRootCause()
 	for _, id := range change.Parties() {
 		harm := h.of(id, earlier)
 		if harm == nil {
@@ -110,7 +110,7 @@ func (h *harms) add(v *verdict.Verdict, change *entry.Change, earlier bool) {
 		case harm.Robbed || !h.received[id] || h.mayHold(transfer, v, earlier):
 			// A thief that passes numbers on is not robbed, but a forged gift must not make a victim look like one.
 			harm.Robbed, harm.Last = true, v.Index
-		case v.Class == verdict.Unauthorized:
+		case v.Class.IsUnexplained():
 			harm.Forged, harm.Last = true, v.Index
 		}
 	}

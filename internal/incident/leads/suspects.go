@@ -110,7 +110,7 @@ func (k *suspects) addKeys(c explain.Case, s *state.State) {
 		if c.Told(change) || change.Class == verdict.Superseded || c.Doubt(change) != nil {
 			continue
 		}
-		if change.Class == verdict.Unauthorized || change.Forged != rules.None {
+		if change.Class.IsUnexplained() || change.Forged != rules.None {
 			for _, signer := range change.Signers {
 				key := k.key(signer, change.Index)
 				key.forgeries, sought[signer] = append(key.forgeries, change.Index), true

@@ -27,7 +27,7 @@ func Forgers(f *findings.Findings) map[sig.PublicKey]bool {
 	proves := proofOfForgery(f)
 	for i := range f.Quarantine {
 		c := &f.Quarantine[i]
-		if c.Class == verdict.Unauthorized && proves(c.Index, c.Fault) || c.Forged != rules.None && proves(c.Index, c.Forged) {
+		if c.Class.IsUnexplained() && proves(c.Index, c.Fault) || c.Forged != rules.None && proves(c.Index, c.Forged) {
 			for _, key := range c.Signers {
 				forgers[key] = true
 			}

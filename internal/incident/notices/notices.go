@@ -162,7 +162,7 @@ func (r *Recovery) count(ctx context.Context) (*tally, error) {
 		if change.Op.Code() == entry.CodeEnrol {
 			t.of(change.ID()).enrolled = true
 		}
-		if v.Class == verdict.Unauthorized && r.provesForgery(index, v.Fault) {
+		if v.Class.IsUnexplained() && r.provesForgery(index, v.Fault) {
 			for _, key := range signers.Of(change) {
 				t.forgers[key] = true
 			}
