@@ -76,6 +76,9 @@ func newOp(code Code) Op {
 	return operations[code].make()
 }
 
+// AddsContact reports whether c is that of an AddContact, in either form.
+func (c Code) AddsContact() bool { return c == CodeAddContact || c == CodePutContact }
+
 func (c Code) String() string {
 	if name := operations[c].name; name != "" {
 		return name

@@ -124,6 +124,8 @@ type Notice struct {
 	Incomplete []Incomplete `json:"incomplete,omitempty"`
 	// Wiped are the roles and details that it must give again, if it still wants them.
 	Wiped []Wiped `json:"wiped,omitempty"`
+	// Revived are the contacts that may have more roles than the holder last saw.
+	Revived []Revived `json:"revived,omitempty"`
 
 	NotProven []string `json:"not_proven"`
 
@@ -138,7 +140,7 @@ func (n *Notice) ToSign() []Draft { return n.drafts }
 // Undone is a change that names the holder, and that was set aside.
 type Undone struct {
 	history.Item
-	// Own says that a key which is still the holder's contact signed it.
+	// Own says that a key which is still the holder's contact signed it, inside any range that it has.
 	Own bool `json:"own"`
 	// Drafts are the IDs of the changes that would do it again, if the writer offered any.
 	Drafts []entry.ID `json:"drafts,omitempty"`
@@ -195,13 +197,14 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 		}
 		items[item.Index] = &item
 		if slices.Contains(item.Change.Parties(), f.Holder) {
-			own := slices.ContainsFunc(item.Signers, func(key sig.PublicKey) bool { return roster.Live[key].Live })
+			own := slices.ContainsFunc(item.Signers, func(key sig.PublicKey) bool { return roster.Live[key].MaySpeakFor(item.Change.Op) })
 			n.Undone = append(n.Undone, Undone{Item: item, Own: own})
 		}
 	}
 	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f), n.addWiped(v, f, roster, items)); err != nil {
 		return nil, err
 	}
+	n.addRevived(v, roster)
 	incomplete, err := n.proveComplete(v.Chain, f, items)
 	if err != nil {
 		return nil, err

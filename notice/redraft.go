@@ -131,7 +131,7 @@ func again(op entry.Op, r number.Range) entry.Op {
 		part.Addresses = r
 		return &part
 	case *entry.AddContact:
-		return &entry.AddContact{Holder: op.Holder, Contact: entry.Contact{Key: op.Contact.Key, Roles: op.Contact.Roles}}
+		return &entry.AddContact{Holder: op.Holder, Contact: entry.Contact{Key: op.Contact.Key, Roles: op.Contact.Roles}, Put: op.Put, Range: op.Range}
 	case *entry.SetFields, *entry.SetThreshold, *entry.RemoveContact, *entry.SetRole:
 		return op
 	}

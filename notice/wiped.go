@@ -14,6 +14,7 @@ import (
 
 // An add-contact replaces a contact whole. So a holder that adds a key again, after a thief has
 // removed it, takes away roles that it could not see, and no recovery can tell whether it meant to.
+// From version 8 of the rules, commands draft a put-contact, which keeps them.
 
 // A ContactPart is one role of a contact, or with none its details.
 type ContactPart struct {
@@ -45,7 +46,9 @@ func (p ContactPart) WrittenBy(c *entry.Change, holder entry.HolderID) (writes, 
 	case *entry.Enrol:
 		writes, gives = c.ID() == holder, slices.ContainsFunc(op.Setup.Contacts, has)
 	case *entry.AddContact:
-		writes, gives = op.Holder == holder && op.Contact.Key == p.Key, has(op.Contact)
+		named := !op.IsPut() || op.NamedRoles()&p.Role != 0 || has(op.Contact)
+		// An edit role in a range is not one that a notice may offer to grant.
+		writes, gives = op.Holder == holder && op.Contact.Key == p.Key && named, has(op.Contact) && (op.Range.IsZero() || p.Role == 0)
 	case *entry.RemoveContact:
 		writes = op.Holder == holder && op.Key == p.Key
 	case *entry.SetRole:
@@ -100,6 +103,40 @@ func (p ContactPart) isBorneOut(holder entry.HolderID, given, hidden *history.It
 	_, wasGiven := p.WrittenBy(given.Change, holder)
 	writes, gives := p.WrittenBy(hidden.Change, holder)
 	return wasGiven && writes && !gives && p.IsLackedBy(roster.Live[p.Key], hidden.Index)
+}
+
+// Revived is a contact that the undone change Hidden removed or limited, and that the holder wrote again
+// while it was so. A put-contact keeps the roles that it does not name, so Roles may be more than the holder meant.
+type Revived struct {
+	Key    sig.PublicKey `json:"key"`
+	Roles  entry.Roles   `json:"roles"`
+	Hidden uint64        `json:"hidden"`
+}
+
+func (n *Notice) addRevived(v *certificate.Verified, roster *state.Roster) {
+	epochs, listed := v.Chain.Effects(), map[sig.PublicKey]bool{}
+	for _, u := range n.Undone {
+		key, hides := keyHiddenBy(u.Change.Op)
+		now := roster.Live[key]
+		// A contact that was added afresh since has a later floor, and keeps nothing.
+		kept := now.Floor.Seen <= u.Index && u.Index < now.Last.Index && rules.VersionAt(epochs, now.Last.Index) >= rules.PutVersion
+		if hides && kept && now.UnlimitedRoles() != 0 && !listed[key] {
+			listed[key], n.Revived = true, append(n.Revived, Revived{key, now.Roles, u.Index})
+		}
+	}
+}
+
+// keyHiddenBy returns the contact from which op may take roles.
+func keyHiddenBy(op entry.Op) (key sig.PublicKey, hides bool) {
+	switch op := op.(type) {
+	case *entry.RemoveContact:
+		return op.Key, true
+	case *entry.SetRole:
+		return op.Key, !op.Grant
+	case *entry.AddContact:
+		return op.Contact.Key, op.NamedRoles() != op.Contact.Roles
+	}
+	return key, false
 }
 
 // IsLackedBy reports whether a contact is there without this part, and was written after an entry.

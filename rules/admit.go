@@ -248,7 +248,7 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	was := m.d.Contact(id, next.key)
 	// Nothing that a contact writes may keep it from losing a role.
 	restrains := !next.Live || was.Roles&^next.Roles != 0 || narrows(was, next.Contact)
-	if _, adds := m.a.Op.(*entry.AddContact); adds && was.Last.Signer != SignerOf(next.key) {
+	if m.a.Op.Code().AddsContact() && was.Last.Signer != SignerOf(next.key) {
 		restrains = false // its signer may not know of the roles that another key has just given
 	}
 	if err := m.unseenOn(contactOrHolder{id, next.key}, was.Last, was.highest().Max(was.DetailsStamp)); !restrains && err != nil {

@@ -58,7 +58,7 @@ func (c Copy) MayLackKeys(version uint64, k Keyring, quorum int) bool {
 		return true
 	}
 	// The registrar's key that is left on a claim may be the custodian's, which does not count.
-	if _, adds := c.Op.(*entry.AddContact); adds && isApproved(k, dropped) {
+	if c.Op.Code().AddsContact() && isApproved(k, dropped) {
 		return true
 	}
 	if !(&Meta{Version: version}).CountsKeys() {

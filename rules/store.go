@@ -141,6 +141,10 @@ type Contact struct {
 // UnlimitedRoles are those in which c counts for any change. A contact with a range has none.
 func (c Contact) UnlimitedRoles() entry.Roles { return c.Roles.For(nil, c.Range) }
 
+// MaySpeakFor reports whether c is a contact, and op is not beyond a range that it has. A signature that
+// lacks the role still shows that someone at the holder wanted the change, but not that of a customer's key.
+func (c Contact) MaySpeakFor(op entry.Op) bool { return c.Live && entry.AllRoles.For(op, c.Range) != 0 }
+
 // EditRange is c's range while it has the edit role, and otherwise zero.
 func (c Contact) EditRange() number.Range {
 	if c.Roles&entry.RoleEdit == 0 {

@@ -111,6 +111,7 @@ const operations = {
   'set-details': [7, 'holder key details', (op) => [hex(op.holder), key(op.key), optional(op.details)]],
   'bind-keys': [8, 'bindings', (op) => [list(op.bindings, binding)]],
   erase: [9, 'holder index document', (op) => [hex(op.holder), uint(op.index), hex(op.document)]],
+  'put-contact': [10, 'holder contact range', (op) => [hex(op.holder), contact(op.contact), op.range === undefined ? 0 : join(1, range(op.range))]],
   'add-numbers': [16, 'range', (op) => [range(op.range)]],
   transfer: [17, 'from to range keep_assignments expires evidence', (op) => [
     hex(op.from), hex(op.to), range(op.range), flag(op.keep_assignments ?? false, 'keep_assignments'), uint(op.expires ?? 0), list(op.evidence ?? [], hex),

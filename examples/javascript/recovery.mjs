@@ -21,10 +21,10 @@ export function readRecords({ epoch, digest }, file) {
 }
 
 // Each name's byte is its place, counting from 1 (docs/rules.md).
-const CLASSES = ['unauthorized', 'superseded', 'voided', 'dependent'];
+const CLASSES = ['unauthorized', 'superseded', 'voided', 'dependent', Symbol('unused'), 'inapplicable'];
 const FAULTS = [
   'malformed', 'unsigned', 'wrong-context', 'future-stamp', 'expired', 'no-authority', 'stolen-key',
-  'withdrawn', 'superseded', 'no-contact', 'not-held', 'no-record', 'voided',
+  'withdrawn', 'superseded', 'no-contact', 'not-held', 'no-record', 'voided', 'limited-key',
 ];
 
 function code(names, name) {

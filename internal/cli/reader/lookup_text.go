@@ -112,7 +112,7 @@ func printHolder(w io.Writer, h *state.Holder, whole bool) {
 	fmt.Fprintf(w, "signing  %d for a transfer, %d to manage contacts; trustees as last resort: %t\n",
 		h.TransferThreshold, h.ManageThreshold, h.LastResort)
 	for _, contact := range h.Contacts {
-		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles, describeOrigin(contact.Origin))
+		fmt.Fprintf(w, "contact  %s  %s  (%s)\n", contact.Key, contact.Roles.Within(contact.Range), describeOrigin(contact.Origin))
 		if !contact.Details.Hash.IsZero() {
 			fmt.Fprintf(w, "  private details: document %s of entry %d\n", contact.Details.Hash.Short(), contact.Details.Index)
 		}

@@ -30,7 +30,7 @@ func (e *evidence) dropDiscredited(st *Statement) {
 // holdIfDoubtful holds a statement back if its signers' word is not enough for what it asks.
 func (e *evidence) holdIfDoubtful(st *Statement) {
 	accuses := slices.ContainsFunc(st.Ruling.Stolen, func(t rules.Theft) bool { return st.theftOf(t.Key) != nil && !st.signedBy(t.Key) })
-	othersChange := func(index uint64) bool { return !slices.ContainsFunc(e.logged[index].Signers, st.signedBy) }
+	othersChange := func(index uint64) bool { return !st.isOwnWork(e.logged[index]) }
 	speaksForOthers := accuses || slices.ContainsFunc(st.Confirmed, othersChange) ||
 		slices.ContainsFunc(st.Ruling.Void, func(v rules.Void) bool { return othersChange(v.Index) })
 	lacksManage := func(s Signer) bool { return s.Roles&entry.RoleManage == 0 }

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -20,6 +21,8 @@ import (
 type Signer struct {
 	Key   sig.PublicKey `json:"key"`
 	Roles entry.Roles   `json:"roles"`
+	// Range, unless zero, is that to which the key is limited.
+	Range number.Range `json:"range,omitzero"`
 	// Since is an entry from which the key was a contact without a break, and When dates it. The key may be older.
 	Since uint64        `json:"since"`
 	When  dating.Period `json:"when,omitzero"`
@@ -40,7 +43,7 @@ func findSigners(ctx context.Context, c explain.Case, s *state.State, log explai
 			contact := s.Contact(*st.Holder, signature.Key)
 			older := contact.Last.Index < first
 			if contact.Live && (older || contact.Last.Order && contact.Floor.Seen == contact.Last.Index) {
-				st.Signers = append(st.Signers, Signer{Key: signature.Key, Roles: contact.Roles, Since: contact.Last.Index, Ordered: !older})
+				st.Signers = append(st.Signers, Signer{Key: signature.Key, Roles: contact.Roles, Range: contact.Range, Since: contact.Last.Index, Ordered: !older})
 			} else if contact != (rules.Contact{}) {
 				rewritten[st] = append(rewritten[st], signature.Key)
 				holders[*st.Holder], end = true, max(end, min(first, c.Head.Size))
@@ -97,7 +100,7 @@ func readSteps(ctx context.Context, c explain.Case, s *state.State, log explain.
 		keys = append(keys, epoch.Trustees.Keys...)
 	}
 	pick := func(steps []keyring.Step, index uint64, b []byte) []keyring.Step {
-		if code := entry.CodeOf(b); code < entry.CodeEnrol || code > entry.CodeBindKeys {
+		if code := entry.CodeOf(b); code < entry.CodeEnrol || code >= entry.CodeAddNumbers {
 			return steps
 		}
 		change, err := entry.ParseChange(slices.Clone(b))
@@ -137,7 +140,7 @@ func contactsBefore(index uint64, holder entry.HolderID, keys []sig.PublicKey, e
 	ring.Open(epochs, index)
 	for _, contact := range ring.Holder().Contacts {
 		if slices.Contains(keys, contact.Key) {
-			found = append(found, Signer{Key: contact.Key, Roles: contact.Roles, Since: since[contact.Key]})
+			found = append(found, Signer{Key: contact.Key, Roles: contact.Roles, Range: contact.Range, Since: since[contact.Key]})
 		}
 	}
 	return found
@@ -146,6 +149,13 @@ func contactsBefore(index uint64, holder entry.HolderID, keys []sig.PublicKey, e
 // signedBy reports whether a key is among its speakers.
 func (st *Statement) signedBy(key sig.PublicKey) bool {
 	return slices.ContainsFunc(st.speakers, func(s Signer) bool { return s.Key == key })
+}
+
+// isOwnWork reports whether one of its speakers signed a change, other than beyond a range that the key has.
+func (st *Statement) isOwnWork(change *explain.Logged) bool {
+	return slices.ContainsFunc(st.speakers, func(s Signer) bool {
+		return slices.Contains(change.Signers, s.Key) && entry.AllRoles.For(change.Op, s.Range) != 0
+	})
 }
 
 // everySigner reports whether all of its speakers pass a test.

@@ -86,7 +86,7 @@ func (s Signer) String() string {
 	} else if s.Removed {
 		how = "now removed, and a contact from"
 	}
-	text := fmt.Sprintf("signed by %s (%s), %s entry %d", explain.ShortKey(s.Key), s.Roles, how, s.Since)
+	text := fmt.Sprintf("signed by %s (%s), %s entry %d", explain.ShortKey(s.Key), s.Roles.Within(s.Range), how, s.Since)
 	if when := explain.During(s.When); when != "" {
 		text += ", logged " + when
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/verdict"
 )
 
 // A Doubt is a reason not to call an unauthorized change a forgery. Under a false seal, replicas

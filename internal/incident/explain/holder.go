@@ -135,12 +135,17 @@ func (t *trial) signers(change *findings.Change) []sig.PublicKey {
 	needsOtherKeys := change.Class == verdict.Voided && change.Forged == rules.None ||
 		change.Class == verdict.Dependent && slices.Contains(change.Parties, entry.Pool)
 	switch {
-	case needsOtherKeys && t.innocence().Covers(change.Index, change.Class, change.Parties, change.Signers):
+	case needsOtherKeys && t.isInnocent(change):
 		return notices.ContactsOf(t.state, change.Parties)
 	case change.Class == verdict.Dependent || change.Class == verdict.Unwitnessed:
 		return change.Signers
 	}
 	return nil
+}
+
+func (t *trial) isInnocent(change *findings.Change) bool {
+	parsed, err := entry.ParseChange(change.Unsigned)
+	return err == nil && t.innocence().Covers(change.Index, change.Class, parsed.Op, change.Parties, change.Signers)
 }
 
 // needsRecords reports whether a change will be tried, and is to a record.

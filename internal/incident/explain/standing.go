@@ -75,6 +75,7 @@ type Holding struct {
 type Contact struct {
 	Key   sig.PublicKey `json:"key"`
 	Roles entry.Roles   `json:"roles"`
+	Range number.Range  `json:"range,omitzero"`
 	Index uint64        `json:"index"`
 }
 
@@ -89,7 +90,7 @@ func (c Case) estateOf(s *state.State, id entry.HolderID) *Estate {
 	}
 	for key, contact := range s.Contacts(id) {
 		if !slices.ContainsFunc(c.Ruling.Stolen, func(t rules.Theft) bool { return t.Key == key }) {
-			e.Contacts = append(e.Contacts, Contact{key, contact.Roles, contact.Last.Index})
+			e.Contacts = append(e.Contacts, Contact{key, contact.Roles, contact.Range, contact.Last.Index})
 		}
 	}
 	slices.SortStableFunc(e.Holdings, func(a, b Holding) int { return cmp.Compare(b.Index, a.Index) })
@@ -106,6 +107,6 @@ func (p Printer) estate(a *Account) {
 		cmp.Or(e.Numbers.String(), "no numbers"), Plural(len(e.Holdings), "holding"), Plural(len(e.Contacts), "contact"))
 	First(p.W, "  ", e.Holdings, p.Most/2, func(h Holding) { p.printf("  entry %d gave it %s\n", h.Index, h.Range) })
 	First(p.W, "  ", e.Contacts, p.Most/2, func(c Contact) {
-		p.printf("  entry %d added or last changed %s (%s)\n", c.Index, ShortKey(c.Key), c.Roles)
+		p.printf("  entry %d added or last changed %s (%s)\n", c.Index, ShortKey(c.Key), c.Roles.Within(c.Range))
 	})
 }

@@ -59,7 +59,7 @@ func countActs(ctx context.Context, c explain.Case, log explain.Log, list []*Key
 			}
 			a.key.Stand++
 			a.key.Ops[a.code.String()]++
-			if a.code == entry.CodeAddContact && len(a.key.Added) < mostAdded {
+			if a.code.AddsContact() && len(a.key.Added) < mostAdded {
 				a.key.Added = append(a.key.Added, a.index)
 			}
 		}

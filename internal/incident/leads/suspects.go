@@ -144,7 +144,7 @@ func (k *suspects) addKeys(c explain.Case, s *state.State) {
 }
 
 func addedContact(change *findings.Change) *entry.AddContact {
-	if entry.CodeOf(change.Unsigned) != entry.CodeAddContact {
+	if !entry.CodeOf(change.Unsigned).AddsContact() {
 		return nil
 	}
 	parsed, err := entry.ParseChange(change.Unsigned)

@@ -108,7 +108,7 @@ func (r *Recovery) findUntraced(ctx context.Context, indexes []uint64, innocence
 				traced = number.Extend(traced, p.Range)
 			}
 		}
-		if numbers := op.Addresses.Without(traced); len(numbers) > 0 && innocence.Covers(index, v.Class, c.Parties(), signers.Of(c)) {
+		if numbers := op.Addresses.Without(traced); len(numbers) > 0 && innocence.Covers(index, v.Class, c.Op, c.Parties(), signers.Of(c)) {
 			sought[o], first = append(sought[o], untraced{index, numbers}), min(first, index)
 		}
 	})

@@ -47,9 +47,9 @@ func proofOfForgery(f *findings.Findings) func(index uint64, fault rules.Fault) 
 }
 
 // Covers reports whether every party can be seen to have wanted the change at index: a key
-// that is still its contact signed, or for the pool a registrar. A change that a
+// that is still its contact signed, inside any range that it has, or for the pool a registrar. A change that a
 // forger signed, or that the trustees voided for itself, is never offered again.
-func (in *Innocence) Covers(index uint64, class verdict.Class, parties []entry.HolderID, keys []sig.PublicKey) bool {
+func (in *Innocence) Covers(index uint64, class verdict.Class, op entry.Op, parties []entry.HolderID, keys []sig.PublicKey) bool {
 	if class == verdict.Voided && !in.voidedForItsKey(keys, index) {
 		return false
 	}
@@ -62,7 +62,7 @@ func (in *Innocence) Covers(index uint64, class verdict.Class, parties []entry.H
 			continue
 		}
 		own := slices.DeleteFunc(slices.Clone(keys), func(key sig.PublicKey) bool {
-			return !in.State.Contact(id, key).Live || in.isStolen(key)
+			return !in.State.Contact(id, key).MaySpeakFor(op) || in.isStolen(key)
 		})
 		if len(own) == 0 || slices.ContainsFunc(own, func(key sig.PublicKey) bool { return in.Forgers[key] }) {
 			return false

@@ -63,7 +63,7 @@ func TestOnlyAChangeThatEveryPartyWantedIsOfferedAgain(t *testing.T) {
 		{"voided by name", voided, verdict.Voided, sale, withStolen, false},
 		{"voided as irregular where the stolen key counts", excepted, verdict.Voided, sale, withStolen, false},
 	} {
-		if got := innocence.Covers(c.index, c.class, c.parties, c.keys); got != c.offered {
+		if got := innocence.Covers(c.index, c.class, nil, c.parties, c.keys); got != c.offered {
 			t.Errorf("%s: offered is %v", c.name, got)
 		}
 	}

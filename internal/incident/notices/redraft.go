@@ -83,7 +83,7 @@ func (r *Recovery) tryAll(ctx context.Context, indexes []uint64, innocence *Inno
 		v := r.verdicts.Find(index)
 		p.sets.notePage(index, change)
 		edit, isSet := notice.SetEditOf(r.Verified, change, v)
-		isInnocent := func() bool { return innocence.Covers(index, v.Class, change.Parties(), signers.Of(change)) }
+		isInnocent := func() bool { return innocence.Covers(index, v.Class, change.Op, change.Parties(), signers.Of(change)) }
 		if !isSet && p.sets.mayBeEndedBy(change) && isInnocent() {
 			p.sets.endWith(p.offers, change.Op.(*entry.RecordOp))
 		}

@@ -100,7 +100,7 @@ func (r *Recovery) findHidden(ctx context.Context, t *tally, innocence *Innocenc
 				key = op.Key
 			}
 		}
-		if now := r.state.Contact(id, key); !now.Live || now.Last.Index < index || innocence.Covers(index, r.verdicts.Find(index).Class, c.Parties(), signers.Of(c)) {
+		if now := r.state.Contact(id, key); !now.Live || now.Last.Index < index || innocence.Covers(index, r.verdicts.Find(index).Class, c.Op, c.Parties(), signers.Of(c)) {
 			return
 		}
 		if hiding[index] = true; !slices.ContainsFunc(pasts[id], func(p *partsPast) bool { return p.Key == key }) {

@@ -25,7 +25,7 @@ func CheckNewKeys(r *replay.Result, logKey sig.PublicKey, pool entry.Setup) erro
 	var decoder entry.Decoder
 	var change entry.Change
 	for line := range r.Ledger.Lines(0) {
-		givesKeys := line.Code() == entry.CodeAddContact || line.Code() == entry.CodeBindKeys
+		givesKeys := line.Code().AddsContact() || line.Code() == entry.CodeBindKeys
 		if !givesKeys || !line.Decode(&decoder, &change) {
 			continue
 		}

@@ -81,7 +81,7 @@ func (k *Ring) Holder() *state.Holder {
 	}
 	for key, contact := range k.state.Contacts(k.holder) {
 		if contact.Live {
-			listed.Contacts = append(listed.Contacts, state.Contact{Key: key, Roles: contact.Roles})
+			listed.Contacts = append(listed.Contacts, state.Contact{Key: key, Roles: contact.Roles, Range: contact.Range})
 		}
 	}
 	return listed

@@ -31,7 +31,7 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 	switch {
 	case loss.Rebinding != "":
 		return fmt.Errorf("%s: leave it out, or have the trustees sign \"contact add\" or \"contact replace\"", loss.Rebinding)
-	case loss.Overwrite != "" && !change.MayReplace() && change.Op.Code() == entry.CodeAddContact:
+	case loss.Overwrite != "" && !change.MayReplace() && change.Op.Code().AddsContact():
 		return fmt.Errorf("%s: use \"contact grant\" or \"contact details\", or add --replace", loss.Overwrite)
 	case loss.Overwrite != "" && !change.MayReplace():
 		return fmt.Errorf("%s: use \"record edit\", or add --replace", loss.Overwrite)
