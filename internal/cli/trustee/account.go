@@ -15,7 +15,6 @@ import (
 	"meridian.example/cadastre/internal/incident/recheck"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
-	"meridian.example/cadastre/verdict"
 )
 
 // mostShown bounds each list that a trustee is shown.

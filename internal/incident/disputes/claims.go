@@ -214,7 +214,7 @@ func (e *evidence) fallsByProof(index uint64) bool {
 		return false
 	}
 	if change.Earlier || change.Class != verdict.Dependent {
-		return change.Earlier || change.Class == verdict.Unauthorized || change.Forged != rules.None
+		return change.Earlier || change.Class.IsUnexplained() || change.Forged != rules.None
 	}
 	return !slices.ContainsFunc(change.Causes, func(cause uint64) bool { return !e.fallsByProof(cause) })
 }
