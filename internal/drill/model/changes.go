@@ -71,9 +71,6 @@ func (s *State) Apply(a Act) Outcome {
 	} else if !ok {
 		return Outcome{Fault: noAuthority, short: short}
 	}
-	if s.tooWide(a) {
-		return Outcome{Fault: tooWide}
-	}
 	a.rank = s.rankOf(a)
 	if sc := a.setChange(s.Version); sc != nil {
 		return s.applyToSet(a, sc)

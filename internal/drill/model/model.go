@@ -234,9 +234,6 @@ type State struct {
 	LateOrders   []uint64
 	recordOrders []Act
 
-	// Wide is the bound of the trial in wide.go, or 0 for none.
-	Wide int
-
 	pieces int
 	// Expired counts the tombstones that were left out.
 	Expired int

@@ -10,7 +10,6 @@ type Log struct {
 	Entries []Parsed
 	// Newest is the version that judges the entries in no recovery's head. Read sets it to the constant.
 	Newest int
-	Wide   int
 	atoms  Atoms
 }
 
@@ -65,7 +64,6 @@ func (l *Log) Replay(size uint64, epochs []Epoch, draft Ruling, certified Quaran
 // only in the replay that makes its own quarantine.
 func (l *Log) pass(size uint64, epochs []Epoch, draft Ruling, earlier Quarantine) (*State, Quarantine) {
 	s, all, unopened := NewState(l.atoms), newViews(epochs), epochs
-	s.Wide = l.Wide
 	reach := func(index uint64) {
 		for ; len(unopened) > 0 && unopened[0].Index <= index; unopened = unopened[1:] {
 			s.Open(unopened[0])
