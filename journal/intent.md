@@ -21,6 +21,6 @@ A signature still fixes the latest draft, and a quorum any draft, since those tr
 | Option | Against it |
 |---|---|
 | Take the kept ruling unasked (5fcf9d75) | It [brings back one that was withdrawn](bugs/recovery-withdrawn-ruling-comes-back.md). |
-| Hold a run to a ruling that was refused before any fence was drafted | Nothing has begun, so the next run resumes nothing. |
+| Forget a ruling until a fence is drafted (up to 0.14.0) | It [certified a theft](bugs/recovery-forgets-the-tried-ruling.md). `tried-ruling.json` now covers that time, and audits too. |
 | Let `keep` cover all in a directory with no findings | An intruder chooses what is logged after the audit. |
 | Keep the roster and keys there too | Every trustee is shown the keys that a record changes. |

@@ -108,7 +108,8 @@ func TestAMembersKeyThatNoOrderCouldGiveFencesNothing(t *testing.T) {
 		}
 		s.Expect(out, words)
 	}
-	refused("no member", "--member-key", fmt.Sprint("SELER=", s.buyersKey.Public()))
+	refused("a ruling was tried")
+	refused("no member", "--ruling", s.ruling, "--member-key", fmt.Sprint("SELER=", s.buyersKey.Public()))
 	refused("ruled stolen", "--ruling", s.ruling, "--member-key", fmt.Sprint("SELLER=", s.sellersKey.Public()))
 	s.Recover(0, "--ruling", s.ruling)
 	s.Serve()

@@ -33,6 +33,9 @@ func (r *recovery) tryAll(ctx context.Context) error {
 	if err := checkAddresses(r.Chain.Addresses(), &next); err != nil {
 		return err
 	}
+	if err := r.checkTried(r.rulingOver(ruling.Draft{})); err != nil {
+		return err
+	}
 	if r.known.FencedHere == 0 {
 		if err := r.tryRuling(ctx); err != nil {
 			return err

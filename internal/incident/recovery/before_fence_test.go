@@ -53,7 +53,7 @@ func TestAnUnusableRulingFencesNothing(t *testing.T) {
 	_ = s.fencesNothing("never names this key")
 	s.options.Ruling = &ruling.Draft{Void: []ruling.DraftVoid{{Index: &beyond}}}
 	_ = s.fencesNothing("no change there")
-	s.options.Ruling = nil
+	s.options.Ruling = new(ruling.Draft)
 	s.signFenceInPlace()
 	s.options.Ruling = mistyped
 	_ = s.fencesNothing("never names this key")

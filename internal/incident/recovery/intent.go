@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/trust"
@@ -53,7 +55,35 @@ func (r *recovery) updateIntent() error {
 		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, giveRulingAgain)
 	}
 	r.intent = intent{r.rulingOver(last.Ruling), last.Draft}
-	return r.dir.writeIntent(r.intent)
+	if err := r.dir.writeIntent(r.intent); err != nil {
+		return err
+	}
+	if r.Ruling != nil {
+		return audit.NoteTriedRuling(r.Dir, *r.Ruling)
+	}
+	if r.tried, err = audit.ReadTriedRuling(r.Dir, !r.dir.has(FenceFile)); err != nil {
+		return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, giveRulingAgain)
+	}
+	return nil
+}
+
+// checkTried refuses to go on under another ruling than the last that an audit here has tried. A record without
+// it would certify the theft that it names, and only the operator knows whether it was left out on purpose.
+func (r *recovery) checkTried(drafted ruling.Draft) error {
+	if !r.tried.IsLeftOutOf(drafted) {
+		return nil
+	}
+	return fmt.Errorf("a ruling was tried in %s (%s), and this recovery would go on without it, so whatever only that ruling undoes would stand. "+
+		"To recover under it, give its file with --ruling. To recover with no ruling, give --ruling a file that has only {}", r.Dir, r.tried.Time.Format(time.RFC3339))
+}
+
+// retireTriedRuling keeps the ruling of a certified record from holding up the next incident's recovery.
+func (r *recovery) retireTriedRuling() error {
+	if tried, _ := audit.ReadTriedRuling(r.Dir, false); tried.IsLeftOutOf(r.drafts.rulingOf(r.Record)) { // a damaged note is replaced
+		r.Log.Printf("WARNING: the signed record does not have the ruling that was last tried in %s. If that ruling is wanted, recover again with it, and with new keys", r.Dir)
+		return nil
+	}
+	return audit.NoteTriedRuling(r.Dir, ruling.Draft{})
 }
 
 const giveRulingAgain = "give --ruling again, or for none a file that has only {}"
@@ -61,6 +91,9 @@ const giveRulingAgain = "give --ruling again, or for none a file that has only {
 // checkIntended must pass the ruling of any record that is to be drafted, or to get its first signature. It does
 // not put back a ruling that was left out, since only the operator knows whether that was a slip or a withdrawal.
 func (r *recovery) checkIntended(drafted ruling.Draft) error {
+	if err := r.checkTried(drafted); err != nil {
+		return err
+	}
 	intended := r.intent.Ruling
 	isEmpty := changedRuling(ruling.Draft{}, drafted) == ""
 	switch what := changedRuling(intended, drafted); {

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/trust"
 )
@@ -42,6 +44,53 @@ func TestARecoveryThatIsResumedAtItsFenceAsksForItsRuling(t *testing.T) {
 	s.options.Ruling = nil
 	_ = s.fencesNothing("--ruling")
 	s.options.Ruling = &ruling.Draft{}
+	s.recover()
+}
+
+// try audits under a ruling, as cadastre rule does, and then leaves it out of the options.
+func (s *scene) try(draft *ruling.Draft) {
+	s.options.Ruling = draft
+	must(s.audit(s.Context()))
+	s.options.Ruling = nil
+}
+
+func TestARecoveryDoesNotForgetTheRulingThatWasTried(t *testing.T) {
+	s := startOnMirrors(t)
+	tried := s.barring("thief", true)
+	s.try(tried)
+	s.try(nil) // as the monitor would
+	_ = s.fencesNothing("a ruling was tried")
+	s.options.FenceAnyway = true
+	_ = s.fencesNothing("a ruling was tried")
+	if _, err := os.Stat(s.file(recovery.FenceFile)); err == nil {
+		t.Error("the trustees are asked to sign a fence")
+	}
+	s.options.Ruling = tried
+	if stolen := s.recover().Record.Ruling.Stolen; len(stolen) != 1 {
+		t.Errorf("the record rules %v stolen", stolen)
+	}
+	if left := must(audit.ReadTriedRuling(s.options.Dir, true)); left.IsLeftOutOf(ruling.Draft{}) {
+		t.Error("the certified ruling would hold up the next recovery")
+	}
+}
+
+func TestARulingThatAnEarlierReleaseTriedIsNotForgotten(t *testing.T) {
+	s := startOnMirrors(t)
+	s.try(s.barring("thief", true))
+	s.check(os.Remove(s.file(workdir.TriedRulingFile)))
+	_ = s.fencesNothing("a ruling was tried")
+}
+
+func TestARulingThatIsTriedAfterTheDraftStopsItsFirstSignature(t *testing.T) {
+	s := startOnMirrors(t)
+	trustees := s.options.Signatures.AtHand
+	s.draft()
+	s.try(s.barring("thief", true))
+	s.options.Signatures.AtHand = trustees
+	s.asksForRuling()
+	s.options.Ruling = new(ruling.Draft)
+	s.draft()
+	s.options.Ruling, s.options.Signatures.AtHand = nil, trustees
 	s.recover()
 }
 

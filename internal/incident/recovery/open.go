@@ -63,6 +63,9 @@ func (r *recovery) open(ctx context.Context, c *certificate.Certificate, saved f
 			return err
 		}
 	}
+	if err := r.retireTriedRuling(); err != nil {
+		return err
+	}
 	if err := r.dir.write(CertificateFile, file); err != nil {
 		return err
 	}

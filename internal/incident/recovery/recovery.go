@@ -138,6 +138,8 @@ type recovery struct {
 	hasRead bool
 	// intent is what this run and those before it have asked for.
 	intent intent
+	// tried is the ruling that was last tried in the directory, unless this run was given one.
+	tried audit.TriedRuling
 	// cannotOpen is why the roll call allows no record, or nil.
 	cannotOpen *findings.Refusal
 	// examined is this run's audit, if it has led to a seed.

@@ -33,7 +33,7 @@ func ReadJSON(dir, name string, value any) error {
 }
 
 // lasting are the files that say what has happened, and not what follows from the log.
-var lasting = []string{AlarmsFile, IrregularFile}
+var lasting = []string{AlarmsFile, IrregularFile, TriedRulingFile}
 
 func decode(name string, file []byte, value any) error {
 	unwrap := Unwrap

@@ -25,6 +25,9 @@ const AlarmsFile = "alarms.json"
 // that an audit there found, and those that were shown. A recovery reads it sooner than it could the findings.
 const IrregularFile = "irregular.json"
 
+// TriedRulingFile, in an audit's directory, identifies the last ruling that was given there.
+const TriedRulingFile = "tried-ruling.json"
+
 // SealsFile, in an audit's directory, holds what is known of the seals, as JSON.
 const SealsFile = "seals.json"
 

@@ -1,0 +1,49 @@
+package audit
+
+import (
+	"time"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/incident/ruling"
+	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/incident/workdir/saved"
+)
+
+// A TriedRuling identifies the last ruling that any command was given in a directory. The findings cannot stand in
+// for it, since the monitor or a plain audit replaces them. The zero value stands for no ruling.
+type TriedRuling struct {
+	Digest entry.Hash `json:"digest,omitzero"`
+	Time   time.Time  `json:"time,omitzero"`
+}
+
+// verdictDigest covers the part of a draft whose lack no later step would notice. A recovery that
+// lacks any other part, such as the entries to give up, is refused when it comes to need it.
+func verdictDigest(d ruling.Draft) entry.Hash {
+	return (&ruling.Draft{Stolen: d.Stolen, Void: d.Void, Keep: d.Keep, VoidIrregular: d.VoidIrregular}).Digest()
+}
+
+// IsLeftOutOf reports whether a ruling was tried, and d is not that ruling.
+func (t TriedRuling) IsLeftOutOf(d ruling.Draft) bool {
+	return !t.Digest.IsZero() && t.Digest != verdictDigest(d)
+}
+
+// NoteTriedRuling records that d is the last ruling that was given in dir.
+func NoteTriedRuling(dir string, d ruling.Draft) error {
+	return workdir.WriteJSON(dir, workdir.TriedRulingFile, TriedRuling{verdictDigest(d), time.Now().UTC().Truncate(time.Second)}, 0o644)
+}
+
+// ReadTriedRuling returns what NoteTriedRuling last recorded. Releases up to 0.14.0 recorded nothing. If
+// orProgress is set, the ruling under which such a release saved its progress stands in.
+func ReadTriedRuling(dir string, orProgress bool) (TriedRuling, error) {
+	var tried *TriedRuling
+	if err := workdir.ReadJSON(dir, workdir.TriedRulingFile, &tried); err != nil {
+		return TriedRuling{}, err
+	}
+	if tried != nil {
+		return *tried, nil
+	}
+	if progress, err := saved.Peek(dir); err == nil && orProgress {
+		return TriedRuling{progress.Draft, progress.Read}, nil
+	}
+	return TriedRuling{}, nil
+}
