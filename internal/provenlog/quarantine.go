@@ -65,11 +65,11 @@ type Earlier struct {
 	Adopted entry.Hash
 	// Held returns a stored list that claims this root, on so many entries, or nil.
 	Held func(root entry.Hash, entries uint64) *verdict.Store
-	// Job has the Stored, NewReader, Scratch and Workers with which to work a list out again.
-	Job replay.Job
+	// Log has the readers and the machine with which to work a list out again. Its size and epochs are not used.
+	Log replay.Log
 }
 
-// Quarantine returns the latest recovery's verdicts, for replay.Job.Certified, or
+// Quarantine returns the latest recovery's verdicts, for replay.Log.Certified, or
 // nil if there was no recovery. It is the only way to come by them.
 func (e Earlier) Quarantine(ctx context.Context) (*verdict.Store, error) {
 	last := LastRecovery(e.Records)
@@ -127,19 +127,17 @@ func (e Earlier) recompute(ctx context.Context, first, last int, list *verdict.S
 	if chain, err = chain.Extend(e.Records[1 : last+1]...); err != nil {
 		return nil, err
 	}
-	job, effects := e.Job, chain.Effects()
+	log, options, effects := e.Log, replay.Options{IgnoreExpiries: true}, chain.Effects()
 	for i, r := range e.Records[:last+1] {
 		if i < first || r.Kind != trust.Recovery {
 			continue
 		}
-		job.Size = r.Head.Size
-		job.Epochs = effects[:i+1]
-		job.Certified = list
-		result, err := replay.Run(ctx, job)
+		log.Size, log.Epochs, log.Certified = r.Head.Size, effects[:i+1], list
+		result, err := replay.Replay(ctx, log, options)
 		if err != nil {
 			return nil, fmt.Errorf("working out what the recovery of epoch %d quarantined: %w", r.Epoch, err)
 		}
-		list, job.From = result.Ledger.Store, result
+		list, options.From = result.Ledger.Store, result
 	}
 	return list, nil
 }

@@ -11,13 +11,13 @@ import (
 )
 
 // Quarantine returns the proven verdicts of the latest recovery among records, or
-// nil if there was none. adopted is as for CheckQuarantine, and job as
-// in Earlier. A list that job.Scratch holds counts as a source's.
-func (c *Copies) Quarantine(ctx context.Context, records []*trust.Record, adopted entry.Hash, job replay.Job) (*verdict.Store, error) {
+// nil if there was none. adopted is as for CheckQuarantine, and log as
+// in Earlier. A list that log.Scratch holds counts as a source's.
+func (c *Copies) Quarantine(ctx context.Context, records []*trust.Record, adopted entry.Hash, log replay.Log) (*verdict.Store, error) {
 	held := func(root entry.Hash, entries uint64) *verdict.Store {
-		return c.heldQuarantine(ctx, root, entries, job.Scratch)
+		return c.heldQuarantine(ctx, root, entries, log.Scratch)
 	}
-	return Earlier{Records: records, Adopted: adopted, Held: held, Job: job}.Quarantine(ctx)
+	return Earlier{Records: records, Adopted: adopted, Held: held, Log: log}.Quarantine(ctx)
 }
 
 // HoldsQuarantine reports whether a source has the latest recovery's own verdicts.

@@ -9,18 +9,16 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// Replay returns the legitimate state after the first job.Size entries of log, in the last
-// epoch of chain. The job's readers, epochs and verdicts are set here. Whether the
-// log seals that state is for the caller to check.
-func (c *Copies) Replay(ctx context.Context, log *Log, chain *trust.Chain, job replay.Job) (*replay.Result, error) {
-	reading := replay.Job{IgnoreExpiries: true, Scratch: job.Scratch, Stored: log.Stored(), NewReader: log.NewWholeReader}
-	certified, err := c.Quarantine(ctx, chain.Records(0), entry.Hash{}, reading)
+// Replay returns the legitimate state after the first size entries of log, in the last epoch of chain. It makes no
+// remarks on expiries. Whether the log seals that state is for the caller to check.
+func (c *Copies) Replay(ctx context.Context, log *Log, size uint64, chain *trust.Chain, on replay.Machine, options replay.Options) (*replay.Result, error) {
+	input := replay.Log{Size: size, Epochs: chain.Effects(), Stored: log.Stored(), NewReader: log.NewWholeReader, Machine: on}
+	certified, err := c.Quarantine(ctx, chain.Records(0), entry.Hash{}, input)
 	if err != nil {
 		return nil, c.OrUnread(fmt.Errorf("%w; add a source that has those verdicts: a mirror, a replica or a backup", err))
 	}
-	job.IgnoreExpiries, job.Stored, job.NewReader = true, log.Stored(), log.NewWholeReader
-	job.Epochs, job.Certified = chain.Effects(), certified
-	result, err := replay.Run(ctx, job)
+	input.Certified, options.IgnoreExpiries = certified, true
+	result, err := replay.Replay(ctx, input, options)
 	if err != nil {
 		return nil, c.OrUnread(err)
 	}

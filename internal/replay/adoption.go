@@ -2,25 +2,27 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/state"
 )
 
 // The epoch that adopts rules.SetsVersion converts every stored AS set, whose pages may lie in any shard. So the
 // tables stop at its index, the rules convert the state that they give, and new tables go on from that.
 
 // nextAdoption returns the index of the first such epoch that base has not opened.
-func (job *Job) nextAdoption(base *Result) (index uint64, found bool) {
-	for i := max(1, base.Opened); i < len(job.Epochs); i++ {
-		if job.Epochs[i-1].Version < rules.SetsVersion && job.Epochs[i].Version >= rules.SetsVersion {
-			return job.Epochs[i].Index, true
+func (l Log) nextAdoption(base *Result) (index uint64, found bool) {
+	for i := max(1, base.Opened); i < len(l.Epochs); i++ {
+		if l.Epochs[i-1].Version < rules.SetsVersion && l.Epochs[i].Version >= rules.SetsVersion {
+			return l.Epochs[i].Index, true
 		}
 	}
 	return 0, false
 }
 
-// stoppingAt is the run for the entries before index. Unlike with Job.EndingAt, every later ruling still holds for them.
+// stoppingAt is the run for the entries before index. Unlike with Log.EndingAt, every later ruling still holds for them.
 func (r *run) stoppingAt(index uint64) *run {
 	first := *r
 	first.Size, first.Second, first.Building, first.ForLookups = index, nil, nil, false
@@ -64,7 +66,7 @@ func (r *run) aroundAdoption(ctx context.Context, base *Result, index uint64) (*
 	return result, nil
 }
 
-// documentsAround returns a Job.Documents for the entries before index, and one for the rest. Between them
+// documentsAround returns a Observers.Documents for the entries before index, and one for the rest. Between them
 // they report each chunk once, although index may cut one in two.
 func (r *run) documentsAround(index uint64) (before, after func(uint64, []Document)) {
 	report := r.Documents
@@ -109,4 +111,33 @@ func joinSealed(before, after []CheckedSeals, all []rules.Stretch) []CheckedSeal
 		after = after[1:]
 	}
 	return append(before, after...)
+}
+
+// BeforeAdoption returns the state that the adoption of rules.SetsVersion converted, in the replay that gave prior.From.
+func BeforeAdoption(ctx context.Context, log Log, pending rules.Ruling, prior Prior) (*state.State, error) {
+	index, adopts := log.nextAdoption(nothingYet())
+	if !adopts {
+		return nil, errors.New("no epoch converts the registry's AS sets")
+	}
+	part := log.upTo(log.Size)
+	part.Pending, part.Rules, part.Waypoints, part.From = pending, log.Rules, prior.Waypoints, prior.From.signaturesUpTo(index)
+	r, err := newRun(part)
+	if err != nil {
+		return nil, err
+	}
+	base := r.base()
+	if base == nil || base.Size == index { // such a waypoint is converted already
+		base = nothingYet()
+		if err := r.recallQuarantine(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if !r.From.knowsBad() {
+		r.startOver()
+	}
+	result, err := r.stoppingAt(index).inOneLoad(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	return result.State, nil
 }

@@ -176,7 +176,7 @@ func compare(t *testing.T, how string, job replay.Job, want outcome) *replay.Res
 			documents[d] = true
 		}
 	}
-	got, err := replay.Run(t.Context(), job)
+	got, err := job.Replay(t.Context())
 	if err != nil {
 		t.Fatalf("%s: %v", how, err)
 	}

@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/number"
 )
 
-// Whether RunWithin gives up is defined by what the tables count in one run from CountFrom. A machine that has the
+// Whether WithoutRuling gives up is defined by what the tables count in one run from CountFrom. A machine that has the
 // result for a shorter log adds the new entries to its trie instead, and charges each the most that the tables could
 // have (ceiling.go). If even that is within the allowance, one run would finish too, with the same verdicts.
 // Otherwise one run decides. See journal/prepared-directory.md.
@@ -25,14 +25,13 @@ type count struct {
 	loaded       bool
 }
 
-// WasLoaded reports whether a result of RunWithin is a saved one with nothing added.
+// WasLoaded reports whether a result of WithoutRuling is a saved one with nothing added.
 func (r *Result) WasLoaded() bool { return r.count != nil && r.count.loaded }
 
-// extendCounted adds the new entries to job.Counted. It returns nil if one run must decide.
-func extendCounted(ctx context.Context, job Job) (*Result, error) {
-	earlier := job.Counted
+// extendCounted adds the new entries to an earlier result of WithoutRuling. It returns nil if one run must decide.
+func extendCounted(ctx context.Context, job job, earlier *Result) (*Result, error) {
 	r, err := newRun(job)
-	if err != nil || r.From == nil || !r.standsIn(earlier) || earlier.count == nil || earlier.count.from != r.CountFrom {
+	if err != nil || r.From == nil || !r.standsIn(earlier) || earlier.count == nil || earlier.count.from != r.countFrom {
 		return nil, err
 	}
 	if _, adopts := r.nextAdoption(earlier); adopts { // the ceiling has no bound for the state that is built there
@@ -54,7 +53,7 @@ func extendCounted(ctx context.Context, job Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.judgingCost, result.count = r.ceiling.total(r.CountFrom)
+	result.judgingCost, result.count = r.ceiling.total(r.countFrom)
 	return result, nil
 }
 

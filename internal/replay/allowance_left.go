@@ -15,7 +15,7 @@ const (
 	tableContactBytes, authorityContactBytes = 1 << 10, 200
 )
 
-// AllowanceLeft is what the verdicts from an index on leave of an allowance for RunWithin, or ErrTooWide.
+// AllowanceLeft is what the verdicts from an index on leave of an allowance for WithoutRuling, or ErrTooWide.
 func (l *Ledger) AllowanceLeft(from uint64, allowance Cost) (Cost, error) {
 	return l.allowanceLeft(from, allowance, tableContactBytes, func(*Line) bool { return true })
 }

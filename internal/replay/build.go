@@ -33,7 +33,7 @@ func (r *run) newBuilder(s sharing) *state.Builder {
 // holdings, and the replays with and without a ruling end together.
 var building sync.Mutex
 
-// buildState gives a result the state of the tables and the records, after a replay of so many entries. show is as Job.Building.
+// buildState gives a result the state of the tables and the records, after a replay of so many entries. show is as Observers.Building.
 func (r *run) buildState(result *Result, replayed uint64, tables *holdings.Tables, records stage.Lower, show func(*state.Preview)) (err error) {
 	if int64(memory.Live()) > r.heapRoom()/2 {
 		building.Lock()

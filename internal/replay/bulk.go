@@ -60,7 +60,7 @@ func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, e
 	}
 	result.judgingCost = p.plan.Brake.Spent()
 	if p.allowance != nil {
-		result.count = &count{from: p.CountFrom, titleStarts: p.shards.Shard(0).TitleStarts()}
+		result.count = &count{from: p.countFrom, titleStarts: p.shards.Shard(0).TitleStarts()}
 	}
 	err = p.putState(ctx, result, p.Building)
 	if result.cost = p.plan.Brake.Spent(); p.allowance != nil {
@@ -72,7 +72,7 @@ func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, e
 	return result, err
 }
 
-// putState gives a result the state as it is now. show is as Job.Building.
+// putState gives a result the state as it is now. show is as Observers.Building.
 func (p *pipeline) putState(ctx context.Context, result *Result, show func(*state.Preview)) error {
 	p.plan.Brake.Done = ctx.Done() // that of the play is closed
 	p.shards.EachOrder(p.tables.PutOrdered)

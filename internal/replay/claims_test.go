@@ -71,7 +71,7 @@ func TestProgressWithUnjudgedClaimsHidesNoFalseOne(t *testing.T) {
 	if got := s.remarksOf(resumed); !maps.Equal(got, falseClaims) {
 		t.Errorf("the remarks are %v", got)
 	}
-	if !must(newRun(job)).fits(must(Load(bytes.NewReader(s.saved(resumed))))) {
+	if !must(job.newRun()).fits(must(Load(bytes.NewReader(s.saved(resumed))))) {
 		t.Error("the next replay starts again too")
 	}
 }

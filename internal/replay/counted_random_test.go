@@ -32,7 +32,7 @@ func TestAnExtendedCountIsAtLeastThatOfOneRun(t *testing.T) {
 				h.run(h.log.size + pick[uint64](h.dice, 1, 30, 600))
 				job := h.job()
 				job.CountFrom = 1000
-				want := must(replay.RunWithin(t.Context(), job, anyCost))
+				want := must(job.WithoutRuling(t.Context(), anyCost))
 				if job.From = want.OnlySignatures(); step > 0 {
 					job.Counted = kept[len(kept)-1]
 				}
@@ -44,7 +44,7 @@ func TestAnExtendedCountIsAtLeastThatOfOneRun(t *testing.T) {
 						return read(ctx, first, count)
 					}
 				}
-				got := must(replay.RunWithin(t.Context(), job, anyCost))
+				got := must(job.WithoutRuling(t.Context(), anyCost))
 				if replay.JudgingCostOf(want).Exceeds(replay.JudgingCostOf(got)) || !sameOutcome(got, want) {
 					t.Fatalf("step %d counts %+v of %+v, and has the same outcome: %t", step, replay.JudgingCostOf(got), replay.JudgingCostOf(want), sameOutcome(got, want))
 				}

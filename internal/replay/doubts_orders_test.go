@@ -13,7 +13,7 @@ func (s *script) wantInDoubt(label string, knowsAuthority bool, room int) {
 	job, revived := s.job(s.size()), s.labels[label]
 	var authority *Ledger
 	if knowsAuthority {
-		authority = must(JudgeAuthority(s.t.Context(), job, ample))
+		authority = must(job.JudgeAuthority(s.t.Context(), ample))
 	}
 	unruled := s.run(job)
 	job.Pending = s.ruling

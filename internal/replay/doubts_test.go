@@ -38,11 +38,11 @@ func TestEveryMachineCountsTheSameCost(t *testing.T) {
 			}
 			job := h.job()
 			job.CountFrom = pick[uint64](h.dice, 0, 2500)
-			plain := must(replay.Run(t.Context(), job))
-			want := replay.CostOf(must(replay.RunWithin(t.Context(), job, anyCost)))
+			plain := must(job.Replay(t.Context()))
+			want := replay.CostOf(must(job.WithoutRuling(t.Context(), anyCost)))
 			for _, job.Shards = range []int{1, 2, 7} {
 				job.Workers = 1 + h.IntN(4)
-				got := must(replay.RunWithin(t.Context(), job, anyCost))
+				got := must(job.WithoutRuling(t.Context(), anyCost))
 				if replay.CostOf(got) != want {
 					t.Errorf("in %d shards it counts %+v, and not %+v", job.Shards, replay.CostOf(got), want)
 				}
@@ -75,8 +75,8 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 			reach := ruled.Pending.Reach()
 			unruled := h.job()
 			unruled.CountFrom = reach
-			plain, wantRuled := must(replay.Run(t.Context(), unruled)), must(replay.Run(t.Context(), ruled))
-			want := replay.CostOf(must(replay.RunWithin(t.Context(), unruled, anyCost)))
+			plain, wantRuled := must(unruled.Replay(t.Context())), must(ruled.Replay(t.Context()))
+			want := replay.CostOf(must(unruled.WithoutRuling(t.Context(), anyCost)))
 			if reach >= replay.ChunkSize && want != (replay.Cost{}) {
 				counted.Add(1)
 				if slices.ContainsFunc(h.epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > reach }) {
@@ -84,14 +84,14 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 				}
 			}
 			check := func(way string, job replay.Job) {
-				got := must(replay.RunWithin(t.Context(), job, anyCost))
+				got := must(job.WithoutRuling(t.Context(), anyCost))
 				if replay.CostOf(got) != want || !sameOutcome(got, plain) {
 					t.Errorf("%s it counts %+v of %+v, and has the plain result: %t", way, replay.CostOf(got), want, sameOutcome(got, plain))
 				}
 			}
 			beside := func(way string, job replay.Job) (forked bool) {
 				job.Second, job.Workers = &anyCost, 1+h.IntN(4)
-				got := must(replay.Run(t.Context(), job))
+				got := must(job.Replay(t.Context()))
 				if !sameOutcome(got, wantRuled) {
 					t.Errorf("%s the second replay changes the first", way)
 				}
@@ -130,13 +130,13 @@ func TestEveryWayToARulingsStartCountsTheSameCost(t *testing.T) {
 				job.Shards, ruled.Shards, ruled.Second = 3, 2, &anyCost
 				job.Fleet = workertest.Strict(t, 2)
 				ruled.Fleet = job.Fleet
-				first := must(replay.Run(t.Context(), ruled))
+				first := must(ruled.Replay(t.Context()))
 				if !sameOutcome(first, wantRuled) {
 					t.Error("workers that stop at the ruling's start give another result")
 				}
-				job.From, job.Other = first.OnlySignatures(), first.TakeRulingStart()
-				if job.Other != nil {
-					job.NewReader = readingOnlyFrom(job.Other.Size, job.NewReader)
+				job.From, job.Fallback = first.OnlySignatures(), first.TakeRulingStart()
+				if job.Fallback != nil {
+					job.NewReader = readingOnlyFrom(job.Fallback.Size, job.NewReader)
 				}
 				check("counted by workers", job)
 			}
@@ -183,12 +183,12 @@ func TestNoChangeFaresOtherwiseUnlessItIsSettledOrInDoubt(t *testing.T) {
 			t.Parallel()
 			h := shortHistory(seed)
 			job := h.job()
-			unruled := must(replay.Run(t.Context(), job))
+			unruled := must(job.Replay(t.Context()))
 			job.From = unruled.OnlySignatures()
-			authority := must(replay.JudgeAuthority(t.Context(), job, anyCost))
+			authority := must(job.JudgeAuthority(t.Context(), anyCost))
 			for range 4 {
 				job.Pending = h.ruling()
-				ruled := must(replay.Run(t.Context(), job))
+				ruled := must(job.Replay(t.Context()))
 				checkDoubts(t, h, job, ruled, unruled, nil, 0)
 				for _, room := range []int{0, 10, 1 << 20} {
 					checkDoubts(t, h, job, ruled, unruled, authority, room)

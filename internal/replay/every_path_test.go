@@ -95,7 +95,7 @@ func compareEveryPath(t *testing.T, h *history, version uint64) {
 	job := underVersion(t, h.job(), version)
 	want := replayPlainly(h.log, job)
 	// The plain replay links verdicts as the newest rules do, so those are taken from the first fast one.
-	fast := must(replay.Run(t.Context(), job)).Quarantine
+	fast := must(job.Replay(t.Context())).Quarantine
 	for i := range min(len(fast), len(want.verdicts)) {
 		if job.Rules < newestVersion {
 			want.verdicts[i].Class, want.verdicts[i].ReliedOn = fast[i].Class, fast[i].ReliedOn
@@ -118,7 +118,7 @@ func compareEveryPath(t *testing.T, h *history, version uint64) {
 // compareResumed goes on from the progress that a replay of so many entries has saved.
 func compareResumed(t *testing.T, job replay.Job, size uint64, want outcome) {
 	var saved bytes.Buffer
-	if err := must(replay.Run(t.Context(), job.EndingAt(size))).Save(&saved); err != nil {
+	if err := must(job.EndingAt(size).Replay(t.Context())).Save(&saved); err != nil {
 		t.Fatal(err)
 	}
 	resumed := job
@@ -142,7 +142,7 @@ func underVersion(t *testing.T, job replay.Job, version uint64) replay.Job {
 		if e.IsRecovery() {
 			then := job
 			then.Size, then.Epochs = e.Index, job.Epochs[:i+1]
-			job.Earlier = must(replay.Run(t.Context(), then)).Quarantine
+			job.Earlier = must(then.Replay(t.Context())).Quarantine
 		}
 	}
 	return job
@@ -175,7 +175,7 @@ func compareFollower(t *testing.T, h *history, job replay.Job) {
 	at := replay.Start{State: state.Empty()}
 	for at.Size < end {
 		endAt(min(end, h.nextChange(at.Size)+1+h.Uint64N(200)))
-		got := must(replay.RunAfter(t.Context(), job, at))
+		got := must(job.ReplayAfter(t.Context(), at))
 		if got.FalseSeals.Count > 0 {
 			t.Fatalf("a follower calls true seals false: %+v", got.FalseSeals)
 		}

@@ -185,7 +185,7 @@ func (p *pipeline) completeRemotely(ctx context.Context, played error, final *st
 		return nil, err
 	}
 	if result.cost = brake.Spent(); p.allowance != nil {
-		result.count = &count{from: p.CountFrom, titleStarts: final.TitleStarts, largestUncut: brake.LargestCut()}
+		result.count = &count{from: p.countFrom, titleStarts: final.TitleStarts, largestUncut: brake.LargestCut()}
 	}
 	if errors.Is(brake.Err(), ErrTooWide) { // the verdicts are complete
 		return result, nil
@@ -205,7 +205,7 @@ func (r *run) canSpreadUpTo(base *Result, size uint64) bool {
 // spreadUpTo is spread for the entries up to size, which the draft ruling does not reach.
 func (r *run) spreadUpTo(ctx context.Context, base *Result, size uint64) (*Result, error) {
 	first := *r
-	first.Job = r.EndingAt(size)
+	first.Log = r.EndingAt(size)
 	first.Pending, first.Second, first.KeepWaypoint, first.Building = rules.Ruling{}, nil, nil, nil
 	if r.From != nil {
 		first.From = r.From.signaturesUpTo(size)
@@ -237,11 +237,11 @@ func (r *run) spreadAroundFork(ctx context.Context, base *Result) (*Result, erro
 
 // takeScans returns the scans of the entries after base, if the run is the one without their ruling, or else nil.
 func (r *run) takeScans(base *Result) *keptScans {
-	if r.Other == nil || r.Other.scans == nil || r.Other.Size != base.Size {
+	if r.Fallback == nil || r.Fallback.scans == nil || r.Fallback.Size != base.Size {
 		return nil
 	}
-	kept := r.Other.scans
-	r.Other.scans = nil
+	kept := r.Fallback.scans
+	r.Fallback.scans = nil
 	unruled := slices.Clone(kept.plan.Ruled)
 	unruled[len(unruled)-1].Ruling = rules.Ruling{}
 	if !reflect.DeepEqual(unruled, r.ruled) {
@@ -251,7 +251,7 @@ func (r *run) takeScans(base *Result) *keptScans {
 }
 
 // TakeRulingStart returns, once, the result up to the chunk in which the draft ruling begins, if
-// a fleet left that in place of a Fork. As a Job.Other it spares RunWithin the entries before, and the scan of the rest.
+// a fleet left that in place of a Fork. As a Prior.Fallback it spares WithoutRuling the entries before, and the scan of the rest.
 func (r *Result) TakeRulingStart() *Result {
 	start := r.rulingStart
 	r.rulingStart = nil

@@ -45,7 +45,7 @@ func TestAnEntryThatTurnsUpIsNeverTakenAsChecked(t *testing.T) {
 		t.Errorf("it went without %v", got)
 	}
 	s.log[bad] = forgery
-	if _, err := Run(t.Context(), job); !errors.Is(err, ErrFilled) {
+	if _, err := job.Replay(t.Context()); !errors.Is(err, ErrFilled) {
 		t.Errorf("with the forgery back: %v", err)
 	}
 }
@@ -86,5 +86,5 @@ func TestSealsAreCheckedWithoutForgeriesOnceBadSignaturesAreForgotten(t *testing
 	job := s.job(s.size())
 	job.From = s.run(job)
 	job.From.noteBad(make([]BadSignature, maxBad))
-	s.check(must(job.stateAt(t.Context(), s.size(), s.run(s.job(s.labels["bad"])))))
+	s.check(must(SealOptions{Signatures: job.From, Before: s.run(s.job(s.labels["bad"]))}.stateAt(t.Context(), job.Log, s.size(), counting{})))
 }

@@ -64,7 +64,7 @@ func TestMoreCoresHoldNoMoreOfAnIntrudersLargeChunks(t *testing.T) {
 				l.taken.Store(0)
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
-				go must(newRun(job)).bulk(ctx, nothingYet()) //nolint:errcheck // it is canceled
+				go must(job.newRun()).bulk(ctx, nothingYet()) //nolint:errcheck // it is canceled
 				synctest.Wait()
 				if held := l.taken.Load() * chunkBytes; held > mostHeld {
 					t.Errorf("%d cores hold %d MiB of entries (as stored: %t)", cores, held>>20, stored)

@@ -72,7 +72,7 @@ func TestAStateForLookupsNeedsNoDisk(t *testing.T) {
 	job.Shards, job.Scratch = 1, filepath.Join(t.TempDir(), "absent")
 	job.From = s.run(job)
 	for _, job.ForLookups = range []bool{false, true} {
-		if _, err := Run(t.Context(), InRoom(job, 1)); (err == nil) != job.ForLookups {
+		if _, err := InRoom(job, 1).Replay(t.Context()); (err == nil) != job.ForLookups {
 			t.Errorf("for lookups: %t; it ends with %v", job.ForLookups, err)
 		}
 	}

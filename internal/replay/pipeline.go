@@ -46,7 +46,7 @@ func (r *run) newPlan(shards int) *stage.Plan {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil || r.onlyAuthority || r.allowance != nil && !r.loadsAtCount // the last is a state for a check of seals
 	plan.OnlyAuthority = r.onlyAuthority
-	plan.Brake = &stage.Brake{Allowance: r.allowance, From: r.CountFrom}
+	plan.Brake = &stage.Brake{Allowance: r.allowance, From: r.countFrom}
 	return plan.Prepare()
 }
 

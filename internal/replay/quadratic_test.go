@@ -73,12 +73,12 @@ func TestTheTablesLeaveSealsToTheTrieBeforeTheyHoldManyLargeWrites(t *testing.T)
 	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
 	job := InRoom(s.job(s.size()), 1<<20)
 	job.Shards = 2
-	check := job.sealsAfter(must(job.stateAt(t.Context(), 0, nil)), 0, 0)
+	check := job.checkFromStart(t.Context())
 	check.sealsInBulk = true
-	if reached := must(Run(t.Context(), check)).Size; reached != 0 {
+	if reached := must(check.play(t.Context())).Size; reached != 0 {
 		t.Errorf("the tables went on up to entry %d", reached)
 	}
-	if got, last := must(CheckSeals(t.Context(), job, 0, nil)).False, s.size()-1; got != (FalseSeals{last, last, 1}) {
+	if got, last := must(job.CheckSealsFrom(t.Context(), 0)).False, s.size()-1; got != (FalseSeals{last, last, 1}) {
 		t.Errorf("it finds %+v, and only entry %d is false", got, last)
 	}
 }

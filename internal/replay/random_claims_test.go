@@ -96,7 +96,7 @@ func TestEveryReplayJudgesAClaimByTheFactsOfItsTime(t *testing.T) {
 			job := h.job()
 			job.Size -= uint64(h.IntN(100))
 			var saved bytes.Buffer
-			if err := must(replay.Run(t.Context(), job)).Save(&saved); err != nil {
+			if err := must(job.Replay(t.Context())).Save(&saved); err != nil {
 				t.Fatal(err)
 			}
 			earlier = append(earlier, must(replay.Load(&saved)))

@@ -255,5 +255,5 @@ func (h *history) ruling() (r rules.Ruling) {
 
 // job replays all of the history so far.
 func (h *history) job() replay.Job {
-	return replay.Job{Size: h.log.size, Epochs: slices.Clone(h.epochs), Earlier: h.earlier, NewReader: h.log.newReader}
+	return replay.Job{Log: replay.Log{Size: h.log.size, Epochs: slices.Clone(h.epochs), NewReader: h.log.newReader}, Earlier: h.earlier}
 }

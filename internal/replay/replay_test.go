@@ -19,18 +19,18 @@ import (
 
 // job replays the first size entries, with the epochs that begin among them.
 func (s *script) job(size uint64) Job {
-	return Job{
+	return Job{Log: Log{
 		Size:   size,
 		Epochs: slices.DeleteFunc(slices.Clone(s.epochs), func(e rules.Epoch) bool { return e.Index >= size }),
 		NewReader: func() Reader {
 			return func(_ context.Context, first, count uint64) ([][]byte, error) { return s.log[first : first+count], nil }
 		},
-	}
+	}}
 }
 
 func (s *script) run(job Job) *Result {
 	s.t.Helper()
-	r, err := Run(s.t.Context(), job)
+	r, err := job.Replay(s.t.Context())
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -230,7 +230,7 @@ func TestEverySealIsCheckedInAnyShards(t *testing.T) {
 	}
 	job := s.job(s.size())
 	for job.Shards = range 9 {
-		if got := must(CheckSeals(t.Context(), job, 0, nil)).False; got != want {
+		if got := must(job.CheckSealsFrom(t.Context(), 0)).False; got != want {
 			t.Errorf("in %d shards: got %+v, want %+v", job.Shards, got, want)
 		}
 	}
@@ -257,7 +257,7 @@ func TestAFailedReadEndsTheRun(t *testing.T) {
 			return s.log[first : first+count], nil
 		}
 	}
-	if _, err := Run(t.Context(), job); !errors.Is(err, broken) {
+	if _, err := job.Replay(t.Context()); !errors.Is(err, broken) {
 		t.Fatalf("got %v", err)
 	}
 }

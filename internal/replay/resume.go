@@ -13,7 +13,7 @@ import (
 // A saved result may be built on only if nothing has changed that shaped it. A later
 // ruling that reaches back into its entries would have given other verdicts.
 
-// ErrFilled is the error of a replay that meets an entry which its Job.From went without.
+// ErrFilled is the error of a replay that meets an entry which its Prior.From went without.
 var ErrFilled = errors.New("a source has entries that it lacked when the log was read before")
 
 // refuseFilled stops a chunk with entries that the scan took as checked, and that no replay has seen.

@@ -33,7 +33,7 @@ func TestProgressThatDroppedActionsToReviewIsNotBuiltOn(t *testing.T) {
 	for dropped := range 3 {
 		job := s.job(s.size())
 		job.From = must(Load(bytes.NewReader(s.savedV4(old, slices.Collect(old.Review())[dropped:]))))
-		if must(newRun(job)).fits(job.From) {
+		if must(job.newRun()).fits(job.From) {
 			t.Errorf("progress that dropped %d is built on", dropped)
 		}
 		if !bytes.Equal(s.saved(s.run(job)), want) {

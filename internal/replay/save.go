@@ -123,10 +123,10 @@ func openState(from io.Reader, ahead int, reference io.ReaderAt) (*state.State, 
 // Load reads what Save wrote. It notices damage, but trusts the writer.
 func Load(in io.Reader) (*Result, error) { return LoadInto(in, "") }
 
-// LoadInto is Load, with a directory like Job.Scratch, which has any reference file that the state needs.
+// LoadInto is Load, with a directory like Machine.Scratch, which has any reference file that the state needs.
 func LoadInto(in io.Reader, scratch string) (*Result, error) { return loadSaved(in, scratch, true) }
 
-// LoadWithoutState is LoadInto for a Job.From that is to spare only the checks of signatures.
+// LoadWithoutState is LoadInto for a Prior.From that is to spare only the checks of signatures.
 func LoadWithoutState(in io.Reader, scratch string) (*Result, error) {
 	return loadSaved(in, scratch, false)
 }

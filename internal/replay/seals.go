@@ -38,131 +38,145 @@ type CheckedSeals struct {
 
 // costlyChunk is the most bytes of the state that the seals of one chunk should take to work out: a second or two, and ten
 // times those of an import's chunk. Each seal after a write hashes all of that bucket, which can be of any size.
-func (job *Job) costlyChunk() int64 { return cmp.Or(job.chunkWork, 1<<30) }
+func (m Machine) costlyChunk() int64 { return cmp.Or(m.chunkWork, 1<<30) }
 
-// CheckSeals checks the seals from entry first up to job.Size. No recovery in
-// job.Epochs may begin after first, since replicas knew nothing of its ruling. It ends early
-// only as Job.LeavesCostlySeals says.
-//
-// Of the job it uses Size, Epochs, Certified, Scratch, Stored, NewReader, Workers, Fleet, Waypoints and
-// Progress. Its From, which may be of any size, spares checking signatures again.
-// before, which may be nil, spares most of a replay if it is a result up to at most first.
-func CheckSeals(ctx context.Context, job Job, first uint64, before *Result) (CheckedSeals, error) {
+// SealOptions are those of a check of seals.
+type SealOptions struct {
+	// First is the first entry to check. No recovery in the log's epochs may begin
+	// after it, since replicas knew nothing of that recovery's ruling.
+	First uint64
+	// LeavesCostly ends the check in a chunk whose seals take too long. Otherwise only a false seal ends it there.
+	LeavesCostly bool
+	// Progress, if set, is told how many entries after First are done.
+	Progress func(done uint64)
+
+	// Signatures, if set, is a result of any size, which spares checking its signatures again.
+	Signatures *Result
+	// Before and Waypoints, if set, spare most of a replay if one of them is a result up to at most First.
+	Before    *Result
+	Waypoints Waypoints
+}
+
+// sealing is the part of a job that is only for a check of seals.
+type sealing struct {
+	// onlySeals, if set, knows the bad signatures, and says that nothing of the
+	// result but its FalseSeals will be used.
+	onlySeals *Result
+	// sealsFrom, if it is past From, is the first index at which seals are compared.
+	sealsFrom uint64
+	// sealsInBulk lets the job check them in tables, which may stop short of its Size.
+	sealsInBulk bool
+	// leavesCostlySeals is as SealOptions.LeavesCostly.
+	leavesCostlySeals bool
+}
+
+// CheckSeals checks the seals from o.First to the end of the log. It ends early only as o.LeavesCostly says.
+func CheckSeals(ctx context.Context, log Log, o SealOptions) (CheckedSeals, error) {
 	var found FalseSeals
-	start := first
+	first := o.First
 	// Where the tables give up, the trie takes over, which holds only one change's writes at a time.
 	// Each of its turns is twice as long as the last, since going back costs a load of the tables.
-	inBulk, turn := true, max(ChunkSize, job.Size/256)
-	for ; first < job.Size; inBulk = !inBulk {
-		base, err := job.stateAt(ctx, first, before)
+	inBulk, turn := true, max(ChunkSize, log.Size/256)
+	for ; first < log.Size; inBulk = !inBulk {
+		base, err := o.stateAt(ctx, log, first, counting{})
 		if err != nil {
 			return CheckedSeals{}, err
 		}
-		end := job.Size
+		end := log.Size
 		if !inBulk {
 			end, turn = min(end, first+turn), 2*turn
 		}
-		check := job.EndingAt(end).sealsAfter(base, first, start)
-		check.sealsInBulk, check.LeavesCostlySeals = inBulk, job.LeavesCostlySeals || found.Count > 0
+		check := o.sealsAfter(log.EndingAt(end), base, first)
+		check.sealsInBulk, check.leavesCostlySeals = inBulk, o.LeavesCostly || found.Count > 0
 		onTrie := !check.checksSealsInBulk(base)
-		if onTrie && check.LeavesCostlySeals { // a single change can also make a state of any size
+		if onTrie && check.leavesCostlySeals { // a single change can also make a state of any size
 			check.allowance = &Cost{Reads: math.MaxInt64, Bytes: allowedHeap() / 5}
 		}
-		result, err := Run(ctx, check)
+		result, err := check.play(ctx)
 		if err != nil {
 			return CheckedSeals{}, err
 		}
 		found.Join(result.FalseSeals)
-		before, first = base, max(first, result.Size)
+		o.Before, first = base, max(first, result.Size)
 		if onTrie && first < end {
 			break
 		}
 	}
-	return CheckedSeals{rules.Stretch{First: start, End: first}, found}, nil
+	return CheckedSeals{rules.Stretch{First: o.First, End: first}, found}, nil
 }
 
-// CheckSealsWithin is CheckSeals for entries that may cost too much to apply. It returns the index up to
-// which the seals were checked, which is less than job.Size if the allowance ran out.
+// CheckSealsWithin is CheckSeals for entries that may cost too much to apply. It also ends early if the allowance runs out.
 //
-// The entries from job.CountFrom up to first have an allowance of their own, as in RunWithin. If those after pass theirs
-// in the tables, the trie goes on from that chunk, on one core: it can stop at the very change that costs too much.
-// job.CountFrom is at most first.
-func CheckSealsWithin(ctx context.Context, job Job, first uint64, before *Result, allowance Cost) (FalseSeals, uint64, error) {
+// The entries from countFrom, which is at most o.First, up to o.First have an allowance of their own, as in WithoutRuling. If those
+// after pass theirs in the tables, the trie goes on from that chunk, on one core: it can stop at the very change that costs too much.
+func CheckSealsWithin(ctx context.Context, log Log, o SealOptions, countFrom uint64, allowance Cost) (CheckedSeals, error) {
 	var found FalseSeals
-	start := first
-	for inBulk := true; ; {
-		base, err := job.stateWithin(ctx, first, before, allowance)
+	for first, inBulk := o.First, true; ; {
+		base, err := o.stateWithin(ctx, log, first, countFrom, allowance)
 		if err != nil {
-			return FalseSeals{}, start, err
+			return CheckedSeals{}, err
 		}
-		check := job.sealsAfter(base, first, start)
-		check.allowance, check.sealsInBulk, check.LeavesCostlySeals = &allowance, inBulk, job.LeavesCostlySeals || found.Count > 0
+		check := o.sealsAfter(log, base, first)
+		check.allowance, check.sealsInBulk, check.leavesCostlySeals = &allowance, inBulk, o.LeavesCostly || found.Count > 0
 		onTrie := !check.checksSealsInBulk(base)
 		if onTrie {
 			check.Workers = 1
 		}
-		result, err := Run(ctx, check)
+		result, err := check.play(ctx)
 		if err != nil {
-			return FalseSeals{}, start, err
+			return CheckedSeals{}, err
 		}
 		found.Join(result.FalseSeals)
-		adoption, _ := job.nextAdoption(base)
+		adoption, _ := log.nextAdoption(base)
 		inBulk = first < adoption && result.Size == adoption // the tables stopped there, and not for the cost
-		if first = max(first, result.Size); first == job.Size || onTrie {
-			return found, first, nil
+		if first = max(first, result.Size); first == log.Size || onTrie {
+			return CheckedSeals{rules.Stretch{First: o.First, End: first}, found}, nil
 		}
 	}
 }
 
-// stateWithin is stateAt, but gives the state at job.CountFrom if the entries from there on pass the allowance.
-func (job Job) stateWithin(ctx context.Context, size uint64, known *Result, allowance Cost) (*Result, error) {
-	if job.CountFrom < size {
-		job.allowance = &Cost{Reads: allowance.Reads, Bytes: min(allowance.Bytes, mostTableBytes)}
+// stateWithin is stateAt, but gives the state at countFrom if the entries from there on pass the allowance.
+func (o SealOptions) stateWithin(ctx context.Context, log Log, size, countFrom uint64, allowance Cost) (*Result, error) {
+	count := counting{countFrom: countFrom}
+	if countFrom < size {
+		count.allowance = &Cost{Reads: allowance.Reads, Bytes: min(allowance.Bytes, mostTableBytes)}
 	}
-	base, err := job.stateAt(ctx, size, known)
+	base, err := o.stateAt(ctx, log, size, count)
 	if errors.Is(err, ErrTooWide) || err == nil && base.State == nil {
 		// The tables refuse a large step whatever the allowance, so the trie has the last word.
-		job.allowance = nil
-		return job.stateAt(ctx, job.CountFrom, known)
+		return o.stateAt(ctx, log, countFrom, counting{})
 	}
 	return base, err
 }
 
-// sealsAfter is the job that goes on from base, and checks the seals from entry first on. Its progress counts from start.
-func (job Job) sealsAfter(base *Result, first, start uint64) Job {
-	check := job.upTo(job.Size)
-	check.From, check.CheckSeals, check.onlySeals, check.sealsFrom = base, true, cmp.Or(job.From, base), first
-	check.LeavesCostlySeals, check.chunkWork = job.LeavesCostlySeals, job.chunkWork
-	check.Shards, check.pieceBytes, check.room = job.Shards, job.pieceBytes, job.room
-	if job.Progress != nil {
-		check.Progress = func(index uint64) { job.Progress(max(index, first) - start) }
+// sealsAfter is the job that goes on from base, and checks the seals from entry first on.
+func (o SealOptions) sealsAfter(log Log, base *Result, first uint64) job {
+	check := log.upTo(log.Size)
+	check.Machine, check.From, check.CheckSeals = log.Machine, base, true
+	check.sealing = sealing{onlySeals: cmp.Or(o.Signatures, base), sealsFrom: first}
+	if o.Progress != nil {
+		check.Progress = func(index uint64) { o.Progress(max(index, first) - o.First) }
 	}
 	return check
 }
 
-// EndingAt is the job for the first size entries, without the epochs that begin later.
-func (job Job) EndingAt(size uint64) Job {
-	job.Size = size
-	job.Epochs = slices.DeleteFunc(slices.Clone(job.Epochs), func(e rules.Epoch) bool { return e.Index > size })
-	return job
-}
-
 // upTo is the replay of the first size entries, as replicas then saw them.
-func (job Job) upTo(size uint64) Job {
-	return Job{Size: size, Epochs: job.EndingAt(size).Epochs, IgnoreExpiries: true, Certified: job.Certified, Scratch: job.Scratch, Stored: job.Stored, NewReader: job.NewReader, Workers: job.Workers, Fleet: job.Fleet}
+func (l Log) upTo(size uint64) job {
+	l.Rules, l.Machine = 0, Machine{Scratch: l.Scratch, Workers: l.Workers}
+	return job{Log: l.EndingAt(size), Options: Options{IgnoreExpiries: true}}
 }
 
-// stateAt replays the first size entries. It goes on from known, which may be nil, if it can.
-func (job Job) stateAt(ctx context.Context, size uint64, known *Result) (*Result, error) {
-	part := job.upTo(size)
-	part.allowance, part.CountFrom, part.storesTail = job.allowance, job.CountFrom, true
-	if job.From != nil {
-		part.From = job.From.signaturesUpTo(size)
+// stateAt replays the first size entries. It goes on from an earlier result if it can.
+func (o SealOptions) stateAt(ctx context.Context, log Log, size uint64, count counting) (*Result, error) {
+	part := log.upTo(size)
+	part.counting, part.storesTail = count, true
+	if o.Signatures != nil {
+		part.From = o.Signatures.signaturesUpTo(size)
 	}
-	if part.Waypoints = job.Waypoints; known != nil {
-		part.Waypoints = oneMoreWaypoint{job.Waypoints, known}
+	if part.Waypoints = o.Waypoints; o.Before != nil {
+		part.Waypoints = oneMoreWaypoint{o.Waypoints, o.Before}
 	}
-	return Run(ctx, part)
+	return part.play(ctx)
 }
 
 // oneMoreWaypoint adds a result to others, which may be nil.

@@ -14,11 +14,11 @@ import (
 
 // isLongForTrie reports whether so many entries after base are too many to check their seals on its trie.
 // That takes about 15 µs for each, on one core, where loading the tree of hashes takes 1 µs for each key.
-func (job *Job) isLongForTrie(entries uint64, base *Result) bool {
+func (job *job) isLongForTrie(entries uint64, base *Result) bool {
 	return job.Shards > 0 || entries > max(ChunkSize, base.Size/256)
 }
 
-func (job *Job) checksSealsInBulk(base *Result) bool {
+func (job *job) checksSealsInBulk(base *Result) bool {
 	return job.sealsInBulk && job.isLongForTrie(job.Size-base.Size, base)
 }
 

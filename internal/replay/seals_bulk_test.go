@@ -100,12 +100,12 @@ func compareSeals(t *testing.T, generate func(seed uint64) *history, count uint6
 			}
 			if fillsMemory {
 				job.CountFrom = first
-				if got, end, err := replay.CheckSealsWithin(t.Context(), job, first, nil, replay.Cost{Reads: 1 << 40, Bytes: 1 << 30}); err != nil || got != want || end < job.Size {
+				if got, end, err := job.CheckSealsWithin(t.Context(), first, replay.Cost{Reads: 1 << 40, Bytes: 1 << 30}); err != nil || got != want || end < job.Size {
 					t.Errorf("within an allowance it finds %+v up to entry %d, not %+v (%v)", got, end, want, err)
 				}
 				job = replay.InRoom(job, pick[int64](h.dice, 3000, 100_000, 1<<20))
 			}
-			if got, err := replay.CheckSeals(t.Context(), job, first, nil); err != nil || got.False != want || got.End < job.Size {
+			if got, err := job.CheckSealsFrom(t.Context(), first); err != nil || got.False != want || got.End < job.Size {
 				t.Errorf("from entry %d in %d shards it finds %+v, not %+v (%v)", first, job.Shards, got, want, err)
 			}
 			job.SealsOnTheWay, job.Certified = []rules.Stretch{{First: first, End: job.Size}}, nil
@@ -116,7 +116,7 @@ func compareSeals(t *testing.T, generate func(seed uint64) *history, count uint6
 
 // compareOnTheWay is given the false seals in the job's one stretch, and whether the replay has room to check all of that.
 func compareOnTheWay(t *testing.T, job replay.Job, spoiled []uint64, hasRoom bool) {
-	result, err := replay.Run(t.Context(), job)
+	result, err := job.Replay(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

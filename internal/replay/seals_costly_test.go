@@ -44,9 +44,9 @@ func TestCostlySealsAreCheckedOnlyWhileNoneIsFalse(t *testing.T) {
 		check := func(leaves bool) CheckedSeals {
 			job := WithChunkWork(s.job(s.size()), 10_000)
 			job.LeavesCostlySeals = leaves
-			onTrie := must(CheckSeals(t.Context(), job, 0, nil))
+			onTrie := must(job.CheckSealsFrom(t.Context(), 0))
 			job.Shards = 3
-			if inShards := must(CheckSeals(t.Context(), job, 0, nil)); !reflect.DeepEqual(inShards, onTrie) {
+			if inShards := must(job.CheckSealsFrom(t.Context(), 0)); !reflect.DeepEqual(inShards, onTrie) {
 				t.Errorf("of %s, shards check %+v, and the trie %+v", shape, inShards, onTrie)
 			}
 			return onTrie
@@ -72,7 +72,7 @@ func (s *script) sealWork() int64 {
 	for work := int64(1 << 12); ; work += work / 10 {
 		job := WithChunkWork(s.job(s.size()), work)
 		job.LeavesCostlySeals = true
-		if must(CheckSeals(s.t.Context(), job, 0, nil)).End == s.size() {
+		if must(job.CheckSealsFrom(s.t.Context(), 0)).End == s.size() {
 			return work
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // From there the second one is given each chunk once the first has judged it, so the log is read,
 // proven and scanned once. A scan under the ruling serves both: it only keeps more changes whole.
 
-// A Fork is the outcome of RunWithin for a job without its draft ruling, which Run found on its way.
+// A Fork is the outcome of WithoutRuling for a job without its draft ruling, which Replay found on its way.
 type Fork struct {
 	countFrom uint64
 	allowance Cost
@@ -23,7 +23,7 @@ type Fork struct {
 	result *Result
 }
 
-// TakeFork returns what Job.Second asked for, or nil, and no longer keeps its state in memory.
+// TakeFork returns what Options.Second asked for, or nil, and no longer keeps its state in memory.
 func (r *Result) TakeFork() *Fork {
 	fork := r.fork
 	r.fork = nil
@@ -104,7 +104,8 @@ func (p *pipeline) fork(ctx context.Context, size uint64, startSecond func(from 
 // withoutRuling is the run of the second replay.
 func (p *pipeline) withoutRuling() *run {
 	r := *p.run
-	r.Job = Job{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Scratch: p.Scratch, Workers: p.Workers, CountFrom: p.Pending.Reach()}.within(*p.Second)
+	log := Log{Size: p.Size, Epochs: p.Epochs, Rules: p.Rules, Machine: Machine{Scratch: p.Scratch, Workers: p.Workers}}
+	r.job = UnruledOptions{Allowance: *p.Second, CountFrom: p.Pending.Reach()}.job(log)
 	r.ruled = r.withDraft()
 	return &r
 }
@@ -129,7 +130,7 @@ func (p *pipeline) startSecond(ctx context.Context, base *Result) *secondReplay 
 		s.end()
 		result, err := second.completeTables(ctx, played)
 		if err == nil || errors.Is(err, ErrTooWide) {
-			s.fork = &Fork{countFrom: r.CountFrom, allowance: *r.allowance, result: result}
+			s.fork = &Fork{countFrom: r.countFrom, allowance: *r.allowance, result: result}
 		}
 	}()
 	return s
@@ -176,7 +177,7 @@ func (s *secondReplay) end() {
 }
 
 // weighFallen takes the first replay's skips in a chunk, before that is lent. Only the finished ledger tells
-// exactly what they leave of the allowance, so after a flood there is no Fork, and RunWithin decides.
+// exactly what they leave of the allowance, so after a flood there is no Fork, and WithoutRuling decides.
 func (s *secondReplay) weighFallen(lists [][]stage.Skip) {
 	if s == nil {
 		return

@@ -22,7 +22,7 @@ func TestLargeStatesAfterAWaypointShareItsReference(t *testing.T) {
 	var waypoint *replay.Result
 	job.Shards, job.Scratch, job.KeepWaypoint = 1, t.TempDir(), func(r *replay.Result) { waypoint = r }
 	job = replay.InRoom(job, 1<<10)
-	head, err := replay.Run(t.Context(), job)
+	head, err := job.Replay(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

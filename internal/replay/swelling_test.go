@@ -106,7 +106,7 @@ func TestProgressOfAnEarlierReleaseHidesNoSwelling(t *testing.T) {
 		if got := s.remarksOf(s.run(job)); !maps.Equal(got, swelling("new", 81, records)) {
 			t.Errorf("of %d records, the remarks are %v", records, got)
 		}
-		if must(newRun(job)).fits(job.From) {
+		if must(job.newRun()).fits(job.From) {
 			t.Errorf("of %d records, the progress is used", records)
 		}
 	}
@@ -216,7 +216,7 @@ func TestProgressThatSkippedAPathHidesNoSwellingFromAResumedReplay(t *testing.T)
 		if got := s.remarksOf(resumed); !maps.Equal(got, fresh) {
 			t.Errorf("there are %d remarks, and %q on the last record", len(got), got["new89"])
 		}
-		if !must(newRun(job)).fits(resumed) {
+		if !must(job.newRun()).fits(resumed) {
 			t.Error("the next replay starts again too")
 		}
 	}

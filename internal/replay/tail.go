@@ -83,7 +83,7 @@ var errCostlySeals = errors.New("the seals of a chunk take too long to check")
 // passesOverSeals reports whether those in the rest of the chunk are not worth their cost. Whoever makes a
 // true seal does the same work, so only false ones are cheap to log, and one of those says all that matters.
 func (t *tail) passesOverSeals() bool {
-	return t.Work()-t.workBefore > t.run.costlyChunk() && (t.found.Count > 0 || t.run.LeavesCostlySeals)
+	return t.Work()-t.workBefore > t.run.costlyChunk() && (t.found.Count > 0 || t.run.leavesCostlySeals)
 }
 
 // reach does what comes before the entry at index.

@@ -51,7 +51,7 @@ func checkWithinAllowance(t *testing.T, shards int, most uint64) {
 			var end uint64
 			var err error
 			cost := allocatedBy(func() {
-				found, end, err = CheckSealsWithin(t.Context(), job, 0, nil, Cost{Reads: 1 << 17, Bytes: 32 << 20})
+				found, end, err = job.CheckSealsWithin(t.Context(), 0, Cost{Reads: 1 << 17, Bytes: 32 << 20})
 			})
 			// Both seals are false, but the state at the second is not known.
 			early := s.labels["early"] + 1
@@ -80,7 +80,7 @@ func TestAChangeOverOthersHoldingsHidesNoFalseSeal(t *testing.T) {
 			last := s.size() - 1
 			job := s.job(s.size())
 			job.CountFrom = last - 3
-			found, end, err := CheckSealsWithin(t.Context(), job, job.CountFrom, nil, Cost{Reads: ample.Reads, Bytes: 8 << 20})
+			found, end, err := job.CheckSealsWithin(t.Context(), job.CountFrom, Cost{Reads: ample.Reads, Bytes: 8 << 20})
 			if err != nil || found != (FalseSeals{last, last, 1}) || end != s.size() {
 				t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 			}
@@ -106,7 +106,7 @@ func TestManySmallCutsByOneSaleAreCounted(t *testing.T) {
 		lines += fmt.Sprintf("a create alpha 10.0.0.0/%d remarks=%s\n", bits, strings.Repeat("x", 900))
 	}
 	s := parseScript(t, twoHolders+lines+eachAddress("a+b transfer alpha beta", 100, 2)+"pass 1")
-	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), 0, nil, Cost{Reads: ample.Reads, Bytes: 512 << 10})
+	found, end, err := s.job(s.size()).CheckSealsWithin(t.Context(), 0, Cost{Reads: ample.Reads, Bytes: 512 << 10})
 	if err != nil || found.Count > 0 || end >= s.size()-1 {
 		t.Errorf("the records grow by 1.5 MB, and it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 	}
@@ -115,7 +115,7 @@ func TestManySmallCutsByOneSaleAreCounted(t *testing.T) {
 func TestAFloodOfSmallCutsIsCounted(t *testing.T) {
 	record := "a create alpha 10.0.0.0/16 remarks=" + strings.Repeat("x", 700) + "\n"
 	s := parseScript(t, twoHolders+wholeBlock+record+eachAddress("a+b transfer alpha beta", 400, 2)+"pass 1")
-	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), 0, nil, Cost{Reads: ample.Reads, Bytes: 128 << 10})
+	found, end, err := s.job(s.size()).CheckSealsWithin(t.Context(), 0, Cost{Reads: ample.Reads, Bytes: 128 << 10})
 	if err != nil || found.Count > 0 || end >= s.size()-1 {
 		t.Errorf("the record grows by 300 kB, and it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 	}
@@ -128,7 +128,7 @@ func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testin
 	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
 	last := s.size() - 1
 	// An earlier audit has counted the first false seal.
-	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), last-1, nil, Cost{Reads: 1 << 40, Bytes: 1 << 30})
+	found, end, err := s.job(s.size()).CheckSealsWithin(t.Context(), last-1, Cost{Reads: 1 << 40, Bytes: 1 << 30})
 	if err != nil || found != (FalseSeals{last, last, 1}) || end != s.size() {
 		t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 	}
@@ -137,7 +137,7 @@ func TestAStepThatTheTablesRefuseLeavesNoSealUncheckedIfMemorySuffices(t *testin
 func TestTheStateThatASealCheckStartsFromHasAnAllowanceToo(t *testing.T) {
 	testenv.Slow(t)
 	s := parseScript(t, twoHolders+costlyOnTheTrie()["an edit of a large record over many holdings"]+"\npass 1")
-	found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), s.size()-1, nil, Cost{Reads: ample.Reads, Bytes: 32 << 20})
+	found, end, err := s.job(s.size()).CheckSealsWithin(t.Context(), s.size()-1, Cost{Reads: ample.Reads, Bytes: 32 << 20})
 	if err != nil || found.Count > 0 || end != s.size()-1 {
 		t.Errorf("it finds %+v up to entry %d of %d, and ends with %v", found, end, s.size(), err)
 	}
@@ -148,7 +148,7 @@ func TestAnAllowanceThatLastsChangesNoSeal(t *testing.T) {
 	s.log = append(s.log, entry.Seal(s.run(s.job(s.size())).State.Root()), entry.Seal(entry.Hash{1}))
 	last := s.size() - 1
 	for _, first := range []uint64{0, last - 10} {
-		found, end, err := CheckSealsWithin(t.Context(), s.job(s.size()), first, nil, ample)
+		found, end, err := s.job(s.size()).CheckSealsWithin(t.Context(), first, ample)
 		if err != nil || found != (FalseSeals{last, last, 1}) || end != s.size() {
 			t.Errorf("from %d it finds %+v up to entry %d of %d, and ends with %v", first, found, end, s.size(), err)
 		}

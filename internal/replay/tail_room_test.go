@@ -19,13 +19,13 @@ func TestSealsAreAllCheckedWhileTheStateGoesToDisk(t *testing.T) {
 	job.Shards = 2
 	runtime.GC() // until then no heap is known
 	for _, inBulk := range []bool{true, false} {
-		check := job.sealsAfter(must(job.stateAt(t.Context(), 0, nil)), 0, 0)
+		check := job.checkFromStart(t.Context())
 		check.sealsInBulk, check.Scratch = inBulk, t.TempDir()
-		if got := must(Run(t.Context(), check)); got.Size != s.size() || got.FalseSeals.Count != seals {
+		if got := must(check.play(t.Context())); got.Size != s.size() || got.FalseSeals.Count != seals {
 			t.Errorf("a check (in bulk: %t) finds %+v up to entry %d of %d", inBulk, got.FalseSeals, got.Size, s.size())
 		}
 		check.Scratch = filepath.Join(check.Scratch, "absent")
-		if _, err := Run(t.Context(), check); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := check.play(t.Context()); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("with no room and no disk, a check (in bulk: %t) ends with %v", inBulk, err)
 		}
 	}

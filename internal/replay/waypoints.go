@@ -30,8 +30,8 @@ func (r *run) base() *Result {
 	if r.From == nil || r.From.outdated {
 		return nil
 	}
-	if r.standsIn(r.Other) && r.Other.Size <= r.uncounted() {
-		return r.Other
+	if r.standsIn(r.Fallback) && r.Fallback.Size <= r.uncounted() {
+		return r.Fallback
 	}
 	if r.Waypoints == nil {
 		return nil

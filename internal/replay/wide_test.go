@@ -50,7 +50,7 @@ func TestKnownIssueVoidedWideChangesAreTriedUpToTheAllowance(t *testing.T) {
 	const sales = 200
 	s := voidedOver(t, stage.MostTried, "a+b transfer alpha beta 0.0.0.0/0")
 	unruled := s.job(s.epochs[1].Index)
-	if reads := must(RunWithin(t.Context(), unruled, ample)).cost.Reads; reads > sales*stage.MostTried/8 {
+	if reads := must(unruled.WithoutRuling(t.Context(), ample)).cost.Reads; reads > sales*stage.MostTried/8 {
 		t.Skipf("known issue: the replay without the ruling reads %d holdings for %d sales that the ruling voids", reads, sales)
 	}
 }

@@ -32,9 +32,9 @@ func TestWorkersJoinPiecesThatTwoChangesWroteAlike(t *testing.T) {
 	job := h.job()
 	compareOnWorkers(t, 2, job, replayPlainly(h.log, job))
 
-	want := must(replay.RunWithin(t.Context(), job, anyCost))
+	want := must(job.WithoutRuling(t.Context(), anyCost))
 	job.Fleet = workertest.Start(t, 2).For(nil)
-	if got := must(replay.RunWithin(t.Context(), job, anyCost)); !replay.CountedAlike(got, want) {
+	if got := must(job.WithoutRuling(t.Context(), anyCost)); !replay.CountedAlike(got, want) {
 		t.Errorf("workers count %+v, and one machine %+v", replay.CostOf(got), replay.CostOf(want))
 	}
 }
@@ -62,7 +62,7 @@ func TestWorkersGoOnFromAnEarlierState(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := shortHistory(seed)
-			earlier := must(replay.Run(t.Context(), h.job()))
+			earlier := must(h.job().Replay(t.Context()))
 			h.run(h.log.size + 1000)
 			h.calmChunks(2, 500)
 			job := h.job()
@@ -98,13 +98,13 @@ func TestWorkersGiveUpAtTheSameAllowanceAsOneMachine(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			job := shortHistory(seed).job()
-			whole := must(replay.RunWithin(t.Context(), job, anyCost))
+			whole := must(job.WithoutRuling(t.Context(), anyCost))
 			spread := job
 			spread.Shards, spread.Fleet = 1+int(seed%3), workertest.Start(t, 2).For(nil)
 			for _, cost := range []replay.Cost{replay.JudgingCostOf(whole), replay.CostOf(whole)} {
 				for _, allowance := range []replay.Cost{cost, {Reads: cost.Reads, Bytes: anyCost.Bytes}, {Reads: cost.Reads - 1, Bytes: anyCost.Bytes}, {Reads: cost.Reads, Bytes: cost.Bytes - 1}} {
-					want, wantErr := replay.RunWithin(t.Context(), job, allowance)
-					got, err := replay.RunWithin(t.Context(), spread, allowance)
+					want, wantErr := job.WithoutRuling(t.Context(), allowance)
+					got, err := spread.WithoutRuling(t.Context(), allowance)
 					if !errors.Is(err, wantErr) || err == nil && !replay.CountedAlike(got, want) {
 						t.Errorf("within %+v workers end otherwise: %v for %v", allowance, err, wantErr)
 					}

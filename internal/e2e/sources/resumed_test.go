@@ -113,9 +113,9 @@ func (r *registry) wantFreshRoots(result *audit.Result) {
 	f, log := result.Findings, slices.Clone(r.log)
 	result.Holes.Clear(log, 0)
 	read := func(_ context.Context, first, count uint64) ([][]byte, error) { return log[first : first+count], nil }
-	want := must(replay.Run(r.Context(), replay.Job{
-		Size: f.Head.Size, Epochs: r.chain.Effects(), Pending: f.Ruling, NewReader: func() replay.Reader { return read },
-	}))
+	want := must(replay.Replay(r.Context(), replay.Log{
+		Size: f.Head.Size, Epochs: r.chain.Effects(), NewReader: func() replay.Reader { return read },
+	}, replay.Options{Pending: f.Ruling}))
 	if f.HeadStateRoot != want.State.Root() || f.QuarantineRoot != want.Ledger.Root() {
 		r.Fatalf("resumed from %d and without %v, it quarantined %d changes and has state %s; a fresh replay has %d and %x",
 			f.Resumed, f.Missing, f.Quarantined, f.HeadStateRoot, want.Ledger.Len(), want.State.Root())

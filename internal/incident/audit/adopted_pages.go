@@ -22,13 +22,13 @@ type adoptedPages struct {
 
 // KeepAdoptedPages does the replay that DateCauses may need, so that a recovery can do it before its fence.
 func (r *Result) KeepAdoptedPages(ctx context.Context) {
-	if r.job.Epochs[0].Version < rules.SetsVersion && r.Replay.State.Meta().HasSets() {
+	if r.input.Epochs[0].Version < rules.SetsVersion && r.Replay.State.Meta().HasSets() {
 		r.addRouting(ctx)
 	}
 }
 
 func (r *Result) addRouting(ctx context.Context) {
-	r.Findings.AddRouting(r.Replay, r.certified, r.job.Epochs, func(u *inforce.Undoing, index uint64) ([]inforce.PagedSet, bool) {
+	r.Findings.AddRouting(r.Replay, r.certified, r.input.Epochs, func(u *inforce.Undoing, index uint64) ([]inforce.PagedSet, bool) {
 		return r.pagedAtAdoption(ctx, u, index)
 	})
 }
@@ -38,17 +38,16 @@ func (r *Result) addRouting(ctx context.Context) {
 func (r *Result) pagedAtAdoption(ctx context.Context, undoing *inforce.Undoing, index uint64) (_ []inforce.PagedSet, known bool) {
 	root, isRooted := r.Head.Tree.RootAt(index)
 	now := adoptedPages{Before: checkpoint.Tree{Size: index, Root: root}, Gaps: r.Replay.Gaps.Within(0, index), Verdicts: r.Replay.Ledger.RootBefore(index)}
-	dir := r.job.Scratch
+	dir := r.input.Scratch
 	canKeep := dir != "" && isRooted
 	var kept adoptedPages
 	if canKeep && workdir.ReadJSON(dir, workdir.AdoptedPagesFile, &kept) == nil && kept.Before == now.Before && kept.Verdicts == now.Verdicts && slices.Equal(kept.Gaps, now.Gaps) {
 		return kept.Sets, true
 	}
 	r.Log.Progress.Printf("replaying up to entry %d again, for the pages that AS sets had before version 7 of the rules", index)
-	job, log := r.job, r.Log.Again()
-	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, nil // a recovery may be done with its workers
-	job.From, job.Pending = r.Replay, r.Findings.Ruling
-	before, err := replay.BeforeAdoption(ctx, job)
+	input, log := r.input, r.Log.Again()
+	input.Stored, input.NewReader, input.Fleet = log.Stored(), log.NewWholeReader, nil // a recovery may be done with its workers
+	before, err := replay.BeforeAdoption(ctx, input, r.Findings.Ruling, replay.Prior{From: r.Replay, Waypoints: r.options.Waypoints})
 	if err != nil {
 		r.Log.Progress.Printf("the list of AS sets may be incomplete: %v", err)
 		return nil, false

@@ -67,8 +67,9 @@ type Result struct {
 	// Documents is nil if the audit was refused before its replay.
 	Documents *documents.Check
 	tokens    *documents.Tokens
-	// job is what gave Replay.
-	job       replay.Job
+	// input and options are what gave Replay.
+	input     replay.Log
+	options   replay.Options
 	saved     *saved.Progress
 	witnesses *snapshots.Set
 	// passedSeals are those that the replay checked on its way.

@@ -45,11 +45,11 @@ func (r *Result) ExcuseLaterErasures(ctx context.Context, chain *trust.Chain) {
 
 // LaterErasures replays on from this audit, to find the erasures after its head. chain must end with the epoch that now takes writes.
 func (r *Result) LaterErasures(ctx context.Context, chain *trust.Chain) documents.LaterErasures {
-	job := replay.Job{Scratch: r.job.Scratch, Workers: r.job.Workers}
+	var from *replay.Result
 	if r.Replay != nil && r.Replay.State != nil { // a recovery frees the state once it has a seed
-		job.From = r.Replay
+		from = r.Replay
 	}
-	return r.Documents.LaterErasures(ctx, chain, r.Findings, job)
+	return r.Documents.LaterErasures(ctx, chain, r.Findings, r.input.Machine, from)
 }
 
 // ReopenDocuments takes up the documents of the findings that a recovery wrote in dir, with their sources and any more.

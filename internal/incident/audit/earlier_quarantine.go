@@ -18,25 +18,18 @@ import (
 // earlierQuarantine is Copies.Quarantine for an audit, which is refused without it.
 func (a *Auditor) earlierQuarantine(ctx context.Context, s *settle.Standing, records []*trust.Record, adopted entry.Hash) (*verdict.Store, error) {
 	read := provenlog.NewLog(s.Head.Tree, provenlog.Lost(records...))
-	job := replay.Job{
-		IgnoreExpiries: true,
-		Stored:         read.Stored(),
-		Fleet:          a.Pool.For(read),
-		NewReader:      read.NewReader,
-		Scratch:        a.Dir,
-		Workers:        a.Workers,
-	}
+	log := replay.Log{Stored: read.Stored(), NewReader: read.NewReader, Fleet: a.Pool.For(read), Machine: a.machine()}
 	chain := a.Chain.Records(0)
 	if !adopted.IsZero() && provenlog.LastRecovery(chain) < 0 {
 		return nil, errors.New(`the ruling has "adopt_quarantine", but this registry has had no recovery: take that key out`)
 	}
 	// Once a quorum has signed, the list that it adopted stands, whatever turns up later.
 	if last := records[len(records)-1]; !adopted.IsZero() && (last.Epoch == a.Chain.Current().Number || a.Chain.Current().Config.Approved(last) != nil) {
-		if err := checkAdoption(ctx, s.Copies, chain, adopted, job); err != nil {
+		if err := checkAdoption(ctx, s.Copies, chain, adopted, log); err != nil {
 			return nil, err
 		}
 	}
-	list, err := s.Copies.Quarantine(ctx, chain, adopted, job)
+	list, err := s.Copies.Quarantine(ctx, chain, adopted, log)
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return nil, refuseLostQuarantine(lost, provenlog.SpansOf(read.NewHoles()), s.Copies.Unread())
 	}
@@ -45,8 +38,8 @@ func (a *Auditor) earlierQuarantine(ctx context.Context, s *settle.Standing, rec
 
 // checkAdoption lets a ruling adopt only what the log gives now, and only for a list that is
 // lost. Anyone can store a list under its own root, so that a source holds it proves nothing.
-func checkAdoption(ctx context.Context, copies *provenlog.Copies, chain []*trust.Record, adopted entry.Hash, job replay.Job) error {
-	_, err := copies.Quarantine(ctx, chain, entry.Hash{}, job)
+func checkAdoption(ctx context.Context, copies *provenlog.Copies, chain []*trust.Record, adopted entry.Hash, log replay.Log) error {
+	_, err := copies.Quarantine(ctx, chain, entry.Hash{}, log)
 	lost, isLost := errors.AsType[*provenlog.LostQuarantine](err)
 	switch {
 	case err == nil:

@@ -122,28 +122,28 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 		then := cmp.Or(earlier, new(saved.Progress))
 		f.Unwitnessed, f.MoreUnwitnessed, found = sources.Unwitnessed(ctx, s.Copies, a.Chain, tree, agreed(), then.Unwitnessed, then.Tree.Size)
 	})
-	job := replay.Job{Size: tree.Size(), Epochs: a.Chain.Effects(), Pending: f.Ruling, Certified: certified, Scratch: a.Dir}
-	job.SeenBy = seen
+	r.input = replay.Log{Size: tree.Size(), Epochs: a.Chain.Effects(), Certified: certified, Machine: a.machine()}
+	options := replay.Options{Pending: f.Ruling, SeenBy: seen}
 	if drafted != nil {
-		job.Rules = uint64(drafted.Config.Rules)
+		r.input.Rules = uint64(drafted.Config.Rules)
 	}
 	defer kept.Wait()
-	job.Waypoints = kept
+	options.Waypoints = kept
 	if keepWaypoints {
 		kept.AdoptProgress()
-		job.KeepWaypoint = kept.Keep
+		options.KeepWaypoint = kept.Keep
 		notes := mentions.NewWriter(a.Dir, read.WholeHash, earlier == nil)
-		job.Scanned = notes.Add
+		options.Scanned = notes.Add
 		defer a.warnOfNotes(notes)
 		if a.checksAllSeals() {
-			job.SealsOnTheWay = (&seals.Check{Chain: a.Chain, Findings: f, Job: job, Entries: read, Dir: a.Dir}).Unchecked()
+			options.SealsOnTheWay = (&seals.Check{Chain: a.Chain, Findings: f, Input: r.input, Pending: f.Ruling, Entries: read, Dir: a.Dir}).Unchecked()
 		}
 	}
 	// The replay without the ruling is the same for every ruling of one reach.
 	if earlier == nil || counted == nil || counted() == nil || counted().Size < earlier.Tree.Size {
-		job.Second = new(ruling.Allowance(a.Allowance, job.Size))
+		options.Second = new(ruling.Allowance(a.Allowance, r.input.Size))
 	}
-	if err := a.replay(ctx, job, r, earlier, read, docs); err != nil {
+	if err := a.replay(ctx, options, r, earlier, read, docs); err != nil {
 		return nil, err
 	}
 	sealed := a.sealsOf(r)
@@ -152,7 +152,7 @@ func (a *Auditor) examine(ctx context.Context, s *settle.Standing, drafted *trus
 	hearing := &ruling.Hearing{
 		ForRecord: a.Purpose == BeforeFence || a.Purpose == ForRecovery, TrueUntil: sealed.TrueUntil,
 		Chain: a.Chain, Draft: a.Draft, Irregular: a.Irregular, Findings: f, Witnesses: r.witnesses,
-		Job: r.job, Entries: read, Replay: r.Replay, Allowance: a.Allowance, Dir: a.Dir, Pool: a.Pool, Log: a.Log,
+		Input: r.input, Options: r.options, Entries: read, Replay: r.Replay, Allowance: a.Allowance, Dir: a.Dir, Pool: a.Pool, Log: a.Log,
 	}
 	a.recallHearing(hearing, earlier, counted)
 	undecided, err := hearing.Decide(ctx, drafted != nil)
@@ -196,7 +196,7 @@ func (a *Auditor) checksAllSeals() bool {
 // sealsOf returns the check of a replayed head's seals.
 func (a *Auditor) sealsOf(r *Result) *seals.Check {
 	return &seals.Check{
-		Chain: a.Chain, Findings: r.Findings, Job: r.job, Replay: r.Replay, Entries: r.Log, Copies: r.Copies, Holes: r.Holes,
+		Chain: a.Chain, Findings: r.Findings, Input: r.input, Pending: r.options.Pending, Prior: r.options.Prior, Replay: r.Replay, Entries: r.Log, Copies: r.Copies, Holes: r.Holes,
 		Passed: r.passedSeals, Hurried: !a.checksAllSeals(), OnlyRecalled: a.Purpose == ForRecovery || a.Purpose.isQuick(), Pool: a.Pool,
 		Scan: a.Scan, Overdue: a.sealsOverdue || a.Purpose == ForOldSeals, Allowance: a.Allowance, Dir: a.Dir, Log: a.Log,
 	}
@@ -224,16 +224,15 @@ func (a *Auditor) refuseReplayed(r *Result, drafted *trust.Record) *findings.Ref
 		ruling.RefuseUndoneExceptions(a.Chain.Effects(), r.Findings, r.certified), ruling.RefuseUnexceptedPages(r.Findings))
 }
 
-func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {
-	job.Stored = read.Stored()
-	job.NewReader = read.NewReader
-	job.Documents = docs.Chunk
-	job.Workers = a.Workers
-	job.Building = a.Building
+func (a *Auditor) replay(ctx context.Context, options replay.Options, r *Result, earlier *saved.Progress, read *provenlog.Log, docs *documents.Check) (err error) {
+	r.input.Stored = read.Stored()
+	r.input.NewReader = read.NewReader
+	options.Documents = docs.Chunk
+	options.Building = a.Building
 	if earlier != nil {
-		job.From, r.Findings.Resumed = cmp.Or(earlier.Undecided, earlier.Replay), earlier.Tree.Size
+		options.From, r.Findings.Resumed = cmp.Or(earlier.Undecided, earlier.Replay), earlier.Tree.Size
 		// After a recovery the draft is gone because it was made final, and the sources are new.
-		r.Findings.Trial = a.isTrial(earlier) && earlier.Replay.Opened == len(job.Epochs)
+		r.Findings.Trial = a.isTrial(earlier) && earlier.Replay.Opened == len(r.input.Epochs)
 		docs.Recall(earlier.Named)
 		// What a source held then says nothing of what it holds now. Only a monitor's turns,
 		// and the quick audits that try out a ruling, go by it.
@@ -244,13 +243,13 @@ func (a *Auditor) replay(ctx context.Context, job replay.Job, r *Result, earlier
 		}
 		a.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
 	}
-	job.Fleet = a.Pool.For(read)
+	r.input.Fleet = a.Pool.For(read)
 	read.ProveElsewhere = func(ctx context.Context, chunks []uint64) { a.Pool.Prove(ctx, read, chunks) }
-	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, job.Pending.Reach()))
-	job.Progress = meter.Set
-	r.job = job
-	r.job.KeepWaypoint, r.job.Scanned, r.job.Second = nil, nil, nil // they are for this replay alone
-	r.Replay, err = replay.Run(ctx, job)
+	meter := a.replayMeter(ctx, read, min(r.Findings.Resumed, options.Pending.Reach()))
+	options.Progress = meter.Set
+	r.options = options
+	r.options.KeepWaypoint, r.options.Scanned, r.options.Second = nil, nil, nil // they are for this replay alone
+	r.Replay, err = replay.Replay(ctx, r.input, options)
 	meter.Stop()
 	if errors.Is(err, replay.ErrFilled) {
 		return errOtherHoles

@@ -31,7 +31,7 @@ type Setup struct {
 	Dir    string
 	Client *cosign.Client
 	Log    *progress.Log
-	// Workers is as in replay.Job. Pool, if set, lends other machines' cores.
+	// Workers is as in replay.Machine. Pool, if set, lends other machines' cores.
 	Workers int
 	Pool    *worker.Pool
 	// Allowance, unless nil, replaces that of a replay without the ruling.
@@ -42,6 +42,8 @@ type Setup struct {
 func (s *Setup) Search() *settle.Search {
 	return &settle.Search{Chain: s.Chain, Sources: s.Sources, CutAt: s.CutAt, Dir: s.Dir, Client: s.Client, Log: s.Log}
 }
+
+func (s *Setup) machine() replay.Machine { return replay.Machine{Scratch: s.Dir, Workers: s.Workers} }
 
 // A Request is what one audit is for, and what its caller knows already.
 type Request struct {
@@ -61,7 +63,7 @@ type Request struct {
 	Progress func() (*saved.Progress, error)
 	// Fingerprints, if set, speed up the second proof of a chunk that an audit with the same has read.
 	Fingerprints *stored.Fingerprints
-	// Building is as in replay.Job.
+	// Building is as in replay.Observers.
 	Building func(*state.Preview)
 	// Report, if set, writes the final findings in another form, while Run writes its own files.
 	Report func(dir string, f *findings.Findings) error

@@ -161,7 +161,7 @@ func (d *Check) Resume(earlier findings.Documents, tally Tally, size uint64) {
 	}
 }
 
-// Chunk is replay.Job.Documents.
+// Chunk is replay.Observers.Documents.
 func (d *Check) Chunk(first uint64, needed []replay.Document) {
 	n := first / segment.Size
 	d.mu.Lock()

@@ -30,8 +30,8 @@ type LaterErasures struct {
 }
 
 // LaterErasures needs a chain that ends with the epoch that now takes writes.
-// job has only what a replay of the later entries may go on from, and its scratch and workers.
-func (d *Check) LaterErasures(ctx context.Context, chain *trust.Chain, f *findings.Findings, job replay.Job) LaterErasures {
+// from, which may be nil, is a result that a replay of the later entries may go on from.
+func (d *Check) LaterErasures(ctx context.Context, chain *trust.Chain, f *findings.Findings, on replay.Machine, from *replay.Result) LaterErasures {
 	// The copies are opened anew, since each shows the checkpoint that it had when it was opened.
 	open := sync.OnceValues(func() (*provenlog.Copies, *stitch.Tree) {
 		skipped := d.copies.Given.SkipMirrors
@@ -46,12 +46,12 @@ func (d *Check) LaterErasures(ctx context.Context, chain *trust.Chain, f *findin
 	// The log key can have any entry saved, so only a replay tells which erasures are valid.
 	valid := sync.OnceValues(func() ([]findings.Document, *provenlog.Log) {
 		copies, tree := open()
-		job.Size = tree.Size()
+		options := replay.Options{Prior: replay.Prior{From: from}}
 		if chain.Current().Number == f.Audited { // otherwise the ruling is in the chain
-			job.Pending = f.Ruling
+			options.Pending = f.Ruling
 		}
 		log := provenlog.NewLog(tree, provenlog.Lost(chain.Records(0)...))
-		later, err := copies.Replay(ctx, log, chain, job)
+		later, err := copies.Replay(ctx, log, tree.Size(), chain, on, options)
 		if err != nil {
 			return nil, nil // nothing is shown to be erased
 		}

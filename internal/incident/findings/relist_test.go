@@ -25,9 +25,9 @@ func TestChangesDescribedFromTheirLinesAreThoseThatWereWritten(t *testing.T) {
 		log = append(log, change.Bytes(), []byte(`junk,"when":`))
 	}
 	read := func(_ context.Context, first, count uint64) ([][]byte, error) { return log[first:][:count], nil }
-	result, err := replay.Run(t.Context(), replay.Job{
+	result, err := replay.Replay(t.Context(), replay.Log{
 		Size: uint64(len(log)), Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: func() replay.Reader { return read },
-	})
+	}, replay.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,10 +48,10 @@ func (l *Log) Entry(index uint64) []byte { return l.Entries[index] }
 func (l *Log) Replay(t *testing.T) *replay.Result {
 	t.Helper()
 	read := func(_ context.Context, first, count uint64) ([][]byte, error) { return l.Entries[first:][:count], nil }
-	result, err := replay.Run(t.Context(), replay.Job{
+	result, err := replay.Replay(t.Context(), replay.Log{
 		Size: uint64(len(l.Entries)), Epochs: []rules.Epoch{{Version: rules.Version, Pool: new(setupOf(RegistrarsKey))}},
-		NewReader: func() replay.Reader { return read }, Scratch: t.TempDir(), Pending: l.Ruling,
-	})
+		NewReader: func() replay.Reader { return read }, Machine: replay.Machine{Scratch: t.TempDir()},
+	}, replay.Options{Pending: l.Ruling})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ import (
 var must = logtest.Must
 
 // generated returns a log of one whole chunk and a little more, and its replay.
-func generated(t *testing.T, attack string) (*provenlog.Log, replay.Job) {
+func generated(t *testing.T, attack string) (*provenlog.Log, replay.Log) {
 	t.Helper()
 	dir := history.Dir(t.TempDir())
 	expected, err := history.Generate(t.Context(), dir, history.Options{Changes: 57_000, Attack: attack, Seed: 1}, progress.New(t.Output()))
@@ -31,15 +31,14 @@ func generated(t *testing.T, attack string) (*provenlog.Log, replay.Job) {
 	chain, err := trust.Parse(file)
 	must(t, err)
 	log := provenlog.Sources{Locations: []string{dir.Copy("mirror0")}}.OpenAround(t.Context(), nil).Prove(expected.Head, nil)
-	return log, replay.Job{Size: expected.Head.Size, Epochs: chain.Effects(), Stored: log.Stored(), NewReader: log.NewReader}
+	return log, replay.Log{Size: expected.Head.Size, Epochs: chain.Effects(), Stored: log.Stored(), NewReader: log.NewReader}
 }
 
-func noted(t *testing.T, log *provenlog.Log, job replay.Job) (dir string) {
+func noted(t *testing.T, log *provenlog.Log, input replay.Log) (dir string) {
 	t.Helper()
 	dir = t.TempDir()
 	w := NewWriter(dir, log.WholeHash, true)
-	job.Scanned = w.Add
-	_, err := replay.Run(t.Context(), job)
+	_, err := replay.Replay(t.Context(), input, replay.Options{Observers: replay.Observers{Scanned: w.Add}})
 	must(t, err)
 	must(t, w.Err())
 	return dir
@@ -66,9 +65,9 @@ func TestNoNoteHidesASignatureOrAChangeOfHolder(t *testing.T) {
 			log, stored := generated(t, attack)
 			plain := stored
 			plain.Stored = nil
-			for _, job := range []replay.Job{stored, plain} {
+			for _, input := range []replay.Log{stored, plain} {
 				var note Note
-				RuledOut(noted(t, log, job), 1, log.ChunkHash, func(n Note) bool { note = n; return true })
+				RuledOut(noted(t, log, input), 1, log.ChunkHash, func(n Note) bool { note = n; return true })
 				if note.keys == nil {
 					t.Fatal("the chunk has no note")
 				}
@@ -110,8 +109,8 @@ func checkNote(t *testing.T, note Note, entries [][]byte) {
 func TestADamagedNoteOrOneOfAnotherChunkRulesNothingOut(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	log, job := generated(t, "standard")
-	dir := noted(t, log, job)
+	log, input := generated(t, "standard")
+	dir := noted(t, log, input)
 	unused, err := number.Parse("240.0.0.0/8")
 	must(t, err)
 	may := func(n Note) bool { return n.MayGive(unused) }

@@ -194,10 +194,8 @@ func (f *follower) advance(ctx context.Context, target checkpoint.Tree) error {
 	}
 	f.awaited, f.wait = checkpoint.Tree{}, entryWait{}
 	f.own.Extend(start, entries)
-	next, err := replay.Run(ctx, replay.Job{
-		Size: target.Size, Epochs: f.monitor.auditor.Chain.Effects(), From: f.replayed, CheckSeals: true,
-		NewReader: replay.ReaderOf(start, entries),
-	})
+	tail := replay.Log{Size: target.Size, Epochs: f.monitor.auditor.Chain.Effects(), NewReader: replay.ReaderOf(start, entries)}
+	next, err := replay.Replay(ctx, tail, replay.Options{CheckSeals: true, Prior: replay.Prior{From: f.replayed}})
 	if err != nil {
 		return err
 	}

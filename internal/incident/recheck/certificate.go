@@ -48,23 +48,23 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	meter := read.Meter(ctx, "replay", 0)
 	defer meter.Stop()
 	records := v.Chain.Records(0)
-	job := replay.Job{IgnoreExpiries: true, Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader}
+	input := replay.Log{Stored: read.Stored(), Fleet: pool.For(read), NewReader: read.NewReader}
 	// The last record is the one being checked, so only the quarantine before it is taken as given.
-	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, job)
+	certified, err := copies.Quarantine(ctx, records[:len(records)-1], record.Adopted, input)
 	if lost, ok := errors.AsType[*provenlog.LostQuarantine](err); ok {
 		return 0, copies.OrUnread(fmt.Errorf("the certificate is NOT PROVEN, and may have let an old forgery back in: %w. Give that recovery's certificate with --certificate, or a mirror with --log", lost))
 	}
 	if err != nil {
 		return 0, err
 	}
-	job.Size = tree.Size()
-	job.Epochs = v.Chain.Effects()
-	job.Certified = certified
-	job.Progress = meter.Set
+	input.Size = tree.Size()
+	input.Epochs = v.Chain.Effects()
+	input.Certified = certified
+	options := replay.Options{IgnoreExpiries: true, Observers: replay.Observers{Progress: meter.Set}}
 	if dir != "" {
-		goOnFrom(&job, &saved.Waypoints{Dir: dir, Registry: v.Chain.ID(), Tree: tree, Log: log}, provenlog.Lost(records...))
+		options.Prior = priorIn(&saved.Waypoints{Dir: dir, Registry: v.Chain.ID(), Tree: tree, Log: log}, provenlog.Lost(records...))
 	}
-	result, err := replay.Run(ctx, job)
+	result, err := replay.Replay(ctx, input, options)
 	if err != nil {
 		return 0, err
 	}
@@ -79,7 +79,7 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 		return 0, fmt.Errorf("the certificate is WRONG: the log gives %d verdicts with root %s, and it has %d with root %s",
 			result.Ledger.Len(), root, v.Quarantined, record.QuarantineRoot)
 	}
-	wrong, err := CheckVerdictIndex(result.Ledger, v.Chain, record, job.Scratch)
+	wrong, err := CheckVerdictIndex(result.Ledger, v.Chain, record, input.Scratch)
 	if err != nil {
 		return 0, err
 	}
@@ -92,9 +92,9 @@ func Recompute(ctx context.Context, dir string, pool *worker.Pool, v *certificat
 	return result.Changes, nil
 }
 
-// goOnFrom lets a job start from the progress or a waypoint in an audit's directory. A certificate
+// priorIn lets a replay start from the progress or a waypoint in an audit's directory. A certificate
 // gives up just its own holes, so progress that went without any other entries is of no use.
-func goOnFrom(job *replay.Job, kept *saved.Waypoints, lost merkle.Holes) {
+func priorIn(kept *saved.Waypoints, lost merkle.Holes) replay.Prior {
 	earlier, err := saved.Read(kept.Dir, workdir.ProgressFile)
 	if err != nil || earlier.Fits(kept.Registry, kept.Tree) != nil {
 		earlier = kept.Latest()
@@ -105,8 +105,8 @@ func goOnFrom(job *replay.Job, kept *saved.Waypoints, lost merkle.Holes) {
 	}
 	if earlier == nil || !slices.Equal(earlier.Replay.Gaps, gaps.Within(0, earlier.Tree.Size)) {
 		kept.Log.Printf("reading the whole log, since %s has no progress that leads to this certificate", kept.Dir)
-		return
+		return replay.Prior{}
 	}
 	kept.Log.Printf("resuming: the signatures of %d entries were checked before", earlier.Tree.Size)
-	job.From, job.Waypoints = earlier.Replay, kept
+	return replay.Prior{From: earlier.Replay, Waypoints: kept}
 }

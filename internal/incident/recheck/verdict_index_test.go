@@ -5,7 +5,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/model/modeltest"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/trust"
@@ -17,7 +16,7 @@ func TestALedgerGivesTheIndexThatTheEntriesDo(t *testing.T) {
 	chain := trusttest.Found(t, trusttest.Founding(4, 3, 1))
 	modeltest.Seeds(t, 6, func(t *testing.T, seed uint64) {
 		h := modeltest.Tangled(seed, false)
-		result, err := replay.Run(t.Context(), h.Job(h.Size, len(h.Epochs)))
+		result, err := h.Job(h.Size, len(h.Epochs)).Replay(t.Context())
 		logtest.Must(t, err)
 		record := &trust.Record{V2: true, Epoch: 2, Lost: []trust.Hole{{First: 16, End: 32}}}
 		builder := verdictindex.NewBuilder("")

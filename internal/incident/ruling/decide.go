@@ -100,26 +100,26 @@ func decisionOn(kept map[uint64]bool, isCovered func(index uint64) bool) func(ir
 	}
 }
 
-// jobAgain is the job of a second replay, which reuses the signature checks.
-func (h *Hearing) jobAgain() replay.Job {
-	job := h.Job
-	job.Documents = nil
-	// The decision was made on the entries of the first replay, so each pass must have just those.
-	log := h.Entries.Again()
-	job.Stored, job.NewReader, job.Fleet = log.Stored(), log.NewWholeReader, h.Pool.For(log)
-	// The progress may be of an audit that voided the same changes, and then only needs extending.
-	job.From, job.Other = h.Undecided, cmp.Or(h.Decided, job.From)
-	return job
+// logAgain is the log for a second replay. The decision was made on the entries of the first, so each pass must have just those.
+func (h *Hearing) logAgain() replay.Log {
+	input, log := h.Input, h.Entries.Again()
+	input.Stored, input.NewReader, input.Fleet = log.Stored(), log.NewWholeReader, h.Pool.For(log)
+	return input
+}
+
+// priorAgain spares a second replay the signature checks. The progress may be of
+// an audit that voided the same changes, and then only needs extending.
+func (h *Hearing) priorAgain() replay.Prior {
+	return replay.Prior{From: h.Undecided, Fallback: cmp.Or(h.Decided, h.Options.From), Waypoints: h.Options.Waypoints}
 }
 
 // replayAgain applies the findings' ruling.
 func (h *Hearing) replayAgain(ctx context.Context) (err error) {
-	job := h.jobAgain()
-	job.Pending = h.Findings.Ruling
-	meter := h.Log.Meter("replay without the irregular changes", job.Size)
+	meter := h.Log.Meter("replay without the irregular changes", h.Input.Size)
 	defer meter.Stop()
-	job.Progress = meter.Set
-	if h.Replay, err = replay.Run(ctx, job); err != nil {
+	options := h.Options
+	options.Pending, options.Prior, options.Documents, options.Progress = h.Findings.Ruling, h.priorAgain(), nil, meter.Set
+	if h.Replay, err = replay.Replay(ctx, h.logAgain(), options); err != nil {
 		return fmt.Errorf("replaying the log without its irregular changes: %w", err)
 	}
 	return nil

@@ -31,15 +31,16 @@ type Hearing struct {
 	// TrueUntil is seals.Check.TrueUntil.
 	TrueUntil func(ctx context.Context, first, end uint64, decides bool) (uint64, error)
 
-	// Job gave Replay, by reading Entries. Decide replaces Replay if it voids more.
-	Job     replay.Job
+	// Input and Options gave Replay, by reading Entries. Decide replaces Replay if it voids more.
+	Input   replay.Log
+	Options replay.Options
 	Entries *provenlog.Log
 	Replay  *replay.Result
 	// Earlier, if set, is an earlier hearing's Unruled.
 	Earlier *Unruled
 	// Counted, if set, returns an earlier Unruled.Replay of a prefix of this log, or nil.
 	Counted func() *replay.Result
-	// Decided, if set, is what Decide made of Job.From.
+	// Decided, if set, is what Decide made of Options.From.
 	Decided *replay.Result
 	// Allowance, unless nil, replaces that of a replay without the ruling.
 	Allowance *replay.Cost

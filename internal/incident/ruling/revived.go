@@ -35,7 +35,7 @@ func (h *Hearing) FindRevived(ctx context.Context) error {
 			return err
 		}
 		if unruled = u.verdicts; u.givenUp {
-			doubts = replay.NewDoubts(h.Job.Epochs, f.Ruling, h.Replay, u.verdicts)
+			doubts = replay.NewDoubts(h.Input.Epochs, f.Ruling, h.Replay, u.verdicts)
 		}
 	}
 	from := lost

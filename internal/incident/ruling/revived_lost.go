@@ -93,12 +93,12 @@ func wholeUntil(result *replay.Result, f *findings.Findings) uint64 {
 
 // goOnUnruled is withLostEntries for one progress. What that proves stays proven, however costly the later entries are.
 func (h *Hearing) goOnUnruled(ctx context.Context, earlier *replay.Result) (*wholeLog, error) {
-	job := h.unruledJob()
-	job.From, job.CountFrom, job.Fleet = earlier, 0, nil
-	if !replay.GoesOnWithin(job) {
+	log, o := h.logAgain(), h.unruledOptions()
+	o.From, o.CountFrom, log.Fleet = earlier, 0, nil
+	if !earlier.FitsWithoutRuling(log) {
 		return nil, errors.New("a replay without the ruling cannot go on from it, as when it was saved under one")
 	}
-	unruled, err := h.replayUnruled(ctx, job)
+	unruled, err := h.replayUnruled(ctx, log, o)
 	if err == nil {
 		return &wholeLog{unruled.Ledger, unruled, wholeUntil(unruled, h.Findings)}, nil
 	}
@@ -106,6 +106,6 @@ func (h *Hearing) goOnUnruled(ctx context.Context, earlier *replay.Result) (*who
 		return nil, err
 	}
 	h.Log.Printf("the replay without the ruling is given up, since %v: each change from entry %d on needs a decision", err, earlier.Size)
-	authority, err := h.authorityUnruled(ctx, job)
+	authority, err := h.authorityUnruled(ctx, log, o)
 	return &wholeLog{cmp.Or(authority, earlier.Ledger), earlier, wholeUntil(earlier, h.Findings)}, err
 }

@@ -57,11 +57,11 @@ type unruledInput struct {
 
 func (h *Hearing) unruledInput() unruledInput {
 	in := unruledInput{
-		head: h.Findings.Head, epochs: len(h.Job.Epochs), rules: cmp.Or(h.Job.Rules, rules.Version),
+		head: h.Findings.Head, epochs: len(h.Input.Epochs), rules: cmp.Or(h.Input.Rules, rules.Version),
 		reach: h.Findings.Ruling.Reach(), ruled: h.Replay.Ledger.Root(),
 	}
-	if h.Job.Certified != nil {
-		in.certified = h.Job.Certified.Root()
+	if h.Input.Certified != nil {
+		in.certified = h.Input.Certified.Root()
 	}
 	return in
 }
@@ -87,17 +87,17 @@ func (h *Hearing) withoutRuling(ctx context.Context) (_ *Unruled, err error) {
 
 func (h *Hearing) findUnruled(ctx context.Context) (*Unruled, error) {
 	h.Log.Printf("looking for forgeries that the ruling makes valid")
-	u, job := &Unruled{of: h.unruledInput(), gaps: h.Replay.Gaps}, h.unruledJob()
+	u, log, o := &Unruled{of: h.unruledInput(), gaps: h.Replay.Gaps}, h.logAgain(), h.unruledOptions()
 	h.rulingStart, h.fork = cmp.Or(h.rulingStart, h.Undecided.TakeRulingStart()), cmp.Or(h.fork, h.Undecided.TakeFork())
-	job.Other = cmp.Or(h.rulingStart, job.Other)
-	if job.Fork = h.fork; !job.Fork.CountsFrom(job.CountFrom) && h.Counted != nil {
-		job.Counted = h.Counted()
+	o.Fallback = cmp.Or(h.rulingStart, o.Fallback)
+	if o.Fork = h.fork; !o.Fork.CountsFrom(o.CountFrom) && h.Counted != nil {
+		o.Counted = h.Counted()
 	}
-	result, err := h.replayUnruled(ctx, job)
+	result, err := h.replayUnruled(ctx, log, o)
 	if errors.Is(err, replay.ErrTooWide) {
 		h.Log.Printf("the replay without the ruling is given up, since %v: each later change that it could have kept out needs a decision", err)
 		u.givenUp = true
-		u.verdicts, err = h.authorityUnruled(ctx, job)
+		u.verdicts, err = h.authorityUnruled(ctx, log, o)
 		return u, err
 	}
 	if err != nil {
@@ -109,30 +109,31 @@ func (h *Hearing) findUnruled(ctx context.Context) (*Unruled, error) {
 	return u, nil
 }
 
-// unruledJob is the job of the replay without the draft ruling. It goes on from no saved progress
-// past the ruling's first chunk, since whoever had some would not count the cost of the entries in it.
-func (h *Hearing) unruledJob() replay.Job {
-	job := h.jobAgain()
-	job.From = h.Undecided.OnlySignatures()
-	job.CountFrom = h.Findings.Ruling.Reach() // the ruled replay has shown that the entries before can be paid for
-	job.Pending, job.Building, job.Progress = rules.Ruling{}, nil, nil
-	return job
+// unruledOptions are those of the replay without the draft ruling, but for its allowance. It goes on from no saved
+// progress past the ruling's first chunk, since whoever had some would not count the cost of the entries in it.
+func (h *Hearing) unruledOptions() replay.UnruledOptions {
+	// The ruled replay has shown that the entries before the ruling can be paid for.
+	o := replay.UnruledOptions{Prior: h.priorAgain(), CountFrom: h.Findings.Ruling.Reach()}
+	o.From = h.Undecided.OnlySignatures()
+	return o
 }
 
-// replayUnruled runs such a job, or fails with replay.ErrTooWide. The result may have no state.
-func (h *Hearing) replayUnruled(ctx context.Context, job replay.Job) (*replay.Result, error) {
-	left, err := h.Replay.Ledger.AllowanceLeft(h.Findings.Ruling.Reach(), Allowance(h.Allowance, job.Size))
+// replayUnruled is replay.WithoutRuling within what the ruled verdicts leave of the allowance. It may
+// fail with replay.ErrTooWide, and the result may have no state.
+func (h *Hearing) replayUnruled(ctx context.Context, log replay.Log, o replay.UnruledOptions) (*replay.Result, error) {
+	left, err := h.Replay.Ledger.AllowanceLeft(h.Findings.Ruling.Reach(), Allowance(h.Allowance, log.Size))
 	if err != nil {
 		return nil, err
 	}
-	return replay.RunWithin(ctx, job, left)
+	o.Allowance = left
+	return replay.WithoutRuling(ctx, log, o)
 }
 
-// authorityUnruled is replay.JudgeAuthority for such a job. It is nil if even that costs too much.
-func (h *Hearing) authorityUnruled(ctx context.Context, job replay.Job) (verdicts *replay.Ledger, err error) {
-	left, err := h.Replay.Ledger.AuthorityLeft(h.Findings.Ruling.Reach(), Allowance(h.Allowance, job.Size))
+// authorityUnruled is replay.JudgeAuthority likewise. It is nil if even that costs too much.
+func (h *Hearing) authorityUnruled(ctx context.Context, log replay.Log, o replay.UnruledOptions) (verdicts *replay.Ledger, err error) {
+	o.Allowance, err = h.Replay.Ledger.AuthorityLeft(h.Findings.Ruling.Reach(), Allowance(h.Allowance, log.Size))
 	if err == nil {
-		verdicts, err = replay.JudgeAuthority(ctx, job, left)
+		verdicts, err = replay.JudgeAuthority(ctx, log, o)
 	}
 	if errors.Is(err, replay.ErrTooWide) {
 		return nil, nil

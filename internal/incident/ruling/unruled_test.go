@@ -25,10 +25,10 @@ func TestASlowLinkDoesNotEndTheReplayWithoutTheRuling(t *testing.T) {
 		}
 	}
 	synctest.Test(t, func(t *testing.T) {
-		job := replay.Job{Size: 100, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: func() replay.Reader { return read }}
-		ruled, err := replay.Run(t.Context(), job)
+		log := replay.Log{Size: 100, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: func() replay.Reader { return read }}
+		ruled, err := replay.Replay(t.Context(), log, replay.Options{})
 		if err == nil {
-			_, err = (&Hearing{Findings: new(findings.Findings), Replay: ruled}).replayUnruled(t.Context(), job)
+			_, err = (&Hearing{Findings: new(findings.Findings), Replay: ruled}).replayUnruled(t.Context(), log, replay.UnruledOptions{})
 		}
 		if err != nil {
 			t.Error(err)

@@ -16,7 +16,7 @@ import (
 // any lost entry. A true last seal would not show that, since an intruder can put the true state back. Call it after Recall.
 // Unless the answer decides what is voided, a Hurried check goes by the seals that are checked already, or else are at hand.
 func (c *Check) TrueUntil(ctx context.Context, first, end uint64, decides bool) (uint64, error) {
-	job, since := c.stretchAt(first)
+	stretch, since := c.stretchAt(first)
 	if known := c.knownSince(since)[0]; c.Hurried && !decides && !c.isAtHand(end) {
 		if known.False.Count > 0 {
 			end = min(end, known.False.First)
@@ -41,8 +41,8 @@ func (c *Check) TrueUntil(ctx context.Context, first, end uint64, decides bool) 
 	}
 	meter := c.Log.Meter("seals before the irregular changes", end-first)
 	defer meter.Stop()
-	job.Progress, job.LeavesCostlySeals = meter.Set, true
-	found, checked, err := c.checkStretch(ctx, job.EndingAt(end), since, first, c.Findings.Ruling)
+	o := replay.SealOptions{First: first, Progress: meter.Set, LeavesCostly: true}
+	found, checked, err := c.checkStretch(ctx, stretch.EndingAt(end), o, since, c.Findings.Ruling)
 	if err != nil {
 		return 0, fmt.Errorf("checking the seals from entry %d: %w", first, err)
 	}

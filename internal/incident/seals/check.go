@@ -29,8 +29,10 @@ import (
 type Check struct {
 	Chain    *trust.Chain
 	Findings *findings.Findings
-	// Job gave Replay, by reading Entries from Copies. Holes are what none of those had.
-	Job     replay.Job
+	// Input, Pending and Prior gave Replay, by reading Entries from Copies. Holes are what none of those had.
+	Input   replay.Log
+	Pending rules.Ruling
+	Prior   replay.Prior
 	Replay  *replay.Result
 	Entries *provenlog.Log
 	Copies  *provenlog.Copies
@@ -78,13 +80,13 @@ func (c *Check) Unchecked() (stretches []rules.Stretch) {
 	if workdir.ReadJSON(c.Dir, workdir.SealsFile, &known) != nil || !c.Entries.Tree.Contains(known.Checked.Size, known.Checked.Root) {
 		known = savedSeals{}
 	}
-	for first := known.Checked.Size; first < c.Job.Size; {
-		job, since := c.epochsAt(first)
-		ruling, _ := c.rulingAfter(job)
-		if end := min(job.Size, ruling.Reach(), c.Job.Pending.Reach()); first < end && c.statesKnowable(job, since) {
+	for first := known.Checked.Size; first < c.Input.Size; {
+		stretch, since := c.epochsAt(first)
+		ruling, _ := c.rulingAfter(stretch)
+		if end := min(stretch.Size, ruling.Reach(), c.Pending.Reach()); first < end && c.statesKnowable(stretch, since) {
 			stretches = append(stretches, rules.Stretch{First: first, End: end})
 		}
-		first = job.Size
+		first = stretch.Size
 	}
 	return stretches
 }
@@ -198,26 +200,26 @@ func (c *Check) endDisprovedAlarms() error {
 // the outcome to the findings. It returns the entry from which to go on.
 func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(uint64)) (uint64, error) {
 	known := &c.Findings.Seals
-	job, since := c.stretchAt(first)
-	isClosed := len(job.Epochs) < len(c.Job.Epochs)
-	isKnowable := c.statesKnowable(job, since)
-	ruling, isCertified := c.rulingAfter(job)
-	if missing := c.Findings.FirstMissing(); missing < job.Size { // it may turn up, and a later audit then goes on from there
-		job, isClosed, isCertified = job.EndingAt(missing), false, false
+	stretch, since := c.stretchAt(first)
+	isClosed := len(stretch.Epochs) < len(c.Input.Epochs)
+	isKnowable := c.statesKnowable(stretch, since)
+	ruling, isCertified := c.rulingAfter(stretch)
+	if missing := c.Findings.FirstMissing(); missing < stretch.Size { // it may turn up, and a later audit then goes on from there
+		stretch, isClosed, isCertified = stretch.EndingAt(missing), false, false
 	}
 	if !isKnowable {
-		known.Unknowable += job.Size - first
-		return job.Size, nil
+		known.Unknowable += stretch.Size - first
+		return stretch.Size, nil
 	}
-	whole := rules.Stretch{First: since, End: job.Size}
+	whole := rules.Stretch{First: since, End: stretch.Size}
 	var passed uint64
-	if at := slices.IndexFunc(c.Passed, func(p replay.CheckedSeals) bool { return p.First == first && p.End <= job.Size }); at >= 0 {
+	if at := slices.IndexFunc(c.Passed, func(p replay.CheckedSeals) bool { return p.First == first && p.End <= stretch.Size }); at >= 0 {
 		addFalse(known, whole, c.Passed[at].False)
 		passed, first = c.Passed[at].End-first, c.Passed[at].End
 	}
-	job.Progress = func(more uint64) { report(passed + more) }
-	job.LeavesCostlySeals = !c.checksAll() || slices.ContainsFunc(known.False, func(f replay.FalseSeals) bool { return whole.Contains(f.First) })
-	found, end, err := c.checkStretch(ctx, job, since, first, ruling)
+	o := replay.SealOptions{First: first, Progress: func(more uint64) { report(passed + more) }}
+	o.LeavesCostly = !c.checksAll() || slices.ContainsFunc(known.False, func(f replay.FalseSeals) bool { return whole.Contains(f.First) })
+	found, end, err := c.checkStretch(ctx, stretch, o, since, ruling)
 	if err != nil {
 		for i, src := range c.Copies.Opened {
 			sources.NoteUnread(src, &c.Findings.Sources[i])
@@ -225,9 +227,9 @@ func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(u
 		return first, fmt.Errorf("checking the seals from entry %d: %w", first, c.Copies.MissingOrUnread(err))
 	}
 	addFalse(known, whole, found)
-	rest := rules.Stretch{First: end, End: job.Size}
+	rest := rules.Stretch{First: end, End: stretch.Size}
 	switch {
-	case end == job.Size:
+	case end == stretch.Size:
 	case c.checksAll() && (isCertified || isClosed && ruling.Reach() > end):
 		known.TooCostly = append(known.TooCostly, rest)
 	case isClosed: // the seals after the recovery owe these nothing
@@ -239,40 +241,39 @@ func (c *Check) checkToRecovery(ctx context.Context, first uint64, report func(u
 		known.Stopped = findings.SealsLeft
 		return end, nil
 	}
-	known.Unknowable += job.Size - end
-	return job.Size, nil
+	known.Unknowable += stretch.Size - end
+	return stretch.Size, nil
 }
 
-// stretchAt returns the replay that ends at the first recovery after index, as
+// stretchAt returns the log that ends at the first recovery after index, as
 // replicas then saw it, and where the recovery before that begins.
-func (c *Check) stretchAt(index uint64) (job replay.Job, since uint64) {
-	job, since = c.epochsAt(index)
-	job.From = c.Replay
+func (c *Check) stretchAt(index uint64) (stretch replay.Log, since uint64) {
+	stretch, since = c.epochsAt(index)
 	// The replay's own log may compare every copy of each chunk, which has been done.
 	log := c.Entries.Again()
-	job.Stored = log.Stored()
-	job.NewReader, job.Fleet = log.NewWholeReader, c.Pool.For(log)
-	return job, since
+	stretch.Stored = log.Stored()
+	stretch.NewReader, stretch.Fleet = log.NewWholeReader, c.Pool.For(log)
+	return stretch, since
 }
 
-// epochsAt is stretchAt, for a job that will not be run.
-func (c *Check) epochsAt(index uint64) (job replay.Job, since uint64) {
-	job = c.Job
-	if i := slices.IndexFunc(job.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {
-		job.Size = job.Epochs[i].Index
-		job.Epochs = job.Epochs[:i]
-		job.Certified = nil
+// epochsAt is stretchAt, for a log that will not be read.
+func (c *Check) epochsAt(index uint64) (stretch replay.Log, since uint64) {
+	stretch = c.Input
+	if i := slices.IndexFunc(stretch.Epochs, func(e rules.Epoch) bool { return e.IsRecovery() && e.Index > index }); i >= 0 {
+		stretch.Size = stretch.Epochs[i].Index
+		stretch.Epochs = stretch.Epochs[:i]
+		stretch.Certified = nil
 	}
-	for _, e := range job.Epochs {
+	for _, e := range stretch.Epochs {
 		if e.IsRecovery() {
 			since = e.Index
 		}
 	}
-	return job, since
+	return stretch, since
 }
 
-func (c *Check) statesKnowable(stretch replay.Job, since uint64) bool {
-	return statesKnowable(provenlog.Lost(c.Chain.Records(0)...), since, stretch.Size, len(stretch.Epochs) < len(c.Job.Epochs))
+func (c *Check) statesKnowable(stretch replay.Log, since uint64) bool {
+	return statesKnowable(provenlog.Lost(c.Chain.Records(0)...), since, stretch.Size, len(stretch.Epochs) < len(c.Input.Epochs))
 }
 
 // statesKnowable reports whether the states from since to end can be worked out. Only

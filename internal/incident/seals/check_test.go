@@ -26,9 +26,9 @@ func TestACopyThatDiesBeforeTheCheckOfSealsIsCalledUnread(t *testing.T) {
 	r := &Check{Chain: trusttest.Found(t, trusttest.Founding(4, 3, 0)), Copies: c, Findings: &findings.Findings{}}
 	r.Entries = provenlog.NewLog(c.Pool.Prove(size, truth.Head().Root, stitch.Quick), nil)
 	r.Findings.Head, r.Findings.Sources = truth.Head(), make([]findings.Source, 1)
-	r.Job = replay.Job{Size: size, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: r.Entries.NewReader}
+	r.Input = replay.Log{Size: size, Epochs: []rules.Epoch{{Version: rules.Version}}, NewReader: r.Entries.NewReader}
 	var err error
-	r.Replay, err = replay.Run(t.Context(), r.Job)
+	r.Replay, err = replay.Replay(t.Context(), r.Input, replay.Options{})
 	incidenttest.Check(t, err)
 
 	mortal.Source = incidenttest.DeadCopy{Sketch: truth}

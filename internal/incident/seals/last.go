@@ -27,7 +27,7 @@ func (c *Check) CompareLast(h *ruling.Hearing) {
 		return
 	}
 	switch {
-	case c.Job.Pending.Reach() >= f.Head.Size:
+	case c.Pending.Reach() >= f.Head.Size:
 		f.WrongSeal = sealed != h.Undecided.State.Root()
 	case !h.UnruledRoot.IsZero():
 		f.WrongSeal = sealed != h.UnruledRoot

@@ -37,8 +37,8 @@ func (c *Check) allowance(size uint64) replay.Cost {
 
 // rulingAfter returns, of the recoveries' rulings that the stretch's replicas did not know, the one that
 // reaches furthest back. If none reaches into the stretch, it returns the draft.
-func (c *Check) rulingAfter(stretch replay.Job) (ruling rules.Ruling, isCertified bool) {
-	for _, e := range c.Job.Epochs[len(stretch.Epochs):] {
+func (c *Check) rulingAfter(stretch replay.Log) (ruling rules.Ruling, isCertified bool) {
+	for _, e := range c.Input.Epochs[len(stretch.Epochs):] {
 		if e.Ruling.Reach() < ruling.Reach() {
 			ruling = e.Ruling
 		}
@@ -51,37 +51,38 @@ func (c *Check) rulingAfter(stretch replay.Job) (ruling rules.Ruling, isCertifie
 
 // isRuledOn reports whether a later recovery's ruling, or the draft, reaches into a stretch between recoveries.
 func (c *Check) isRuledOn(s rules.Stretch) bool {
-	job, _ := c.stretchAt(s.First)
-	ruling, _ := c.rulingAfter(job)
+	stretch, _ := c.stretchAt(s.First)
+	ruling, _ := c.rulingAfter(stretch)
 	return ruling.Reach() < s.End
 }
 
-// checkStretch checks the seals from entry first on, in the stretch that began at since. It returns the index
-// up to which it did, which is less than job.Size if they, or what the ruling voids, cost too much.
-func (c *Check) checkStretch(ctx context.Context, job replay.Job, since, first uint64, ruling rules.Ruling) (found replay.FalseSeals, end uint64, err error) {
-	job.CountFrom = c.firstFallen(max(since, ruling.Reach()), job.Size)
-	end = max(first, job.CountFrom)
-	if first < end {
-		checked, err := replay.CheckSeals(ctx, job.EndingAt(end), first, c.Job.From)
+// checkStretch checks the seals from o.First on, in the stretch that began at since. It returns the index
+// up to which it did, which is less than log.Size if they, or what the ruling voids, cost too much.
+func (c *Check) checkStretch(ctx context.Context, log replay.Log, o replay.SealOptions, since uint64, ruling rules.Ruling) (found replay.FalseSeals, end uint64, err error) {
+	o.Signatures, o.Before, o.Waypoints = c.Replay, c.Prior.From, c.Prior.Waypoints
+	countFrom := c.firstFallen(max(since, ruling.Reach()), log.Size)
+	end = max(o.First, countFrom)
+	if o.First < end {
+		checked, err := replay.CheckSeals(ctx, log.EndingAt(end), o)
 		if found = checked.False; err != nil || checked.End < end {
 			return found, checked.End, err
 		}
 	}
-	if end == job.Size {
+	if end == log.Size {
 		return found, end, nil
 	}
-	job.LeavesCostlySeals = job.LeavesCostlySeals || found.Count > 0
 	allowance := c.allowance(c.Findings.Head.Size)
 	// The trie counts only wide changes and cuts, and a flood of other changes fills memory too.
-	flooded, err := c.Replay.Ledger.FloodedAt(job.CountFrom, job.Size, allowance.Bytes)
+	flooded, err := c.Replay.Ledger.FloodedAt(countFrom, log.Size, allowance.Bytes)
 	if err != nil || flooded <= end {
 		return found, end, err
 	}
-	report, done := job.Progress, end-first
-	job.Progress = func(more uint64) { report(done + more) }
-	later, end, err := replay.CheckSealsWithin(ctx, job.EndingAt(flooded), end, c.Job.From, allowance)
-	found.Join(later)
-	return found, end, err
+	rest := o
+	rest.First, rest.LeavesCostly = end, o.LeavesCostly || found.Count > 0
+	rest.Progress = func(more uint64) { o.Progress(rest.First - o.First + more) }
+	later, err := replay.CheckSealsWithin(ctx, log.EndingAt(flooded), rest, countFrom, allowance)
+	found.Join(later.False)
+	return found, max(end, later.End), err
 }
 
 // firstFallen is the index of the first verdict from one index up to end, or else end. Until then the rulings change nothing.

@@ -30,19 +30,19 @@ const longestShortcut = 1 << 20
 // change or seal since the latest recovery that it found to fail the rules.
 type replayer struct{ archive *archive.Archive }
 
-// job reads the archive from index first up to a checkpoint. It hashes each chunk again, since the disk may have failed.
-func (r replayer) job(ctx context.Context, first uint64, to cosigned) (replay.Job, *provenlog.Copies, error) {
+// open reads the archive from index first up to a checkpoint. It hashes each chunk again, since the disk may have failed.
+func (r replayer) open(ctx context.Context, first uint64, to cosigned) (replay.Log, *provenlog.Copies, error) {
 	if err := errors.Join(r.archive.Log.Seal(), r.fetchAbsent(ctx, first)); err != nil {
-		return replay.Job{}, nil, err
+		return replay.Log{}, nil, err
 	}
 	copies := provenlog.Sources{Locations: []string{r.archive.Dir}}.Open(ctx, to.chain)
 	log := copies.Prove(to.note.Tree, provenlog.Lost(to.chain.Records(0)...))
 	if log == nil {
-		return replay.Job{}, nil, copies.OrUnread(fmt.Errorf("%s does not hold the log of checkpoint %s", r.archive.Dir, to.number))
+		return replay.Log{}, nil, copies.OrUnread(fmt.Errorf("%s does not hold the log of checkpoint %s", r.archive.Dir, to.number))
 	}
-	job := r.jobWithoutLog(to)
-	job.Stored, job.NewReader = log.Stored(), log.NewWholeReader
-	return job, copies, nil
+	input := r.withoutReaders(to)
+	input.Stored, input.NewReader = log.Stored(), log.NewWholeReader
+	return input, copies, nil
 }
 
 // fetchAbsent fetches the segments from index first on that a catch-up has jumped over. Older ones can wait for Maintain.
@@ -61,38 +61,38 @@ func (r replayer) fetchAbsent(ctx context.Context, first uint64) error {
 	return nil
 }
 
-func (r replayer) jobWithoutLog(to cosigned) replay.Job {
-	return replay.Job{Size: to.note.Size, Epochs: to.chain.Effects(), IgnoreExpiries: true, Scratch: r.archive.Dir}
+func (r replayer) withoutReaders(to cosigned) replay.Log {
+	return replay.Log{Size: to.note.Size, Epochs: to.chain.Effects(), Machine: replay.Machine{Scratch: r.archive.Dir}}
 }
 
 // extend checks every change and seal from start to a checkpoint. last are its last entries, if any are at hand.
 func (r replayer) extend(ctx context.Context, start replay.Start, to cosigned, last [][]byte) (_ *state.State, _ *findings.Alarm, err error) {
-	job := r.jobWithoutLog(to)
-	if uint64(len(last)) == job.Size-start.Size {
-		job.NewReader = replay.ReaderOf(start.Size, last)
-	} else if job, _, err = r.job(ctx, start.Size, to); err != nil {
+	input := r.withoutReaders(to)
+	if uint64(len(last)) == input.Size-start.Size {
+		input.NewReader = replay.ReaderOf(start.Size, last)
+	} else if input, _, err = r.open(ctx, start.Size, to); err != nil {
 		return nil, nil, err
 	}
-	job.CheckSeals, job.Workers = true, min(runtime.GOMAXPROCS(0), 1+int((job.Size-start.Size)/entriesPerCore))
-	result, alarm, err := withoutIrregular(job, to.chain, start.Size, func(job replay.Job) (*replay.Result, error) { return replay.RunAfter(ctx, job, start) })
+	input.Workers = min(runtime.GOMAXPROCS(0), 1+int((input.Size-start.Size)/entriesPerCore))
+	result, alarm, err := withoutIrregular(replay.Options{CheckSeals: true}, input.Size, to.chain, start.Size, func(o replay.Options) (*replay.Result, error) { return replay.ReplayAfter(ctx, input, start, o) })
 	if err != nil {
 		return nil, nil, err
 	}
-	end, err := r.archive.Log.Entry(job.Size - 1)
-	return result.State, cmp.Or(earlier(alarm, sealAlarm(result.FalseSeals)), findings.UnsealedAlarm(end, job.Size, to.chain.Current())), err
+	end, err := r.archive.Log.Entry(input.Size - 1)
+	return result.State, cmp.Or(earlier(alarm, sealAlarm(result.FalseSeals)), findings.UnsealedAlarm(end, input.Size, to.chain.Current())), err
 }
 
-// withoutIrregular runs a job, and returns the alarm for its first forged or irregular change from index first on. The
-// rules apply an irregular change, so it then runs the job as a recovery that voids such changes would, to keep them out of the feeds.
-func withoutIrregular(job replay.Job, chain *trust.Chain, first uint64, run func(replay.Job) (*replay.Result, error)) (*replay.Result, *findings.Alarm, error) {
-	result, err := run(job)
+// withoutIrregular runs a replay, and returns the alarm for its first forged or irregular change from index first on. The
+// rules apply an irregular change, so it then replays again as a recovery that voids such changes would, to keep them out of the feeds.
+func withoutIrregular(options replay.Options, size uint64, chain *trust.Chain, first uint64, run func(replay.Options) (*replay.Result, error)) (*replay.Result, *findings.Alarm, error) {
+	result, err := run(options)
 	if err != nil {
 		return nil, nil, err
 	}
 	alarm := monitor.FirstForgery(result, first)
 	if irregular := findings.FirstIrregular(result, chain, first); irregular != nil {
-		job.Pending.VoidIrregular = &rules.Stretch{First: irregular.Index, End: job.Size}
-		result, err = run(job)
+		options.Pending.VoidIrregular = &rules.Stretch{First: irregular.Index, End: size}
+		result, err = run(options)
 		return result, earlier(alarm, irregular), err
 	}
 	return result, alarm, nil
@@ -119,32 +119,32 @@ func (r replayer) acrossRecovery(ctx context.Context, start replay.Start, to cos
 	if start.Size > record.Head.Size || record.Head.Size-start.Size > longestShortcut {
 		return start, false
 	}
-	job, _, err := r.job(ctx, start.Size, to)
+	input, _, err := r.open(ctx, start.Size, to)
 	if err != nil {
 		return start, false
 	}
-	job.Size, job.Epochs = record.Head.Size, job.Epochs[:record.Epoch]
-	result, err := replay.RunAfter(ctx, job, start)
+	input.Size, input.Epochs = record.Head.Size, input.Epochs[:record.Epoch]
+	result, err := replay.ReplayAfter(ctx, input, start, replay.Options{})
 	if err != nil || result.State.Root() != record.StateRoot {
 		return start, false
 	}
-	return replay.Start{State: result.State, Size: job.Size, Opened: len(job.Epochs)}, true
+	return replay.Start{State: result.State, Size: input.Size, Opened: len(input.Epochs)}, true
 }
 
 // whole checks every change from the founding to a checkpoint, and the last seal. The others cost
 // more than another replay, and bear on no answer, so they are checked only to find where a false one began.
 func (r replayer) whole(ctx context.Context, to cosigned) (*state.State, *findings.Alarm, error) {
 	defer debug.FreeOSMemory() // of the replay's tables
-	job, copies, err := r.job(ctx, 0, to)
+	input, copies, err := r.open(ctx, 0, to)
 	if err != nil {
 		return nil, nil, err
 	}
-	if job.Certified, err = copies.Quarantine(ctx, to.chain.Records(0), [32]byte{}, job); err != nil {
+	if input.Certified, err = copies.Quarantine(ctx, to.chain.Records(0), [32]byte{}, input); err != nil {
 		return nil, nil, err
 	}
-	job.ForLookups = true
+	options := replay.Options{IgnoreExpiries: true, ForLookups: true}
 	dealtWith := findings.LatestRecoverySize(to.chain)
-	result, alarm, err := withoutIrregular(job, to.chain, dealtWith, func(job replay.Job) (*replay.Result, error) { return replay.Run(ctx, job) })
+	result, alarm, err := withoutIrregular(options, input.Size, to.chain, dealtWith, func(o replay.Options) (*replay.Result, error) { return replay.Replay(ctx, input, o) })
 	if err != nil {
 		return nil, nil, err
 	}
@@ -152,11 +152,10 @@ func (r replayer) whole(ctx context.Context, to cosigned) (*state.State, *findin
 	if alarm != nil || to.note.Tree == to.chain.Current().Record.Head {
 		return result.State, alarm, nil
 	}
-	last, err := r.archive.Log.Entry(job.Size - 1)
+	last, err := r.archive.Log.Entry(input.Size - 1)
 	if err != nil || !monitor.IsFalseSeal(last, result) {
-		return result.State, findings.UnsealedAlarm(last, job.Size, to.chain.Current()), err
+		return result.State, findings.UnsealedAlarm(last, input.Size, to.chain.Current()), err
 	}
-	job.From = result
-	found, err := replay.CheckSeals(ctx, job, dealtWith, nil)
-	return result.State, earlier(findings.WrongSealAlarm(job.Size-1), sealAlarm(found.False)), err
+	found, err := replay.CheckSeals(ctx, input, replay.SealOptions{First: dealtWith, Signatures: result})
+	return result.State, earlier(findings.WrongSealAlarm(input.Size-1), sealAlarm(found.False)), err
 }

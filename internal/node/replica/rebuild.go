@@ -37,7 +37,7 @@ func (st *starter) rebuildState(ctx context.Context, at sealedState) (*sealedSta
 	if log == nil {
 		return nil, copies.OrUnread(fmt.Errorf("no copy holds the first %d entries of the log", at.size()))
 	}
-	result, err := copies.Replay(ctx, log, at.chain, fullreplay.Job{Size: at.size(), Scratch: st.cfg.Dir, ForLookups: true})
+	result, err := copies.Replay(ctx, log, at.size(), at.chain, fullreplay.Machine{Scratch: st.cfg.Dir}, fullreplay.Options{ForLookups: true})
 	if err != nil {
 		return nil, fmt.Errorf("replaying the log: %w", err)
 	}

@@ -26,7 +26,7 @@ func TestAGivenUpEntryOfTheFoundingEndsNoExport(t *testing.T) {
 		l := r.open()
 		l.chain = trusttest.Extend(t, r.chain, record)
 		l.proven = provenlog.NewLog(stitch.NewPool(t.Context(), held).Prove(r.tree.Size, r.tree.Root, stitch.Exhaustive), provenlog.Lost(record))
-		replayed := must(replay.Run(t.Context(), replay.Job{Size: r.tree.Size, Epochs: r.chain.Effects(), NewReader: l.proven.NewWholeReader}))
+		replayed := must(replay.Replay(t.Context(), replay.Log{Size: r.tree.Size, Epochs: r.chain.Effects(), NewReader: l.proven.NewWholeReader}, replay.Options{}))
 		founded, err := l.readFounding(replayed)
 		if err != nil {
 			t.Errorf("without entry %d: %v", index, err)

@@ -323,13 +323,13 @@ func (l *Log) replay(ctx context.Context, to checkpoint.Number) (*replay.Result,
 	defer memory.FrugalEarly()()
 	meter := l.progress.Meter("replay", to.Size)
 	defer meter.Stop()
-	job := replay.Job{Size: to.Size, Progress: meter.Set}
+	options := replay.Options{Observers: replay.Observers{Progress: meter.Set}}
 	if l.known != nil && l.known.Size <= to.Size {
-		job.From = l.known
+		options.From = l.known
 	}
-	result, err := l.copies.Replay(ctx, l.proven, l.chain.UpTo(to.Epoch), job)
+	result, err := l.copies.Replay(ctx, l.proven, to.Size, l.chain.UpTo(to.Epoch), replay.Machine{}, options)
 	if again, ok := l.morePatient(); err != nil && ok && l.prove(ctx, again) == nil {
-		result, err = l.copies.Replay(ctx, l.proven, l.chain.UpTo(to.Epoch), job)
+		result, err = l.copies.Replay(ctx, l.proven, to.Size, l.chain.UpTo(to.Epoch), replay.Machine{}, options)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was exported: replaying the log to checkpoint %s: %w", to, err)

@@ -136,8 +136,8 @@ func (r *registry) recover(ruling rules.Ruling) {
 func (r *registry) recoverUnder(version uint32, ruling rules.Ruling) {
 	record := trusttest.Recovery(r.chain.Current(), r.tree)
 	record.Ruling, record.Config.Rules = ruling, version
-	job := replay.Job{Size: r.tree.Size, Epochs: append(r.chain.Effects(), record.Effect()), NewReader: r.open().proven.NewWholeReader}
-	result := must(replay.Run(r.t.Context(), job))
+	log := replay.Log{Size: r.tree.Size, Epochs: append(r.chain.Effects(), record.Effect()), NewReader: r.open().proven.NewWholeReader}
+	result := must(replay.Replay(r.t.Context(), log, replay.Options{}))
 	record.StateRoot, record.QuarantineRoot = result.State.Root(), result.Quarantine.Root()
 	r.chain, r.txn = trusttest.Extend(r.t, r.chain, record), result.State.Begin()
 	r.check(r.archive.PutRecord(record.Epoch, record.Marshal()))

@@ -35,7 +35,7 @@ type Log interface {
 	KeepsFingerprints() bool
 }
 
-// For returns the pool as a replay.Job's Fleet. The pool and the log may be nil.
+// For returns the pool as a replay.Log's Fleet. The pool and the log may be nil.
 func (p *Pool) For(log Log) replay.Fleet {
 	if p == nil {
 		return nil

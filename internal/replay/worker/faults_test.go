@@ -401,16 +401,15 @@ func TestTheReplayWithoutARulingReusesTheScansThoughAWorkerIsLost(t *testing.T) 
 		s.add(3, s.locations...)
 		pool, allowance := s.dial(s.Context()), replay.Cost{Reads: 1 << 40, Bytes: 1 << 40}
 		log := must(s.open(s.Context(), pool)).log
-		job := replay.Job{Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Shards: 3, NewReader: log.NewReader, Fleet: pool.For(log)}
-		ruled := job
-		ruled.Pending.Stolen, ruled.Second = []rules.Theft{{Key: trusttest.Key("unused").Public(), From: 100_000}}, &allowance
-		first := must(replay.Run(s.Context(), ruled))
+		job := replay.Log{Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Machine: replay.Machine{Shards: 3}, NewReader: log.NewReader, Fleet: pool.For(log)}
+		ruling := rules.Ruling{Stolen: []rules.Theft{{Key: trusttest.Key("unused").Public(), From: 100_000}}}
+		first := must(replay.Replay(s.Context(), job, replay.Options{Pending: ruling, Second: &allowance}))
 
 		s.machines[0].stop()
-		job.From, job.Other, job.CountFrom = first.OnlySignatures(), first.TakeRulingStart(), ruled.Pending.Reach()
+		prior := replay.Prior{From: first.OnlySignatures(), Fallback: first.TakeRulingStart()}
 		again := log.Again()
 		job.NewReader, job.Fleet = again.NewReader, pool.For(again)
-		got := must(replay.RunWithin(s.Context(), job, allowance))
+		got := must(replay.WithoutRuling(s.Context(), job, replay.UnruledOptions{Allowance: allowance, CountFrom: ruling.Reach(), Prior: prior}))
 		if got.State.Root() != alone().State.Root() || got.Ledger.Root() != alone().Ledger.Root() || strings.Contains(s.text(), "alone") {
 			s.Errorf("the workers did not give the plain result:\n%s", s.text())
 		}

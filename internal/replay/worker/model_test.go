@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/drill/model/modeltest"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/internal/replay/worker/workertest"
 )
 
@@ -19,14 +18,14 @@ func TestAReplayOnWorkersNeverDiffersFromTheModel(t *testing.T) {
 			job.Earlier = h.Certified(t)
 			h.Punch(rand.New(rand.NewPCG(seed, 6)))
 		}
-		here, err := replay.Run(t.Context(), job)
+		here, err := job.Replay(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
 		l := model.Read(h.Entries)
 		for _, n := range []int{1, 2, 5} {
 			job.Fleet = workertest.Strict(t, n)
-			got, err := replay.Run(t.Context(), job)
+			got, err := job.Replay(t.Context())
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -244,15 +244,14 @@ func (s *scene) replay(ctx context.Context) (*outcome, error) {
 	if s.finished != nil {
 		fleet = hookedFleet{fleet, s.finished}
 	}
-	job := replay.Job{
-		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Stored: o.log.Stored(), NewReader: newReader,
-		Documents: func(_ uint64, named []replay.Document) { o.documents.Add(int64(len(named))) },
-	}
+	job := replay.Log{Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Machine: replay.Machine{Workers: 2}, Stored: o.log.Stored(), NewReader: newReader}
+	var options replay.Options
+	options.Documents = func(_ uint64, named []replay.Document) { o.documents.Add(int64(len(named))) }
 	if s.midway > 0 {
-		job.From, job.Shards = must(replay.Run(ctx, job.EndingAt(s.midway))), len(s.machines)
+		options.From, job.Shards = must(replay.Replay(ctx, job.EndingAt(s.midway), options)), len(s.machines)
 	}
 	job.Fleet = fleet
-	o.Result, err = replay.Run(ctx, job)
+	o.Result, err = replay.Replay(ctx, job, options)
 	return o, err
 }
 

@@ -17,28 +17,27 @@ import (
 )
 
 // A sealWay is a way in which an audit checks seals.
-type sealWay func(context.Context, replay.Job) []replay.CheckedSeals
+type sealWay func(context.Context, replay.Log) []replay.CheckedSeals
 
-func onTheWay(ctx context.Context, job replay.Job) []replay.CheckedSeals {
-	job.SealsOnTheWay = []rules.Stretch{{End: job.Size}}
-	return must(replay.Run(ctx, job)).Sealed
+func onTheWay(ctx context.Context, job replay.Log) []replay.CheckedSeals {
+	return must(replay.Replay(ctx, job, replay.Options{SealsOnTheWay: []rules.Stretch{{End: job.Size}}})).Sealed
 }
 
 // afterARulingsReach goes on from a state, in a replay that gives no other.
-func afterARulingsReach(ctx context.Context, job replay.Job) []replay.CheckedSeals {
-	job.CountFrom = 100_000
-	here := job.EndingAt(job.CountFrom)
+func afterARulingsReach(ctx context.Context, job replay.Log) []replay.CheckedSeals {
+	const reach = 100_000
+	here := job.EndingAt(reach)
 	here.Fleet = nil
-	job.From = must(replay.Run(ctx, here))
-	found, end, err := replay.CheckSealsWithin(ctx, job, job.CountFrom, job.From, replay.Cost{Reads: 1 << 40, Bytes: 1 << 30})
-	return []replay.CheckedSeals{{Stretch: rules.Stretch{First: job.CountFrom, End: end}, False: must(found, err)}}
+	before := must(replay.Replay(ctx, here, replay.Options{}))
+	o := replay.SealOptions{First: reach, Signatures: before, Before: before}
+	return []replay.CheckedSeals{must(replay.CheckSealsWithin(ctx, job, o, reach, replay.Cost{Reads: 1 << 40, Bytes: 1 << 30}))}
 }
 
 func (s *scene) checkSeals(ctx context.Context, way sealWay) []replay.CheckedSeals {
 	pool := s.dial(ctx)
 	log := must(s.open(ctx, pool)).log
-	return way(ctx, replay.Job{
-		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Workers: 2, Shards: len(s.machines),
+	return way(ctx, replay.Log{
+		Size: s.expected.Head.Size, Epochs: s.chain.Effects(), Machine: replay.Machine{Workers: 2, Shards: len(s.machines)},
 		Stored: log.Stored(), NewReader: log.NewReader, Fleet: pool.For(log),
 	})
 }
@@ -99,9 +98,10 @@ func TestWorkersCheckTheSealsBeforeADraftRulingOnTheirWay(t *testing.T) {
 	s.locations = []string{shared.Copy("mirror0")}
 	s.add(2, s.locations...)
 	const reach = 3*replay.ChunkSize + 5
-	got := s.checkSeals(s.Context(), func(ctx context.Context, job replay.Job) []replay.CheckedSeals {
-		job.Pending.Stolen, job.Second = []rules.Theft{{Key: trusttest.Key("unused").Public(), From: reach}}, &replay.Cost{Reads: 1 << 40, Bytes: 1 << 40}
-		return onTheWay(ctx, job)
+	got := s.checkSeals(s.Context(), func(ctx context.Context, job replay.Log) []replay.CheckedSeals {
+		o := replay.Options{SealsOnTheWay: []rules.Stretch{{End: job.Size}}}
+		o.Pending.Stolen, o.Second = []rules.Theft{{Key: trusttest.Key("unused").Public(), From: reach}}, &replay.Cost{Reads: 1 << 40, Bytes: 1 << 40}
+		return must(replay.Replay(ctx, job, o)).Sealed
 	})
 	if want := []replay.CheckedSeals{{Stretch: rules.Stretch{End: 3 * replay.ChunkSize}}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("they checked %+v, and not %+v", got, want)

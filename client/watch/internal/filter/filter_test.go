@@ -32,7 +32,7 @@ type run struct {
 // replayed returns what the rules make of the first entries of h, once the reference model has agreed.
 func replayed(t *testing.T, h *modeltest.History, log *model.Log, size uint64, epochs int) *replay.Result {
 	job := h.Job(size, epochs)
-	result, err := replay.Run(t.Context(), job)
+	result, err := job.Replay(t.Context())
 	logtest.Must(t, err)
 	modeltest.Check(t, "for a watch", log, job, result)
 	return result

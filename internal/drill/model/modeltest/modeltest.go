@@ -4,7 +4,7 @@
 //
 //	h := modeltest.Tangled(seed, false)
 //	job := h.Job(h.Size, len(h.Epochs))
-//	result, err := replay.Run(ctx, job)
+//	result, err := job.Replay(ctx)
 //	modeltest.Check(t, "on one machine", model.Read(h.Entries), job, result)
 package modeltest
 
@@ -39,7 +39,7 @@ func Seeds(t *testing.T, n uint64, test func(t *testing.T, seed uint64)) {
 
 // Check ends the test unless got has the state, lookups, verdicts, root causes, quarantine
 // root and irregular changes that the model gives for this job over l. The failure starts with how.
-func Check(t testing.TB, how string, l *model.Log, job replay.Job, got *replay.Result) {
+func Check(t testing.TB, how string, l *model.Log, job Job, got *replay.Result) {
 	t.Helper()
 	s, q := expect(l, job)
 	if lines := append(disagreement(s, q, got), misremarked(s, job, got)...); len(lines) > 0 {
@@ -53,7 +53,7 @@ func (h *History) Certified(t *testing.T) verdict.List {
 	for h.Epochs[last].Pool == nil {
 		last--
 	}
-	result, err := replay.Run(t.Context(), h.Job(h.Epochs[last].Index, last+1))
+	result, err := h.Job(h.Epochs[last].Index, last+1).Replay(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,7 +61,7 @@ func (h *History) Certified(t *testing.T) verdict.List {
 }
 
 // Stages returns some of the jobs that audits of a growing log would run, in order.
-func (h *History) Stages(r *rand.Rand) (jobs []replay.Job) {
+func (h *History) Stages(r *rand.Rand) (jobs []Job) {
 	d := dice{r}
 	for i, e := range h.Epochs {
 		end, draft := h.Size, rules.Ruling{}

@@ -228,9 +228,25 @@ func verdictFacts(list verdict.List) facts {
 
 var filler = entry.Seal([32]byte{})
 
+// A Job is one replay that is put to the product and to the model.
+type Job struct {
+	replay.Log
+	replay.Options
+	// Earlier, if not nil, is the latest recovery's quarantine.
+	Earlier verdict.List
+}
+
+// Replay gives the product's result.
+func (j Job) Replay(ctx context.Context) (*replay.Result, error) {
+	if j.Earlier != nil {
+		j.Certified = j.Earlier.Store()
+	}
+	return replay.Replay(ctx, j.Log, j.Options)
+}
+
 // Job replays the first size entries under the first so many epochs.
-func (h *History) Job(size uint64, epochs int) replay.Job {
-	return replay.Job{Size: size, Epochs: h.Epochs[:epochs], NewReader: func() replay.Reader {
+func (h *History) Job(size uint64, epochs int) Job {
+	return Job{Log: replay.Log{Size: size, Epochs: h.Epochs[:epochs], NewReader: func() replay.Reader {
 		var chunk [][]byte
 		return func(_ context.Context, first, count uint64) ([][]byte, error) {
 			chunk = slices.Grow(chunk[:0], int(count))[:count]
@@ -244,22 +260,22 @@ func (h *History) Job(size uint64, epochs int) replay.Job {
 			}
 			return chunk, nil
 		}
-	}}
+	}}}
 }
 
-func epochsOf(job replay.Job) (epochs []model.Epoch) {
+func epochsOf(job Job) (epochs []model.Epoch) {
 	for _, e := range job.Epochs {
 		epochs = append(epochs, epochOf(e))
 	}
 	return epochs
 }
 
-func expect(l *model.Log, job replay.Job) (*model.State, model.Quarantine) {
+func expect(l *model.Log, job Job) (*model.State, model.Quarantine) {
 	return l.Replay(job.Size, epochsOf(job), rulingOf(job.Pending), quarantineOf(job.Earlier))
 }
 
 // misremarked lists the first differences in the kinds of irregular changes, and in late orders, since the latest recovery.
-func misremarked(s *model.State, job replay.Job, got *replay.Result) []string {
+func misremarked(s *model.State, job Job, got *replay.Result) []string {
 	want, remarked := facts{}, facts{}
 	for index, kind := range s.Irregular {
 		want.put(kind, "irregular change %9d", index)

@@ -148,7 +148,7 @@ func everyCase() []string {
 }
 
 // agreed compares a job, and repeats it under versions 5 and 6, whose epochs stay in logs for good.
-func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Result {
+func agreed(t *testing.T, how string, l *model.Log, job Job) *replay.Result {
 	t.Helper()
 	for _, version := range []uint64{5, 6} {
 		if !slices.ContainsFunc(job.Epochs, func(e rules.Epoch) bool { return e.Version > version }) {
@@ -165,9 +165,9 @@ func agreed(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Resu
 }
 
 // compared runs a job through both, and fails if they differ.
-func compared(t *testing.T, how string, l *model.Log, job replay.Job) *replay.Result {
+func compared(t *testing.T, how string, l *model.Log, job Job) *replay.Result {
 	t.Helper()
-	got := must(replay.Run(t.Context(), job))
+	got := must(job.Replay(t.Context()))
 	Check(t, how, l, job, got)
 	return got
 }
@@ -200,8 +200,8 @@ func compareTangles(t *testing.T, seeds uint64, tangled func(seed uint64) *Histo
 
 		whole.Workers = 1
 		want := compared(t, "one worker", l, whole)
-		same := func(how string, job replay.Job) {
-			if got := must(replay.Run(t.Context(), job)); got.State.Root() != want.State.Root() || got.Quarantine.Root() != want.Quarantine.Root() {
+		same := func(how string, job Job) {
+			if got := must(job.Replay(t.Context())); got.State.Root() != want.State.Root() || got.Quarantine.Root() != want.Quarantine.Root() {
 				t.Fatalf("%s gives other roots than one worker:\n%s", how, disagreement(s, q, got))
 			}
 		}

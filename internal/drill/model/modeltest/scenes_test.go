@@ -8,7 +8,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/model"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
@@ -61,7 +60,7 @@ func TestResumingBeforeTwoRecoveriesKeepsTheFirstsVerdicts(t *testing.T) {
 	s.recover(memberKeys[2], rules.Ruling{})
 	s.recover(memberKeys[3], rules.Ruling{Void: []rules.Void{forged}})
 	job := s.Job(s.Size, 3)
-	job.From = must(replay.Run(t.Context(), s.Job(forged.Index, 1)))
+	job.From = must(s.Job(forged.Index, 1).Replay(t.Context()))
 	agreed(t, "resumed", model.Read(s.Entries), job)
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/model"
-	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
 )
 
@@ -68,7 +67,7 @@ func TestSkippingOneOrderTakesOnlyWhatReliedOnIt(t *testing.T) {
 					w.Epochs[1].Ruling.Void = []rules.Void{order}
 					job := w.Job(w.Size, 2)
 					job.Workers = 1
-					got := must(replay.Run(t.Context(), job))
+					got := must(job.Replay(t.Context()))
 					if i%32 == 0 { // the model is slow
 						Check(t, "without one order", l, job, got)
 					}

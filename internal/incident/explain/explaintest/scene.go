@@ -106,7 +106,8 @@ func (s *Scene) Audit() (explain.Case, *state.State, explain.Log) {
 	log := explain.Log{NewReader: func() replay.Reader {
 		return func(_ context.Context, first, count uint64) ([][]byte, error) { return s.entries[first:][:count], nil }
 	}}
-	result, err := replay.Run(s.Context(), replay.Job{Size: s.Next(), Epochs: s.Chain.Effects(), NewReader: log.NewReader, Scratch: s.TempDir(), Pending: s.Ruling})
+	input := replay.Log{Size: s.Next(), Epochs: s.Chain.Effects(), NewReader: log.NewReader, Machine: replay.Machine{Scratch: s.TempDir()}}
+	result, err := replay.Replay(s.Context(), input, replay.Options{Pending: s.Ruling})
 	incidenttest.Check(s, err)
 	f := &findings.Findings{Ruling: s.Ruling, Trust: string(s.Chain.Marshal())}
 	f.Head.Size, f.Classes = s.Next(), map[verdict.Class]int{}

@@ -52,7 +52,7 @@ func rewrite(t *testing.T, s *Progress, dir, name string) *Progress {
 }
 
 func largeProgress(t *testing.T) (*Progress, string) {
-	empty, err := replay.Run(t.Context(), replay.Job{Epochs: []rules.Epoch{{Version: rules.Version}}})
+	empty, err := replay.Replay(t.Context(), replay.Log{Epochs: []rules.Epoch{{Version: rules.Version}}}, replay.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -121,7 +121,7 @@ func (w *Waypoints) progressAt(size uint64) *Progress {
 // Wait waits until those that were kept are written.
 func (w *Waypoints) Wait() { w.writing.Wait() }
 
-// Keep is replay.Job.KeepWaypoint.
+// Keep is replay.Observers.KeepWaypoint.
 func (w *Waypoints) Keep(r *replay.Result) {
 	root, proven := w.Tree.RootAt(r.Size)
 	if !proven {

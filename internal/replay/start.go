@@ -15,10 +15,11 @@ type Start struct {
 	Opened int
 }
 
-// RunAfter adds the job's later entries to the trie of start, as a replica would. The result has
+// ReplayAfter adds the log's later entries to the trie of start, as a replica would. The result has
 // only those entries' verdicts. A ruling undoes nothing that is already in the state, so after a
 // recovery the caller must compare the result with the root that the trustees signed.
-func RunAfter(ctx context.Context, job Job, start Start) (*Result, error) {
+func ReplayAfter(ctx context.Context, log Log, start Start, options Options) (*Result, error) {
+	job := job{Log: log, Options: options}
 	job.From = &Result{Size: start.Size, State: start.State, Tally: holdings.Tally{Opened: start.Opened}}
 	job.IgnoreExpiries, job.ForLookups = true, true
 	r, err := newRun(job)

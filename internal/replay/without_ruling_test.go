@@ -19,7 +19,7 @@ func CostOf(r *Result) Cost { return r.cost }
 
 func JudgingCostOf(r *Result) Cost { return r.judgingCost }
 
-// CountedAlike reports whether two results of RunWithin agree in all that a later one goes by.
+// CountedAlike reports whether two results of WithoutRuling agree in all that a later one goes by.
 func CountedAlike(a, b *Result) bool {
 	if a.Ledger.Root() != b.Ledger.Root() || a.judgingCost != b.judgingCost || !slices.Equal(a.count.titleStarts, b.count.titleStarts) {
 		return false
@@ -54,7 +54,7 @@ func TestWideChangesStopAReplayAtItsAllowance(t *testing.T) {
 		for _, allowance := range []Cost{{Reads: 10 * scattered, Bytes: ample.Bytes}, {Reads: ample.Reads, Bytes: 1 << 20}} {
 			s := scatteredThen(t, line)
 			var err error
-			cost := allocatedBy(func() { _, err = RunWithin(t.Context(), s.job(s.size()), allowance) })
+			cost := allocatedBy(func() { _, err = s.job(s.size()).WithoutRuling(t.Context(), allowance) })
 			if !errors.Is(err, ErrTooWide) || cost > 64<<20 {
 				t.Errorf("%s within %+v: it allocates %d MiB, and ends with %v", name, allowance, cost>>20, err)
 			}
@@ -76,7 +76,7 @@ func TestWorkThatNoOutcomeShowsIsCounted(t *testing.T) {
 		"edits of a large holder":        manyFields + "times 100 a set alpha name=x",
 	} {
 		s := parseScript(t, twoHolders+lines)
-		if _, err := RunWithin(t.Context(), s.job(s.size()), Cost{Reads: 10 * scattered, Bytes: ample.Bytes}); !errors.Is(err, ErrTooWide) {
+		if _, err := s.job(s.size()).WithoutRuling(t.Context(), Cost{Reads: 10 * scattered, Bytes: ample.Bytes}); !errors.Is(err, ErrTooWide) {
 			t.Errorf("%s: it ends with %v", name, err)
 		}
 	}
@@ -93,7 +93,7 @@ func TestWideChangesCostTheSameInAnyShards(t *testing.T) {
 	costs := map[Cost]bool{}
 	job := s.job(s.size())
 	for _, job.Shards = range []int{1, 2, 7} {
-		costs[must(RunWithin(t.Context(), job, ample)).cost] = true
+		costs[must(job.WithoutRuling(t.Context(), ample)).cost] = true
 	}
 	if len(costs) != 1 || costs[Cost{}] {
 		t.Errorf("it counts %v", costs)
@@ -102,7 +102,7 @@ func TestWideChangesCostTheSameInAnyShards(t *testing.T) {
 
 func TestNarrowChangesSpendNoAllowance(t *testing.T) {
 	s := scatteredThen(t, "times 100 a+b transfer alpha beta 10.0.0.0/30\ntimes 100 a create alpha 10.0.1.0/32"+largeFields)
-	if r, err := RunWithin(t.Context(), s.job(s.size()), Cost{}); err != nil || r.State == nil {
+	if r, err := s.job(s.size()).WithoutRuling(t.Context(), Cost{}); err != nil || r.State == nil {
 		t.Errorf("it ends with %v, or has no state", err)
 	}
 }
@@ -111,7 +111,7 @@ func TestWideChangesBeforeTheCountedOnesSpendNoAllowance(t *testing.T) {
 	s := scatteredThen(t, "times 10 a create alpha 10.0.0.0/16 descr=wide\na+b transfer alpha beta 10.0.0.0/16")
 	job := s.job(s.size())
 	job.CountFrom = s.size()
-	if _, err := RunWithin(t.Context(), job, Cost{}); err != nil {
+	if _, err := job.WithoutRuling(t.Context(), Cost{}); err != nil {
 		t.Error(err)
 	}
 }
@@ -120,7 +120,7 @@ func TestAShortTailIsCountedToo(t *testing.T) {
 	s := scatteredThen(t, "times 10 a create alpha 10.0.0.0/16 descr=wide")
 	job := s.job(s.size())
 	job.From = s.run(s.job(s.size() - 10))
-	if _, err := RunWithin(t.Context(), job, Cost{Reads: scattered, Bytes: ample.Bytes}); !errors.Is(err, ErrTooWide) {
+	if _, err := job.WithoutRuling(t.Context(), Cost{Reads: scattered, Bytes: ample.Bytes}); !errors.Is(err, ErrTooWide) {
 		t.Errorf("it ends with %v", err)
 	}
 }
@@ -128,7 +128,7 @@ func TestAShortTailIsCountedToo(t *testing.T) {
 func TestJudgingAuthorityReadsNoHolding(t *testing.T) {
 	for name, line := range wideChanges {
 		s := scatteredThen(t, line)
-		if ledger, err := JudgeAuthority(t.Context(), s.job(s.size()), Cost{}); err != nil || ledger.Len() > 0 {
+		if ledger, err := s.job(s.size()).JudgeAuthority(t.Context(), Cost{}); err != nil || ledger.Len() > 0 {
 			t.Errorf("%s: it ends with %v, or has verdicts", name, err)
 		}
 	}
@@ -145,7 +145,7 @@ func TestACancelledReplayStopsWithinAChunk(t *testing.T) {
 			}
 		}
 		var err error
-		cost := allocatedBy(func() { _, err = Run(ctx, job) })
+		cost := allocatedBy(func() { _, err = job.Replay(ctx) })
 		cancel()
 		if !errors.Is(err, context.Canceled) || cost > 64<<20 {
 			t.Errorf("%s: it allocates %d MiB, and ends with %v", name, cost>>20, err)
@@ -169,7 +169,7 @@ func TestOneRecordOfManyLargePiecesStopsAReplayBeforeItIsMade(t *testing.T) {
 		"edited in its parts": wholeBlock + create + " descr=x\n" + eachAddress("a+b transfer alpha beta", pieces, 2) + edit + largeFields,
 	} {
 		s := parseScript(t, twoHolders+lines)
-		if _, err := RunWithin(t.Context(), s.job(s.size()), ample); !errors.Is(err, ErrTooWide) {
+		if _, err := s.job(s.size()).WithoutRuling(t.Context(), ample); !errors.Is(err, ErrTooWide) {
 			t.Errorf("%s: it ends with %v", name, err)
 		}
 	}
@@ -185,7 +185,7 @@ func TestAReplayKeepsItsVerdictsAndStopsCuttingRecordsAtItsAllowance(t *testing.
 	job := s.job(s.size())
 	job.Shards, job.Workers = 1, 1
 	var r *Result
-	cost := allocatedBy(func() { r = must(RunWithin(t.Context(), job, Cost{Reads: ample.Reads, Bytes: 32 << 20})) })
+	cost := allocatedBy(func() { r = must(job.WithoutRuling(t.Context(), Cost{Reads: ample.Reads, Bytes: 32 << 20})) })
 	if r.State != nil || r.Ledger.Len() != 1 || cost > 256<<20 {
 		t.Errorf("it allocates %d MiB, gives %d verdicts, and has a state: %t", cost>>20, r.Ledger.Len(), r.State != nil)
 	}
@@ -203,7 +203,7 @@ func TestADroppedRecordStopsAReplayInNoShards(t *testing.T) {
 		costs := map[Cost]bool{}
 		job := s.job(s.size())
 		for _, job.Shards = range []int{1, 7} {
-			r, err := RunWithin(t.Context(), job, ample)
+			r, err := job.WithoutRuling(t.Context(), ample)
 			if err != nil || r.State == nil {
 				t.Fatalf("in %d shards it ends with %v, or has no state", job.Shards, err)
 			}
@@ -224,9 +224,9 @@ func TestAnExpiredRecordCostsTheSameInAnyShards(t *testing.T) {
 	}
 	job := s.job(s.size())
 	job.Shards = 1
-	one := must(RunWithin(t.Context(), job, ample))
+	one := must(job.WithoutRuling(t.Context(), ample))
 	job.Shards = 7
-	if seven := must(RunWithin(t.Context(), job, ample)); seven.cost != one.cost {
+	if seven := must(job.WithoutRuling(t.Context(), ample)); seven.cost != one.cost {
 		t.Errorf("it counts %+v in one shard, and %+v in seven", one.cost, seven.cost)
 	}
 }
@@ -234,9 +234,9 @@ func TestAnExpiredRecordCostsTheSameInAnyShards(t *testing.T) {
 func TestRecordsOnDiskCostTheSameAsInMemory(t *testing.T) {
 	before := wholeBlock + "a create alpha 10.0.0.0/16" + largeFields + "\na create alpha 10.0.0.0/17" + largeFields + "\n"
 	_, job := ruledOver(t, before, "a edit alpha 10.0.0.0/16 descr=x\n"+eachAddress("a+b transfer alpha beta", 50, 2)+"a create alpha 10.0.0.0/8 descr=wide")
-	want := must(RunWithin(t.Context(), job, ample))
+	want := must(job.WithoutRuling(t.Context(), ample))
 	job.Scratch = t.TempDir()
-	got := must(RunWithin(t.Context(), InRoom(InPieces(job, 2000), 1), ample))
+	got := must(InRoom(InPieces(job, 2000), 1).WithoutRuling(t.Context(), ample))
 	if got.cost != want.cost || got.judgingCost != want.judgingCost || want.cost == want.judgingCost || got.State.Root() != want.State.Root() {
 		t.Errorf("it counts %+v and %+v, not %+v and %+v, or the states differ", got.judgingCost, got.cost, want.judgingCost, want.cost)
 	}
@@ -248,7 +248,7 @@ func TestEditsOfALargeHolderDoNotStopTheJudgingOfAuthority(t *testing.T) {
 		lines += fmt.Sprintf("a set alpha f%d=%s\n", i, strings.Repeat("x", 8000))
 	}
 	s := parseScript(t, lines+"times 100 a set alpha name=x\nb set alpha name=forged")
-	if ledger, err := JudgeAuthority(t.Context(), s.job(s.size()), Cost{}); err != nil || ledger.Len() != 1 {
+	if ledger, err := s.job(s.size()).JudgeAuthority(t.Context(), Cost{}); err != nil || ledger.Len() != 1 {
 		t.Errorf("it ends with %v, or has not just the forgery's verdict", err)
 	}
 }
@@ -273,9 +273,9 @@ func TestBothReplaysShareOneReadingOfTheLog(t *testing.T) {
 	}
 	shown := 0
 	ruled.Building = func(*state.Preview) { shown++ }
-	first := must(Run(t.Context(), ruled))
+	first := must(ruled.Replay(t.Context()))
 	ruled.Pending, ruled.CountFrom, ruled.Fork = rules.Ruling{}, ruled.Pending.Reach(), first.TakeFork()
-	second := must(RunWithin(t.Context(), ruled, ample))
+	second := must(ruled.WithoutRuling(t.Context(), ample))
 	if read.Load() != ruled.Size || first.Ledger.Len() != 2 || second.Ledger.Len() != 0 || shown != 1 {
 		t.Errorf("it reads %d entries of %d, gives %d and %d verdicts, and shows %d states", read.Load(), ruled.Size, first.Ledger.Len(), second.Ledger.Len(), shown)
 	}
@@ -284,17 +284,17 @@ func TestBothReplaysShareOneReadingOfTheLog(t *testing.T) {
 func TestAForkGivesUpExactlyWhereAReplayOfItsOwnDoes(t *testing.T) {
 	before := wholeBlock + "a create alpha 10.0.0.0/16" + largeFields + "\n" + strings.ReplaceAll(eachAddress("registrar+a transfer pool alpha", 50, 2), " 10.0.", " 10.1.")
 	ruled, unruled := ruledOver(t, before, "a create alpha 10.0.0.0/8 descr=wide\n"+eachAddress("a+b transfer alpha beta", 50, 2))
-	whole := must(RunWithin(t.Context(), unruled, ample))
+	whole := must(unruled.WithoutRuling(t.Context(), ample))
 	judging, all := whole.judgingCost, whole.cost
 	if judging.Reads == 0 || all.Bytes <= judging.Bytes {
 		t.Fatalf("the verdicts cost %+v, and with the state %+v", judging, all)
 	}
 	for _, left := range []Cost{all, {Reads: all.Reads, Bytes: all.Bytes - 1}, judging, {Reads: judging.Reads - 1, Bytes: ample.Bytes}} {
-		want, wantErr := RunWithin(t.Context(), unruled, left)
+		want, wantErr := unruled.WithoutRuling(t.Context(), left)
 		for _, ruled.Second = range []*Cost{&ample, &left} {
 			job := unruled
-			job.Fork = must(Run(t.Context(), ruled)).TakeFork()
-			got, err := RunWithin(t.Context(), job, left)
+			job.Fork = must(ruled.Replay(t.Context())).TakeFork()
+			got, err := job.WithoutRuling(t.Context(), left)
 			if !errors.Is(err, wantErr) || err == nil && (got.State == nil) != (want.State == nil) {
 				t.Errorf("within %+v of %+v it ends with %v and not %v, or differs in having a state", left, *ruled.Second, err, wantErr)
 			}
@@ -308,9 +308,9 @@ func TestTheFirstReplayGoesOnWhenTheSecondEnds(t *testing.T) {
 		"a flood":      "times 100 a set alpha descr=" + strings.Repeat("x", 2000),
 	} {
 		ruled, _ := ruledOver(t, eachAddress("registrar+a transfer pool alpha", 100, 2), lines)
-		want := must(Run(t.Context(), ruled))
+		want := must(ruled.Replay(t.Context()))
 		ruled.Second = &Cost{Reads: 1000, Bytes: 100 << 10}
-		got := must(Run(t.Context(), ruled))
+		got := must(ruled.Replay(t.Context()))
 		if fork := got.TakeFork(); fork != nil && fork.result != nil || got.State.Root() != want.State.Root() || got.Ledger.Root() != want.Ledger.Root() {
 			t.Errorf("%s: the second replay finishes, or changes the first", name)
 		}
