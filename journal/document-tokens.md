@@ -1,5 +1,7 @@
 # Checking documents again without downloading them
 
+**Removed in 0.15.0:** see [the shortcuts that were cut](fewer-shortcuts.md).
+
 ## Problem
 
 A prepared operator [pulled 299 MB after the fence](incident-benchmark.md#at-full-size) at full size, against a bound of 271. Of those, 295 were documents that it had downloaded for its audit.

@@ -66,7 +66,7 @@ A replica with an empty, old or damaged directory repairs it from the others.`,
 	flags.StringVar(&f.trust, "trust", "", "the trust `file`")
 	flags.StringVar(&f.dir, "dir", "", "the data `directory`")
 	flags.StringVar(&f.seed, "seed", "", "the `directory` that init or recover wrote; used if --dir is empty or of an older epoch")
-	// --await-seed has the state loaded while the epoch opens, which saves some seconds on a large
+	// --await-seed lets a recovery deliver the state while the epoch opens, which saves some seconds on a large
 	// registry. It is off so that a mistyped --seed is an error, and not a replica that waits for
 	// ever. Turn it on for new machines that are ready before a recovery. See journal/finish.md.
 	flags.BoolVar(&f.await, "await-seed", false, "wait until a recovery with the first --log-key leaves its seed in --seed, or delivers it there")

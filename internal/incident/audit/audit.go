@@ -66,7 +66,6 @@ type Result struct {
 
 	// Documents is nil if the audit was refused before its replay.
 	Documents *documents.Check
-	tokens    *documents.Tokens
 	// input and options are what gave Replay.
 	input     replay.Log
 	options   replay.Options
@@ -211,7 +210,7 @@ func (a *Auditor) begin(s *settle.Standing) *Result {
 	for _, r := range a.Chain.Records(0) {
 		f.Lost = append(f.Lost, r.Lost...)
 	}
-	return &Result{Standing: s, Findings: f, tokens: a.documentTokens(), witnesses: a.Search().Snapshots(s.Heard, s.Proven())}
+	return &Result{Standing: s, Findings: f, witnesses: a.Search().Snapshots(s.Heard, s.Proven())}
 }
 
 // Survey only bisects the sources. It is what can still be said after a refusal.

@@ -17,23 +17,10 @@ func (r *Result) FinishDocuments(ctx context.Context) error {
 	if !r.Findings.DocumentsPending {
 		return nil
 	}
-	err := r.Documents.Finish(ctx, r.Findings, r.Log.Again(), r.tokens)
+	err := r.Documents.Finish(ctx, r.Findings, r.Log.Again())
 	r.saved.Documents, r.saved.Tally = r.Documents.Progress()
 	r.saved.Named = r.Documents.Named()
 	return err
-}
-
-// documentTokens returns those in Dir, as far as this audit may use them, or nil.
-func (a *Auditor) documentTokens() *documents.Tokens {
-	switch {
-	case a.Dir == "" || a.Purpose.isMonitors(): // each turn would add a token, and write them all again
-		return nil
-	case a.Scan:
-		return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepAll}
-	case a.Purpose == ForRecovery:
-		return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepNone}
-	}
-	return &documents.Tokens{Dir: a.Dir, Reserve: documents.KeepForRecovery}
 }
 
 // ExcuseLaterErasures takes the LaterErasures out of the findings. Call it after FinishDocuments.
@@ -52,9 +39,9 @@ func (r *Result) LaterErasures(ctx context.Context, chain *trust.Chain) document
 	return r.Documents.LaterErasures(ctx, chain, r.Findings, r.input.Machine, from)
 }
 
-// ReopenDocuments takes up the documents of the findings that a recovery wrote in dir, with their sources and any more.
+// ReopenDocuments takes up the documents of the findings that a recovery wrote, with their sources and any more.
 // The result is good for nothing else, and must not be saved. earlier, unless nil, is their audit, whose list spares reading the log.
-func ReopenDocuments(ctx context.Context, dir string, chain *trust.Chain, f *findings.Findings, more provenlog.Sources, earlier *Result) (*Result, error) {
+func ReopenDocuments(ctx context.Context, chain *trust.Chain, f *findings.Findings, more provenlog.Sources, earlier *Result) (*Result, error) {
 	check, log, err := documents.Reopen(ctx, chain, f, more)
 	if err != nil {
 		return nil, err
@@ -62,6 +49,5 @@ func ReopenDocuments(ctx context.Context, dir string, chain *trust.Chain, f *fin
 	if earlier != nil {
 		check.Recall(earlier.Documents.Named())
 	}
-	tokens := &documents.Tokens{Dir: dir, Reserve: documents.KeepNone}
-	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved.Progress), tokens: tokens}, nil
+	return &Result{Findings: f, Documents: check, Log: log, saved: new(saved.Progress)}, nil
 }

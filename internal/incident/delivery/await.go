@@ -7,12 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/memory"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/store/archive"
@@ -66,11 +67,9 @@ func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.Sta
 		defer stop()
 		served <- peer.Serve(serving, l, r.Key, func(key sig.PublicKey) bool { return key == r.LogKey.Public() }, r.routes(), r.Logger)
 	}()
-	var early earlyLoad
 	for !r.hasSeed() && sleep.For(serving, lookEvery) {
-		early.follow(filepath.Clean(r.Seed)+PartialSuffix, r.arriving)
 	}
-	copied := r.awaitWhole(serving, &early)
+	copied := r.awaitWhole(serving)
 	// The call that delivered the seed has been answered once it lets go.
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -86,10 +85,10 @@ func (r *Receiver) Await(ctx context.Context, l net.Listener) (<-chan *state.Sta
 
 // awaitWhole waits for the end of a copy that may be under way, and returns the seed's state.
 // It returns nil if the seed was delivered, or ctx ends.
-func (r *Receiver) awaitWhole(ctx context.Context, early *earlyLoad) *state.State {
+func (r *Receiver) awaitWhole(ctx context.Context) *state.State {
 	var told string
 	for ctx.Err() == nil && !r.isDelivered() {
-		s, err := r.readWhole(ctx, early)
+		s, err := r.readWhole(ctx)
 		if err == nil {
 			return s
 		}
@@ -108,7 +107,7 @@ func (r *Receiver) isDelivered() bool {
 	return r.delivered != nil
 }
 
-func (r *Receiver) readWhole(ctx context.Context, early *earlyLoad) (*state.State, error) {
+func (r *Receiver) readWhole(ctx context.Context) (*state.State, error) {
 	if r.Check != nil {
 		if err := r.Check(r.Seed); err != nil {
 			return nil, err
@@ -117,12 +116,9 @@ func (r *Receiver) readWhole(ctx context.Context, early *earlyLoad) (*state.Stat
 	if _, err := os.Stat(archive.StatePath(r.Seed)); err != nil {
 		return nil, err
 	}
-	early.follow(r.Seed, r.arriving)
-	if early.result == nil {
-		return nil, errors.New("its state file cannot be opened")
-	}
+	r.arriving()
 	select {
-	case s := <-early.result:
+	case s := <-Load(r.Seed):
 		if s == nil {
 			return nil, errors.New("its state file is cut short or damaged")
 		}
@@ -130,6 +126,25 @@ func (r *Receiver) readWhole(ctx context.Context, early *earlyLoad) (*state.Stat
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// Load starts reading the state of the seed in dir. The channel yields it if the file holds one, and is then closed.
+func Load(dir string) <-chan *state.State {
+	result := make(chan *state.State, 1)
+	go func() {
+		defer close(result)
+		f, info, err := durable.OpenRegular(archive.StatePath(dir))
+		if err != nil {
+			return // the replica then reads the file itself, and says what is wrong
+		}
+		defer f.Close()
+		// A state takes twice its file, and each core some megabytes. A large one gets no more than it surely needs.
+		defer memory.GrowingBy(uint64(info.Size() + min(2*info.Size(), 320<<20)))()
+		if s, err := state.ReadSnapshot(f); err == nil {
+			result <- s
+		}
+	}()
+	return result
 }
 
 func (r *Receiver) close() {

@@ -317,7 +317,7 @@ func TestAnAbandonedPartialSeedIsNotTakenForTheOneThatAppears(t *testing.T) {
 	l, key, _ := listen(t)
 	seed, s, started := filepath.Join(t.TempDir(), "seed"), someState(t, 1), make(chan bool, 2)
 	complete := writeSeed(t, s)
-	check(t, os.Rename(writeSeed(t, state.Empty()), seed+PartialSuffix))
+	check(t, os.Rename(writeSeed(t, state.Empty()), seed+".partial"))
 	go func() {
 		<-started
 		if err := os.Rename(complete, seed); err != nil {

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,9 +45,6 @@ type Check struct {
 	fresh stitch.Span
 	// checks run beside the replay, which would otherwise wait for the chunk that starts one.
 	checks errgroup.Group
-	// tokens are those that Finish was given, and confirmed counts the documents that they spared it. That is never saved.
-	tokens    *Tokens
-	confirmed atomic.Uint64
 
 	mu      sync.Mutex
 	pending map[uint64]*wanted // by segment
@@ -79,8 +75,6 @@ type wanted struct {
 	span   stitch.Span
 	keys   []document.Key
 	chunks int
-	// tokens have one digest each, which is for this check to disclose.
-	tokens []token
 }
 
 // A Tally goes on counting after the lists are full.
@@ -251,6 +245,16 @@ func (d *Check) check(ctx context.Context, w *wanted, lightOnly bool) bool {
 		return false
 	}
 	return d.note(w, found, answers, lightOnly)
+}
+
+// atNodes downloads the wanted documents that are not yet found, and returns an answer for each node.
+func (d *Check) atNodes(ctx context.Context, w *wanted, found []bool) []document.Answer {
+	// One request for the whole pack is quickest, unless that is large.
+	find := d.search.Nodes.Find
+	if !d.search.Light(w.keys[0].Index / segment.Size) {
+		find = d.search.Nodes.FindScattered
+	}
+	return find(ctx, w.keys, found, func(document.Key, []byte) {})
 }
 
 // exceptions returns the documents that some source lacks, or that none has, by position.

@@ -77,7 +77,7 @@ func TestErasedDocumentsAreNotMissingPastWhatACheckRemembers(t *testing.T) {
 	d.Wait()
 	f := new(findings.Findings)
 	d.Report(f, []findings.Document{{Index: 3}, {Index: 5}})
-	if err := d.Finish(t.Context(), f, provenlog.NewLog(new(stitch.Tree), nil), nil); err != nil || f.DocumentsMissing != count-2 {
+	if err := d.Finish(t.Context(), f, provenlog.NewLog(new(stitch.Tree), nil)); err != nil || f.DocumentsMissing != count-2 {
 		t.Errorf("%d are missing, want %d: %v", f.DocumentsMissing, count-2, err)
 	}
 }

@@ -21,8 +21,8 @@ const packsAtOnce = 16
 
 // Finish checks the documents that were put off, and adds them to the
 // findings. If it fails, or ctx ends, those keep DocumentsPending, and Progress has the rest.
-func (d *Check) Finish(ctx context.Context, f *findings.Findings, log *provenlog.Log, tokens *Tokens) error {
-	d.tokens, d.erased = tokens, map[document.Key]bool{}
+func (d *Check) Finish(ctx context.Context, f *findings.Findings, log *provenlog.Log) error {
+	d.erased = map[document.Key]bool{}
 	for _, doc := range f.Documents.Erased {
 		d.erased[doc.Key()] = true
 	}
@@ -41,12 +41,9 @@ func (d *Check) IsHeavy() bool {
 // finish checks what was put off, and leaves there whatever it could not.
 func (d *Check) finish(ctx context.Context, log *provenlog.Log) error {
 	work := d.putOff
-	spent := d.tokens.spend(work)
-	defer d.tokens.keepNew()
 	var group errgroup.Group
 	group.SetLimit(packsAtOnce)
 	for i, w := range work {
-		w.tokens = spent[w]
 		group.Go(func() (err error) {
 			if w.keys == nil {
 				w.keys, err = d.keysOf(ctx, log, w.span)

@@ -70,7 +70,6 @@ func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog
 		keys = slices.DeleteFunc(slices.Clone(keys), func(k document.Key) bool { return erased[k] })
 		found := make([]bool, len(keys))
 		d.search.InDirectories(ctx, span.First/segment.Size, keys, found, func(source int) bool { return h.Reachable(d.copies.Opened[source].Name()) })
-		d.confirmAtNodes(ctx, nodes, keys, found, h.Reachable)
 		nodes.FindScattered(ctx, keys, found, func(document.Key, []byte) {})
 		if err := errors.Join(h.store(ctx, rest, keys, found), ctx.Err()); err != nil {
 			return 0, err
@@ -78,26 +77,6 @@ func (d *Check) HandOn(ctx context.Context, f *findings.Findings, log *provenlog
 		left += len(slices.DeleteFunc(found, func(isFound bool) bool { return isFound }))
 	}
 	return left, nil
-}
-
-// confirmAtNodes marks the documents of the unreachable directories that a reachable node shows itself to hold, by their
-// digest. Otherwise all would be downloaded, beside the replicas that do the same.
-func (d *Check) confirmAtNodes(ctx context.Context, nodes *document.Finder, keys []document.Key, found []bool, isReachable func(location string) bool) {
-	var dirs []document.Source
-	hasNode := false
-	for _, src := range d.copies.Opened {
-		if src.Remote {
-			hasNode = hasNode || isReachable(src.Name())
-		} else if !isReachable(src.Name()) {
-			dirs = append(dirs, src.DocumentSource())
-		}
-	}
-	if !hasNode || !slices.Contains(found, false) {
-		return
-	}
-	maker, summed := newTokenMaker(1), make([]bool, len(keys))
-	document.NewFinder(dirs).Find(ctx, keys, summed, maker.add)
-	confirm(ctx, nodes, &wanted{keys: keys, tokens: maker.tokens(keys, make([]bool, len(keys)), summed)}, found)
 }
 
 // store puts the documents that are not yet found, and marks them.

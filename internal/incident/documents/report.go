@@ -92,7 +92,6 @@ func (d *Check) Report(f *findings.Findings, erased []findings.Document) {
 	clearOfQuarantined(f, tally)
 	shorten(&f.Documents, &tally)
 	clearOfFallenErasures(f, tally) // only of those listed, which raise their own alarm
-	f.Documents.Confirmed = d.confirmed.Load()
 	f.DocumentsRestored = tally.Restored
 	f.DocumentsMissing = len(f.Documents.Missing) + tally.MoreMissing - tally.MoreUnread
 	f.DocumentsUnread = tally.unread + tally.MoreUnread

@@ -321,8 +321,6 @@ type Holder struct {
 // Documents is the state of the evidence and personal data that changes name.
 type Documents struct {
 	Checked uint64 `json:"checked"`
-	// Confirmed counts those of them that were not downloaded, since a node proved in this check that it holds them.
-	Confirmed uint64 `json:"confirmed,omitempty"`
 	// Erased are validly erased. They are never restored or missed.
 	Erased []Document `json:"erased,omitempty"`
 	// ErasedLater are absent from some source, and a valid change that was saved after the head erased them.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 
 	"meridian.example/cadastre/internal/base/durable"
-	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/workdir"
 )
 
@@ -25,7 +24,7 @@ const (
 
 	answersFile  = workdir.AnswersFile
 	rulingFile   = "record.ruling"
-	partialSeed  = workdir.SeedDir + delivery.PartialSuffix
+	partialSeed  = workdir.SeedDir + ".partial"
 	unsignedFile = CertificateFile + ".partial"
 )
 

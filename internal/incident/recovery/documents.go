@@ -123,7 +123,7 @@ func (r *recovery) seekDocuments(ctx context.Context, f *findings.Findings) (*au
 		r.Log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
 		sources := r.documentSources()
 		sources.Locations = append(sources.Locations, mirrors...)
-		if result, err = audit.ReopenDocuments(ctx, r.Dir, r.atNewAddresses(r.Verified.Chain), f, sources, result); err != nil {
+		if result, err = audit.ReopenDocuments(ctx, r.atNewAddresses(r.Verified.Chain), f, sources, result); err != nil {
 			return nil, err
 		}
 		if err := r.checkDocuments(ctx, result, in); err != nil {
@@ -163,7 +163,7 @@ func (r *recovery) documentsToFinish(ctx context.Context, f *findings.Findings, 
 	if r.examined != nil && sources.Key == r.Sources.Key && !slices.ContainsFunc(r.examined.Documents.Sources(), in.lacks) {
 		return r.examined, nil
 	}
-	return audit.ReopenDocuments(ctx, r.Dir, chain, f, sources, r.examined)
+	return audit.ReopenDocuments(ctx, chain, f, sources, r.examined)
 }
 
 // documentSources returns the sources as they can be read once the new epoch is open.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -206,5 +207,21 @@ func TestAMirrorThatIsSkippedOnlyInTheNextRunIsNoLongerRead(t *testing.T) {
 	s.checkRestored(keys)
 	if asked.Load() > 0 {
 		t.Errorf("the skipped mirror's copy was opened %d times", asked.Load())
+	}
+}
+
+func TestAMirrorThatHasLostItsDocumentsSinceTheAuditIsBlamed(t *testing.T) {
+	s := generateWith(t, history.Options{Changes: history.MinChanges, Attack: history.Standard, Seed: 1, Witnesses: 7}).started()
+	s.options.Sources.Locations = nil
+	must(s.audit(t.Context()))
+	s.mirrors[0].onDocuments(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { _ = document.NewWriter(w).Flush() })
+	s.recover()
+	f := must(findings.Read(s.options.Dir))
+	if f.DocumentsPending || f.DocumentsMissing+f.DocumentsUnread > 0 || f.Documents.Checked == 0 {
+		t.Fatalf("not every document was found: %+v", f.Documents)
+	}
+	i := slices.IndexFunc(f.Sources, func(src findings.Source) bool { return src.Name == s.mirrors[0].url })
+	if f.Sources[i].BadDocuments != f.Documents.Checked {
+		t.Errorf("it is blamed for %d of %d documents", f.Sources[i].BadDocuments, f.Documents.Checked)
 	}
 }

@@ -20,7 +20,7 @@ func check(t *testing.T, err error) {
 
 func TestEveryFlippedBitIsHarmlessOrRefusedByName(t *testing.T) {
 	object := map[string]any{"from": 12.0, "says": `"logic":1,"checksum":"00000000"}`}
-	for name, want := range map[string]any{SealsFile: object, TokensFile: map[string]any{}, AlarmsFile: []any{object, object}} {
+	for name, want := range map[string]any{SealsFile: object, AdoptedPagesFile: map[string]any{}, AlarmsFile: []any{object, object}} {
 		dir := t.TempDir()
 		path := filepath.Join(dir, name)
 		check(t, WriteJSON(dir, name, want, 0o644))

@@ -44,9 +44,6 @@ const UnruledFile = "unruled"
 // NamedFile, in an audit's directory, lists the documents that the entries of the progress name.
 const NamedFile = "documents.list"
 
-// TokensFile has digests of the documents that were downloaded. No node may see it, or it could pass for holding them.
-const TokensFile = "documents.tokens"
-
 // ProgressBeforeLoss is the folder of dir that keeps an epoch's progress, before one is saved that lacks some entries.
 func ProgressBeforeLoss(dir string, epoch uint64) string {
 	return filepath.Join(dir, fmt.Sprint("before-loss-", epoch))

@@ -16,7 +16,6 @@ import (
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/retry"
-	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/node/recipient"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/stored"
@@ -255,24 +254,9 @@ func (r *Remote) records(ctx context.Context, named uint64) (records [][]byte, u
 }
 
 func (r *Remote) documentSource() document.Source {
-	return document.Source{Sum: r.sumDocuments, Scan: func(ctx context.Context, first, end uint64, visit func(document.Key, []byte)) error {
+	return document.Source{Scan: func(ctx context.Context, first, end uint64, visit func(document.Key, []byte)) error {
 		return remoteDocuments{ctx, r}.Scan(first, end, visit)
 	}}
-}
-
-func (r *Remote) sumDocuments(ctx context.Context, first, end uint64, nonce entry.Hash) (sum entry.Hash, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, getTimeout+keyfile.TimeToSign(r.key))
-	defer cancel()
-	resp, err := r.getOnceFree(ctx, fmt.Sprintf("%s?first=%d&end=%d&nonce=%s", digestPath, first, end, nonce))
-	if err != nil {
-		return sum, err
-	}
-	body, err := readReply(resp, int64(len(sum)))
-	if fetch.IsAbsent(err) {
-		return sum, errors.ErrUnsupported
-	}
-	copy(sum[:], body)
-	return sum, err
 }
 
 // getOnceFree asks a node for documents, and asks again a few times if it is too busy.

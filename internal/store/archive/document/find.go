@@ -19,8 +19,6 @@ import (
 type Source struct {
 	// Scan is as Dir.Scan, and ends with ctx.
 	Scan func(ctx context.Context, first, end uint64, visit func(Key, []byte)) error
-	// Sum, unless nil, gives the Digest of what Scan would visit. A node of an earlier release gives errors.ErrUnsupported.
-	Sum func(ctx context.Context, first, end uint64, nonce entry.Hash) (entry.Hash, error)
 	// Local sources are never thought slow.
 	Local bool
 }
@@ -50,8 +48,6 @@ var (
 type Finder struct {
 	sources []Source
 	arrived atomic.Int64 // the sum of its turns'
-	// givesNoSums marks the sources whose Sum has failed.
-	givesNoSums []atomic.Bool
 
 	mu      sync.Mutex
 	order   []int // the sources that were slow come last
@@ -60,7 +56,7 @@ type Finder struct {
 
 // NewFinder returns a Finder that prefers the earlier sources.
 func NewFinder(sources []Source) *Finder {
-	f := &Finder{sources: sources, stalled: make([]time.Time, len(sources)), givesNoSums: make([]atomic.Bool, len(sources))}
+	f := &Finder{sources: sources, stalled: make([]time.Time, len(sources))}
 	for i := range sources {
 		f.order = append(f.order, i)
 	}

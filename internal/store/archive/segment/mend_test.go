@@ -98,33 +98,6 @@ func TestDamageThatLeavesEachEntryInSomeCopyIsMended(t *testing.T) {
 	}
 }
 
-func TestCopiesAreSplicedOnlyIfEachIsProvenDamaged(t *testing.T) {
-	t.Parallel()
-	entries := logtest.Tiny(0, 0, ChunkSize)
-	root := merkle.RootOf(entries, 0, nil)
-	flip := func(places ...int) *Packed {
-		return packOf(t, entries, func(e []byte) []byte { return append(e, 1) }, places...)
-	}
-	early := flip(9000)
-	for name, c := range map[string]struct {
-		copies          []*Packed
-		spliced, isTrue bool
-	}{
-		"two blocks":    {[]*Packed{early, flip(20000)}, true, true},
-		"shared damage": {[]*Packed{flip(9000, 60000), flip(20000, 60000)}, true, false},
-		"one block":     {[]*Packed{early, flip(9300)}, false, false},
-		"one is whole":  {[]*Packed{early, flip()}, false, false},
-		"alike":         {[]*Packed{early, early}, false, false},
-		"false hashes":  {[]*Packed{spoiled(early, func(p *Packed) { p.Tiles[0]++ }), flip(20000)}, false, false},
-	} {
-		p, spliced := Splice(root, c.copies, nil)
-		got, err := p.Decode(new(Buffer))
-		if isTrue := err == nil && slices.EqualFunc(got, entries, bytes.Equal); spliced != c.spliced || isTrue != c.isTrue {
-			t.Errorf("%s: spliced is %t, and true is %t", name, spliced, isTrue)
-		}
-	}
-}
-
 func TestAChunkIsStoredTrueBesideOneWithAnotherDictionary(t *testing.T) {
 	t.Parallel()
 	for _, blocksWithWords := range []int{2, blockCount} {

@@ -30,8 +30,6 @@ type Fetcher struct {
 	checksLeft atomic.Int32
 	helpers    atomic.Pointer[[]int]
 	choosing   sync.Mutex
-	// splicedInVain ends all splicing, since an intruder could otherwise have every chunk cost a proof that fails.
-	splicedInVain atomic.Bool
 
 	mu       sync.Mutex
 	recent   []*openSegment // the most recently used last

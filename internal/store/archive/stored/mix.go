@@ -28,39 +28,8 @@ func (s *search) helpers() *[]int {
 	return s.f.helpers.Load()
 }
 
-// splice tries a quick mixture of the helpers' copies. If that fails, next still gives them.
-func (s *search) splice(accepts func(*segment.Packed) bool) (Found, bool) {
-	helpers := s.helpers()
-	if helpers == nil || len(*helpers) > mostEarly || s.f.splicedInVain.Load() {
-		return Found{}, false
-	}
-	s.readEarly()
-	if len(s.early) < 2 || slices.ContainsFunc(s.early, func(c *copyOf) bool { return c.joint != nil }) {
-		return Found{}, false
-	}
-	mixture := &copyOf{buf: s.f.chunks.get(len(s.early[0].Blocks))}
-	found := Found{Packed: &mixture.Packed, Source: -1}
-	var copies []*segment.Packed
-	for _, c := range s.early {
-		copies, found.Damaged = append(copies, &c.Packed), append(found.Damaged, c.source)
-	}
-	var spliced bool
-	if mixture.Packed, spliced = segment.Splice(s.want, copies, mixture.buf); spliced && accepts(found.Packed) {
-		s.held = append(s.held, mixture)
-		return found, true
-	}
-	if spliced {
-		s.f.splicedInVain.Store(true)
-	}
-	s.release(mixture)
-	return Found{}, false
-}
-
 // prove tries each copy, and then a mixture of them.
 func (s *search) prove(accepts func(*segment.Packed) bool) (Found, bool) {
-	if found, ok := s.splice(accepts); ok {
-		return found, true
-	}
 	found := Found{Source: -1}
 	mender := segment.NewMender(s.want)
 	var base *copyOf
