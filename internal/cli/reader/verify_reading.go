@@ -63,7 +63,8 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 				if a.Unproven == "" {
 					fmt.Fprintf(w, "Proven: this was the whole answer to %q at %s.\n", a.Request, at)
 				} else {
-					fmt.Fprintf(w, "UNDECIDED: this answer to %q is unaltered, and is from %s.\nIt is in an old wording, and does not prove %s.\n", a.Request, at, a.Unproven)
+					fmt.Fprintf(w, "UNDECIDED: this answer to %q is in an old wording, and its proof does not give the same text in this release's.\n"+
+						"None of its text is proven, and it may have been altered. Its proof names %s.\n", a.Request, at)
 				}
 				if a.Alarm != "" {
 					fmt.Fprintln(w, "ALARM:", a.Alarm)
@@ -90,7 +91,7 @@ func verifyReading(kind string, verify func(*trust.Chain, []byte) ([]reading.Pro
 type oldWordingError struct{}
 
 func (oldWordingError) Error() string {
-	return "the answer is in an old wording, and says more than it proves: ask an up-to-date replica again"
+	return "the answer is in an old wording, and is not proven: ask an up-to-date replica again, or verify it with the release that wrote it"
 }
 
 func (oldWordingError) ExitCode() int { return statusUndecided }

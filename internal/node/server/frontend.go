@@ -25,8 +25,8 @@ func (s *Server) Limits() Limits { return s.limits }
 // Answer runs write on a reading of the newest view, in that version of the wording, and charges c for the work.
 // A long answer waits its address's turn, as does one that proves to be long.
 // It returns what write appended, held against c's address, or an error that is fit to show to the client.
-func (s *Server) Answer(c net.Conn, version byte, request string, long bool, write func([]byte, *reading.Reading) []byte) (reply *Reply, _ error) {
-	err := s.read(c, version, request, long, func(r *reading.Reading) {
+func (s *Server) Answer(c net.Conn, request string, long bool, write func([]byte, *reading.Reading) []byte) (reply *Reply, _ error) {
+	err := s.read(c, request, long, func(r *reading.Reading) {
 		reply = NewReply() // only now, so that a query has no buffer while it waits
 		reply.Bytes = write(reply.Bytes, r)
 	})
@@ -40,7 +40,7 @@ func (s *Server) Answer(c net.Conn, version byte, request string, long bool, wri
 	return reply, err
 }
 
-func (s *Server) read(c net.Conn, version byte, request string, long bool, write func(*reading.Reading)) error {
+func (s *Server) read(c net.Conn, request string, long bool, write func(*reading.Reading)) error {
 	if !Spend(c, costLookup) {
 		return errRate
 	}
@@ -64,7 +64,7 @@ func (s *Server) read(c net.Conn, version byte, request string, long bool, write
 	if err != nil {
 		return s.public(request, err)
 	}
-	r := reading.Begin(v.head(), v.State, version, request)
+	r := reading.Begin(v.head(), v.State, request)
 	defer r.Free()
 	if !long {
 		r.AwaitTurn = awaitTurn

@@ -14,7 +14,7 @@ import (
 func (w *writer) domain(r *reading.Reading, zone number.Range) (status int, say string) {
 	name := strings.TrimSuffix(routes.ZoneName(zone), ".")
 	d, holder := r.Delegation(zone)
-	if registry, base := reading.ZoneDeparted(w.version, holder); registry != "" {
+	if registry, base := reading.Departed(holder); registry != "" {
 		return w.refer(zone, "/domain/"+name, registry, base)
 	}
 	if len(d.NameServers) == 0 {

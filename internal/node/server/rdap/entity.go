@@ -11,6 +11,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/reading"
+	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
@@ -30,9 +31,7 @@ func entityPath(id entry.HolderID) string { return "/entity/" + id.String() }
 
 // holder answers for a holder, with a page of its holdings.
 func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
-	if r.Version >= 3 {
-		key = state.HolderName(key)
-	}
+	key = state.HolderName(key)
 	q, err := state.ParseQuery("holdings:" + key)
 	if err != nil {
 		return http.StatusBadRequest, err.Error()
@@ -43,11 +42,11 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	if err != nil || q.Check() != nil {
 		return http.StatusBadRequest, "The cursor must come from the previous page's next link."
 	}
-	objects, a := held(r, q)
+	objects, a := r.Held(q)
 	if len(a.Ambiguous) > 0 {
 		return http.StatusNotFound, fmt.Sprintf("Several holders have that handle. Ask for one by its id: %v", a.Ambiguous)
 	}
-	if a.Holder == nil && q.Handle != "" && r.Version >= reading.CandidVersion {
+	if a.Holder == nil && q.Handle != "" {
 		return http.StatusNotFound, fmt.Sprintf("No holder has the handle %q. %s", key, state.OnlyHandleDenied)
 	}
 	if a.Holder == nil {
@@ -61,18 +60,6 @@ func (w *writer) holder(r *reading.Reading, key, query string) (int, string) {
 	return http.StatusOK, ""
 }
 
-// held returns the objects on a page of a holder's holdings.
-func held(r *reading.Reading, q state.Query) (objects []reading.Object, a *state.Answer) {
-	if r.Version >= reading.HeldVersion {
-		return r.Held(q)
-	}
-	a = r.AskHolder(q)
-	for _, h := range a.Holdings {
-		objects = append(objects, reading.Bare(h))
-	}
-	return objects, a
-}
-
 // lists divides a page of holdings. Autnums come first, but an entity that has
 // networks must show one (NRO profile, 5.1.2). So if autnums fill the first page,
 // the first network moves there.
@@ -84,7 +71,7 @@ func lists(r *reading.Reading, objects []reading.Object, a *state.Answer) (autnu
 	autnums, networks = objects[:split], objects[split:]
 	switch after := a.Query.After; {
 	case after == "" && a.Next != nil && len(networks) == 0:
-		networks, _ = held(r, state.Query{Kind: state.QueryHoldings, Holder: a.Holder.ID, After: afterAutnums, Limit: 1})
+		networks, _ = r.Held(state.Query{Kind: state.QueryHoldings, Holder: a.Holder.ID, After: afterAutnums, Limit: 1})
 	case after != "" && len(networks) > 0:
 		if last, _ := number.Decode([]byte(after[1:])); last.Family == number.ASN {
 			networks = networks[1:]
@@ -104,10 +91,7 @@ func (w *writer) holdings(name string, list []reading.Object) {
 		w.next()
 		w.raw("{")
 		o.Fields, o.StaleDates = nil, state.StaleDates{}
-		p := place{handle: o.Range.String()}
-		if w.version > 1 {
-			p.query = queryFor(o) // an assignment may fill the holding
-		}
+		p := place{o.Range.String(), queryFor(o)} // an assignment may fill the holding
 		w.object([]reading.Object{o}, 0, p)
 		w.raw("}")
 	}
@@ -115,8 +99,8 @@ func (w *writer) holdings(name string, list []reading.Object) {
 }
 
 // entities writes an object's registrant and abuse contact, as far as it has them.
-func (w *writer) entities(r *reading.Reading, objects []reading.Object, i int, holder *state.Holder) {
-	contact := r.AbuseContact(objects, i)
+func (w *writer) entities(objects []reading.Object, i int, holder *state.Holder) {
+	contact := reading.AbuseContact(objects, i)
 	own := contact >= 0
 	if objects[i].Holder == nil { // it has the numbers that were asked for, but is not shown to have all of the object
 		holder = nil
@@ -147,11 +131,7 @@ func (w *writer) abuseOf(r *reading.Reading, key string) (int, string) {
 	}
 	objects, _ := r.Covering(numbers)
 	i := w.chosen(objects)
-	if i < 0 || objects[i].Range != numbers || reading.Mailbox(w.version, objects[i].Fields) == "" {
-		hasMailbox := func(o reading.Object) bool { return o.Range == numbers && o.Fields[abuseField] != "" }
-		if w.version == 1 && slices.ContainsFunc(objects, hasMailbox) { // version 1 could not name a hidden record
-			r.Disclaim("that there is no such abuse contact")
-		}
+	if i < 0 || objects[i].Range != numbers || reading.Mailbox(objects[i].Fields) == "" {
 		return http.StatusNotFound, fmt.Sprintf("No record for exactly %s has an abuse mailbox of its own.", numbers)
 	}
 	w.abuse(objects, i)
@@ -159,7 +139,7 @@ func (w *writer) abuseOf(r *reading.Reading, key string) (int, string) {
 }
 
 func (w *writer) abuse(objects []reading.Object, i int) {
-	o, p := objects[i], w.placeOf(objects, i)
+	o, p := objects[i], placeOf(objects, i)
 	handle := abusePrefix + p.handle
 	self := "/entity/" + url.PathEscape(abusePrefix+o.Range.String()) + p.query
 	w.member("objectClassName", "entity")
@@ -167,14 +147,14 @@ func (w *writer) abuse(objects []reading.Object, i int) {
 	w.raw(`,"roles":["abuse"],"links":[`)
 	w.link("self", self, self)
 	w.raw("]")
-	w.card("Abuse contact", "group", map[string]string{abuseField: reading.Mailbox(w.version, o.Fields)})
+	w.card("Abuse contact", "group", map[string]string{abuseField: reading.Mailbox(o.Fields)})
 }
 
 // entity writes the members of a holder (RFC 9083, 5.1). With abuse, it takes
 // that role too if it has a mailbox for it.
 func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 	name := reading.Party{ID: h.ID, Handle: h.Handle}.Name()
-	self, usable := entityPath(h.ID), reading.Usable(w.version, h.Fields)
+	self, usable := entityPath(h.ID), reading.Usable(h.Fields)
 	w.member("objectClassName", "entity")
 	w.member("handle", name)
 	w.raw(`,"roles":["registrant"`)
@@ -187,9 +167,9 @@ func (w *writer) entity(h *state.Holder, abuse bool, next *state.Query) {
 		w.link("next", self, self+"?cursor="+hex.EncodeToString([]byte(next.After)))
 	}
 	w.raw("]")
-	w.card(w.meaning().name(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", usable)
+	w.card(rpsl.Name(cmp.Or(h.Fields["org-name"], h.Fields["name"], name)), "org", usable)
 	w.events(usable, h.StaleDates)
-	w.remarks(h.Origin, reading.Custody(w.version, h), h.Fields)
+	w.remarks(h.Origin, reading.Custody(h), h.Fields)
 }
 
 // card writes a jCard (RFC 7095). The NRO profile has no type for an abuse
@@ -207,7 +187,7 @@ func (w *writer) card(name, kind string, fields map[string]string) {
 		{abuseField, `"email",{"pref":"1"}`}, {"e-mail", `"email",{}`}, {"phone", `"tel",{"type":"voice"}`}, {"fax-no", `"tel",{"type":"fax"}`},
 	} {
 		for line := range strings.Lines(fields[p.field]) {
-			if text, ok := w.meaning().contact(line); ok {
+			if text := rpsl.Name(line); text != "" {
 				w.raw(",[", p.property, `,"text",`)
 				w.text(text)
 				w.raw("]")

@@ -14,7 +14,6 @@ type writer struct {
 	b        []byte
 	base     string // scheme, host and root, with nothing that needs escaping
 
-	version   byte     // of the wording: an older one is that of a saved response
 	record    string   // the value of recordParameter
 	routing   []string // what counts for the numbers of the object in hand
 	truncated bool     // the object is one page of several

@@ -44,12 +44,12 @@ func (w *writer) span(r number.Range) {
 
 // object writes the members of objects[i], which is at place p.
 func (w *writer) object(objects []reading.Object, i int, p place) {
-	o, read := objects[i], w.meaning()
-	r, fields := o.Range, reading.Usable(w.version, o.Fields)
+	o := objects[i]
+	r, fields := o.Range, reading.Usable(o.Fields)
 	w.extent(r, p.handle)
-	w.member("name", read.name(cmp.Or(fields["netname"], fields["as-name"], fields["name"])))
-	w.member("type", read.word(cmp.Or(fields["status"], fields[rpsl.FieldStatus], o.Name.Kind.String())))
-	w.member("country", read.country(fields["country"], fields[rpsl.FieldCountry]))
+	w.member("name", rpsl.Name(cmp.Or(fields["netname"], fields["as-name"], fields["name"])))
+	w.member("type", rpsl.Word(cmp.Or(fields["status"], fields[rpsl.FieldStatus], o.Name.Kind.String())))
+	w.member("country", cmp.Or(rpsl.Country(fields["country"]), rpsl.Country(fields[rpsl.FieldCountry])))
 	if o.Holder != nil && o.Holder.ID == entry.Pool {
 		w.raw(`,"status":["administrative"]`) // NRO profile, 4.5
 	} else {
@@ -59,11 +59,11 @@ func (w *writer) object(objects []reading.Object, i int, p place) {
 	w.raw(`,"links":[`)
 	w.link("self", self, self)
 	var up place
-	if parent := w.parentOf(objects, i); parent >= 0 {
-		up = w.placeOf(objects, parent)
+	if parent := parentOf(objects, i); parent >= 0 {
+		up = placeOf(objects, parent)
 		w.link("up", self, pathOf(objects[parent].Range)+up.query)
 	}
-	if feed := read.geofeed(fields); feed != "" && r.Family != number.ASN { // RFC 9877, 2.2
+	if feed := geofeed(fields); feed != "" && r.Family != number.ASN { // RFC 9877, 2.2
 		w.raw(`,{"value":"`, w.base, self, `","rel":"geofeed","type":"application/geofeed+csv"`)
 		w.member("href", feed)
 		w.raw("}")
@@ -114,7 +114,7 @@ func (w *writer) events(fields map[string]string, stale state.StaleDates) {
 		w.raw(`{"eventAction":"`, action, `","eventDate":"`)
 		w.b = append(date.AppendFormat(w.b, time.RFC3339), `"}`...)
 	}
-	registered, changed := w.meaning().dates(fields, stale)
+	registered, changed := dates(fields, stale)
 	event("registration", registered)
 	event("last changed", changed)
 	if opened {

@@ -26,13 +26,9 @@ func recordName(o reading.Object) string {
 func queryFor(o reading.Object) string { return "?" + recordParameter + "=" + recordName(o) }
 
 // placeOf places objects[i] among the objects that cover some numbers, the most specific first.
-func (w *writer) placeOf(objects []reading.Object, i int) place {
+func placeOf(objects []reading.Object, i int) place {
 	o := objects[i]
 	p := place{handle: o.Range.String()}
-	if w.version == 1 {
-		return p
-	}
-	// Before version 9, the holding is not among the objects where a record describes a part of it.
 	shared := o.Holding == o.Range
 	for j, other := range objects {
 		if j < i && other.Range.Contains(o.Range) {
@@ -56,9 +52,9 @@ func (w *writer) chosen(objects []reading.Object) int {
 }
 
 // parentOf returns the index of the next object that contains objects[i], or -1.
-func (w *writer) parentOf(objects []reading.Object, i int) int {
+func parentOf(objects []reading.Object, i int) int {
 	for j := i + 1; j < len(objects); j++ {
-		if objects[j].Range.Contains(objects[i].Range) && (w.version > 1 || objects[j].Range != objects[i].Range) {
+		if objects[j].Range.Contains(objects[i].Range) {
 			return j
 		}
 	}

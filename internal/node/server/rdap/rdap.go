@@ -57,7 +57,7 @@ func (f *frontend) handle(ctx *fasthttp.RequestCtx) {
 	status, location := 0, ""
 	path := string(ctx.URI().Path())
 	isLong := strings.HasPrefix(path, "/entity/") || strings.HasPrefix(path, f.root+"/entity/")
-	reply, err := f.server.Answer(ctx.Conn(), reading.RDAPVersion, f.requestURL(ctx), isLong, func(b []byte, r *reading.Reading) []byte {
+	reply, err := f.server.Answer(ctx.Conn(), f.requestURL(ctx), isLong, func(b []byte, r *reading.Reading) []byte {
 		if f.head.Load() != r.Head {
 			f.head.Store(r.Head)
 		}

@@ -315,7 +315,7 @@ func FuzzRequestGetsWellFormedJSON(f *testing.F) {
 	f.Add("http://rdap.example/\"\n/ip/10.1.1.1")
 	f.Add("http") // a proof can claim any request
 	f.Fuzz(func(t *testing.T, url string) {
-		r := reading.Begin(new(reading.Head), s, reading.RDAPVersion, url)
+		r := reading.Begin(new(reading.Head), s, url)
 		defer r.Free()
 		if body, _, _ := appendResponse(nil, r); r.Err() != nil || !json.Valid(body) || !json.Valid(appendRefusal(nil, url, r.Service, 429, url)) {
 			t.Errorf("%q: %v\n%s", url, r.Err(), body)

@@ -18,7 +18,8 @@ const (
 	conformance = `"rdap_level_0","cidr0","nro_rdap_profile_0","nro_rdap_profile_asn_hierarchical_0","cadastre0"`
 	hostBytes   = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:[]"
 
-	help = `/ip/ADDRESS, /ip/PREFIX/LENGTH and /ip/FIRST-LAST give the most specific network that covers them.
+	help = `/domain/ZONE gives the delegation of a reverse zone.
+/ip/ADDRESS, /ip/PREFIX/LENGTH and /ip/FIRST-LAST give the most specific network that covers them.
 /autnum/NUMBER gives an AS number, written with or without AS.
 /entity/HANDLE gives a holder, by handle or id, and a page of what it holds.
 To check a response, save it and run: cadastre verify --trust TRUSTFILE FILE`
@@ -28,7 +29,7 @@ var poolPath = entityPath(entry.Pool)
 
 // appendResponse appends the response to r's request, a URL, and returns its status and Location.
 func appendResponse(b []byte, r *reading.Reading) (_ []byte, status int, location string) {
-	w := writer{b: b, version: r.Version}
+	w := writer{b: b}
 	w.raw(`{"rdapConformance":[`, conformance, `]`)
 	status, why := w.answer(r)
 	if status != http.StatusOK {
@@ -63,7 +64,7 @@ func appendResponse(b []byte, r *reading.Reading) (_ []byte, status int, locatio
 
 // appendRefusal appends a response that declines to read the registry, and so has no proof.
 func appendRefusal(b []byte, request string, service reading.Service, status int, why string) []byte {
-	w := writer{b: b, version: reading.RDAPVersion}
+	w := writer{b: b}
 	w.locate(request)
 	w.raw(`{"rdapConformance":[`, conformance, `]`)
 	w.failure(status, why)
@@ -89,7 +90,7 @@ func (w *writer) locate(request string) (rest string, ok bool) {
 		return "", false
 	}
 	w.base = request[:len(scheme)+len("://")+len(host)]
-	if root, below, ok := strings.Cut(rest, rootEnd); ok && w.version >= 5 {
+	if root, below, ok := strings.Cut(rest, rootEnd); ok {
 		if CheckRoot("/"+root) != nil {
 			return "", false
 		}
@@ -112,10 +113,8 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 		return http.StatusBadRequest, "The Host header is not a host name."
 	}
 	path, query, _ := strings.Cut(rest, "?")
-	if w.version > 1 {
-		path = strings.TrimLeft(path, "/") // a client's base URL may end in a slash of its own
-	}
-	if w.version > 1 && query != "" {
+	path = strings.TrimLeft(path, "/") // a client's base URL may end in a slash of its own
+	if query != "" {
 		arguments, _ := url.ParseQuery(query) // RFC 7480, 4.3: unknown parameters are ignored
 		w.record = arguments.Get(recordParameter)
 	}
@@ -124,20 +123,16 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 	if err != nil {
 		return http.StatusBadRequest, "The path has a malformed %-escape."
 	}
-	if kind == "domain" && w.version >= reading.RoutingVersion {
+	switch kind {
+	case "", "help":
+		if key == "" {
+			return http.StatusOK, help
+		}
+	case "domain":
 		if zone, err := routes.ParseZone(key); err == nil {
 			return w.domain(r, zone)
 		}
 		return http.StatusNotImplemented, "This service has only reverse domains, such as 2.0.192.in-addr.arpa."
-	}
-	switch kind {
-	case "", "help":
-		if key == "" && w.version >= reading.RoutingVersion {
-			return http.StatusOK, "/domain/ZONE gives the delegation of a reverse zone.\n" + help
-		}
-		if key == "" || w.version == 1 {
-			return http.StatusOK, help
-		}
 	case "ip", "autnum":
 		return w.numbers(r, kind, key)
 	case "entity":
@@ -145,7 +140,7 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 			return w.abuseOf(r, numbers)
 		}
 		return w.holder(r, key, query)
-	case "domain", "domains", "nameserver", "nameservers", "entities", "ips", "autnums":
+	case "domains", "nameserver", "nameservers", "entities", "ips", "autnums":
 		return http.StatusNotImplemented, "This service has only ip, autnum and entity lookups. See /help." // RFC 9082, 1
 	}
 	return http.StatusBadRequest, "That is not an RDAP query. See /help."
@@ -173,14 +168,14 @@ func (w *writer) numbers(r *reading.Reading, kind, key string) (int, string) {
 		w.span(numbers)
 		return http.StatusOK, ""
 	}
-	if registry, base := reading.Departed(w.version, holder); registry != "" {
+	if registry, base := reading.Departed(holder); registry != "" {
 		return w.refer(numbers, pathOf(numbers), registry, base)
 	}
 	i := w.chosen(objects)
 	if i < 0 {
 		return http.StatusNotFound, fmt.Sprintf("No record %.100q covers %s.", w.record, numbers)
 	}
-	p := w.placeOf(objects, i)
+	p := placeOf(objects, i)
 	if w.record != "" {
 		p.query = queryFor(objects[i])
 	}
@@ -189,6 +184,6 @@ func (w *writer) numbers(r *reading.Reading, kind, key string) (int, string) {
 	}
 	w.object(objects, i, p)
 	w.routing = nil
-	w.entities(r, objects, i, holder)
+	w.entities(objects, i, holder)
 	return http.StatusOK, ""
 }

@@ -31,29 +31,20 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 		return nil, fmt.Errorf("the RDAP response: %w", err)
 	}
 	response, _, _ := appendResponse(nil, r)
-	if err := r.Err(); err != nil {
-		return nil, fmt.Errorf("the RDAP response's proof fails: %w", err)
-	}
 	if err := codec.StrictJSON(response, &written); err != nil {
 		return nil, err
 	}
+	var altered error
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(written)), slices.Sorted(maps.Keys(saved))) {
 		if want, proven := written[name]; !proven || !reflect.DeepEqual(saved[name], want) {
-			return nil, fmt.Errorf("the RDAP response was altered: its member %.60q is not what the proof gives", name)
+			altered = fmt.Errorf("its member %.60q is not what the proof gives", name)
+			break
 		}
 	}
-	r.DisclaimDifference(withoutProof(response), func(newest *reading.Reading) []byte {
-		reworded, _, _ := appendResponse(nil, newest)
-		return withoutProof(reworded)
-	})
-	proven := r.Proven(chain)
-	if r.Version >= 5 {
-		proven.Request = strings.Replace(proven.Request, rootEnd, "", 1)
+	proven, err := r.Judge(chain, altered)
+	if err != nil {
+		return nil, fmt.Errorf("the RDAP response: %w", err)
 	}
+	proven.Request = strings.Replace(proven.Request, rootEnd, "", 1)
 	return []reading.Proven{proven}, nil
-}
-
-// withoutProof cuts a response of appendResponse before its last member.
-func withoutProof(response []byte) []byte {
-	return response[:max(0, bytes.LastIndex(response, []byte(`"cadastre0_proof"`)))]
 }

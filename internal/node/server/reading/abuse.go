@@ -8,16 +8,11 @@ const AbuseField = "abuse-mailbox"
 // AbuseContact returns the index of the object whose mailbox answers for objects[i]: its
 // own, or else the nearest that contains it. The objects are as [Reading.Covering] gives
 // them. With -1, only the holder's mailbox is left.
-func (r *Reading) AbuseContact(objects []Object, i int) int {
+func AbuseContact(objects []Object, i int) int {
 	for j := i; j < len(objects); j++ {
-		if Mailbox(r.Version, objects[j].Fields) == "" || !objects[j].Range.Contains(objects[i].Range) {
-			continue
+		if Mailbox(objects[j].Fields) != "" && objects[j].Range.Contains(objects[i].Range) {
+			return j
 		}
-		if r.Version == 1 && j > i { // version 1 looked only at the object itself
-			r.Disclaim("its abuse contact, since it passes over a nearer one")
-			break
-		}
-		return j
 	}
 	return -1
 }
@@ -25,19 +20,19 @@ func (r *Reading) AbuseContact(objects []Object, i int) int {
 // MailboxOf returns the abuse mailbox that answers for an object from any list:
 // its own, that of the nearest object around it, or its holder's.
 func (r *Reading) MailboxOf(o Object) string {
-	if own := Mailbox(r.Version, o.Fields); own != "" {
+	if own := Mailbox(o.Fields); own != "" {
 		return own
 	}
 	around, a := r.covering(o.Range)
 	// What comes before o itself is more specific, and has the same range.
 	around = around[max(0, slices.IndexFunc(around, func(c Object) bool { return c.Name == o.Name })):]
 	for _, c := range around {
-		if mailbox := Mailbox(r.Version, c.Fields); mailbox != "" {
+		if mailbox := Mailbox(c.Fields); mailbox != "" {
 			return mailbox
 		}
 	}
 	if a.Holder == nil {
 		return ""
 	}
-	return Mailbox(r.Version, a.Holder.Fields)
+	return Mailbox(a.Holder.Fields)
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -74,7 +73,7 @@ func TestWordingChangesOnlyWithTheVersion(t *testing.T) {
 	})}, "registrar")
 	ask(web, "/help")
 
-	path := fmt.Sprintf("testdata/wording-v%d.txt", reading.RDAPVersion)
+	path := fmt.Sprintf("testdata/wording-v%d.txt", reading.Wording)
 	want, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("wrote %s, for a new version: read it and commit it (%v)", path, os.WriteFile(path, []byte(got.String()), 0o600))
@@ -116,67 +115,6 @@ func TestAnswerWithoutItsEpochRecordsNeedsThemInTheTrustFile(t *testing.T) {
 			delete(pending, query)
 		}
 	}
-}
-
-// The files are what release 0.3.0 answered where version 2 answers otherwise.
-func TestAnswersSavedInVersion1StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v1") }
-
-// The files are what release 0.4.0 answered where version 3 answers otherwise.
-func TestAnswersSavedInVersion2StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v2") }
-
-// The file is what release 0.6.0 answered where version 4 answers otherwise.
-func TestAnswersSavedInVersion3StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v3") }
-
-// The files are what release 0.7.0 answered: RDAP where version 5 answers otherwise, and WHOIS in versions 3 and 4.
-func TestAnswersSavedBeforeVersion5StillVerify(t *testing.T) { verifySaved(t, "testdata/saved-v4") }
-
-func TestAnOldWordingIsNotVouchedForBeyondItsProof(t *testing.T) {
-	want := map[string]string{
-		"saved-v1/abuse.json": "abuse contact", "saved-v1/abuse.txt": "abuse contact", "saved-v1/nested.json": "abuse contact",
-		"saved-v2/across.json": "holder", "saved-v2/lists.txt": "holder", "saved-v3/outermost.txt": "complete",
-		"saved-v1/entity.json": "same answer", "saved-v4/edited.json": "same answer", "saved-v4/lists.txt": "same answer", "saved-v8/same.json": "",
-		"saved-v10/entity.json": "same answer", "saved-v10/nobody.txt": "same answer", "saved-v10/network.json": "",
-	}
-	for file, unproven := range want {
-		answer, _ := os.ReadFile("testdata/" + file)
-		got, ok := verifySaved(t, "testdata/"+filepath.Dir(file))[string(answer)]
-		if !ok || !strings.Contains(got.Unproven, unproven) || unproven == "" && got.Unproven != "" {
-			t.Errorf("%s leaves unproven %q, want %q", file, got.Unproven, unproven)
-		}
-	}
-}
-
-// The files are from release 0.3.0, at a checkpoint whose cosignatures differ in their second.
-func TestTheDateThatVersion1ShowsIsNoAlterationAndIsNotBelieved(t *testing.T) {
-	for answer, proven := range verifySaved(t, "testdata/saved-v1-uneven") {
-		if strings.Contains(answer, proven.Cosigned) {
-			t.Errorf("the time that the answer shows, %s, is reported as proven", proven.Cosigned)
-		}
-	}
-}
-
-// verifySaved checks each file in dir, and returns what its first answer proves, by the file's content.
-func verifySaved(t *testing.T, dir string) map[string]reading.Proven {
-	all := map[string]reading.Proven{}
-	files, _ := filepath.Glob(dir + "/*.*")
-	file, _ := os.ReadFile(dir + "/trust")
-	chain, err := trust.Parse(file)
-	if err != nil || len(files) == 0 {
-		t.Fatalf("%d files, %v", len(files), err)
-	}
-	for _, path := range files {
-		answer, _ := os.ReadFile(path)
-		verify := whois.Verify
-		if rdap.Is(answer) {
-			verify = rdap.Verify
-		}
-		proven, err := verify(chain, answer)
-		if err != nil {
-			t.Fatalf("%s: %v", path, err)
-		}
-		all[string(answer)] = proven[0]
-	}
-	return all
 }
 
 func TestAssignmentInheritsTheNearestAbuseMailbox(t *testing.T) {

@@ -43,10 +43,6 @@ type Head struct {
 	Originals Originals
 
 	tree checkpoint.Tree
-	// provenTime is the checkpoint's time. An answer of version 1 shows cosignedInVersion1 in its place.
-	provenTime, cosignedInVersion1 string
-	// oldest is the first wording that a release which can serve the epoch writes, in a verifier.
-	oldest byte
 	// hasSets says that the rules keep AS sets apart from records.
 	hasSets bool
 	// pool shows whether the registry has a custodian.
@@ -63,7 +59,6 @@ func newHead(registry string, n checkpoint.Number, cosigned time.Time, pool *sta
 		Service:    serviceOf(pool),
 		Packed:     packed,
 	}
-	h.provenTime = h.Cosigned
 	if pool != nil {
 		h.pool = pool.Holder
 	}
@@ -150,25 +145,8 @@ func openPlainHead(chain *trust.Chain, packed string) (_ *Head, root [32]byte, e
 	}
 	pool, err := state.Verify(root, serviceQuery, serviceProof)
 	head := newHead(proven.Registry, proven.Checkpoint, proven.Cosigned, pool, packed, fence)
-	head.tree, head.oldest, head.hasSets = seal.Checkpoint.Tree, oldestWording(epoch), epoch.Config.Rules >= rules.SetsVersion
-	// Version 1 dated a checkpoint by the fewest witnesses among whom one must be honest.
-	head.cosignedInVersion1 = epoch.ClaimedTimeOf(seal.Checkpoint, epoch.Config.Witnesses.Credible()).UTC().Format(time.RFC3339)
+	head.tree, head.hasSets = seal.Checkpoint.Tree, epoch.Config.Rules >= rules.SetsVersion
 	return head, root, err
-}
-
-// oldestWording keeps a replica from choosing a wording for its known wrong answers.
-func oldestWording(epoch *trust.Epoch) byte {
-	switch {
-	case epoch.Config.Rules >= rules.SetsVersion:
-		return setsVersion
-	case epoch.Config.Rules >= 5:
-		return RoutingVersion
-	case epoch.Record.V2:
-		return CheckedVersion
-	case epoch.Config.Rules >= 4:
-		return 3
-	}
-	return 1
 }
 
 // epochOf returns the epoch of a verified seal.
@@ -197,37 +175,4 @@ func unpack(packed string) (seal *receipt.Receipt, serviceProof []byte, fence *t
 	bundle, err := trust.ParseBundle(r.Rest())
 	seal.Records = bundle.Records
 	return seal, serviceProof, bundle.Fence, err
-}
-
-// Proven is what a saved answer was found to prove.
-type Proven struct {
-	Registry   string `json:"registry"`
-	Checkpoint string `json:"checkpoint"`
-	Cosigned   string `json:"cosigned"`
-	Request    string `json:"request"`
-	// LaterRecovery is the epoch of a later recovery that the verifier knows of, or 0.
-	LaterRecovery uint64 `json:"later_recovery,omitempty"`
-	// Warning is set if the answer proves that its epoch was fenced.
-	Warning string `json:"warning,omitempty"`
-	// Alarm is set if the follower that gave the answer said that it was held at an alarm.
-	Alarm string `json:"unproven_alarm,omitempty"`
-	// Unproven is set if the answer is in an old wording, and says more than its proof shows.
-	// The replica chooses the wording, so a lying one can choose an old one.
-	Unproven string `json:"unproven,omitempty"`
-	// Epoch is Checkpoint's, and Answers are what the answer was written from.
-	Epoch   uint64          `json:"-"`
-	Answers []*state.Answer `json:"-"`
-}
-
-// Proven describes a verifier's reading, once its answer has been compared.
-func (r *Reading) Proven(chain *trust.Chain) Proven {
-	p := Proven{Registry: r.Registry, Checkpoint: r.Checkpoint, Cosigned: r.provenTime, Request: r.Request, Warning: r.Warning, Alarm: r.Alarm}
-	n, _ := checkpoint.ParseNumber(r.Checkpoint) // newHead wrote it
-	p.Epoch, p.Answers, p.Unproven = n.Epoch, r.verified, r.unproven
-	for _, record := range chain.Records(n.Epoch) {
-		if record.Kind == trust.Recovery {
-			p.LaterRecovery = record.Epoch
-		}
-	}
-	return p
 }

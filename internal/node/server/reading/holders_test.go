@@ -1,7 +1,6 @@
 package reading_test
 
 import (
-	"encoding/base64"
 	"fmt"
 	"regexp"
 	"slices"
@@ -9,9 +8,7 @@ import (
 	"testing"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/servertest"
-	"meridian.example/cadastre/internal/trusttest"
 )
 
 // proven asks a question whose answer must verify.
@@ -148,29 +145,6 @@ func TestTheOutermostIncludeOneThatReachesOutOfAnother(t *testing.T) {
 	for _, limit := range []int{1, 100} {
 		if got := text.listed(t, r, fmt.Sprint("-m 10.8.0.0/17 limit=", limit)); !slices.Equal(got, want) {
 			t.Errorf("-m in pages of %d gives %q", limit, got)
-		}
-	}
-}
-
-func TestAnOldWordingIsRefusedWhereNoOldReleaseCanServe(t *testing.T) {
-	type epoch struct {
-		rules uint32
-		isV2  bool
-	}
-	for e, oldest := range map[epoch]byte{{4, false}: 3, {4, true}: 5, {5, false}: 6, {6, true}: 6} {
-		founding := trusttest.Founding(5, 4, 3)
-		founding.Config.Rules, founding.V2 = e.rules, e.isV2
-		r := servertest.Found(t, founding)
-		_, text := protocols(t, r)
-		var head string
-		for _, match := range regexp.MustCompile(`(?m)^% proof-head: *(.*)`).FindAllStringSubmatch(text.ask("10.1.1.5"), -1) {
-			head += match[1]
-		}
-		for version := byte(1); version <= reading.RDAPVersion; version++ {
-			_, err := reading.Open(r.Trust, head, base64.StdEncoding.EncodeToString([]byte{version, 0}))
-			if (err == nil) != (version >= oldest) {
-				t.Errorf("wording %d, where the oldest is %d: %v", version, oldest, err)
-			}
 		}
 	}
 }

@@ -2,7 +2,6 @@ package reading
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -17,17 +16,11 @@ import (
 
 // Inside returns the page of objects that l asks for, in order, and the list for the next page.
 func (r *Reading) Inside(l List) (objects []Object, next *List) {
-	var more *state.Query
-	switch {
-	case r.Version < insideVersion:
-		r.Disclaim("that the list is complete, or with -m that its objects are the outermost")
-		objects, more = r.insideBefore4(l.Query, l.Outermost)
-		next = l.at(more)
-	case l.Outermost:
-		objects, next = r.outermost(l, r.edgePieces(l.Range))
-	default:
-		objects, more = r.inside(l.Query, r.edgePieces(l.Range))
-		objects, next = slices.DeleteFunc(objects, l.isDone), l.at(more)
+	if edges := r.edgePieces(l.Range); l.Outermost {
+		objects, next = r.outermost(l, edges)
+	} else {
+		page, more := r.inside(l.Query, edges)
+		objects, next = slices.DeleteFunc(page, l.isDone), l.at(more)
 	}
 	if l.Mailboxes {
 		objects, next = r.withMailboxes(l, objects, next)
@@ -44,23 +37,11 @@ func (r *Reading) Inside(l List) (objects []Object, next *List) {
 
 // edgePieces returns the pieces inside a range whose extents are not. The state's list goes by extents, and so lacks them.
 func (r *Reading) edgePieces(within number.Range) []state.Record {
-	var pieces, before7 []state.Record
+	var pieces []state.Record
 	for i, end := range []number.Number{within.First, within.Last} {
 		stored := r.askStored(state.Query{Kind: state.QueryNumbers, Range: number.Single(within.Family, end)})
 		pieces = append(pieces, inforce.Describing(piecesInside(within, stored.Records, i > 0))...)
-		atEdge := r.describing(stored).Records
-		before7, r.atEdges = append(before7, piecesInside(within, atEdge, i > 0)...), append(r.atEdges, atEdge...)
-	}
-	same := func(a, b state.Record) bool {
-		return a.Name == b.Name && a.Range == b.Range && maps.Equal(a.Fields, b.Fields)
-	}
-	switch {
-	case r.Version < RoutingVersion:
-		return before7
-	case r.Version >= edgeVersion || slices.EqualFunc(pieces, before7, same):
-	default:
-		r.Disclaim("that the list is complete, or that the routes and delegations among its fields are in force")
-		return before7
+		r.atEdges = append(r.atEdges, r.describing(stored).Records...)
 	}
 	return pieces
 }
@@ -136,10 +117,10 @@ func (r *Reading) inside(q state.Query, edges []state.Record) (objects []Object,
 		if !onPage || !q.Range.Contains(h.Range) || h.Range == q.Range || slices.ContainsFunc(records, describes) {
 			continue
 		}
-		if r.Version >= AgreeingVersion && slices.ContainsFunc(r.atEdges, describes) {
+		if slices.ContainsFunc(r.atEdges, describes) {
 			continue
 		}
-		if r.Version < 3 || !slices.ContainsFunc(r.listedBefore(q, h.Range), func(p Object) bool { return describes(p.Record) }) {
+		if !slices.ContainsFunc(r.listedBefore(q, h.Range), func(p Object) bool { return describes(p.Record) }) {
 			bare = append(bare, o)
 		}
 		if len(r.proof)-start > pageBytes {
@@ -154,7 +135,7 @@ func (r *Reading) inside(q state.Query, edges []state.Record) (objects []Object,
 		party := holderOf(holdings, record.Range)
 		// The page's holdings may stop short of a piece, or start after it.
 		unseen := !rest.Contains(record.Range) || held.Next != nil && cursor(held.Next.After).Range.Last.Less(record.Range.Last)
-		if party == nil && unseen && r.Version >= 3 && len(r.proof)-start <= 2*pageBytes {
+		if party == nil && unseen && len(r.proof)-start <= 2*pageBytes {
 			if h := r.Ask(state.Query{Kind: state.QueryNumbers, Range: record.Range, Limit: state.MaxLimit}).Holder; h != nil {
 				party = &Party{h.ID, h.Handle}
 			}

@@ -69,7 +69,7 @@ func scatter(t *testing.T, random *rand.Rand) *servertest.Registry {
 // allInside returns the ranges on every page, sorted.
 func allInside(t *testing.T, s *state.State, within number.Range, limit int, outermost bool) (ranges []number.Range) {
 	for q, pages := (&reading.List{Query: state.Query{Kind: state.QueryInside, Range: within, Limit: limit}, Outermost: outermost}), 0; q != nil; pages++ {
-		r := reading.Begin(&reading.Head{}, s, reading.WhoisVersion, "")
+		r := reading.Begin(&reading.Head{}, s, "")
 		var page []reading.Object
 		page, q = r.Inside(*q)
 		if r.Err() != nil || pages > 1000 {

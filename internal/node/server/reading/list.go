@@ -77,20 +77,15 @@ func (l List) from(objects []Object, i int) *List {
 
 // withMailboxes applies l.Mailboxes to a page. Each object may take a proof, so the page may end sooner.
 func (r *Reading) withMailboxes(l List, objects []Object, next *List) ([]Object, *List) {
-	canEnd := r.Version >= insideVersion
-	if canEnd {
-		slices.SortStableFunc(objects, byPiece)
-	}
+	slices.SortStableFunc(objects, byPiece)
 	start := len(r.proof)
 	for i, o := range objects {
-		if canEnd && len(r.proof)-start > pageBytes {
+		if len(r.proof)-start > pageBytes {
 			objects, next = objects[:i], l.from(objects, i)
 			break
 		}
 		objects[i].Fields = map[string]string{AbuseField: r.MailboxOf(o)}
 	}
-	if canEnd {
-		slices.SortStableFunc(objects, byRange)
-	}
+	slices.SortStableFunc(objects, byRange)
 	return objects, next
 }

@@ -9,15 +9,8 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// CheckedVersion is the first wording that gives no meaning to a value which breaks its
-// standard, dates a holding by its transfer, and finds a holder by its imported key.
-const CheckedVersion = 5
-
-// Usable returns the stored fields without what a wording may give no meaning to. The result is not to be changed.
-func Usable(version byte, stored map[string]string) map[string]string {
-	if version < CheckedVersion {
-		return stored
-	}
+// Usable returns the stored fields without what an answer may give no meaning to. The result is not to be changed.
+func Usable(stored map[string]string) map[string]string {
 	var usable map[string]string
 	for name, value := range stored {
 		if good, _ := fields.Usable(name, value); good != value {
@@ -34,10 +27,7 @@ func Usable(version byte, stored map[string]string) map[string]string {
 }
 
 // Mailbox returns the usable abuse mailboxes among some fields.
-func Mailbox(version byte, stored map[string]string) string {
-	if version < CheckedVersion {
-		return stored[AbuseField]
-	}
+func Mailbox(stored map[string]string) string {
 	mailbox, _ := fields.Usable(AbuseField, stored[AbuseField])
 	return mailbox
 }

@@ -10,18 +10,15 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// namesVersion is the first wording that finds a holder by its [state.Holder.OtherNames].
-const namesVersion = 11
-
 // AskHolder is Ask for a query that names a holder, perhaps as the old database did.
 func (r *Reading) AskHolder(q state.Query) *state.Answer {
 	byHandle := r.Ask(q)
 	byKey, isAbsent := byHandle.ByOrganisation()
-	if !isAbsent || r.Version < CheckedVersion {
+	if !isAbsent {
 		return byHandle
 	}
 	a := r.Ask(byKey)
-	if a.Holder.KeepsKey(q.Handle) || a.Holder != nil && r.Version < CandidVersion || r.Version < namesVersion {
+	if a.Holder.KeepsKey(q.Handle) {
 		return a
 	}
 	name := rules.FoldHandle(q.Handle)
@@ -54,15 +51,14 @@ func (h *Head) HolderByOtherName(s *state.State, name string) (entry.HolderID, b
 
 // suggestHolder returns the id of the holder that has a name which the state does not index, if
 // there is one. A replica puts that in the proof, from which a verifier takes it. Its absence proves nothing.
-func (r *Reading) suggestHolder(name string) []byte {
-	switch {
-	case r.state != nil && r.otherNames != nil:
+func (r *Reading) suggestHolder(name string) (suggested []byte) {
+	if r.saved != nil {
+		suggested = r.saved.take(func(part []byte) bool { return len(part) == len(entry.HolderID{}) })
+	} else if r.otherNames != nil {
 		if id, ok := r.HolderByOtherName(r.state, name); ok {
-			r.suggested = id[:]
+			suggested = id[:]
 		}
-	case r.state == nil && !r.isRewording:
-		r.suggested = r.takePart()
 	}
-	r.putPart(r.suggested)
-	return r.suggested
+	r.putPart(suggested)
+	return suggested
 }

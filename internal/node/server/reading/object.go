@@ -15,7 +15,7 @@ type Object struct {
 	state.Record
 	// Holder is nil unless one holder has all the numbers.
 	Holder *Party
-	// Holding is the range of the holding that has the numbers which were asked for, if one does. It is set from version 3 on.
+	// Holding is the range of the holding that has the numbers which were asked for, if one does.
 	Holding number.Range
 }
 
@@ -62,11 +62,7 @@ func AppendOrigin(b []byte, o state.Origin) []byte {
 func (r *Reading) Covering(numbers number.Range) ([]Object, *state.Holder) {
 	objects, a := r.covering(numbers)
 	holdings := holdingsIn(a)
-	reachesOut := func(o Object) bool { return a.Holding == nil || !a.Holding.Range.Contains(o.Range) }
-	if r.Version < 3 && a.Holder != nil && slices.ContainsFunc(objects, reachesOut) {
-		r.Disclaim("that the holder which it names has all of each object")
-	}
-	if r.Version < 3 || len(objects) == 0 || len(holdings) == 0 {
+	if len(objects) == 0 || len(holdings) == 0 {
 		return objects, a.Holder
 	}
 	held := holdings[0].Range
@@ -101,7 +97,7 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 	}
 	objects := make([]Object, 0, len(a.Records)+1)
 	var holding number.Range
-	if a.Holding != nil && r.Version >= 3 {
+	if a.Holding != nil {
 		holding = a.Holding.Range
 	}
 	for _, record := range a.Records {
@@ -112,7 +108,7 @@ func (r *Reading) covering(numbers number.Range) ([]Object, *state.Answer) {
 	if r.isBare(a) {
 		objects = append(objects, Bare(*a.Holding))
 	}
-	if a.Holding != nil && r.Version >= CheckedVersion {
+	if a.Holding != nil {
 		holding := *a.Holding
 		holding.Stamp = r.datingStamp(a.Holding)
 		for i := range objects {
@@ -129,13 +125,7 @@ func describesAll(holding number.Range) func(state.Record) bool {
 
 // isBare reports whether the holding in an answer about numbers is an object by itself.
 func (r *Reading) isBare(a *state.Answer) bool {
-	switch {
-	case a.Holding == nil:
-		return false
-	case r.Version < AgreeingVersion:
-		return !slices.ContainsFunc(a.Records, describesAll(a.Query.Range))
-	}
-	return !slices.ContainsFunc(a.Records, describesAll(a.Holding.Range))
+	return a.Holding != nil && !slices.ContainsFunc(a.Records, describesAll(a.Holding.Range))
 }
 
 // Overlaps reports whether anyone, the pool included, holds any of numbers.
@@ -171,8 +161,7 @@ func (r *Reading) objectOf(h state.Holding) (o Object, listed bool) {
 	}
 	o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
 	wider := covering[own].Range
-	mayBeShared := !covering[own].hasOneHolder()
-	if r.Version < AgreeingVersion || wider == h.Range || mayBeShared && r.Version < HeldVersion {
+	if wider == h.Range {
 		return o, true
 	}
 	o.Range = wider
@@ -182,7 +171,7 @@ func (r *Reading) objectOf(h state.Holding) (o Object, listed bool) {
 			return o, false
 		}
 	}
-	if mayBeShared {
+	if !covering[own].hasOneHolder() {
 		if cut, _ := r.Covering(h.Range); own < len(cut) {
 			o.Range = cut[own].Range
 		}

@@ -16,30 +16,36 @@ type Originals func(entry.Stamp) (logged []byte, proof []checkpoint.Hash)
 
 // datingStamp returns the stamp that dates a holding's transfer. The state lacks a draft's original, so the proof has that entry.
 func (r *Reading) datingStamp(h *state.Holding) entry.Stamp {
-	if r.Version < CandidVersion || r.isRewording || h.Imported {
+	if h.Imported {
 		return h.Stamp
 	}
 	return notice.OriginalStamp(h.Stamp, h.Holder, h.Range, r.originalOf)
 }
 
-func (r *Reading) originalOf(stamp entry.Stamp) []byte {
+func (r *Reading) originalOf(stamp entry.Stamp) (logged []byte) {
 	var part []byte
-	if r.state == nil {
-		part = r.takePart()
+	if r.saved != nil {
+		part = r.saved.take(func(part []byte) bool { return r.openOriginal(stamp, part) != nil })
 	} else if r.Originals != nil {
 		part = packOriginal(r.Originals(stamp))
 	}
-	if r.putPart(part); len(part) == 0 {
-		return nil
+	r.putPart(part)
+	if logged = r.openOriginal(stamp, part); logged == nil && len(part) > 0 && r.err == nil {
+		r.err = fmt.Errorf("entry %d, which dates a transfer, is not proven", stamp.Seq)
 	}
+	return logged
+}
+
+// openOriginal returns the entry in a part of a proof, or nil unless the part proves that it is the one which the stamp names.
+func (r *Reading) openOriginal(stamp entry.Stamp, part []byte) []byte {
 	in := codec.NewReader(part)
 	logged := in.Bytes()
 	var proof []checkpoint.Hash
 	for size := len(checkpoint.Hash{}); in.Len() >= size; {
 		proof = append(proof, checkpoint.Hash(in.Take(uint64(size))))
 	}
-	if err := r.tree.Includes(stamp.Seq, logged, proof); (err != nil || in.Finish() != nil) && r.err == nil {
-		r.err = fmt.Errorf("entry %d, which dates a transfer, is not proven", stamp.Seq)
+	if in.Finish() != nil || r.tree.Includes(stamp.Seq, logged, proof) != nil {
+		return nil
 	}
 	return logged
 }

@@ -52,7 +52,7 @@ func (r *Reading) isInner(o Object, listed []Object, q state.Query) bool {
 		return true
 	}
 	a := r.Ask(state.Query{Kind: state.QueryNumbers, Range: o.Range, Limit: 1})
-	if h := a.Holding; h != nil && (r.Version < AgreeingVersion || r.isBare(a)) && isInside(h.Range, q.Range) && (h.Range != o.Range || o.Name.Kind != entry.KindHolding) {
+	if h := a.Holding; h != nil && r.isBare(a) && isInside(h.Range, q.Range) && (h.Range != o.Range || o.Name.Kind != entry.KindHolding) {
 		return true
 	}
 	return slices.ContainsFunc(a.Records, func(other state.Record) bool {

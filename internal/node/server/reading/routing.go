@@ -9,16 +9,9 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// RoutingVersion is the first wording that shows what counts of the routing fields, in place of the fields.
-const RoutingVersion = 6
-
 // describing keeps the routing fields from all but [Reading.Routing], so that their records are no objects.
 func (r *Reading) describing(a *state.Answer) *state.Answer {
 	if !slices.ContainsFunc(a.Records, func(p state.Record) bool { return inforce.HasFields(p.Fields) }) {
-		return a
-	}
-	if r.Version < RoutingVersion {
-		r.Disclaim("that the routes and delegations among its fields are in force")
 		return a
 	}
 	r.routed = append(r.routed, a)
@@ -41,7 +34,7 @@ func (r *Reading) routingOfRecords(numbers number.Range, holder *state.Holder) [
 		if holder == nil || a.Query.Kind != state.QueryNumbers || a.Query.Range != numbers {
 			continue
 		}
-		return r.worded(inforce.AmongWithEnded(a.Records, holder.ID, func(all number.Range) bool {
+		return inforce.Among(a.Records, holder.ID, func(all number.Range) bool {
 			for q := (&state.Query{Kind: state.QueryNumbers, Range: all, Limit: state.MaxLimit}); q != nil; {
 				page := r.Ask(*q)
 				if slices.ContainsFunc(holdingsIn(page), func(h state.Holding) bool { return h.Holder != holder.ID }) {
@@ -50,21 +43,9 @@ func (r *Reading) routingOfRecords(numbers number.Range, holder *state.Holder) [
 				q = page.Next
 			}
 			return true
-		}))
+		})
 	}
 	return nil
-}
-
-// worded returns what the answer's wording shows of some records.
-func (r *Reading) worded(stored []routes.Data) []routes.Data {
-	switch {
-	case !slices.ContainsFunc(stored, routes.Data.HasEndingOrEditAside):
-		return stored
-	case r.Version < endingVersion:
-		r.Disclaim("that its AS sets are in force as shown")
-		return stored
-	}
-	return inforce.WithoutEnded(stored)
 }
 
 // Delegation returns the delegation of exactly one reverse zone, if it has one, and the holder of its numbers.

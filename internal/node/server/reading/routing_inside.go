@@ -59,7 +59,7 @@ func (r *Reading) RoutingInside(l RoutingList) (objects []routes.Object, next *s
 
 // routingBeyond returns the records that reach out of a range, since those can have zones inside it.
 func (r *Reading) routingBeyond(within number.Range) (beyond []routes.Data) {
-	if r.Version < edgeZonesVersion || within.IsPrefix() { // only a prefix around it reaches out of a prefix
+	if within.IsPrefix() { // only a prefix around it reaches out of a prefix
 		return r.routingAt(within)
 	}
 	for _, end := range []number.Number{within.First, within.Last} {

@@ -11,15 +11,6 @@ import (
 	"meridian.example/cadastre/internal/registry/routes"
 )
 
-// The files are what release 0.8.0 answered where version 6 answers otherwise.
-func TestAnswersSavedInVersion5StillVerify(t *testing.T) {
-	for answer, proven := range verifySaved(t, "testdata/saved-v5") {
-		if strings.Contains(answer, "route-as1") != strings.Contains(proven.Unproven, "in force") {
-			t.Errorf("it leaves %q unproven of:\n%s", proven.Unproven, answer)
-		}
-	}
-}
-
 func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
 	r := servertest.SampleUnder(t, 6)
 	web, text := protocols(t, r)
@@ -92,24 +83,6 @@ func TestAListShowsNoRoutingFieldOfASplitRecord(t *testing.T) {
 		}
 		if proven, err := text.verify(r.Trust, []byte(answer)); err != nil || proven[0].Unproven != "" {
 			t.Errorf("%s: %v, %v", query, proven, err)
-		}
-	}
-}
-
-// The file is what release 0.9.0 answered where version 7 answers otherwise.
-func TestAnswersSavedInVersion6StillVerify(t *testing.T) {
-	for answer, proven := range verifySaved(t, "testdata/saved-v6") {
-		if !strings.Contains(answer, "route-as1") || !strings.Contains(proven.Unproven, "in force") {
-			t.Errorf("it leaves %q unproven of:\n%s", proven.Unproven, answer)
-		}
-	}
-}
-
-// The files are what release 0.11.0 answered, in versions 6 and 8. Those that find nothing are wrong.
-func TestAnswersSavedBeforeVersion9StillVerify(t *testing.T) {
-	for answer, proven := range verifySaved(t, "testdata/saved-v8") {
-		if strings.Contains(answer, "no entries found") != (proven.Unproven != "") {
-			t.Errorf("it leaves %q unproven of:\n%s", proven.Unproven, answer)
 		}
 	}
 }

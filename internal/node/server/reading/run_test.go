@@ -77,7 +77,7 @@ func TestOnlyALookupThatProvesManyHoldingsWaitsForATurn(t *testing.T) {
 	r.Describe("BETA", entry.KindHolding, "10.14.0.0/15", "netname", "OWN")
 	errNoTurn := errors.New("no turn")
 	for address, want := range map[string]error{"10.8.0.1": errNoTurn, "10.12.1.1": nil, "10.14.0.1": nil} {
-		lookup := reading.Begin(new(reading.Head), r.View().State, reading.WhoisVersion, address)
+		lookup := reading.Begin(new(reading.Head), r.View().State, address)
 		lookup.AwaitTurn = func() error { return errNoTurn }
 		lookup.Covering(servertest.Range(address))
 		if !errors.Is(lookup.Err(), want) || len(lookup.Proof()) > 64<<10 {

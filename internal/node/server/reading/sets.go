@@ -9,9 +9,6 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// setsVersion is the first wording that reads AS sets where version 7 of the rules keeps them.
-const setsVersion = 10
-
 // Set returns the set of an AS number that has this parsed name, and nothing else.
 func (r *Reading) Set(asn number.Range, name string) routes.Data {
 	named := routes.Data{Numbers: asn}

@@ -9,16 +9,16 @@ import (
 )
 
 // Custody returns what an answer says of a custodial holder, or else "".
-func Custody(version byte, h *state.Holder) string {
-	if h == nil || !h.Custodial || version < RoutingVersion {
+func Custody(h *state.Holder) string {
+	if h == nil || !h.Custodial {
 		return ""
 	}
 	return "This holder is custodial: the registry's custodian signs for it, and no member has claimed it."
 }
 
 // Departed returns the other registry that a holder stands for, if any, and the base URL of its RDAP service, if that is known.
-func Departed(version byte, h *state.Holder) (registry, rdap string) {
-	if h == nil || h.ID == entry.Pool || version < RoutingVersion {
+func Departed(h *state.Holder) (registry, rdap string) {
+	if h == nil || h.ID == entry.Pool {
 		return "", ""
 	}
 	registry, rdap = fields.StandsFor(h.Handle, h.Fields[fields.OtherRegistry]), h.Fields[fields.OtherRDAP]
@@ -26,12 +26,4 @@ func Departed(version byte, h *state.Holder) (registry, rdap string) {
 		return registry, ""
 	}
 	return registry, strings.TrimSuffix(rdap, "/")
-}
-
-// ZoneDeparted is Departed for an answer about the holder's reverse zone.
-func ZoneDeparted(version byte, h *state.Holder) (registry, rdap string) {
-	if version < edgeZonesVersion {
-		return "", ""
-	}
-	return Departed(version, h)
 }

@@ -11,7 +11,7 @@ import (
 func TestOnlyAHandleThatTheRegistrarApprovedSendsReadersElsewhere(t *testing.T) {
 	written := map[string]string{fields.OtherRegistry: "arin", fields.OtherRDAP: "https://rdap.example/"}
 	for handle, want := range map[string][2]string{"MEMBER": {}, "OTHER-REGISTRY-ARIN": {"arin", "https://rdap.example"}} {
-		if registry, base := Departed(RoutingVersion, &state.Holder{ID: entry.HolderID{1}, Handle: handle, Fields: written}); [2]string{registry, base} != want {
+		if registry, base := Departed(&state.Holder{ID: entry.HolderID{1}, Handle: handle, Fields: written}); [2]string{registry, base} != want {
 			t.Errorf("%s has left for %q at %q, want %q", handle, registry, base, want)
 		}
 	}

@@ -1,7 +1,6 @@
 package whois
 
 import (
-	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -11,12 +10,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
-	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/servertest"
-	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/testenv"
-	"meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/number"
 )
 
@@ -163,54 +159,6 @@ func TestNothingThatExistsIsProvenAbsentUnderAnotherKey(t *testing.T) {
 		if answer := s.ask(query); strings.Contains(answer, errNotFound.advice) {
 			t.Errorf("%s gives:\n%.200s", query, answer)
 		}
-	}
-}
-
-// reworded does what anyone who holds an answer can: it writes it again in another wording, if its proofs suffice for that.
-func reworded(r *servertest.Registry, answer string, version byte) string {
-	at := strings.Index(answer, "\n"+proofPrefix) + 1 + len(proofPrefix)
-	start, _ := base64.StdEncoding.DecodeString(answer[at : at+4])
-	start[0] = version
-	opened, err := openProof(r.Trust, cleanLines([]byte(answer[:at]+base64.StdEncoding.EncodeToString(start)+answer[at+4:])))
-	if err != nil {
-		return ""
-	}
-	return string(appendAnswer(nil, opened, parseAs(version, opened.Request)))
-}
-
-func TestAnOlderWordingSaysWhatTheNewestDoesOrIsDisclaimed(t *testing.T) {
-	t.Parallel()
-	vouched, disclaimed := 0, 0
-	for seed := range uint64(3) {
-		founding := trusttest.Founding(5, 4, 3)
-		founding.Config.Rules = 3 // which every wording's release can serve
-		r := servertest.Found(t, founding)
-		sprinkle(r, seed)
-		abroad := r.Member("OTHER-REGISTRY-ARIN", "10.7.0.0/16")
-		r.Do(&entry.SetFields{Holder: abroad, Fields: entry.Fields{}.With(fields.OtherRegistry, "arin")}, "OTHER-REGISTRY-ARIN", "registrar")
-		s := serveFrom(t, r, server.Limits{})
-		for _, query := range []string{
-			"-r 10.7.0.1", "other-registry-arin", "alpha", "-i org alpha", "nobody", "192.0.2.1", "1.1.10.in-addr.arpa", "10.1.1.1",
-			"-L 10.1.8.1", "-l 10.1.0.0/24", "-M 10.1.0.0/20", "-m 10.1.0.0/20", "-M -T route 10.1.0.0/20", "-M 10.1.8.0/21",
-		} {
-			answer := s.ask(query)
-			for version := byte(1); version < reading.WhoisVersion; version++ {
-				old := reworded(r, answer, version)
-				proven, err := Verify(r.Trust, []byte(old))
-				switch {
-				case err != nil:
-				case proven[0].Unproven != "":
-					disclaimed++
-				case proofLines.ReplaceAllString(old, "") != proofLines.ReplaceAllString(answer, ""):
-					t.Errorf("seed %d: wording %d says something else of %q, and is vouched for", seed, version, query)
-				default:
-					vouched++
-				}
-			}
-		}
-	}
-	if vouched < 20 || disclaimed < 20 {
-		t.Errorf("%d old answers were vouched for, and %d disclaimed", vouched, disclaimed)
 	}
 }
 

@@ -44,11 +44,7 @@ var errSetsName = fault{
 // appendAnswer appends the answer to q, which is r's request. Only its end has
 // two blank lines in a row, as clients of -k expect.
 func appendAnswer(b []byte, r *reading.Reading, q query) []byte {
-	return appendProof(appendText(b, r, q), r)
-}
-
-func appendText(b []byte, r *reading.Reading, q query) []byte {
-	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry), version: r.Version}
+	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry)}
 	p.raw(banner, r.Registry, "\n% Checkpoint ", r.Checkpoint, ", cosigned ", r.Cosigned, "\n\n")
 	if r.Alarm != "" {
 		p.raw("% ALARM: ", r.Alarm, "\n\n")
@@ -68,17 +64,17 @@ func appendText(b []byte, r *reading.Reading, q query) []byte {
 			p.nothing()
 		}
 	}
-	return p.b
+	return appendProof(p.b, r)
 }
 
 // nothing ends an answer that has no object, and claims no more than was looked for.
 func (p *printer) nothing() {
-	switch isNew := p.version >= reading.AgreeingVersion; {
-	case isNew && p.long() && p.After != "":
+	switch {
+	case p.long() && p.After != "":
 		p.raw("% There is no more.\n\n")
-	case isNew && p.Kind == state.QueryHolder && p.wantsRouting("as-set") && strings.HasPrefix(strings.ToUpper(p.key), "AS-"):
+	case p.Kind == state.QueryHolder && p.wantsRouting("as-set") && strings.HasPrefix(strings.ToUpper(p.key), "AS-"):
 		p.b = appendError(p.b, errSetsName)
-	case p.lacksHolder && p.Handle != "" && p.version >= reading.CandidVersion:
+	case p.lacksHolder && p.Handle != "":
 		p.b = appendError(p.b, errNoHandle)
 	default:
 		p.b = appendError(p.b, errNotFound)
@@ -126,7 +122,7 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 		}
 		objects, holder := r.Covering(q.Range)
 		if p.brief {
-			inheritMailboxes(r, objects)
+			inheritMailboxes(objects)
 		}
 		p.list(p.choose(objects), holder)
 		p.routing(r.Routing(q.Range, holder))
@@ -137,7 +133,7 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 // searchInside prints a page of the networks inside a range. The routes, domains and sets follow the last.
 func (p *printer) searchInside(r *reading.Reading) *state.Query {
 	routing := reading.RoutingList{Query: p.Query, Outermost: p.scope == 'm', AfterNetworks: slices.ContainsFunc(networkClasses, p.wants)}
-	if r.Version >= reading.AgreeingVersion && !p.brief {
+	if !p.brief {
 		routing.Classes = slices.DeleteFunc(slices.Clone(routingClasses), func(class string) bool { return !p.wantsRouting(class) })
 	}
 	if routing.AfterNetworks || len(routing.Classes) == 0 {
@@ -155,11 +151,11 @@ func (p *printer) searchInside(r *reading.Reading) *state.Query {
 }
 
 func (p *printer) networksInside(r *reading.Reading) *state.Query {
-	q, inherit := p.Query, p.brief && r.Version >= 3
-	if inherit {
+	q := p.Query
+	if p.brief {
 		q.Limit = min(cmp.Or(q.Limit, briefPage), briefPage)
 	}
-	objects, next := r.Inside(reading.List{Query: q, Outermost: p.scope == 'm', Mailboxes: inherit, Done: p.done})
+	objects, next := r.Inside(reading.List{Query: q, Outermost: p.scope == 'm', Mailboxes: p.brief, Done: p.done})
 	p.list(objects, nil)
 	if next == nil {
 		return nil
@@ -169,9 +165,9 @@ func (p *printer) networksInside(r *reading.Reading) *state.Query {
 }
 
 // inheritMailboxes leaves each object only the mailbox that answers for it, as -b shows no other field.
-func inheritMailboxes(r *reading.Reading, objects []reading.Object) {
+func inheritMailboxes(objects []reading.Object) {
 	for i := range objects {
-		if j := r.AbuseContact(objects, i); j > i {
+		if j := reading.AbuseContact(objects, i); j > i {
 			objects[i].Fields = map[string]string{abuseField: objects[j].Fields[abuseField]}
 		}
 	}
@@ -181,12 +177,12 @@ func inheritMailboxes(r *reading.Reading, objects []reading.Object) {
 func (p *printer) choose(objects []reading.Object) []reading.Object {
 	r, scope := p.Range, p.scope
 	// An aut-num's as-block is the next less specific object.
-	wantsRun := p.version >= reading.AgreeingVersion && scope != 'x' && p.wants("as-block") && (scope == 'l' || !p.wants("aut-num"))
+	wantsRun := scope != 'x' && p.wants("as-block") && (scope == 'l' || !p.wants("aut-num"))
 	for i := 0; i < len(objects) && !wantsRun; i++ {
 		objects[i].Range = shownRange(objects[i].Range, r)
 	}
 	// A holding with no record comes last of all, so that a plain lookup shows a record. But it may lie within one.
-	if p.version >= reading.AgreeingVersion && scope != 0 {
+	if scope != 0 {
 		slices.SortStableFunc(objects, func(a, b reading.Object) int { return a.Range.Span().Compare(b.Range.Span()) })
 	}
 	switch scope {
@@ -225,10 +221,7 @@ func (p *printer) more(next state.Query) {
 	if p.classes != nil {
 		names := slices.Clone(p.classes)
 		for i := range names {
-			if p.version >= reading.AgreeingVersion {
-				names[i] = cmp.Or(names[i], p.typed[i])
-			}
-			names[i] = cmp.Or(names[i], "route") // which earlier stood for any class that no list had
+			names[i] = cmp.Or(names[i], p.typed[i])
 		}
 		flags += " -T " + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ",")
 	}

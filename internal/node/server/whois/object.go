@@ -32,7 +32,6 @@ type printer struct {
 	b       []byte
 	source  string
 	objects int
-	version byte
 	// lacksHolder says that the holder which was asked for was not found.
 	lacksHolder bool
 }
@@ -65,7 +64,7 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 		if !p.brief {
 			attrs = p.attributes(attrs, o.Fields)
 			hasStatus := slices.ContainsFunc(attrs, func(a attribute) bool { return a.Name == "status" && a.Value != "" })
-			if status, _ := p.usable(rpsl.FieldStatus, o.Fields[rpsl.FieldStatus]); status != "" && !hasStatus {
+			if status, _ := fields.Usable(rpsl.FieldStatus, o.Fields[rpsl.FieldStatus]); status != "" && !hasStatus {
 				attrs = append(attrs, attribute{Name: "status", Value: fit(status)})
 			}
 			if country := p.rowCountry(o); country != "" {
@@ -90,17 +89,17 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 
 // standing comes before a holder's objects, so that no flag hides it.
 func (p *printer) standing(holder *state.Holder) {
-	if custody := reading.Custody(p.version, holder); custody != "" {
+	if custody := reading.Custody(holder); custody != "" {
 		p.raw("% ", custody, "\n\n")
 	}
-	if registry, _ := reading.Departed(p.version, holder); registry != "" {
+	if registry, _ := reading.Departed(holder); registry != "" {
 		p.raw("% This holder's numbers have left for another registry: ", registry, ".\n\n")
 	}
 }
 
 // rowCountry returns the country of a holding whose record has none to show, as after a transfer.
 func (p *printer) rowCountry(o reading.Object) string {
-	if own, _ := p.usable("country", o.Fields["country"]); own != "" || o.Name.Kind != entry.KindHolding || p.version < reading.CheckedVersion {
+	if own, _ := fields.Usable("country", o.Fields["country"]); own != "" || o.Name.Kind != entry.KindHolding {
 		return ""
 	}
 	country, _ := fields.Usable(rpsl.FieldCountry, o.Fields[rpsl.FieldCountry])
@@ -109,25 +108,17 @@ func (p *printer) rowCountry(o reading.Object) string {
 
 // mailbox returns an object's abuse mailbox, or else its holder's.
 func (p *printer) mailbox(o reading.Object, holder *state.Holder) string {
-	if own := reading.Mailbox(p.version, o.Fields); own != "" || holder == nil {
+	if own := reading.Mailbox(o.Fields); own != "" || holder == nil {
 		return own
 	}
-	return reading.Mailbox(p.version, holder.Fields)
-}
-
-// usable divides a value into what may stand under its own name, and what breaks its standard.
-func (p *printer) usable(name, value string) (usable, rest string) {
-	if p.version < reading.CheckedVersion {
-		return value, ""
-	}
-	return fields.Usable(name, value)
+	return reading.Mailbox(holder.Fields)
 }
 
 // wantsAutNumsOf reports whether a list is to show a run of AS numbers as the aut-nums
 // that it stands for, since they are wanted and its as-block is not.
 func (p *printer) wantsAutNumsOf(r number.Range) bool {
 	short := rpsl.AutNums(r) && r.First != r.Last
-	return p.version >= 3 && p.long() && short && p.wants("aut-num") && !p.wants("as-block")
+	return p.long() && short && p.wants("aut-num") && !p.wants("as-block")
 }
 
 // autNums prints an aut-num for each number of o. Once the answer is long, it prints the
@@ -172,7 +163,7 @@ func (p *printer) attributes(attrs []attribute, stored map[string]string) []attr
 			attrs[i] = attribute{Name: "remarks", Value: rpsl.Remark(oneLine(a.Name), a.Value)}
 			continue
 		}
-		usable, rest := p.usable(a.Name, a.Value)
+		usable, rest := fields.Usable(a.Name, a.Value)
 		if attrs[i].Value = usable; rest == "" {
 			continue
 		}

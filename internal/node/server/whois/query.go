@@ -58,10 +58,7 @@ var classNames = map[string]string{
 	"route": "", "route6": "", "domain": "", "person": "", "role": "", "mntner": "", "irt": "", "as-set": "", "route-set": "",
 }
 
-func parse(line string) query { return parseAs(reading.WhoisVersion, line) }
-
-// parseAs reads a line as that version of the wording does.
-func parseAs(version byte, line string) (q query) {
+func parse(line string) (q query) {
 	words := strings.Fields(line)
 	key := words[:0]
 	for i := 0; i < len(words); i++ {
@@ -92,21 +89,20 @@ func parseAs(version byte, line string) (q query) {
 			q.set(flag, strings.ToLower(value))
 		}
 	}
-	if resumed, ok := q.withPiece(key); ok && version >= 4 {
+	if resumed, ok := q.withPiece(key); ok {
 		return resumed
 	}
 	q.key = strings.Join(key, " ")
-	if q.inverse && version >= 3 {
+	if q.inverse {
 		q.key = state.HolderName(q.key)
 	}
-	if version < reading.RoutingVersion || !q.readRoutingKey(version) {
+	if !q.readRoutingKey() {
 		q.readKey()
 	}
 	return q
 }
 
 // withPiece reads a key that has a piece in it, and reports whether that makes a good query for a list.
-// A bad one is answered in an older wording, which knows no pieces and must give the same error.
 func (q query) withPiece(key []string) (_ query, ok bool) {
 	i := slices.IndexFunc(key, func(word string) bool { return strings.HasPrefix(word, pieceOption) })
 	if i < 0 {

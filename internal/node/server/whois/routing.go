@@ -21,8 +21,8 @@ func (q *query) wantsRouting(class string) bool {
 }
 
 // readRoutingKey reads the name of a reverse zone or of an AS set as a query for its numbers, and reports whether it is one.
-func (q *query) readRoutingKey(version byte) bool {
-	if q.inverse || q.scope != 0 && version < reading.AgreeingVersion || q.fault.code != "" || !strings.ContainsAny(q.key, "pPsS") { // no address has those letters
+func (q *query) readRoutingKey() bool {
+	if q.inverse || q.fault.code != "" || !strings.ContainsAny(q.key, "pPsS") { // no address has those letters
 		return false
 	}
 	if zone, err := routes.ParseZone(q.key); err == nil {
@@ -40,7 +40,7 @@ func (q *query) readRoutingKey(version byte) bool {
 func (p *printer) searchNamed(r *reading.Reading) {
 	if p.Range.Family != number.ASN {
 		d, holder := r.Delegation(p.Range)
-		if registry, _ := reading.ZoneDeparted(p.version, holder); registry != "" {
+		if registry, _ := reading.Departed(holder); registry != "" {
 			p.standing(holder)
 		}
 		p.routing([]routes.Data{d})
@@ -53,7 +53,7 @@ func (p *printer) searchNamed(r *reading.Reading) {
 func (p *printer) routing(all []routes.Data) {
 	var zones []string
 	for _, d := range all {
-		if p.brief || p.version < reading.AgreeingVersion && !p.isInScope(d.Numbers) {
+		if p.brief {
 			continue
 		}
 		if len(d.Providers) > 0 && p.wants("aut-num") && p.isInScope(d.Numbers) {
@@ -66,7 +66,7 @@ func (p *printer) routing(all []routes.Data) {
 			if !o.Numbers.Contains(p.Range) || !p.wantsRouting(o.Class) || slices.Contains(zones, o.Key) {
 				continue
 			}
-			if p.version >= reading.AgreeingVersion && !p.isInScope(o.Numbers) { // a zone can be smaller than its prefix
+			if !p.isInScope(o.Numbers) { // a zone can be smaller than its prefix
 				continue
 			}
 			if o.Class == "domain" { // the most specific prefix has the zone

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/internal/node/server/reading"
@@ -29,23 +30,11 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 			at++
 			continue
 		}
-		r, err := openProof(chain, lines[at:])
+		p, length, err := verifyAt(chain, lines, at)
 		if err != nil {
 			return nil, fmt.Errorf("the WHOIS answer at line %d: %w", at+1, err)
 		}
-		text := textOf(r)
-		written := appendProof(text, r)
-		if err := r.Err(); err != nil {
-			return nil, fmt.Errorf("the proof of the WHOIS answer at line %d fails: %w", at+1, err)
-		}
-		for _, want := range cleanLines(bytes.TrimSpace(written)) {
-			if at == len(lines) || lines[at] != want {
-				return nil, fmt.Errorf("the WHOIS answer was altered: by its proof, line %d should be %.100q", at+1, want)
-			}
-			at++
-		}
-		r.DisclaimDifference(text, textOf)
-		proven = append(proven, r.Proven(chain))
+		proven, at = append(proven, p), at+length
 	}
 	if len(proven) == 0 {
 		return nil, errors.New("the file holds no WHOIS answer")
@@ -53,7 +42,25 @@ func Verify(chain *trust.Chain, file []byte) ([]reading.Proven, error) {
 	return proven, nil
 }
 
-func textOf(r *reading.Reading) []byte { return appendText(nil, r, parseAs(r.Version, r.Request)) }
+// verifyAt checks the answer that starts at a line, and returns how many lines it has.
+func verifyAt(chain *trust.Chain, lines []string, at int) (_ reading.Proven, length int, err error) {
+	head, proof, length := firstProof(lines[at:])
+	r, err := reading.Open(chain, head, proof)
+	if err != nil {
+		return reading.Proven{}, 0, err
+	}
+	saved, written := lines[at:][:length], cleanLines(bytes.TrimSpace(appendAnswer(nil, r, parse(r.Request))))
+	var altered error
+	if !slices.Equal(saved, written) {
+		same := 0
+		for same < min(len(saved), len(written)) && saved[same] == written[same] {
+			same++
+		}
+		altered = fmt.Errorf("by its proof, line %d should be %.100q", at+same+1, append(written, "")[same])
+	}
+	p, err := r.Judge(chain, altered)
+	return p, length, err
+}
 
 func cleanLines(text []byte) (lines []string) {
 	for line := range strings.Lines(string(text)) {
@@ -62,17 +69,18 @@ func cleanLines(text []byte) (lines []string) {
 	return lines
 }
 
-// openProof opens the first proof in lines.
-func openProof(chain *trust.Chain, lines []string) (*reading.Reading, error) {
-	var head, proof strings.Builder
+// firstProof returns the two parts of the first proof in lines, and how many lines there are up to its end.
+func firstProof(lines []string) (head, proof string, length int) {
+	var heads, proofs []string
 	for _, line := range lines {
 		if text, ok := strings.CutPrefix(line, proofPrefix); ok {
-			proof.WriteString(text)
-		} else if proof.Len() > 0 {
+			proofs = append(proofs, text)
+		} else if len(proofs) > 0 {
 			break
 		} else if text, ok := strings.CutPrefix(line, headPrefix); ok {
-			head.WriteString(text)
+			heads = append(heads, text)
 		}
+		length++
 	}
-	return reading.Open(chain, head.String(), proof.String())
+	return strings.Join(heads, ""), strings.Join(proofs, ""), length
 }

@@ -88,7 +88,7 @@ func converse(s *server.Server, c net.Conn, irr Dialect) {
 }
 
 func answer(s *server.Server, c net.Conn, text string, q query) (sent bool) {
-	reply, err := s.Answer(c, reading.WhoisVersion, text, q.long(), func(b []byte, r *reading.Reading) []byte { return appendAnswer(b, r, q) })
+	reply, err := s.Answer(c, text, q.long(), func(b []byte, r *reading.Reading) []byte { return appendAnswer(b, r, q) })
 	if err != nil {
 		refuse(c, "201: access denied for now", err.Error())
 		return false

@@ -1,7 +1,6 @@
 package rdap
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -12,40 +11,9 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
-	"meridian.example/cadastre/internal/node/server/reading"
 	"meridian.example/cadastre/internal/node/server/servertest"
-	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/store/archive/logtest"
-	"meridian.example/cadastre/internal/trusttest"
 )
-
-func TestAnOldWordingThatHidesADepartureIsNotVouchedFor(t *testing.T) {
-	founding := trusttest.Founding(5, 4, 3)
-	founding.Config.Rules = 4
-	r := servertest.Found(t, founding)
-	r.Member("ALPHA", "10.1.0.0/16")
-	abroad := r.Member("OTHER-REGISTRY-ARIN", "10.7.0.0/16")
-	r.Do(&entry.SetFields{Holder: abroad, Fields: entry.Fields{}.With(fields.OtherRegistry, "arin")}, "OTHER-REGISTRY-ARIN", "registrar")
-	s := service{r, t, "http://" + servertest.Front(t, r, server.Limits{}, atRoot)}
-	for path, status := range map[string]int{"/ip/10.1.0.1": http.StatusOK, "/ip/10.7.0.1": http.StatusNotFound, "/domain/1.10.in-addr.arpa": http.StatusNotFound} {
-		var response struct {
-			Proof struct {
-				Head   string `json:"head"`
-				Answer []byte `json:"answer"`
-			} `json:"cadastre0_proof"`
-		}
-		logtest.Must(t, json.Unmarshal(s.get(path, status), &response))
-		response.Proof.Answer[0] = 5
-		opened, err := reading.Open(r.Trust, response.Proof.Head, base64.StdEncoding.EncodeToString(response.Proof.Answer))
-		logtest.Must(t, err)
-		old, oldStatus, _ := appendResponse(nil, opened)
-		proven, err := Verify(r.Trust, old)
-		logtest.Must(t, err)
-		if (proven[0].Unproven == "") != (oldStatus == status) {
-			t.Errorf("%s has status %d in wording 5, and %d now; it leaves %q unproven", path, oldStatus, status, proven[0].Unproven)
-		}
-	}
-}
 
 type linked struct {
 	Handle string `json:"handle"`
