@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
@@ -113,6 +114,8 @@ type Holder struct {
 	Contacts []Contact `json:"contacts,omitempty"`
 
 	importedKey string
+	// rewritten names the fields that changes have written since the import.
+	rewritten []string
 }
 
 // ConfirmCustody settles h's custody, if it is unconfirmed, by the pool of the same registry. Either may be nil.
@@ -148,6 +151,31 @@ type Record struct {
 	split []Record
 	// merged is a copy of the cell, if a merge has written to it, or it has routing.
 	merged string
+	// rewritten names the fields that changes have written since the import.
+	rewritten []string
+}
+
+// IsAsImported reports whether a field of r came from the founding import, and no change has written it since.
+func (r Record) IsAsImported(field string) bool {
+	return r.Imported && !slices.Contains(r.rewritten, field)
+}
+
+// IsAsImported is [Record.IsAsImported] for a holder's field.
+func (h *Holder) IsAsImported(field string) bool {
+	return h.Imported && !slices.Contains(h.rewritten, field)
+}
+
+// rewrittenOf relies on a field having a stamp of its own only once it is edited.
+func rewrittenOf(t rules.Table, o Origin) (names []string) {
+	if !o.Edited {
+		return nil
+	}
+	for f := range t.Rows() {
+		if f.Stamp != (entry.Stamp{}) {
+			names = append(names, string(f.Name))
+		}
+	}
+	return names
 }
 
 // MergedSince reports whether r, a holding's own record, has only taken merges and edits since the entry
@@ -221,14 +249,15 @@ func appendPieces(list []Record, it item, extent, r number.Range) []Record {
 	for p := range rules.Record(it.body).Pieces(it.Name) {
 		if p.Cell.Live() && p.Range.Overlaps(extent) {
 			c := p.Cell.Open()
-			fields := c.Fields.Map()
+			fields, origin := c.Fields.Map(), originOf(c.Last, c.Imported, c.Floor)
 			pieces = append(pieces, Record{
 				Name:       it.Name,
 				Range:      p.Range,
 				Fields:     fields,
 				StaleDates: staleDatesOf(c.Fields, fields),
-				Origin:     originOf(c.Last, c.Imported, c.Floor),
+				Origin:     origin,
 				extent:     extent,
+				rewritten:  rewrittenOf(c.Fields, origin),
 			})
 			if c.Fields.IsMerged() || it.Kind == entry.KindHolding && c.Fields.HasRouting() {
 				pieces[len(pieces)-1].merged = string(p.Cell)
@@ -274,9 +303,9 @@ func (w *walker) newHolding(it item, handle string) Holding {
 }
 
 func showHolder(id entry.HolderID, h rules.Holder) *Holder {
-	fields, custodial := h.Fields.Map(), h.Custodial()
+	fields, custodial, origin := h.Fields.Map(), h.Custodial(), originOf(h.Last, h.Imported, h.Floor)
 	return &Holder{
-		ID: id, Handle: h.Handle(), Fields: fields, StaleDates: staleDatesOf(h.Fields, fields), Origin: originOf(h.Last, h.Imported, h.Floor),
+		ID: id, Handle: h.Handle(), Fields: fields, StaleDates: staleDatesOf(h.Fields, fields), Origin: origin, rewritten: rewrittenOf(h.Fields, origin),
 		TransferThreshold: int(h.Transfer.Need), ManageThreshold: int(h.Manage.Need), LastResort: h.LastResort,
 		Custodial: custodial, CustodyUnconfirmed: custodial && !h.FoundedInCustody(), importedKey: importedKey(h),
 	}

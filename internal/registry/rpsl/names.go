@@ -88,3 +88,11 @@ func IsRowDate(text string) bool {
 	_, ok := parseDate(text)
 	return text == NoDate || ok && len(text) == len(NoDate)
 }
+
+// Source returns the name in the pool's field "source", which objects have unless they were imported with another. It is "" if that is unset or malformed.
+func Source(value string) string {
+	if name := Word(value); IsRegistryName(name) {
+		return strings.ToUpper(name)
+	}
+	return ""
+}

@@ -31,7 +31,7 @@ func serve(t testing.TB, limits server.Limits) service {
 
 func (s service) do(method, path string) (*http.Response, []byte) {
 	request, _ := http.NewRequestWithContext(s.t.Context(), method, s.base+path, nil)
-	response, err := http.DefaultClient.Do(request)
+	response, err := http.DefaultTransport.RoundTrip(request) // which follows no redirect
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -286,7 +286,7 @@ func TestAlteredResponseIsRefused(t *testing.T) {
 	}
 	for _, edit := range [][2]string{
 		{`"ALPHA"`, `"BETA"`}, {`"length":29`, `"length":28`}, {`"name":"SHOP",`, ``}, {`{"rdap`, `{"port43":null,"rdap`}, {`{"rdap`, `{"name":"X","rdap`},
-		{`{"rdap`, `{"NAME":"X","rdap`}, {`_checkpoint":"2`, `_checkpoint":"3`}, {`"head":"`, `"x":"","head":"`}, {`"answer":"D`, `"answer":"A`}, {"}}\n", "}}{}"},
+		{`{"rdap`, `{"NAME":"X","rdap`}, {`_checkpoint":"2`, `_checkpoint":"3`}, {`"head":"`, `"x":"","head":"`}, {`"answer":"D`, `"answer":"E`}, {"}}\n", "}}{}"},
 	} {
 		if _, err := Verify(s.Trust, bytes.Replace(body, []byte(edit[0]), []byte(edit[1]), 1)); err == nil {
 			t.Errorf("accepted %s in place of %s", edit[1], edit[0])

@@ -9,7 +9,6 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server/reading"
-	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/number"
 )
 
@@ -129,10 +128,7 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 			return http.StatusOK, help
 		}
 	case "domain":
-		if zone, err := routes.ParseZone(key); err == nil {
-			return w.domain(r, zone)
-		}
-		return http.StatusNotImplemented, "This service has only reverse domains, such as 2.0.192.in-addr.arpa."
+		return w.domain(r, key)
 	case "ip", "autnum":
 		return w.numbers(r, kind, key)
 	case "entity":
@@ -141,7 +137,7 @@ func (w *writer) answer(r *reading.Reading) (status int, say string) {
 		}
 		return w.holder(r, key, query)
 	case "domains", "nameserver", "nameservers", "entities", "ips", "autnums":
-		return http.StatusNotImplemented, "This service has only ip, autnum and entity lookups. See /help." // RFC 9082, 1
+		return http.StatusNotImplemented, "This service has only ip, autnum, domain and entity lookups. See /help." // RFC 9082, 1
 	}
 	return http.StatusBadRequest, "That is not an RDAP query. See /help."
 }
@@ -161,15 +157,15 @@ func (w *writer) numbers(r *reading.Reading, kind, key string) (int, string) {
 		return http.StatusBadRequest, fmt.Sprintf("Ask for %s at %s.", numbers, pathOf(numbers))
 	}
 	objects, holder := r.Covering(numbers)
+	if registry, base := reading.Departed(holder); registry != "" {
+		return w.refer(numbers, pathOf(numbers), registry, base)
+	}
 	if len(objects) == 0 {
 		if numbers.First == numbers.Last || !r.Overlaps(numbers) {
 			return http.StatusNotFound, fmt.Sprintf("Nothing of %s is registered here.", numbers)
 		}
 		w.span(numbers)
 		return http.StatusOK, ""
-	}
-	if registry, base := reading.Departed(holder); registry != "" {
-		return w.refer(numbers, pathOf(numbers), registry, base)
 	}
 	i := w.chosen(objects)
 	if i < 0 {

@@ -22,7 +22,7 @@ func CheckRoot(root string) error {
 	}
 	// A proxy may strip the root or leave it, so the root must not look like a query.
 	first, _, _ := strings.Cut(root[1:], "/")
-	if slices.Contains([]string{"help", "ip", "autnum", "entity"}, first) {
+	if slices.Contains([]string{"help", "ip", "autnum", "entity", "domain"}, first) {
 		return fmt.Errorf("%q starts like an RDAP query: choose another path", root)
 	}
 	return nil

@@ -36,3 +36,8 @@ func (r *Reading) MailboxOf(o Object) string {
 	}
 	return Mailbox(a.Holder.Fields)
 }
+
+// SetMailbox leaves o only what a brief answer shows: the mailbox that answers for it, and its source.
+func (o *Object) SetMailbox(mailbox string) {
+	o.Fields = map[string]string{AbuseField: mailbox, "source": o.Fields["source"]}
+}

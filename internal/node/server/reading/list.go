@@ -84,7 +84,7 @@ func (r *Reading) withMailboxes(l List, objects []Object, next *List) ([]Object,
 			objects, next = objects[:i], l.from(objects, i)
 			break
 		}
-		objects[i].Fields = map[string]string{AbuseField: r.MailboxOf(o)}
+		objects[i].SetMailbox(r.MailboxOf(o))
 	}
 	slices.SortStableFunc(objects, byRange)
 	return objects, next

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/state"
 )
@@ -36,15 +38,17 @@ func (r *Reading) AskHolder(q state.Query) *state.Answer {
 	return a
 }
 
-// A nameIndex is built when a name is first missed at its checkpoint.
+// A nameIndex has the names that the state does not index. Each part is built when it is first needed at its checkpoint.
 type nameIndex struct {
-	build   sync.Once
-	holders map[string]entry.HolderID
+	findHolders, findSets sync.Once
+	holders               map[string]entry.HolderID
+	// sets has the full name for each imported one.
+	sets map[string]string
 }
 
 // HolderByOtherName looks a name up among the [state.Holder.OtherNames] of s, the state at h.
 func (h *Head) HolderByOtherName(s *state.State, name string) (entry.HolderID, bool) {
-	h.otherNames.build.Do(func() { h.otherNames.holders = s.HoldersByOtherName() })
+	h.otherNames.findHolders.Do(func() { h.otherNames.holders = s.HoldersByOtherName() })
 	id, ok := h.otherNames.holders[rules.FoldHandle(name)]
 	return id, ok
 }
@@ -58,6 +62,23 @@ func (r *Reading) suggestHolder(name string) (suggested []byte) {
 		if id, ok := r.HolderByOtherName(r.state, name); ok {
 			suggested = id[:]
 		}
+	}
+	r.putPart(suggested)
+	return suggested
+}
+
+// suggestSet is suggestHolder for the full name of the AS set that was imported under a name.
+func (r *Reading) suggestSet(name string) (suggested []byte) {
+	if index := r.otherNames; r.saved != nil {
+		suggested = r.saved.take(func(part []byte) bool { return routes.ShortName(string(part)) == name })
+	} else if index != nil {
+		index.findSets.Do(func() {
+			index.sets = map[string]string{}
+			for full, short := range inforce.ShortNames(r.state) {
+				index.sets[short] = full
+			}
+		})
+		suggested = []byte(index.sets[name])
 	}
 	r.putPart(suggested)
 	return suggested

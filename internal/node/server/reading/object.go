@@ -159,7 +159,9 @@ func (r *Reading) objectOf(h state.Holding) (o Object, listed bool) {
 	if own < 0 {
 		return o, true
 	}
-	o.Fields, o.Origin = covering[own].Fields, covering[own].Origin
+	name := o.Name
+	o.Record = covering[own].Record
+	o.Name, o.Range = name, h.Range
 	wider := covering[own].Range
 	if wider == h.Range {
 		return o, true

@@ -48,12 +48,17 @@ func (r *Reading) routingOfRecords(numbers number.Range, holder *state.Holder) [
 	return nil
 }
 
-// Delegation returns the delegation of exactly one reverse zone, if it has one, and the holder of its numbers.
+// Delegation returns the delegation of a reverse zone, or else of the closest zone around it, and the holder of the zone's numbers.
 func (r *Reading) Delegation(zone number.Range) (routes.Data, *state.Holder) {
 	_, holder := r.Covering(zone)
 	for _, d := range r.Routing(zone, holder) { // the most specific first
-		if len(d.NameServers) > 0 && slices.Contains(routes.Zones(d.Numbers), zone) {
-			return routes.Data{Numbers: zone, NameServers: d.NameServers, DS: d.DS}, holder
+		if len(d.NameServers) == 0 {
+			continue
+		}
+		for _, delegated := range routes.Zones(d.Numbers) {
+			if delegated.Contains(zone) {
+				return routes.Data{Numbers: delegated, NameServers: d.NameServers, DS: d.DS}, holder
+			}
 		}
 	}
 	return routes.Data{}, holder

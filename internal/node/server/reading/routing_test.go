@@ -29,7 +29,7 @@ func TestAnswersShowOnlyTheRoutesThatCount(t *testing.T) {
 		"as64497:as-x":                 `as-set: +AS64497:AS-X\nmembers: +AS1, AS2`,
 		"AS64497":                      "% Providers of AS64497: AS5",
 		"/ip/10.1.64.1":                `"name":"ALPHA-NET".*"Routing","description":\["route 10.1.64.0/22 AS64496 max-length 24","reverse DNS`,
-		"/domain/65.1.10.in-addr.arpa": `"ldhName":"ns.shop.example"\}\],"secureDNS":\{"delegationSigned":true,"dsData":\[\{"keyTag":7,`,
+		"/domain/65.1.10.in-addr.arpa": `"ldhName":"ns.shop.example\."\}\],"secureDNS":\{"delegationSigned":true,"dsData":\[\{"keyTag":7,`,
 		"/domain/1.10.in-addr.arpa":    `"errorCode":404`,
 	} {
 		p, isRDAP := text, strings.HasPrefix(query, "/")

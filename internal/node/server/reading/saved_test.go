@@ -20,7 +20,10 @@ import (
 
 // Each folder has what a release answered in that wording, mostly where the next answers otherwise.
 func TestAnOldAnswerOpensAndIsProvenOnlyIfTheNewestSaysTheSame(t *testing.T) {
-	want := []string{"saved-v1/abuse.json", "saved-v10/network.json", "saved-v8/same-1.txt", "saved-v8/same-2.txt", "saved-v8/same-3.txt", "saved-v8/same.json"}
+	want := []string{
+		"saved-v1/abuse.json", "saved-v10/network.json", "saved-v12/domain.txt", "saved-v12/entity.json", "saved-v12/network.json", "saved-v12/nobody.txt",
+		"saved-v8/same-1.txt", "saved-v8/same-2.txt", "saved-v8/same-3.txt", "saved-v8/same.json",
+	}
 	files, _ := filepath.Glob("testdata/saved-*/*.*")
 	var got []string
 	for _, path := range files {

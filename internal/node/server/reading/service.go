@@ -13,6 +13,7 @@ type Service struct {
 	Terms      string // the URL of the terms of service
 	Inaccuracy string // the URL at which to report wrong data
 	Port43     string // the WHOIS server's host
+	Source     string // the registry's name in RPSL
 }
 
 var serviceQuery = state.Query{Kind: state.QueryHolder, Holder: entry.Pool, Limit: 1}
@@ -22,5 +23,5 @@ func serviceOf(pool *state.Answer) Service {
 		return Service{}
 	}
 	fields := pool.Holder.Fields
-	return Service{rpsl.Link(fields["terms-of-service"]), rpsl.Link(fields["inaccuracy-report"]), rpsl.Host(fields["port43"])}
+	return Service{rpsl.Link(fields["terms-of-service"]), rpsl.Link(fields["inaccuracy-report"]), rpsl.Host(fields["port43"]), rpsl.Source(fields["source"])}
 }

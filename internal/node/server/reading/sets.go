@@ -2,6 +2,9 @@ package reading
 
 import (
 	"cmp"
+	"errors"
+	"slices"
+	"strings"
 
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -22,6 +25,25 @@ func (r *Reading) Set(asn number.Range, name string) routes.Data {
 		}
 	}
 	return named
+}
+
+// ImportedSet is Set for the name, without an AS number, that a set had in the old database. That there is none is not proven.
+func (r *Reading) ImportedSet(name string) routes.Data {
+	full := string(r.suggestSet(name))
+	if full == "" {
+		return routes.Data{}
+	}
+	// Anyone can make a set whose full name ends so. Only the trustees' import and the registrar list one among the aliases.
+	_, owner, err := routes.ParseSetName(full)
+	listsIt := func(p state.Record) bool {
+		return p.Name == inforce.Name(owner.Range()) && (r.hasSets || p.IsAsImported(routes.FieldAliases)) &&
+			slices.Contains(strings.Fields(p.Fields[routes.FieldAliases]), full)
+	}
+	if err != nil || !slices.ContainsFunc(r.askStored(state.Query{Kind: state.QueryNumbers, Range: owner.Range()}).Records, listsIt) {
+		r.err = cmp.Or(r.err, errors.New("it shows a set that was not imported under the name which was asked for"))
+		return routes.Data{}
+	}
+	return r.Set(owner.Range(), full)
 }
 
 // setsInside is RoutingInside for AS numbers, whose only such objects are sets. A page has whole AS numbers.

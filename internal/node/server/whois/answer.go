@@ -38,13 +38,13 @@ var errNoHandle = fault{"101: no entries found", "That no holder has that handle
 
 var errSetsName = fault{
 	"101: no entries found",
-	"That no holder has that handle is proven below. An imported set is not found by its name: ask for its AS number, or with !i before the name.",
+	"This server knows no imported set of that name, which is not proven. A set's full name begins with its AS number, as in AS64496:AS-EXAMPLE.",
 }
 
 // appendAnswer appends the answer to q, which is r's request. Only its end has
 // two blank lines in a row, as clients of -k expect.
 func appendAnswer(b []byte, r *reading.Reading, q query) []byte {
-	p := printer{b: b, query: q, source: strings.ToUpper(r.Registry)}
+	p := printer{b: b, query: q, source: cmp.Or(r.Service.Source, strings.ToUpper(r.Registry))}
 	p.raw(banner, r.Registry, "\n% Checkpoint ", r.Checkpoint, ", cosigned ", r.Cosigned, "\n\n")
 	if r.Alarm != "" {
 		p.raw("% ALARM: ", r.Alarm, "\n\n")
@@ -72,7 +72,7 @@ func (p *printer) nothing() {
 	switch {
 	case p.long() && p.After != "":
 		p.raw("% There is no more.\n\n")
-	case p.Kind == state.QueryHolder && p.wantsRouting("as-set") && strings.HasPrefix(strings.ToUpper(p.key), "AS-"):
+	case p.wantsImportedSet():
 		p.b = appendError(p.b, errSetsName)
 	case p.lacksHolder && p.Handle != "":
 		p.b = appendError(p.b, errNoHandle)
@@ -99,6 +99,9 @@ func appendError(b []byte, f fault) []byte {
 
 // search prints the objects that match, and returns the query for the next page.
 func (p *printer) search(r *reading.Reading) *state.Query {
+	if p.wantsImportedSet() {
+		p.searchImportedSet(r)
+	}
 	switch q := p.Query; q.Kind {
 	case state.QueryInside:
 		return p.searchInside(r)
@@ -115,7 +118,7 @@ func (p *printer) search(r *reading.Reading) *state.Query {
 			p.standing(a.Holder)
 			p.organisation(a.Holder)
 		}
-	default:
+	case state.QueryNumbers:
 		if p.named != "" {
 			p.searchNamed(r)
 			break
@@ -168,7 +171,7 @@ func (p *printer) networksInside(r *reading.Reading) *state.Query {
 func inheritMailboxes(objects []reading.Object) {
 	for i := range objects {
 		if j := reading.AbuseContact(objects, i); j > i {
-			objects[i].Fields = map[string]string{abuseField: objects[j].Fields[abuseField]}
+			objects[i].SetMailbox(objects[j].Fields[abuseField])
 		}
 	}
 }

@@ -61,8 +61,9 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 			continue
 		}
 		attrs := make([]attribute, 0, 24)
+		source := p.sourceOf(o.Fields, o.IsAsImported("source"))
 		if !p.brief {
-			attrs = p.attributes(attrs, o.Fields)
+			attrs = p.attributes(attrs, o.Fields, source)
 			hasStatus := slices.ContainsFunc(attrs, func(a attribute) bool { return a.Name == "status" && a.Value != "" })
 			if status, _ := fields.Usable(rpsl.FieldStatus, o.Fields[rpsl.FieldStatus]); status != "" && !hasStatus {
 				attrs = append(attrs, attribute{Name: "status", Value: fit(status)})
@@ -76,7 +77,7 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 		if o.Holder != nil {
 			attrs = append(attrs, attribute{Name: "org", Value: oneLine(o.Holder.Name())})
 		}
-		if autNums {
+		if attrs = append(attrs, attribute{Name: "source", Value: source}); autNums {
 			p.autNums(o, attrs)
 		} else {
 			p.object(class, key, o.Origin, attrs)
@@ -85,6 +86,14 @@ func (p *printer) list(objects []reading.Object, holder *state.Holder) {
 	if p.objects > 0 && holder != nil && !p.alone && !p.brief {
 		p.organisation(holder)
 	}
+}
+
+// sourceOf returns the source that an object was imported with, as an export does, or else the registry's.
+func (p *printer) sourceOf(stored map[string]string, isImported bool) string {
+	if isImported && stored["source"] != "" {
+		return fit(stored["source"])
+	}
+	return p.source
 }
 
 // standing comes before a holder's objects, so that no flag hides it.
@@ -136,23 +145,23 @@ func (p *printer) autNums(o reading.Object, attrs []attribute) {
 }
 
 func (p *printer) organisation(h *state.Holder) {
-	attrs := p.attributes(make([]attribute, 0, 24), h.Fields)
+	source := p.sourceOf(h.Fields, h.IsAsImported("source"))
+	attrs := p.attributes(make([]attribute, 0, 24), h.Fields, source)
 	attrs = slices.DeleteFunc(attrs, func(a attribute) bool { return a.Name == entry.FieldHandle || p.brief && a.Name != abuseField })
-	p.object("organisation", oneLine(reading.Party{ID: h.ID, Handle: h.Handle}.Name()), h.Origin, attrs)
+	p.object("organisation", oneLine(reading.Party{ID: h.ID, Handle: h.Handle}.Name()), h.Origin, append(attrs, attribute{Name: "source", Value: source}))
 }
 
 func (p *printer) object(class, key string, origin state.Origin, attrs []attribute) {
 	p.objects++
 	p.b = append(reading.AppendOrigin(append(p.b, "% "...), origin), "\n\n"...)
-	attrs = append(attrs, attribute{Name: "source", Value: p.source})
 	rpsl.Sort(attrs)
 	p.b = rpsl.AppendObject(p.b, class, key, attrs)
 }
 
-// attributes appends the fields that are shown, in order of name.
-func (p *printer) attributes(attrs []attribute, stored map[string]string) []attribute {
+// attributes appends the fields that are shown, in order of name. The object has a line for its source already.
+func (p *printer) attributes(attrs []attribute, stored map[string]string, source string) []attribute {
 	for name, value := range stored {
-		if !rpsl.RowField(name) && (p.unfiltered || !filtered(name, value)) {
+		if !rpsl.RowField(name) && (p.unfiltered || !filtered(name, value)) && (name != "source" || !strings.EqualFold(fit(value), source)) {
 			attrs = append(attrs, attribute{Name: name, Value: fit(value)})
 		}
 	}

@@ -22,6 +22,8 @@ type query struct {
 	// typed has the classes as they were given, and named is the domain or as-set that was asked for.
 	typed []string
 	named string
+	// importedSet is the key, if that can be the name of an imported as-set. It may be a handle too.
+	importedSet string
 	// done is where the page before ended, if that was among the pieces of one record.
 	done reading.Piece
 }
@@ -140,7 +142,7 @@ func (q *query) set(flag byte, value string) {
 			class, known := classNames[name]
 			q.classes, q.typed = append(q.classes, class), append(q.typed, name)
 			if !known {
-				q.fail("103: unknown object type", "%.40q is not inetnum, inet6num, aut-num, as-block or organisation.", name)
+				q.fail("103: unknown object type", "%.40q is not inetnum, inet6num, aut-num, as-block, organisation, route, route6, domain or as-set.", name)
 			}
 		}
 	case 'i':

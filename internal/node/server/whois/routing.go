@@ -29,6 +29,9 @@ func (q *query) readRoutingKey() bool {
 		q.Query, q.named = state.Query{Kind: state.QueryNumbers, Range: zone}, q.key
 	} else if name, owner, err := routes.ParseSetName(q.key); err == nil {
 		q.Query, q.named = state.Query{Kind: state.QueryNumbers, Range: owner.Range()}, name
+	} else if name, err := routes.ParseMember(q.key); err == nil && routes.IsSetName(name) && q.scope != 'm' && q.scope != 'M' {
+		q.importedSet = name
+		return strings.Contains(name, ":") // as no handle does
 	}
 	if q.named != "" && q.scope != 0 && q.scope != 'x' {
 		q.fail("115: invalid search key", "With -%c, give the numbers: %s.", q.scope, q.Range)
@@ -43,10 +46,24 @@ func (p *printer) searchNamed(r *reading.Reading) {
 		if registry, _ := reading.Departed(holder); registry != "" {
 			p.standing(holder)
 		}
-		p.routing([]routes.Data{d})
+		if d.Numbers == p.Range {
+			p.routing([]routes.Data{d})
+		}
 		return
 	}
 	p.routing([]routes.Data{r.Set(p.Range, p.named)})
+}
+
+// searchImportedSet prints a set under the name that it was imported with, as an export does.
+func (p *printer) searchImportedSet(r *reading.Reading) {
+	for _, o := range r.ImportedSet(p.importedSet).Objects() {
+		o.Key, o.Attributes = p.importedSet, slices.Insert(o.Attributes, 0, attribute{Name: routes.AttributeOwner, Value: o.Numbers.String()})
+		p.routingObject(o)
+	}
+}
+
+func (q *query) wantsImportedSet() bool {
+	return q.importedSet != "" && q.wantsRouting("as-set") && !q.brief
 }
 
 // routing prints the routes, domains and sets that cover the numbers which were asked for.
