@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ type exportFlags struct {
 	flagset.Replay
 	feeds              flagset.Feeds
 	format, since, out string
+	mergers            []string
 }
 
 func exportCommand() *cobra.Command {
@@ -37,6 +39,7 @@ from the log, with every signature checked, so no source needs to be trusted.`,
 	f.StringVar(&flags.format, "format", "", "delegated, rpsl, jsonl, transfers, vrp, slurm or zone (default: delegated, or jsonl with --since)")
 	f.StringVar(&flags.since, "since", "", "write only what differs from this `checkpoint`, such as 1:52817")
 	f.StringVar(&flags.out, "out", "", "the `file` to write, gzipped if it ends in .gz (default: standard output)")
+	f.StringSliceVar(&flags.mergers, "merger", nil, "with --format transfers, the `entries` whose transfers were mergers or acquisitions")
 	flags.Add(cmd)
 	flags.feeds.Add(cmd)
 	return cmd
@@ -63,6 +66,14 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 		return errors.New("a whole zone's serial must follow that of the file that it replaces, so name that file with --out")
 	case options.PoolAS0 && format.Name != "vrp" && format.Name != "slurm":
 		return errors.New("--as0 goes with --format vrp or slurm")
+	case len(flags.mergers) > 0 && format.Name != "transfers":
+		return errors.New("--merger goes with --format transfers")
+	}
+	mergers := make([]uint64, len(flags.mergers))
+	for i, text := range flags.mergers {
+		if mergers[i], err = strconv.ParseUint(text, 10, 64); err != nil {
+			return fmt.Errorf("--merger: %.40q is not the number of an entry, as cadastre history prints it", text)
+		}
 	}
 	if command.WantsJSON(cmd) && flags.out == "" {
 		return errors.New("--json prints a summary, so name a file for the export with --out")
@@ -72,7 +83,7 @@ func runExport(cmd *cobra.Command, flags exportFlags) (err error) {
 	}
 	var items int
 	past, view, err := flags.Run(cmd, since, func(past exporter.Past, view exporter.View) (err error) {
-		view.Feeds = options
+		view.Feeds, view.Mergers = options, mergers
 		if len(zones) > 0 {
 			view.Zone = zones[0]
 		}

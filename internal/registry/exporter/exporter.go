@@ -34,8 +34,10 @@ type View struct {
 	// Registry is the registry's name, for rows that were not imported with one.
 	Registry string
 	// Feeds and Zone shape the formats for routers and name servers. The zero Zone stands for all.
-	Feeds    feeds.Options
-	Zone     number.Range
+	Feeds feeds.Options
+	Zone  number.Range
+	// Mergers are the entries whose transfers the operator says were mergers or acquisitions, which no entry records.
+	Mergers  []uint64
 	founding founding
 	// orders has the stamps that date the transfers by orders and by notices' drafts, by index.
 	orders map[uint64]entry.Stamp
@@ -200,8 +202,8 @@ type table struct {
 	holds map[entry.HolderID]bool
 	// moved is the numbers that have changed hands since the import, in order.
 	moved []move
-	// countries has each holder's country, if it is known.
-	countries map[entry.HolderID]string
+	// countries has each holder's country, if it is known, and rowCountries that of its imported rows.
+	countries, rowCountries map[entry.HolderID]string
 }
 
 func newTable(v View) *table {

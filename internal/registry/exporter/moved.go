@@ -149,6 +149,7 @@ func (t *table) findCountries(s *state.State) {
 		}
 		t.countries[r.holder] = code
 	}
+	t.rowCountries = maps.Clone(t.countries)
 	for id, h := range s.Holders() {
 		t.countries[id] = cmp.Or(countryIn(h.Fields), t.countries[id])
 	}
