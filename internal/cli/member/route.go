@@ -110,6 +110,16 @@ func (d *routeDrafting) listOrNone() []string {
 	return list
 }
 
+// asNumbersOrNone is listOrNone for AS numbers and sets. Bare digits are refused, since a
+// spreadsheet's 1,234 or 1 234 cannot be told from a list of AS1 and AS234.
+func (d *routeDrafting) asNumbersOrNone() string {
+	list := d.listOrNone()
+	if bare := slices.IndexFunc(list, func(word string) bool { return strings.Trim(word, "0123456789.") == "" }); bare >= 0 {
+		d.failToRead(fmt.Errorf("%.40q may be only part of a number: write AS before each, with no thousands separator, as in AS64496", list[bare]))
+	}
+	return strings.Join(list, " ")
+}
+
 // givenValues notes routing fields that the command has read, perhaps from a file that has changed.
 func (d *routeDrafting) givenValues(values map[string]string) map[string]string {
 	if d.earlier == nil {
@@ -134,7 +144,7 @@ func providersCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "providers ASN {PROVIDER... | none}", Short: "Name all the providers of an AS; AS0 says that it has none", Args: cobra.MinimumNArgs(2)}
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
 		wanted := routes.Data{Numbers: d.asn(d.args[0]).Range()}
-		d.failToRead(wanted.Read(routes.FieldProviders, strings.Join(d.listOrNone(), " ")))
+		d.failToRead(wanted.Read(routes.FieldProviders, d.asNumbersOrNone()))
 		d.open(wanted.Numbers)
 		return d.unlessNothing(routes.FieldProviders, d.givenValues(map[string]string{routes.FieldProviders: routes.JoinASNs(wanted.Providers)}))
 	})

@@ -33,7 +33,7 @@ func setMembersCommand(use, short string, verb rules.SetAction) *cobra.Command {
 	return routingCommand(cmd, func(d *routeDrafting) map[string]string {
 		name, owner, err := routes.ParseSetName(d.args[0])
 		d.fail(err)
-		members, err := routes.ParseMembers(strings.Join(d.listOrNone(), " "))
+		members, err := routes.ParseMembers(d.asNumbersOrNone())
 		if d.failToRead(err); len(members) == 0 && verb != rules.SetReplace {
 			d.fail(errors.New("name at least one member"))
 		}
