@@ -114,15 +114,36 @@ func (p Proxies) Has(remote string) bool {
 	return slices.ContainsFunc(p, func(proxy netip.Prefix) bool { return proxy.Contains(host) })
 }
 
-// Allow reports whether documents may travel on a connection from host:port.
-func (p Proxies) Allow(remote string, isTLS bool) bool {
-	return isTLS || hostOf(remote).IsLoopback() || p.Has(remote)
+// Allow reports whether documents may travel in a request from host:port. header returns all the values of one of its headers.
+func (p Proxies) Allow(remote string, isTLS bool, header func(name string) []string) bool {
+	return isTLS || p.isNear(hostOf(remote)) && !p.forwardedPlain(header)
+}
+
+func (p Proxies) isNear(host netip.Addr) bool {
+	return host.IsLoopback() || slices.ContainsFunc(p, func(proxy netip.Prefix) bool { return proxy.Contains(host) })
+}
+
+// forwardedPlain reports whether a proxy says that the request came to it from afar, in plain HTTP. Anybody can
+// send these headers, so they only ever deny. A proxy that sends none cannot be told from a caller on this machine.
+func (p Proxies) forwardedPlain(header func(string) []string) bool {
+	list := func(name string) []string {
+		return strings.Fields(strings.ReplaceAll(strings.ToLower(strings.Join(header(name), " ")), ",", " "))
+	}
+	if !slices.Contains(list("X-Forwarded-Proto"), "http") {
+		return false
+	}
+	hops := list("X-Forwarded-For")
+	if len(hops) == 0 {
+		return true
+	}
+	caller, _ := netip.ParseAddr(hops[len(hops)-1]) // the proxy adds the last, and what is no address is not near
+	return !p.isNear(caller.Unmap())
 }
 
 // Guard refuses the calls to next that would show documents to the network.
 func (p Proxies) Guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if CarriesDocuments(r.URL.Path) && !p.Allow(r.RemoteAddr, r.TLS != nil) {
+		if CarriesDocuments(r.URL.Path) && !p.Allow(r.RemoteAddr, r.TLS != nil, r.Header.Values) {
 			http.Error(w, ErrPlainCall.Error(), http.StatusForbidden)
 			return
 		}
