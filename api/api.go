@@ -43,6 +43,8 @@ const (
 	MaxBulkLookups = 1000     // queries in one request
 	MaxBulkChanges = 2000     // changes in one request
 	MaxRequest     = 32 << 20 // bytes in a request's body
+	// MaxGroupReads is how many holdings and records the changes of a group may cover, before one that covers many.
+	MaxGroupReads = 1 << 20
 )
 
 // MaxStep is the longest step that a lookup can ask for: the time for which a server keeps its reader at one checkpoint.

@@ -31,8 +31,8 @@ type Submission struct {
 	AsSeen bool `json:"as_seen,omitempty"`
 	// NoAssignments has the leader refuse a transfer whose numbers have an assignment.
 	NoAssignments bool `json:"no_assignments,omitempty"`
-	// Group joins neighbours that have the same, unless it is 0. If a pause or hold covers one, all are refused, and
-	// one that begins later refuses none. Once one is refused, so are the rest. Leaders before release 0.14.0 ignore it.
+	// Group joins neighbours that have the same, unless it is 0. The leader admits all of them in one round, or none.
+	// A leader of release 0.14.0 does that only for a pause or hold, and otherwise saves those before the first that is refused.
 	Group uint32 `json:"group,omitempty"`
 }
 

@@ -47,7 +47,6 @@ type admitter struct {
 	overlooked rules.Overlooked // goes with txn
 	next       *draft           // admitted, not sealed
 	last       *draft           // sealed, and perhaps not yet on the line
-	cleared    map[*group]bool  // those that no hold covered, until their batches are decided
 	quota      lead.Quota
 	run        *run
 	problem    error // why changes are refused, if they are
@@ -58,7 +57,7 @@ func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, se
 	m := &admitter{
 		progress: &r.progress, ctx: ctx, raft: raft, outlook: lead.NewOutlook(tip.size(), *r.savedIn.Load(), r.momentOf(raft.Term())),
 		entries: r.archive.Log, erasures: r.archive.Erasures(), finder: r.finder, copies: r.copies, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
-		roundTrip: r.group.RoundTrip, senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(), cleared: map[*group]bool{},
+		roundTrip: r.group.RoundTrip, senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(),
 	}
 	m.restart(tip, nil)
 	if m.outlook.OwesRound(tip.size()) {

@@ -243,7 +243,6 @@ func (m *admitter) admitPlain(ctx context.Context, batches []*pendingBatch) {
 // decide takes a batch's changes, in order, through to their outcomes. It calls
 // stepAside once they are admitted, and before it waits for anything but the lock.
 func (m *admitter) decide(ctx context.Context, b *pendingBatch, stepAside func()) {
-	defer m.endGroups(b.groups)
 	if !b.plain {
 		stepAside()
 		m.consultLog(ctx, b)
@@ -264,6 +263,9 @@ func (m *admitter) decide(ctx context.Context, b *pendingBatch, stepAside func()
 			b.decisions[i] = m.await(ctx, c, result.place)
 		}
 		b.decisions[i].Reads = b.admissions[i].reads
+	}
+	for _, g := range b.groups {
+		keepTogether(b.decisions[g.first:g.end])
 	}
 }
 
@@ -311,35 +313,34 @@ func (m *admitter) admitRest(ctx context.Context, b *pendingBatch, admitted func
 	}
 }
 
-// admitRun admits a batch's changes up to end, or to the first that needs more than limit reads. It goes on past
-// end to that of a group, within rules.FewReads, so that one round saves or drops them all. The caller holds m.mu.
+// admitRun admits a batch's changes up to end, or to the first that needs more than limit reads.
+// A group counts as one change. The caller holds m.mu.
 func (m *admitter) admitRun(ctx context.Context, b *pendingBatch, end, limit int) {
 	if b.next > 0 { // a long request stops when its sender's time is up
 		b.denied = cmp.Or(b.denied, context.Cause(ctx))
 	}
 	stands := m.senders.note(b.attempt) // under the lock, so that the attempt which voids it sees what it did
-	for ; b.next < end || b.isInsideGroup(); b.next++ {
-		if b.next == end {
-			limit = rules.FewReads
-		}
-		result := &b.admissions[b.next]
+	for b.next < end {
+		result, next := &b.admissions[b.next], b.next+1
 		result.limit, result.denied = limit, b.denied
-		if !stands {
+		switch g := b.prepared[b.next].group; {
+		case g != nil:
+			next = g.end
+			if why := m.admitGroup(b, g, limit, stands); errors.Is(why, errOverloaded) {
+				b.denied = why
+			}
+		case !stands:
 			result.refusal = errNotLeading
-		} else if b.decisions[b.next].Outcome == "" {
+		case b.decisions[b.next].Outcome == "":
 			result.place, result.refusal = m.admit(b.changes[b.next], b.prepared[b.next], &result.allowance)
 		}
 		if errors.Is(result.refusal, rules.ErrTooWide) {
 			return
 		}
-		why := result.refusal
-		if outcome := b.decisions[b.next].Outcome; outcome != "" && outcome != api.Saved {
-			why = errWithGroup
-		}
-		b.prepared[b.next].group.refuseRest(why)
 		if errors.Is(result.refusal, errOverloaded) { // or the next draft would take the rest before this one
 			b.denied = result.refusal
 		}
+		b.next = next
 	}
 }
 

@@ -123,11 +123,6 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	if allowed.denied != nil {
 		return place{}, allowed.denied
 	}
-	if s.group != nil {
-		if err := m.refusalInGroup(c, s.group); err != nil {
-			return place{}, err
-		}
-	}
 	if s.fault != nil {
 		return place{}, &fault{s.fault, m.run, 1}
 	}
@@ -158,7 +153,7 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	if err != nil {
 		return place{}, m.blame(act, err)
 	}
-	if err := m.heldBack(c.Change, act); err != nil && s.group == nil {
+	if err := m.heldBack(c.Change, act); err != nil {
 		return place{}, &fault{err, m.run, 1}
 	}
 	if err := m.checkErasure(act, s.target); err != nil {
@@ -167,6 +162,9 @@ func (m *admitter) admit(c logged, s submission, allowed *allowance) (place, err
 	// This costs a multiplication for each key, so only an authorized change gets here.
 	if err := rules.CheckNewKeys(act.Op); err != nil {
 		return place{}, &fault{err, m.run, 1}
+	}
+	if s.group != nil && s.group.undo == nil { // this costs some hashing, so only an authorized change gets here
+		s.group.undo = m.savepoint()
 	}
 	m.overlooked.Note(m.txn, act)
 	rules.Apply(m.txn, act)

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
@@ -9,108 +11,137 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// A sale ends what only a later change can write again, and a hold that began between the two would
-// refuse that change. So a sender may put them in a group, which is held whole or not at all.
+// A sale ends what only a later change can write again, and a hold that began between the two would refuse that change.
+// So a sender may put them in a group. One hold of the leader's lock admits all of it or none, so one round saves or drops it whole.
 
-var errWithGroup = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
+var (
+	errWithGroup     = &rules.Refusal{Code: "group", Reason: api.ReasonGroup}
+	errGroupTooLarge = &rules.Refusal{Code: "group", Reason: "its group is more than a leader takes at once: send the changes in smaller groups"}
+	errGroupInDoubt  = errors.New("it is not yet known what became of another change of its group: send them all again")
+)
 
-// A group is a run of one batch's changes with the same api.Submission.Group. It is guarded by the leader's mu.
+// A group is a run of one batch's changes with the same api.Submission.Group.
 type group struct {
-	// changes, prepared and decisions are its part of the batch's.
-	changes   []logged
-	prepared  []submission
-	decisions []decision
-	// held has the refusals of those that a hold covers. It is nil until the holds are read.
-	held map[entry.ID]error
-	// refusal is that of the changes which are yet to come, once one is refused.
-	refusal error
+	first, end int // its places in the batch
+	// undo takes back what has been admitted of it. It is nil until something is.
+	undo func()
 }
 
 // formGroups gives each of a batch's grouped submissions its group.
 func (b *pendingBatch) formGroups(batch []server.Submission) {
-	for i, first := 1, 0; i < len(batch); i++ {
+	for i := 1; i < len(batch); i++ {
 		if !batch[i].Continues(batch[i-1]) {
-			first = i
 			continue
 		}
-		if i == first+1 {
-			b.prepared[first].group = new(group)
-			b.groups = append(b.groups, b.prepared[first].group)
+		if b.prepared[i-1].group == nil {
+			b.prepared[i-1].group = &group{first: i - 1}
+			b.groups = append(b.groups, b.prepared[i-1].group)
 		}
-		g := b.prepared[first].group
-		g.changes, g.prepared, g.decisions, b.prepared[i].group = b.changes[first:i+1], b.prepared[first:i+1], b.decisions[first:i+1], g
+		b.prepared[i].group = b.prepared[i-1].group
+		b.prepared[i].group.end = i + 1
 	}
 }
 
-// isInsideGroup reports whether the next change continues the group of the one before it.
-func (b *pendingBatch) isInsideGroup() bool {
-	if b.next == 0 || b.next == len(b.changes) {
-		return false
+// admitGroup admits all of g, or else none that has no place yet. It returns the cause of a
+// refusal, which is rules.ErrTooWide if the group needs a wide change's turn. Stands is false if a later attempt has voided this one. The caller holds m.mu.
+func (m *admitter) admitGroup(b *pendingBatch, g *group, limit int, stands bool) error {
+	start := m.sealed.size() + uint64(len(m.next.entries))
+	culprit, why := -1, m.obstacleTo(b, g)
+	if !stands {
+		why = errNotLeading
 	}
-	g := b.prepared[b.next].group
-	return g != nil && g == b.prepared[b.next-1].group
-}
-
-// refuseRest turns away what follows a refused change. That stands when the first refusal does, and is as temporary.
-func (g *group) refuseRest(why error) {
-	if g == nil || g.refusal != nil || why == nil {
-		return
+	for i, reads := g.first, 0; i < g.end && why == nil; i++ {
+		if b.decisions[i].Outcome != "" { // it is saved
+			continue
+		}
+		result := &b.admissions[i]
+		if result.limit, result.denied = limit, b.denied; reads > api.MaxGroupReads { // or one request could stall all other writes
+			result.limit = rules.FewReads
+		}
+		result.place, result.refusal = m.admit(b.changes[i], b.prepared[i], &result.allowance)
+		culprit, why, reads = i, result.refusal, reads+result.reads
 	}
-	g.refusal = why
+	if why == nil {
+		return nil
+	}
+	if g.undo != nil {
+		g.undo()
+		g.undo = nil
+	}
+	if errors.Is(why, rules.ErrTooWide) && limit == unlimitedReads {
+		why = errGroupTooLarge
+	}
+	// The others' refusal stands when the culprit's does, and is as temporary.
+	others := why
 	if f, ok := errors.AsType[*fault](why); ok {
-		g.refusal = &fault{errWithGroup, f.run, f.size}
-	} else if _, ok := errors.AsType[*rules.Refusal](why); ok {
-		g.refusal = errWithGroup
+		size := min(f.size, start) // no round will reach the entries that were taken back
+		why, others = &fault{f.error, f.run, size}, &fault{errWithGroup, f.run, size}
 	}
+	for i := g.first; i < g.end; i++ {
+		result := &b.admissions[i]
+		at, placed := m.placeOf(b.changes[i])
+		switch result.place, result.refusal = at, others; {
+		case placed && !errors.Is(why, rules.ErrTooWide):
+			result.refusal = nil
+		case i == culprit:
+			result.refusal = why
+		}
+	}
+	return why
 }
 
-// refusalInGroup takes the place of heldBack. It reads the holds for all of g, before any of it is admitted. The caller holds m.mu.
-func (m *admitter) refusalInGroup(c logged, g *group) error {
-	if g.held == nil && g.refusal == nil {
-		g.held = map[entry.ID]error{}
-		for i, member := range g.changes {
-			err := m.heldBack(member.Change, member.act())
-			if err == nil || g.decisions[i].Outcome != "" {
-				continue
-			}
-			// One that was admitted before the hold stops no other, and meets its refusal only if it loses its place.
-			g.held[member.id] = &fault{err, m.run, 1}
-			if _, placed := m.placeOf(member); !placed {
-				g.refuseRest(g.held[member.id])
-			}
-		}
-		if m.awaitsNextRound(g) {
-			g.refuseRest(errOverloaded)
-		}
-		if g.refusal == nil {
-			m.cleared[g] = true
-		}
-	}
-	if err := g.held[c.id]; err != nil {
-		return err
-	}
-	return g.refusal
-}
-
-// awaitsNextRound reports whether the draft would take only a part of g, and an empty one all of it. The caller holds m.mu.
-func (m *admitter) awaitsNextRound(g *group) bool {
+// obstacleTo returns why g cannot be admitted whole, if that shows before any of it is tried. The caller holds m.mu.
+func (m *admitter) obstacleTo(b *pendingBatch, g *group) error {
 	var sizes []int
-	for i, member := range g.changes {
-		if _, placed := m.placeOf(member); !placed && g.decisions[i].Outcome == "" {
-			sizes = append(sizes, g.prepared[i].size)
+	for i := g.first; i < g.end; i++ {
+		switch b.decisions[i].Outcome {
+		case api.Refused:
+			return errWithGroup
+		case api.Unknown:
+			return errGroupInDoubt
+		case api.Saved:
+		default:
+			if _, placed := m.placeOf(b.changes[i]); !placed {
+				sizes = append(sizes, b.prepared[i].size)
+			}
 		}
 	}
-	return !m.next.takesAll(sizes) && new(draft).takesAll(sizes)
+	switch {
+	case m.next.takesAll(sizes):
+		return nil
+	case new(draft).takesAll(sizes):
+		return errOverloaded
+	}
+	return errGroupTooLarge
 }
 
-// endGroups lets a hold be confirmed, once no more of these groups can be admitted.
-func (m *admitter) endGroups(groups []*group) {
-	if len(groups) == 0 {
+// savepoint returns what takes the draft and its state back to where they are now. The caller holds m.mu until it has used that.
+func (m *admitter) savepoint() (undo func()) {
+	d, before := m.next, m.txn.Commit()
+	entries, documents, bytes, largest := len(d.entries), len(d.documents), d.bytes, d.largest
+	return func() {
+		m.txn = before.Begin()
+		d.entries, d.documents, d.bytes, d.largest = d.entries[:entries], d.documents[:documents], bytes, largest
+		maps.DeleteFunc(d.changes, func(_ entry.ID, index uint64) bool { return index >= m.sealed.size()+uint64(entries) })
+	}
+}
+
+// keepTogether has every unsaved change of a group sent again, if its decisions differ in that. A sender
+// repeats only the changes that have no lasting outcome, and the leader would take those for the whole group.
+func keepTogether(decisions []decision) {
+	type advice struct{ lasts, busy, again bool }
+	given := map[advice]bool{}
+	for _, d := range decisions {
+		if d.Outcome != api.Saved {
+			given[advice{d.Outcome == api.Refused && !d.Retry, d.Busy, d.Again}] = true
+		}
+	}
+	if len(given) < 2 {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, g := range groups {
-		delete(m.cleared, g)
+	for i, d := range decisions {
+		if d.Outcome != api.Saved {
+			decisions[i] = decision{Outcome: d.Outcome, Reason: cmp.Or(d.Reason, errGroupInDoubt.Error()), Retry: d.Outcome == api.Refused, Reads: d.Reads}
+		}
 	}
 }

@@ -1,13 +1,15 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/internal/node/replica/holds"
-	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/server"
+	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/rules"
 )
 
@@ -18,7 +20,7 @@ func inGroup(group uint32, members ...server.Submission) []server.Submission {
 	return members
 }
 
-func TestAGroupIsHeldWholeAndEndsAtARefusal(t *testing.T) {
+func TestAGroupIsAdmittedWholeOrRefusedWhole(t *testing.T) {
 	g := newRegistry(t, 3)
 	sale := g.sale("20.0.0.0/24")
 	g.pause(0, true)
@@ -29,7 +31,7 @@ func TestAGroupIsHeldWholeAndEndsAtARefusal(t *testing.T) {
 		results = g.at(g.follower()).Submit(t.Context(), batch)
 		return !slices.ContainsFunc(results, func(r server.Result) bool { return r.Outcome == api.Unknown || r.Retry })
 	})
-	for i, want := range []string{"group", "held", "group", "saved", "refused", "group", "saved"} {
+	for i, want := range []string{"group", "held", "group", "group", "refused", "group", "saved"} {
 		got := string(results[i].Outcome)
 		if results[i].Reason == api.ReasonGroup {
 			got = "group"
@@ -40,50 +42,85 @@ func TestAGroupIsHeldWholeAndEndsAtARefusal(t *testing.T) {
 			t.Errorf("change %d is %s (%s), want %s", i, got, results[i].Reason, want)
 		}
 	}
+	added.Group = 0
+	g.save(g.follower(), added) // so the leader's state has kept nothing of it
 }
 
-func TestAPauseWaitsForAGroupThatIsPartlyAdmitted(t *testing.T) {
+func (l *leader) pendingOf(batch []server.Submission) *pendingBatch {
+	var changes []logged
+	for _, s := range batch {
+		changes = append(changes, l.finder.submitted(s.Change))
+	}
+	return l.newPendingBatch(attempt{}, batch, changes, make([]bool, len(batch)))
+}
+
+// Otherwise a round could be sealed, or a hold begin, while the wide change awaits its turn.
+func TestNoPartOfAGroupIsAdmittedBeforeItsWideChange(t *testing.T) {
 	g := newRegistry(t, 1)
-	sale := g.sale("20.0.0.0/24")
-	batch, l := inGroup(1, g.fresh(), sale), g.at(0).leader.Load()
-	b := l.newPendingBatch(attempt{}, batch, []logged{l.finder.submitted(batch[0].Change), l.finder.submitted(sale.Change)}, make([]bool, 2))
-	l.mu.Lock()
-	// as if the sale awaited a wide change's turn
-	b.admissions[0].place, b.admissions[0].refusal = l.admit(b.changes[0], b.prepared[0], &allowance{limit: rules.FewReads})
-	b.next = 1
-	l.mu.Unlock()
-	c, ended := g.operator(0, operatorKey), make(chan struct{})
-	go func() {
-		defer close(ended)
-		for t.Context().Err() == nil {
-			if _, err := c.Pause(t.Context(), operator.Pausing{Paused: true}); err == nil {
-				return
-			}
+	var blocks []server.Submission
+	for i := range 2 * rules.FewReads {
+		blocks = append(blocks, g.sign(&entry.AddNumbers{Range: servertest.Range(fmt.Sprintf("20.0.%d.0/24", i))}))
+	}
+	isSaved := func(batch []server.Submission) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc(g.at(0).Submit(t.Context(), batch), func(r server.Result) bool { return r.Outcome != api.Saved })
 		}
-	}()
-	g.eventually("the pause has begun", func() bool { return g.at(0).paused(1) != nil })
-	if waits := l.awaitsCovered(holds.List{Pause: new(api.Pause)}); !waits() {
-		t.Error("the pause can be confirmed before the sale is saved")
 	}
-	l.decide(t.Context(), b, func() {})
-	if refusal := b.admissions[1].refusal; api.SaysHeld(b.decisions[1].Reason) {
-		t.Errorf("the pause parts the group: %v", refusal)
+	g.eventually("the blocks are saved", isSaved(blocks))
+	numbers := servertest.Range("20.0.0.0/17")
+	describe := func(kind entry.Kind) server.Submission {
+		return g.sign(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: entry.Pool, Name: entry.Name{Kind: kind, Range: numbers}, Addresses: numbers})
 	}
-	<-ended
+	batch := inGroup(1, g.sign(&entry.AddNumbers{Range: servertest.Range("21.0.0.0/24")}), describe(entry.KindAssignment))
+	l := g.at(0).leader.Load()
+	b := l.pendingOf(batch)
+	l.mu.Lock()
+	root := l.txn.Root()
+	l.admitRun(t.Context(), b, len(batch), rules.FewReads)
+	if b.next != 0 || len(l.next.entries)+len(l.next.changes) > 0 || l.txn.Root() != root {
+		t.Errorf("the draft has %d of the group's changes before its turn", len(l.next.entries))
+	}
+	l.mu.Unlock()
+	g.eventually("the group has a turn", isSaved(batch))
 }
 
-func TestAGroupThatComesAfterAPauseDoesNotDelayIt(t *testing.T) {
+func TestNoChangeOfAGroupIsRefusedForGoodWhileAnotherIsInDoubt(t *testing.T) {
 	g := newRegistry(t, 1)
-	sale := g.sale("20.0.0.0/24")
-	g.pause(0, true)
-	batch, l := inGroup(1, g.fresh(), sale), g.at(0).leader.Load()
-	waits := l.awaitsCovered(holds.List{Pause: new(api.Pause)})
-	b := l.newPendingBatch(attempt{}, batch, []logged{l.finder.submitted(batch[0].Change), l.finder.submitted(sale.Change)}, []bool{false, true})
-	l.mu.Lock()
-	l.admitRun(t.Context(), b, 1, rules.FewReads)
-	l.mu.Unlock()
-	if waits() {
-		t.Error("the pause waits for a badly signed sale")
+	g.save(0, g.fresh())
+	l := g.at(0).leader.Load()
+	b := l.pendingOf(inGroup(1, g.fresh(), g.fresh(), g.fresh()))
+	b.decisions[1] = inDoubt(errors.New("the search for it is unfinished"))
+	l.decide(t.Context(), b, func() {})
+	for _, i := range []int{0, 2} {
+		if d := b.decisions[i]; d.Outcome != api.Refused || !d.Retry {
+			t.Errorf("change %d got %+v", i, d)
+		}
+	}
+}
+
+func TestASenderIsNeverToldToRepeatOnlyAPartOfAGroup(t *testing.T) {
+	lasting, saved := undone(errWithGroup), decision{Outcome: api.Saved, Index: 7}
+	for _, other := range []decision{inDoubt(errors.New("busy")), undone(errOverloaded), undone(errNotLeading), {Outcome: api.Unknown, Again: true}} {
+		decisions := []decision{lasting, other, saved}
+		keepTogether(decisions)
+		if first, second := decisions[0], decisions[1]; !first.Retry || second.Outcome != other.Outcome || second.Busy || second.Again || decisions[2] != saved {
+			t.Errorf("beside %+v the decisions are %+v", other, decisions)
+		}
+	}
+	decisions := []decision{lasting, undone(errBadSignature)}
+	if keepTogether(decisions); decisions[0] != lasting {
+		t.Errorf("a lasting refusal has become %+v", decisions[0])
+	}
+}
+
+func TestAMissingDocumentRefusesItsWholeGroup(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	l := g.at(0).leader.Load()
+	b := l.pendingOf(inGroup(1, g.fresh(), g.fresh()))
+	b.prepared[1].fault = documentFault("it was not sent along")
+	if l.decide(t.Context(), b, func() {}); b.decisions[0].Outcome != api.Refused {
+		t.Errorf("the first change got %+v", b.decisions[0])
 	}
 }
 
@@ -94,23 +131,15 @@ func TestOneHoldOfTheLockAdmitsAWholeGroup(t *testing.T) {
 	l := g.at(0).leader.Load()
 	pending := func(before, members int) *pendingBatch {
 		var batch []server.Submission
-		var changes []logged
-		for i := range before + members + 1 {
+		for range before + members + 1 {
 			batch = append(batch, g.fresh())
-			changes = append(changes, l.finder.submitted(batch[i].Change))
 		}
 		inGroup(1, batch[before:before+members]...)
-		return l.newPendingBatch(attempt{}, batch, changes, make([]bool, len(batch)))
+		return l.pendingOf(batch)
 	}
 	b := pending(admitAtOnce-1, 3)
 	if l.admitPlain(t.Context(), []*pendingBatch{b}); b.next != admitAtOnce+2 {
 		t.Errorf("a run ends after %d changes, and its group after %d", b.next, admitAtOnce+2)
-	}
-	b = pending(0, 3)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.admitRun(t.Context(), b, 1, unlimitedReads); b.next != 3 || b.admissions[1].limit != rules.FewReads {
-		t.Errorf("a wide change's turn takes %d of its group's 3 changes, and allows the second %d reads", b.next, b.admissions[1].limit)
 	}
 }
 
@@ -123,19 +152,18 @@ func TestARoundThatIsNearlyFullTakesAGroupWholeOrNotAtAll(t *testing.T) {
 	for name, c := range map[string]struct {
 		sizes    []int // of an upload, and then of a group's changes
 		admitted int
+		isBusy   bool
 	}{
-		"it fits":                   {[]int{half, half - 1, half}, 3},
-		"only the next round would": {[]int{half, half, half}, 1},
-		"no round would":            {[]int{0, half, half, half}, 3},
+		"it fits":                   {[]int{half, half - 1, half}, 3, false},
+		"only the next round would": {[]int{half, half, half}, 1, true},
+		"no round would":            {[]int{0, half, half, half}, 1, false},
 	} {
 		var batch []server.Submission
-		var changes []logged
-		for i := range c.sizes {
+		for range c.sizes {
 			batch = append(batch, g.fresh())
-			changes = append(changes, l.finder.submitted(batch[i].Change))
 		}
 		inGroup(1, batch[1:]...)
-		b := l.newPendingBatch(attempt{}, batch, changes, make([]bool, len(batch)))
+		b := l.pendingOf(batch)
 		for i, size := range c.sizes {
 			b.prepared[i].size = size
 		}
@@ -144,7 +172,7 @@ func TestARoundThatIsNearlyFullTakesAGroupWholeOrNotAtAll(t *testing.T) {
 		l.restart(l.sealed, errNotLeading)
 		l.mu.Unlock()
 		for i, a := range b.admissions {
-			if isAdmitted := i < c.admitted; isAdmitted != (a.refusal == nil) || !isAdmitted && !undone(a.refusal).Busy {
+			if isAdmitted := i < c.admitted; isAdmitted != (a.refusal == nil) || !isAdmitted && undone(a.refusal).Busy != c.isBusy {
 				t.Errorf("%s: change %d got %v, and the first %d should be admitted", name, i, a.refusal, c.admitted)
 			}
 		}

@@ -71,7 +71,7 @@ func TestAHoldWaitsForAnAdmittedSaleThatEndsItsRoute(t *testing.T) {
 	_, err := l.admit(l.finder.submitted(sale.Change), prepare(sale), &allowance{limit: unlimitedReads})
 	l.mu.Unlock()
 	check(t, err)
-	if !l.awaitsCovered(holds.List{Holds: []api.Hold{{Range: new(p.numbers("20.0.0.0/24")), Until: time.Now().Add(time.Hour)}}})() {
+	if !l.awaitsCovered(holds.List{Holds: []api.Hold{{Range: new(p.numbers("20.0.0.0/24")), Until: time.Now().Add(time.Hour)}}}) {
 		t.Error("the hold can be confirmed before the sale is saved")
 	}
 }

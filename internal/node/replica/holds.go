@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -225,9 +224,8 @@ func (l *leader) editHolds(ctx context.Context, asked holds.Request, edit holds.
 func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	ctx, cancel := context.WithTimeout(ctx, drainFor)
 	defer cancel()
-	waits := l.awaitsCovered(list)
 	// A round that is taken back goes from the cosigners to the line, so they are looked at in that order.
-	for l.mayLackRound(ctx) || waits() {
+	for l.mayLackRound(ctx) || l.awaitsCovered(list) {
 		if l.ctx.Err() != nil {
 			return errNotLeading
 		}
@@ -238,36 +236,25 @@ func (l *leader) awaitCovered(ctx context.Context, list holds.List) error {
 	return nil
 }
 
-// awaitsCovered returns a test of whether a change that list covers may yet be saved. Only the groups that are
-// cleared by now count. A later one has met the list, and a stream of those would keep the test true.
-func (m *admitter) awaitsCovered(list holds.List) func() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	earlier := maps.Clone(m.cleared)
-	return func() bool {
-		// A route that the saved state lacks comes from an unsaved change, which is covered itself. So the state is read second.
-		entries := m.unsaved(earlier)
-		saved := m.line.Load().base().state
-		return slices.ContainsFunc(entries, func(b []byte) bool {
-			c, err := entry.ParseChange(b)
-			return err == nil && list.Refusal(c, time.Time{}, rules.RoutingEnded(saved, c.Op)...) != nil
-		})
-	}
+// awaitsCovered reports whether a change that list covers may yet be saved.
+func (m *admitter) awaitsCovered(list holds.List) bool {
+	// A route that the saved state lacks comes from an unsaved change, which is covered itself. So the state is read second.
+	entries := m.unsaved()
+	saved := m.line.Load().base().state
+	return slices.ContainsFunc(entries, func(b []byte) bool {
+		c, err := entry.ParseChange(b)
+		return err == nil && list.Refusal(c, time.Time{}, rules.RoutingEnded(saved, c.Op)...) != nil
+	})
 }
 
-// unsaved returns the entries of the draft, of the open rounds, and of those of some groups that are still cleared.
-func (m *admitter) unsaved(groups map[*group]bool) [][]byte {
+// unsaved returns the entries of the draft and of the open rounds.
+func (m *admitter) unsaved() [][]byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	entries := slices.Clone(m.next.entries)
 	for _, p := range m.openRounds() {
 		if p.round != nil {
 			entries = append(entries, p.round.entries...)
-		}
-	}
-	for g := range groups {
-		for i := 0; m.cleared[g] && i < len(g.changes); i++ {
-			entries = append(entries, g.changes[i].Bytes())
 		}
 	}
 	return entries
