@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"meridian.example/cadastre/entry"
@@ -201,20 +202,33 @@ func (m admission) givesCustody(bindings ...entry.Binding) error {
 	return nil
 }
 
-// custodianStillActs ends a custodian's power with the first change of a claim, and not only with the one that removes it.
-// It also ends it with a successor's appointment, which passes over any holder that is claimed then and custodial again later.
+// FormerCustodian says why a custodian's key no longer stands for a holder, though it may be its contact. It returns "" for any other key.
+// A custodian's power ends with the first change of a claim, and not only with the one that removes it. It also ends with
+// a successor's appointment, which passes over a holder that is enrolled meanwhile, or is claimed then and custodial again later.
+func FormerCustodian(r Reader, id entry.HolderID, key sig.PublicKey) string {
+	if !hasGuardedMark(r, id) {
+		return ""
+	}
+	custodians := Custodians(r)
+	switch age := slices.Index(custodians, key); {
+	case age < 0 || !r.Contact(id, key).Live:
+	case HasOwnKey(r, id, custodians):
+		return fmt.Sprintf("holder %s has a key of its own, so the custodian no longer signs for it", id.Short())
+	case age > 0:
+		return fmt.Sprintf("the key that signed for holder %s is no longer the custodian: the trustees give the holder to the present one with `cadastre custodian bind`", id.Short())
+	}
+	return ""
+}
+
 func (m admission) custodianStillActs() error {
 	for _, id := range m.a.Op.Parties() {
-		if m.order || !hasGuardedMark(m.d, id) {
+		if m.order || !hasGuardedMark(m.d, id) { // most changes end here, with one read for all their signers
 			continue
 		}
-		custodians := Custodians(m.d)
-		acts := func(key sig.PublicKey) bool { return slices.Contains(m.a.Signers, key) && m.d.Contact(id, key).Live }
-		if slices.ContainsFunc(custodians, acts) && HasOwnKey(m.d, id, custodians) {
-			return refuse(RefusedCustody, "holder %s has a key of its own, so the custodian no longer signs for it", id.Short())
-		}
-		if len(custodians) > 1 && slices.ContainsFunc(custodians[1:], acts) {
-			return refuse(RefusedCustody, "the key that signed for holder %s is no longer the custodian: the trustees give the holder to the present one with `cadastre custodian bind`", id.Short())
+		for _, key := range m.a.Signers {
+			if why := FormerCustodian(m.d, id, key); why != "" {
+				return refuse(RefusedCustody, "%s", why)
+			}
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -42,7 +43,7 @@ func (s *Server) document(ctx *fasthttp.RequestCtx) error {
 }
 
 // authorize admits the present contacts of the change's parties, the
-// registrar, and the trustees.
+// registrar, and the trustees. A custodian reads only where it may still sign.
 func (s *Server) authorize(v *Served, r *api.DocumentRequest) error {
 	if !sig.Verify(r.Key, r.Digest(v.Chain.ID()), r.Signature) {
 		return failure(api.CodeForbidden, "the request's signature is bad, or is for another registry")
@@ -60,7 +61,9 @@ func (s *Server) authorize(v *Served, r *api.DocumentRequest) error {
 	if err != nil || !slices.ContainsFunc(change.Documents(), func(d entry.Attachment) bool { return d.Hash == r.Hash }) {
 		return failure(api.CodeNotFound, "entry %d did not bring document %s", r.Index, r.Hash)
 	}
-	isContact := func(holder entry.HolderID) bool { return v.State.Contact(holder, r.Key).Roles != 0 }
+	isContact := func(holder entry.HolderID) bool {
+		return v.State.Contact(holder, r.Key).Roles != 0 && rules.FormerCustodian(v.State, holder, r.Key) == ""
+	}
 	if slices.ContainsFunc(change.Parties(), isContact) || isContact(entry.Pool) || slices.Contains(v.State.Meta().Trustees.Keys, r.Key) {
 		return nil
 	}
