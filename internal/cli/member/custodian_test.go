@@ -147,3 +147,32 @@ func TestAnEnrolledHolderIsBoundInAnOrderOfItsOwn(t *testing.T) {
 	d.refuses("holder bind ALICE="+keyOf("a").String()+" BOB="+keyOf("b").String()+byTrustees, "order of its own")
 	d.must("holder bind ALICE=" + keyOf("a").String() + byTrustees)
 }
+
+func TestAnAppointmentRemovesAFormerKeyThatAnOverlappingOneLeft(t *testing.T) {
+	d := newDesk(t)
+	ward := d.ward("WARD")
+	d.Do(d.appointment()[0], trustees...)
+	// This is the order that is drafted for a holder which has no custodian yet.
+	d.Do(entry.Appointing([]entry.Binding{{Holder: ward, Key: keyOf("next")}}), trustees...)
+	for _, order := range d.appointment() {
+		d.Do(order, trustees...)
+	}
+	if s := d.View().State; s.Contact(ward, keyOf("custodian")).Live || !s.Contact(ward, keyOf("next")).Live || len(d.appointment()) > 0 {
+		t.Error("the holder has not only the present custodian's key")
+	}
+}
+
+func TestAClaimStopsUntilALaterOrganisationsKeyIsTheHandle(t *testing.T) {
+	d := newDesk(t)
+	ward := d.ward("WARD")
+	const registry = " --key custodian.key --key registrar.key"
+	d.must("holder claim WARD --key member.key --out claim.change")
+	d.must("holder set WARD organisation=ORG-W" + registry)
+	d.refuses("holder claim WARD --key member.key"+registry, "holder set "+ward.String()+" handle=")
+	d.refuses("custodian submit claim.change"+registry, "would not find")
+	d.must("holder set " + ward.String() + " handle=ORG-W" + registry)
+	d.must("holder claim ORG-W --key member.key" + registry)
+	if !d.View().State.Contact(ward, keyOf("member")).Live {
+		t.Error("the member has no key")
+	}
+}

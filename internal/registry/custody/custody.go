@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
+	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -54,6 +55,8 @@ func Appoint(s rules.Reader, key sig.PublicKey) (orders []entry.Op, err error) {
 	var replacing, adding []entry.Binding
 	for id, h := range s.Holders() {
 		isContact := func(key sig.PublicKey) bool { return s.Contact(id, key).Live }
+		// Two appointments that overlap can leave a former key beside the present one.
+		isFormer := func(other sig.PublicKey) bool { return other != key && isContact(other) }
 		bindings := []entry.Binding{{Holder: id}, {Holder: id, Key: key}}
 		if !slices.ContainsFunc(custodians, isContact) {
 			bindings = bindings[1:]
@@ -61,7 +64,8 @@ func Appoint(s rules.Reader, key sig.PublicKey) (orders []entry.Op, err error) {
 		switch {
 		case !h.Custodial() && isContact(key):
 			return nil, fmt.Errorf("%s is a key of %q, which signs for itself: give the custodian one of its own", key, h.Handle())
-		case !rules.InCustody(s, id, h, custodians) || s.Contact(id, key).Roles == entry.AllRoles:
+		case !rules.InCustody(s, id, h, custodians):
+		case s.Contact(id, key).Roles == entry.AllRoles && !slices.ContainsFunc(custodians, isFormer):
 		case !h.Imported: // an order falls whole if a recovery voids the enrolment of one of its holders
 			alone = append(alone, entry.Appointing(bindings))
 		case bindings[0].Replaces():
@@ -103,6 +107,9 @@ func Claim(holder, pool *state.Holder, key sig.PublicKey) (ops []entry.Op, err e
 		return nil, fmt.Errorf("%s is one of the registry's keys: give the member's own key first", key)
 	}
 	if !slices.ContainsFunc(holder.Contacts, hasKey) {
+		if err := checkKeyOutlastsClaim(holder, pool); err != nil {
+			return nil, err
+		}
 		ops = append(ops, &entry.AddContact{Holder: holder.ID, Contact: entry.Contact{Key: key, Roles: entry.AllRoles}})
 	}
 	for _, contact := range holder.Contacts {
@@ -111,6 +118,19 @@ func Claim(holder, pool *state.Holder, key sig.PublicKey) (ops []entry.Op, err e
 		}
 	}
 	return append(ops, &entry.SetFields{Holder: holder.ID, Fields: unmarked}), nil
+}
+
+// checkKeyOutlastsClaim refuses a claim after which no lookup could find the holder by its organisation's key.
+// A member may write any key there, so one that came after the import then counts only if it is the handle.
+func checkKeyOutlastsClaim(holder, pool *state.Holder) error {
+	key, claimed := holder.Fields[rpsl.FieldOrganisation], *holder
+	claimed.Custodial = false
+	if key == "" || strings.EqualFold(holder.Handle, key) || holder.ID == entry.ImportedOrganisation(key) || slices.Contains(claimed.OtherNames(pool), rules.FoldHandle(key)) {
+		return nil
+	}
+	return fmt.Errorf("after a claim, lookups would not find %q by its organisation's key, %.80q. First have the registry make that key the handle, with "+
+		"`cadastre holder set %s handle=KEY` and then `cadastre reconcile`; or if it cannot be a handle, give it up with `cadastre holder set %[3]s %s=`",
+		holder.Handle, key, holder.ID, rpsl.FieldOrganisation)
 }
 
 // A Drafter stamps operations that were decided on one state, so that they take effect in the order of drafting.

@@ -109,10 +109,13 @@ func (f *File) Check(proven Proven, config *trust.Config) error {
 	if f.IsClaim {
 		holder := proven[f.Holders[0]]
 		saved := slices.ContainsFunc(holder.Contacts, func(c state.Contact) bool { return isKey(c) && c.Roles == entry.AllRoles })
-		if !holder.Custodial && !saved {
+		switch {
+		case saved:
+			return nil
+		case !holder.Custodial:
 			return fmt.Errorf("%q is not custodial, so it cannot be claimed", holder.Handle)
 		}
-		return nil
+		return checkKeyOutlastsClaim(holder, pool)
 	}
 	// A member's key that is listed as a former custodian's would no longer count as its own.
 	if !bytes.Equal(f.Changes[0].Op.(*entry.SetFields).Fields, naming(f.Key, custodians)) {
