@@ -82,7 +82,7 @@ func (s *State) HoldersByOtherName() map[string]entry.HolderID {
 	index, custodians := map[string]entry.HolderID{}, rules.Custodians(s)
 	hasCustodian, shared, inRows, stated := len(custodians) > 0, map[string]bool{}, map[entry.HolderID]string{}, map[string]bool{}
 	for id, h := range s.Holders() {
-		if hasCustodian && id != entry.Pool && mayStateID(h) {
+		if hasCustodian && id != entry.Pool && MayStateID(h) {
 			inRows[id] = s.idInFirstRow(id)
 			stated[inRows[id]] = true
 		}
@@ -107,9 +107,10 @@ func (s *State) HoldersByOtherName() map[string]entry.HolderID {
 	return index
 }
 
-// mayStateID reports whether h's rows can have its id. That of any other holder is its handle.
-func mayStateID(h rules.Holder) bool {
-	return h.Fields.Get(fields.CustodyID) != "" || strings.EqualFold(h.Handle(), h.Fields.Get(rpsl.FieldOrganisation))
+// MayStateID reports whether h's rows can have its id. That of any other holder is its handle.
+func MayStateID(h rules.Holder) bool {
+	return h.Fields.Get(fields.CustodyID) != "" || strings.EqualFold(h.Handle(), h.Fields.Get(rpsl.FieldOrganisation)) ||
+		strings.HasPrefix(h.Handle(), fields.MadeUpHandle)
 }
 
 // idInFirstRow is the IDInRow of a holder's first number. A dump gives all its rows one id.

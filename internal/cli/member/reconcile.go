@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -16,8 +17,11 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/outfile"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
+	"meridian.example/cadastre/internal/cli/input"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/registry/exporter"
@@ -49,10 +53,12 @@ type reconcileFlags struct {
 	stateFlags
 	files  importer.Options
 	dryRun bool
+	// answers names the file of questions about who is who.
+	answers string
 }
 
 // reconcileLosses are the values of --accept-loss that an import does not have.
-var reconcileLosses = []string{reconcile.LossLarge, reconcile.LossMissing, reconcile.LossNewer}
+var reconcileLosses = []string{reconcile.LossGaps, reconcile.LossLarge, reconcile.LossMissing, reconcile.LossNewer}
 
 func reconcileCommand() *cobra.Command {
 	var flags reconcileFlags
@@ -61,6 +67,9 @@ func reconcileCommand() *cobra.Command {
 		Short: "Make the custodial holders and the pool agree with a later dump",
 		Long: `Read files as "cadastre import" does, and turn their difference from the registry into
 changes that the custodian signs, with the registrar where that is needed. Running it again is safe.
+
+If the files leave open which of the registry's holders one of theirs is, nothing is sent. The questions
+are written to the file that --answers names: answer them there, and run the same command again.
 
 A holder that signs for itself is never touched. The exit status is 4 if the dump differs
 there, 2 if a change is refused, and 3 if an outcome is unknown.`,
@@ -72,24 +81,27 @@ there, 2 if a change is refused, and 3 if an outcome is unknown.`,
 	flags.files.AddFlags(cmd.Flags())
 	cmd.Flags().Lookup("accept-loss").Usage += "; or " + strings.Join(reconcileLosses, ", ")
 	cmd.Flags().BoolVar(&flags.dryRun, "dry-run", false, "list the changes, and send nothing")
+	cmd.Flags().StringVar(&flags.answers, "answers", "", "read who is who from this `file`, if it exists, and write the open questions to it")
 	command.Require(cmd, "key")
 	return cmd
 }
 
 // A reconciliation is what the command prints.
 type reconciliation struct {
-	Checkpoint checkpoint.Number `json:"checkpoint"`
-	DryRun     bool              `json:"dry_run"`
-	Changes    int               `json:"changes"`
-	Kinds      map[string]int    `json:"kinds"`
-	Planned    []string          `json:"planned,omitempty"`
-	Saved      int               `json:"saved"`
-	Waiting    int               `json:"waiting,omitempty"`
-	Restored   int               `json:"restored,omitempty"`
-	Losses     reconcile.Losses  `json:"losses"`
-	Alarms     []string          `json:"alarms"`
-	Refused    []string          `json:"refused"`
-	Error      string            `json:"error,omitempty"`
+	Checkpoint checkpoint.Number   `json:"checkpoint"`
+	DryRun     bool                `json:"dry_run"`
+	Changes    int                 `json:"changes"`
+	Kinds      map[string]int      `json:"kinds"`
+	Planned    []string            `json:"planned,omitempty"`
+	Saved      int                 `json:"saved"`
+	Waiting    int                 `json:"waiting,omitempty"`
+	Waits      []string            `json:"waits,omitempty"`
+	Questions  reconcile.Questions `json:"questions,omitempty"`
+	Losses     reconcile.Losses    `json:"losses"`
+	NotKept    []importer.Loss     `json:"not_kept,omitempty"`
+	Alarms     []string            `json:"alarms"`
+	Refused    []string            `json:"refused"`
+	Error      string              `json:"error,omitempty"`
 }
 
 func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
@@ -97,14 +109,22 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
-	dump, view, err := f.readBoth(cmd, files)
+	answers, err := f.readAnswers()
+	if err != nil {
+		return err
+	}
+	dump, view, err := f.readBoth(cmd, files, answers)
 	if err != nil {
 		return err
 	}
 	if keys, err = reconcile.Signers(view.State, keys); err != nil {
 		return err
 	}
-	plan, err := reconcile.Make(view.State, view.Checkpoint.Size, view, dump, keys, time.Now())
+	chosen := reconcile.Choices{Answers: answers, Gaps: slices.Contains(f.files.AcceptLoss, reconcile.LossGaps)}
+	plan, err := reconcile.Make(view.State, view.Checkpoint.Size, view, dump, chosen, keys, time.Now())
+	if open, ok := errors.AsType[reconcile.Questions](err); ok {
+		return f.ask(cmd, view.Checkpoint, answers, open)
+	}
 	if err != nil {
 		return err
 	}
@@ -115,10 +135,10 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	if len(plan.Steps) > 0 {
 		status := c.Status(cmd.Context())
 		plan.Heed(holds.List{Pause: status.Paused, Holds: status.Holds}, keys, time.Time{}) // the replica has left out those that have ended
-		plan.Groups = status.Groups
 	}
 	r := newReconciliation(view.Checkpoint, plan, f.dryRun)
-	err = f.checkDecided(plan, dump.Report.PeriodEnd)
+	r.NotKept = dump.Report.Lost
+	err = f.checkDecided(plan)
 	if err == nil && !f.dryRun && len(plan.Steps) > 0 {
 		err = r.send(cmd, c, plan, keys)
 	}
@@ -131,8 +151,44 @@ func (f *reconcileFlags) run(cmd *cobra.Command, files []string) error {
 	return errors.Join(err, output.Print(cmd, r, r.print))
 }
 
+// maxAnswers has room for a question about each of a million holders.
+const maxAnswers = 512 << 20
+
+func (f *reconcileFlags) readAnswers() (*reconcile.Answers, error) {
+	if f.answers == "" {
+		return nil, nil
+	}
+	answers, err := input.ReadText(f.answers, maxAnswers, reconcile.ParseAnswers)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, outfile.Check(f.answers)
+	}
+	return answers, err
+}
+
+// ask ends a run with the questions that the operator has yet to answer.
+func (f *reconcileFlags) ask(cmd *cobra.Command, at checkpoint.Number, answers *reconcile.Answers, open reconcile.Questions) error {
+	err := fmt.Errorf("%w. Give --answers FILE, and they are written there for you to answer", open)
+	if f.answers != "" {
+		err = fmt.Errorf("%w. Answer them in %s, and run the command again", open, f.answers)
+		if unwritten := outfile.Write(f.answers, answers.Marshal(open), 0o600); unwritten != nil {
+			err = fmt.Errorf("%w, and they could not be written: %w", open, unwritten)
+		}
+	}
+	r := newReconciliation(at, new(reconcile.Plan), f.dryRun)
+	r.Questions, r.Error = open, err.Error()
+	return errors.Join(err, output.Print(cmd, r, func(w io.Writer) {
+		const shown = 10
+		for _, q := range open[:min(shown, len(open))] {
+			fmt.Fprintf(w, "QUESTION %s: %s\n", q.Kind, output.Printable(q.About))
+		}
+		if len(open) > shown {
+			fmt.Fprintf(w, "There are %d more.\n", len(open)-shown)
+		}
+	}))
+}
+
 // checkDecided stops a plan that would lose or publish what no flag allows.
-func (f *reconcileFlags) checkDecided(plan *reconcile.Plan, periodEnd string) error {
+func (f *reconcileFlags) checkDecided(plan *reconcile.Plan) error {
 	unless := func(accepted string, err error) error {
 		if slices.Contains(f.files.AcceptLoss, accepted) {
 			return nil
@@ -141,13 +197,13 @@ func (f *reconcileFlags) checkDecided(plan *reconcile.Plan, periodEnd string) er
 	}
 	return errors.Join(
 		unless(reconcile.LossLarge, plan.Losses.Check()),
-		unless(reconcile.LossNewer, plan.Losses.CheckAge(periodEnd)),
+		unless(reconcile.LossNewer, plan.CheckAge()),
 		unless(reconcile.LossMissing, plan.Losses.CheckWhole()),
 		plan.CheckPublished(f.files.Publish))
 }
 
 // readBoth replays the log while it reads the files, which takes one core about as long.
-func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string) (dump *importer.Result, view exporter.View, err error) {
+func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string, answers *reconcile.Answers) (dump *importer.Result, view exporter.View, err error) {
 	options := f.files
 	options.AcceptLoss = slices.DeleteFunc(slices.Clone(options.AcceptLoss), func(loss string) bool { return slices.Contains(reconcileLosses, loss) })
 	group, ctx := errgroup.WithContext(cmd.Context())
@@ -156,12 +212,11 @@ func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string) (dump *imp
 	var replayErr error
 	replayed := make(chan *state.State, 1)
 	stored := sync.OnceValue(func() *state.State { return cmp.Or(<-replayed, state.Empty()) })
-	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(stored()) }
-	options.Rows = func() []importer.StoredRow {
+	options.Stored = func(later []entry.Imported) importer.StoredSets {
 		if s := stored(); s != view.State { // the replay failed
 			return nil
 		}
-		return view.StoredRows()
+		return reconcile.StoredSets(view.State, view, answers, later)
 	}
 	options.Rules = func() uint64 { return stored().Meta().Version }
 	group.Go(func() (err error) {
@@ -184,7 +239,8 @@ func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string) (dump *imp
 
 func newReconciliation(at checkpoint.Number, plan *reconcile.Plan, dryRun bool) *reconciliation {
 	r := &reconciliation{
-		Checkpoint: at, DryRun: dryRun, Changes: len(plan.Steps), Kinds: map[string]int{}, Losses: plan.Losses, Waiting: plan.Waiting,
+		Checkpoint: at, DryRun: dryRun, Changes: len(plan.Steps), Kinds: map[string]int{}, Losses: plan.Losses,
+		Waiting: len(plan.Waiting), Waits: plan.Waiting,
 		Alarms: append([]string{}, plan.Alarms...), Refused: append([]string{}, plan.Refused...),
 	}
 	for _, step := range plan.Steps {
@@ -198,7 +254,8 @@ func newReconciliation(at checkpoint.Number, plan *reconcile.Plan, dryRun bool) 
 
 func (r *reconciliation) send(cmd *cobra.Command, c *client.Client, plan *reconcile.Plan, keys []*sig.PrivateKey) error {
 	sent, err := plan.Send(cmd.Context(), c, keys)
-	r.Saved, r.Restored, r.Refused = sent.Saved, sent.Restored, append(r.Refused, sent.Refused...)
+	r.Saved, r.Refused, r.Waits = sent.Saved, append(r.Refused, sent.Refused...), append(r.Waits, sent.Waiting...)
+	r.Waiting = len(r.Waits)
 	if errors.Is(err, reconcile.ErrInterrupted) {
 		return writeError{err}
 	}
@@ -210,8 +267,8 @@ func (r *reconciliation) leftOver() error {
 	switch {
 	case len(r.Alarms) > 0:
 		return differenceError{fmt.Errorf("ALARM: the dump has %d difference(s) for holders that sign for themselves; none was applied", len(r.Alarms)), output.StatusFound}
-	case len(r.Refused) > 0:
-		return differenceError{fmt.Errorf("%d change(s) are refused", len(r.Refused)), output.StatusRefused}
+	case len(r.Refused)+r.Waiting > 0:
+		return differenceError{fmt.Errorf("%d change(s) are refused, and %d wait", len(r.Refused), r.Waiting), output.StatusRefused}
 	}
 	return nil
 }
@@ -229,8 +286,10 @@ func (r *reconciliation) print(w io.Writer) {
 			fmt.Fprintln(w, label, output.Printable(line))
 		}
 	}
+	importer.PrintLosses(w, r.NotKept)
 	list("planned", r.Planned)
 	list("REFUSED", r.Refused)
+	list("waits  ", r.Waits)
 	list("ALARM  ", r.Alarms)
 	fmt.Fprintf(w, "At checkpoint %s the dump calls for %d changes, and %d were saved.\n", r.Checkpoint, r.Changes, r.Saved)
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
@@ -238,8 +297,5 @@ func (r *reconciliation) print(w io.Writer) {
 	}
 	if r.Waiting > 0 {
 		fmt.Fprintf(w, "%d more wait for those that are refused.\n", r.Waiting)
-	}
-	if r.Restored > 0 {
-		fmt.Fprintf(w, "%d deleted record(s) were written again, since what was to replace them was refused.\n", r.Restored)
 	}
 }

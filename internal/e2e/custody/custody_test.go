@@ -55,6 +55,14 @@ func (s scene) write(name, text string) {
 // dump writes the file "later": the first rows, with some texts replaced.
 func (s scene) dump(oldNew ...string) { s.write("later", strings.NewReplacer(oldNew...).Replace(rows)) }
 
+// answer has a command write its questions to the file "answers", and gives one answer to all of a kind.
+func (s scene) answer(line, kind, word string) {
+	s.Helper()
+	s.run(1, line+" --answers answers", "QUESTION "+kind, "Answer them in answers")
+	asked := string(site.Must(os.ReadFile(filepath.Join(s.Dir, "answers"))))
+	s.write("answers", strings.Replace(asked, "? "+kind+" all", word+" "+kind+" all", 1))
+}
+
 func (s scene) run(status int, line string, patterns ...string) string {
 	s.Helper()
 	cmd := s.Command(strings.Fields(line)...)
@@ -136,8 +144,9 @@ func TestAPartialDumpChangesNothing(t *testing.T) {
 	s.write("later", rows[:strings.Index(rows, "afrinic|NG")])
 	s.run(1, "reconcile later --accept-loss large"+custodian+registrar, "truncated", "!WARNING")
 	s.dump("BETA", "ALPHA", "GAMMA", "ALPHA")
-	s.run(1, "reconcile later"+custodian+registrar, "2 of 3 custodial holdings", "0 were saved")
-	s.run(0, "reconcile later --accept-loss large"+custodian+registrar, "2 transfer")
+	s.answer("reconcile later"+custodian+registrar, "kept-date", "sold")
+	s.run(1, "reconcile later --answers answers"+custodian+registrar, "2 of 3 custodial holdings", "0 were saved")
+	s.run(0, "reconcile later --answers answers --accept-loss large"+custodian+registrar, "2 transfer")
 
 	s.dump("BETA", "ALPHA", "GAMMA", "ALPHA", "20240101", "20240102", "ZZ", "KE", "|available|", "20240102|allocated|DELTA")
 	s.run(0, "reconcile later"+custodian+registrar, "1 transfer")
@@ -190,7 +199,8 @@ func TestTheRegistryRecoversFromAStolenCustodianKey(t *testing.T) {
 	s.run(0, "key new thief.key")
 	s.run(0, "holder claim BETA --key thief.key"+custodian+registrar)
 	s.dump()
-	s.run(4, "reconcile later --dry-run"+custodian+registrar, `ALARM +the dump gives 10.3.0.0/22 to "GAMMA"`)
+	s.answer("reconcile later --dry-run"+custodian+registrar, "reused-id", "same") // the thief has left GAMMA no numbers
+	s.run(4, "reconcile later --dry-run --answers answers"+custodian+registrar, `ALARM +the dump gives 10.3.0.0/22 to "GAMMA"`)
 
 	s.StopReplicas()
 	stolen := site.Must(cluster.ReadKeys(s.Keys.Custodian))
@@ -266,6 +276,19 @@ func TestARecoveryGivesAFormerCustodianNoPower(t *testing.T) {
 	s.Expect(told, "Custody: +1 holder", "cadastre custodian bind --out")
 	s.run(0, "custodian bind"+trustees)
 	s.run(0, "holder set ALPHA remarks=mine --key second.key")
+}
+
+func TestAFormerCustodianReadsNoDocumentOfAHolderThatTheAppointmentMissed(t *testing.T) {
+	s := newScene(t)
+	s.run(0, "key new second.key")
+	s.run(0, "custodian bind second.key --out appointment"+trustees)
+	s.dump("ZZ", "KE", "|available|", "20230101|allocated|DELTA")
+	s.run(0, "reconcile later"+custodian+registrar, "1 enrol")
+	s.write("order", "a court order")
+	index := regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(s.run(0, "document add 10.4.0.0/22 order"+trustees))[1]
+	s.run(0, "document get "+index+" --out before"+custodian)
+	s.run(0, "custodian submit appointment")
+	s.run(1, "document get "+index+" --out after"+custodian, "not a contact")
 }
 
 func TestCustodialHoldersAreAskedForNeitherAKeyNorADispute(t *testing.T) {

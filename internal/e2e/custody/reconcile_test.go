@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -63,9 +64,34 @@ func TestAHolderThatGetsAnOrganisationIsFoundByBothNames(t *testing.T) {
 		s.whois(name, "Alpha Ltd")
 	}
 	s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")
-	s.run(0, "holder claim ALPHA --key member.key"+custodian+registrar)
-	s.run(1, "lookup org-a1", "may still have that")
-	s.rdap("/entity/org-a1", http.StatusNotFound, "may still have that")
+	s.run(1, "holder claim ALPHA --key member.key"+custodian+registrar, "make that key the handle")
+	s.run(0, "holder set ALPHA handle=ORG-A1"+custodian+registrar)
+	s.run(0, "reconcile later db"+custodian+registrar)
+	s.run(0, "holder claim ORG-A1 --key member.key"+custodian+registrar)
+	s.rdap("/entity/org-a1", http.StatusOK, "Alpha Ltd")
+	s.run(0, "export", `10.1.0.0.*\|ALPHA`)
+	s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")
+	s.run(1, "lookup alpha", "may still have that")
+	s.rdap("/entity/alpha", http.StatusNotFound, "may still have that")
+}
+
+func TestANewcomerWithADepartedHoldersIDReadsNoneOfItsDocuments(t *testing.T) {
+	s := newScene(t)
+	const command = "reconcile later" + custodian + registrar
+	s.write("contract", "the contract of the first GAMMA")
+	index := regexp.MustCompile(`entry (\d+)`).FindStringSubmatch(s.run(0, "document add 10.3.0.0/22 contract"+custodian))[1]
+	s.dump("20200303|allocated|GAMMA", "|available|")
+	s.run(0, command+" --answers answers")
+	s.dump("|available|", "20230101|allocated|GAMMA", "20200303|allocated|GAMMA", "|available|")
+	s.run(1, command, "1 reused-id", "Give --answers FILE")
+	s.run(1, command+" --json", `"kind": ?"reused-id"`)
+	s.run(1, command+" --answers member.key", "member.key: line 1")
+	s.answer(command, "reused-id", "new")
+	s.run(0, command+" --answers answers", "1 enrol")
+	s.run(0, command, "calls for 0 changes")
+	s.run(0, "holder claim GAMMA --key member.key"+custodian+registrar)
+	s.run(0, "lookup 10.4.0.1", "!custodial: ")
+	s.run(1, "document get "+index+" --key member.key --out got", "not a contact")
 }
 
 // Without one, a hold could begin between a sale and the route that the buyer gets after it.
@@ -82,7 +108,7 @@ func TestReconcilingSendsASaleInAGroup(t *testing.T) {
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		proxy.ServeHTTP(w, r)
 	})
-	s.dump("allocated|BETA", "allocated|ALPHA", "20240101", "20990101")
+	s.dump("20200202|allocated|BETA", "20230101|allocated|ALPHA", "20240101", "20990101")
 	s.write("db", "route: 10.2.0.0/22\norigin: AS64500\n\n% end of dump\n")
 	s.run(0, "reconcile later db --accept-loss large --replica "+front+custodian+registrar, "1 transfer")
 	if !grouped.Load() {
@@ -98,8 +124,8 @@ func TestALeaderTakesASetsPagesInTheGroupOfItsSale(t *testing.T) {
 		fmt.Fprintf(&set, "members: AS%d\n", 100_000+i)
 	}
 	s.write("db", set.String()+"\n% end of dump\n")
-	for _, holder := range []string{"ALPHA", "BETA"} {
-		s.dump("|1|4|", "|1|5|", "afrinic|ZZ", "afrinic|KE|asn|64500|1|20200101|allocated|"+holder+"\nafrinic|ZZ")
+	for _, holder := range []string{"20200101|allocated|ALPHA", "20210101|allocated|BETA"} {
+		s.dump("|1|4|", "|1|5|", "afrinic|ZZ", "afrinic|KE|asn|64500|1|"+holder+"\nafrinic|ZZ")
 		s.run(0, "reconcile later db --accept-loss large"+custodian+registrar, "1 transfer")
 		s.run(0, "route as-set show AS64500:AS-LARGE", "AS111999")
 		s.run(0, "reconcile later db"+custodian+registrar, "calls for 0 changes")

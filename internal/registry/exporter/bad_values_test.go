@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/importer"
 )
 
@@ -11,7 +12,7 @@ func TestNeitherImportNorReconcileTakesABadValueInSilence(t *testing.T) {
 	const dump = "inetnum: 10.0.0.0/25\nnetname: NET\ncountry: KE\n"
 	later := strings.ReplaceAll(dump, "KE", "UK")
 	imported, reconciled := newCustodial(t, twoAlike, later), newCustodial(t, twoAlike, dump)
-	for name, options := range map[string]importer.Options{"import": {}, "reconcile": {Rows: func() []importer.StoredRow { return nil }}} {
+	for name, options := range map[string]importer.Options{"import": {}, "reconcile": {Stored: func([]entry.Imported) importer.StoredSets { return nil }}} {
 		if _, err := options.Load(saved(t, twoAlike, later)...); err == nil || !strings.Contains(err.Error(), "--accept-loss bad-values") {
 			t.Errorf("%s: got %v", name, err)
 		}

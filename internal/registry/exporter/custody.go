@@ -41,16 +41,12 @@ func (st standing) holderSource(id entry.HolderID, h rules.Holder) source {
 }
 
 // chosenID is the id that a holder has in delegated files, if no other holder has it too. That of its rows
-// prevails if the holder has no place for it: a custody-id cannot change, and a handle may have to stay the organisation's key.
+// prevails if the holder has no place for it: a custody-id cannot change, and a handle may have to be the organisation's key, or made up.
 func (st standing) chosenID(h rules.Holder, inRows string) string {
-	if !st.hasCustodian {
+	if !st.hasCustodian || !state.MayStateID(h) {
 		return h.Handle()
 	}
-	enrolledAs := h.Fields.Get(fields.CustodyID)
-	if enrolledAs == "" && !goesByOrganisation(h) {
-		return h.Handle()
-	}
-	return cmp.Or(inRows, enrolledAs, h.Handle())
+	return cmp.Or(inRows, h.Fields.Get(fields.CustodyID), h.Handle())
 }
 
 func goesByOrganisation(h rules.Holder) bool {
@@ -63,7 +59,7 @@ func (st standing) standingFields(id entry.HolderID, h rules.Holder) (names []st
 		names = append(names, fields.Standing...)
 	}
 	if id == entry.Pool {
-		names = append(names, fields.CustodianKeys, fields.LastResortPolicy)
+		names = append(names, fields.CustodianKeys, fields.DumpDates, fields.LastResortPolicy)
 	}
 	return names
 }

@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/registry/custody"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/reconcile"
 	"meridian.example/cadastre/rules"
 )
 
@@ -25,7 +26,9 @@ func (r *registry) claim(id entry.HolderID) {
 
 func (r *registry) wantNoDifference(files ...string) {
 	r.t.Helper()
-	if plan := r.plan(files...); len(plan.Steps) > 0 {
+	if plan, err := r.tryPlan(importer.Options{}, reconcile.Choices{}, files...); err != nil {
+		r.t.Errorf("%v: %#[1]v", err)
+	} else if len(plan.Steps) > 0 {
 		r.t.Errorf("the files call for %s", plan.Steps[0].Op)
 	} else if len(plan.Alarms)+len(plan.Refused) > 0 {
 		r.t.Errorf("alarms: %q; refused: %q", plan.Alarms, plan.Refused)
@@ -71,18 +74,6 @@ func withFreshIDs(rows string) string {
 	return strings.ReplaceAll(rows, "|allocated|", "|allocated|fresh")
 }
 
-func TestFreshIDsAreNoSales(t *testing.T) {
-	r := newCustodial(t, transitRows)
-	r.wantNoDifference(withFreshIDs(transitRows))
-	r.take(r.plan(withFreshIDs(soldRows)).Steps)
-	r.wantRows(soldRows)
-	// While other ids stay, a new one with all of a holder's rows is a buyer.
-	r.take(r.plan(strings.ReplaceAll(soldRows, "|B\n", "|C\n")).Steps)
-	if r.holderOf("AS2") == entry.ImportedHolder("B") {
-		t.Error("a sale is taken for a fresh id")
-	}
-}
-
 func TestFreshIDsHideNoSaleToAnotherOrganisation(t *testing.T) {
 	// owners has a letter for the organisation of each row.
 	dump := func(owners string) (rows, objects string) {
@@ -102,24 +93,27 @@ func TestFreshIDsHideNoSaleToAnotherOrganisation(t *testing.T) {
 		if r.holderOf("AS3") == seller {
 			t.Errorf("%s: the seller still holds AS3", owners)
 		}
-		r.wantRows(strings.ReplaceAll(rows, "|N\n", "|freshN\n"))
+		r.wantRows(withFreshIDs(rows))
 		r.wantNoDifference(withFreshIDs(rows), objects)
 	}
 }
 
-func TestAFileOfFreshIDsWithANewMemberCanBeRunAgain(t *testing.T) {
-	r, later := newCustodial(t, transitRows), withFreshIDs(strings.Replace(soldRows, "20210101|allocated|B", "20210101|allocated|NEW", 1))
-	r.take(r.plan(later).Steps)
-	r.wantNoDifference(later)
-	r.wantNoDifference(withFreshIDs(later))
-}
-
-func TestNoDumpChangesARegistryByFreshIDsAlone(t *testing.T) {
+func TestFreshIDsAloneMoveNoNumbers(t *testing.T) {
 	t.Parallel()
 	eachLaterDump(t, func(*registry) {}, func(r *registry, files []string, _ *rand.Rand) {
 		r.take(r.plan(files...).Steps)
-		files[0] = withFreshIDs(files[0])
-		r.wantNoDifference(files...)
+		fresh := append([]string{withFreshIDs(files[0])}, files[1:]...)
+		for _, files := range [][]string{fresh, files} {
+			plan := r.planAnswering("new-id same reused-id same new-key same", importer.Options{}, files...)
+			for _, step := range plan.Steps {
+				if code := step.Op.Code(); code == entry.CodeTransfer || code == entry.CodeEnrol {
+					r.t.Errorf("the files call for %s", step.Op)
+				}
+			}
+			r.take(plan.Steps)
+			r.wantRows(files[0])
+			r.wantNoDifference(files...)
+		}
 	})
 }
 
@@ -221,23 +215,6 @@ func TestAForgottenOmitStopsAFieldThatNoStoredObjectShows(t *testing.T) {
 	}
 }
 
-func TestManyFreshIDsAreNoSalesThoughOthersStay(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct {
-		holders, fresh int
-		areSales       bool
-	}{{10, 9, false}, {10, 2, true}, {100, 11, false}, {100, 10, true}} {
-		first := delegatedFile(strings.Fields(numbered("asn|%d|1|20200101|allocated|H%[1]d ", c.holders))...)
-		r, later := newCustodial(t, first), strings.Replace(first, "|allocated|", "|allocated|fresh", c.fresh)
-		was := r.holderOf("AS2")
-		r.take(r.plan(later).Steps)
-		if sold := r.holderOf("AS2") != was; sold != c.areSales {
-			t.Errorf("%d new ids of %d are taken for sales: %t", c.fresh, c.holders, sold)
-		}
-		r.wantNoDifference(later)
-	}
-}
-
 func TestARegistryOfRowsAgreesWithItsOwnRPSL(t *testing.T) {
 	r := newCustodial(t, transitRows)
 	rows, objects := r.export("delegated", everything), r.export("rpsl", everything)
@@ -251,14 +228,6 @@ func TestARegistryOfRowsAgreesWithItsOwnRPSL(t *testing.T) {
 	}
 }
 
-// See journal/bugs/some-fresh-ids-count-as-sales.md.
-func TestKnownIssueOneFreshIDCountsAsASale(t *testing.T) {
-	r := newCustodial(t, transitRows)
-	if len(r.plan(strings.ReplaceAll(transitRows, "|B\n", "|freshB\n")).Steps) > 0 {
-		t.Skip("known issue: the file is also that of a sale which keeps its date")
-	}
-}
-
 func TestAnImportedHolderTakesAnIDThatCannotBeItsHandle(t *testing.T) {
 	const objects = "organisation: ORG-A\n\naut-num: AS1\norg: ORG-A\n\norganisation: ORG-B\n\naut-num: AS2\norg: ORG-B\n"
 	rows := func(a, b string) string {
@@ -266,7 +235,7 @@ func TestAnImportedHolderTakesAnIDThatCannotBeItsHandle(t *testing.T) {
 	}
 	for name, later := range map[string]string{"a number": rows("12", "F2"), "an exchange": rows("F2", "F1")} {
 		t.Run(name, func(t *testing.T) {
-			if refused := newCustodial(t, rows("F1", "F2"), objects).plan(later, objects).Refused; len(refused) > 0 {
+			if refused := newCustodial(t, rows("F1", "F2"), objects).planShifted(later, objects).Refused; len(refused) > 0 {
 				t.Errorf("refused: %s", refused)
 			}
 		})

@@ -1,7 +1,6 @@
 package exporter
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,13 +9,12 @@ import (
 	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/replica/holds"
+	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/reconcile"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
-	"meridian.example/cadastre/rules"
 )
 
 // routeObjects takes prefixes and origins in turn.
@@ -33,12 +31,12 @@ func (r *registry) reconcileUnder(list holds.List, isLate bool, files ...string)
 	if !isLate {
 		plan.Heed(list, reconcilers, time.Time{})
 	}
-	if sent := must(plan.Send(r.t.Context(), heldLeader{r, list}, reconcilers)); !isLate && len(sent.Refused) > 0 {
+	if sent := must(plan.Send(r.t.Context(), &heldLeader{r, list, 0}, reconcilers)); !isLate && len(sent.Refused) > 0 {
 		r.t.Errorf("the plan did not foresee %q", sent.Refused)
 	}
 }
 
-func TestUnderAHoldARouteEndsOnlyIfNoSuccessorWaits(t *testing.T) {
+func TestUnderAHoldARouteStaysWhileItsSuccessorWaits(t *testing.T) {
 	sold := delegatedFile("ipv4|10.0.0.0|256|20210101|allocated|B", "ipv4|10.0.1.0|256|20200101|allocated|A")
 	recut := delegatedFile("ipv4|10.0.0.0|128|20200101|allocated|A", "ipv4|10.0.0.128|128|20200101|allocated|A", "ipv4|10.0.1.0|256|20200101|allocated|A")
 	const halves, joined = "10.0.0.0/24 AS1 10.0.1.0/24 AS1", "10.0.0.0/23 AS1"
@@ -50,8 +48,6 @@ func TestUnderAHoldARouteEndsOnlyIfNoSuccessorWaits(t *testing.T) {
 		"a sale, and no successor": {joined, sold, "10.0.0.0/24 AS2", joined, false},
 		"a row's route, late":      {halves, twoAlike, joined, halves, true},
 		"a split row's, late":      {halves, recut, joined, halves, true},
-		"a withdrawn origin":       {halves + " 10.0.0.0/24 AS666", twoAlike, joined, halves, false},
-		"a withdrawn origin, late": {"10.0.0.0/25 AS1 10.0.0.0/25 AS666", twoAlike, joined, "10.0.0.0/25 AS1", true},
 	} {
 		r := newCustodial(t, twoAlike, routeObjects(c.first))
 		r.reconcileUnder(holdOn("10.0.1.0/25"), c.isLate, c.rows, routeObjects(c.later))
@@ -113,18 +109,6 @@ func TestNoHoldMakesReconcilingLoseARoute(t *testing.T) {
 	}
 }
 
-// A lateLeader begins its holds once it has judged some changes.
-type lateLeader struct {
-	heldLeader
-	unheld int
-}
-
-func (l *lateLeader) SubmitPatiently(ctx context.Context, changes []*client.Change) []client.Result {
-	early := min(l.unheld, len(changes))
-	l.unheld -= early
-	return append(heldLeader{registry: l.registry}.SubmitPatiently(ctx, changes[:early]), l.heldLeader.SubmitPatiently(ctx, changes[early:])...)
-}
-
 func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
 	t.Parallel()
 	wide := delegatedFile("ipv4|10.0.0.0|65536|20200101|allocated|A")
@@ -152,68 +136,29 @@ func TestUnsoldNumbersLoseNothingWheneverAHoldBegins(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			want := newCustodial(t, c.later...).objects()
-			for unheld, steps := 0, 1; unheld < steps; unheld++ {
-				r := newCustodial(t, c.first...)
-				plan := r.plan(c.later...)
-				steps = len(plan.Steps)
-				must(plan.Send(t.Context(), &lateLeader{heldLeader{r, holdOn(c.held)}, unheld}, reconcilers))
+			wheneverAHoldBegins(t, c.first, c.later, c.held, func(r *registry, unheld int) {
 				if !strings.Contains(r.objects(), c.stays) {
-					t.Errorf("it is lost if the hold begins after %d of %d changes", unheld, steps)
+					t.Errorf("it is lost if the hold begins after %d changes", unheld)
 				}
-				r.reconcileUnder(holds.List{}, false, c.later...)
-				r.wantNoDifference(c.later...)
-				if got := r.objects(); got != want {
-					t.Errorf("after the hold, got objects\n%s\nwant\n%s", got, want)
-				}
-			}
+			})
 		})
 	}
 }
 
-// A groupLeader is a lateLeader that reads the holds once for each group. As in the client, a change with pages begins a new request.
-type groupLeader struct{ lateLeader }
-
-func (l *groupLeader) SubmitPatiently(ctx context.Context, changes []*client.Change) (results []client.Result) {
-	for len(changes) > 0 {
-		size, list := 1, l.list
-		for size < len(changes) && changes[0].Group != 0 && changes[size].Group == changes[0].Group && len(changes[size].Pages) == 0 {
-			size++
-		}
-		if l.unheld > 0 {
-			list = holds.List{}
-		}
-		isHeld := func(c *client.Change) bool {
-			return list.Refusal(c.Change, time.Time{}, rules.RoutingEnded(l.txn, c.Op)...) != nil
-		}
-		isRefused := slices.ContainsFunc(changes[:size], isHeld)
-		for _, c := range changes[:size] {
-			result := client.Result{Err: &client.RefusedError{Reason: api.ReasonGroup}}
-			if !isRefused || isHeld(c) {
-				result = heldLeader{l.registry, list}.SubmitPatiently(ctx, []*client.Change{c})[0]
-			}
-			results, isRefused = append(results, result), isRefused || result.Err != nil
-		}
-		changes, l.unheld = changes[size:], l.unheld-size
-	}
-	return results
-}
-
-func (r *registry) sendInGroups(plan *reconcile.Plan, list holds.List, unheld int) reconcile.Sent {
-	plan.Groups = true
-	return must(plan.Send(r.t.Context(), &groupLeader{lateLeader{heldLeader{r, list}, unheld}}, reconcilers))
+func (r *registry) send(plan *reconcile.Plan, list holds.List, unheld int) reconcile.Sent {
+	return must(plan.Send(r.t.Context(), &heldLeader{r, list, unheld}, reconcilers))
 }
 
 // wheneverAHoldBegins begins it after each change of a run in turn, and calls check under it. The next run must finish the work.
-func wheneverAHoldBegins(t *testing.T, version uint64, first, later []string, held string, check func(r *registry, unheld int)) {
-	want := newCustodialUnder(t, version, later...).objects()
+func wheneverAHoldBegins(t *testing.T, first, later []string, held string, check func(r *registry, unheld int)) {
+	want := newCustodial(t, later...).objects()
 	for unheld, steps := 0, 1; unheld < steps; unheld++ {
-		r := newCustodialUnder(t, version, first...)
+		r := newCustodial(t, first...)
 		plan := r.plan(later...)
 		steps = len(plan.Steps)
-		r.sendInGroups(plan, holdOn(held), unheld)
+		r.send(plan, holdOn(held), unheld)
 		check(r, unheld)
-		r.sendInGroups(r.plan(later...), holds.List{}, 0)
+		r.send(r.plan(later...), holds.List{}, 0)
 		if got := r.objects(); got != want {
 			t.Errorf("after the hold, got objects\n%s\nwant\n%s", got, want)
 		}
@@ -223,7 +168,7 @@ func wheneverAHoldBegins(t *testing.T, version uint64, first, later []string, he
 func TestGroupsChangeNoOutcomeOfARun(t *testing.T) {
 	eachLaterDump(t, func(*registry) {}, func(r *registry, files []string, _ *rand.Rand) {
 		plan := r.plan(files...)
-		if sent := r.sendInGroups(plan, holds.List{}, 0); sent.Saved != len(plan.Steps) {
+		if sent := r.send(plan, holds.List{}, 0); sent.Saved != len(plan.Steps) {
 			r.t.Errorf("%d of %d changes are saved: %q", sent.Saved, len(plan.Steps), sent.Refused)
 		}
 		r.wantNoDifference(files...)
@@ -233,27 +178,46 @@ func TestGroupsChangeNoOutcomeOfARun(t *testing.T) {
 func TestALatePauseEndsNothingOfAGroup(t *testing.T) {
 	r := newCustodial(t, transitRows, "inetnum: 10.0.0.0/23\nnetname: CUSTOMER\n")
 	before := r.objects()
-	if sent := r.sendInGroups(r.plan(soldRows), holds.List{Pause: &api.Pause{}}, 0); r.objects() != before || len(sent.Refused) == 0 {
+	if sent := r.send(r.plan(soldRows), holds.List{Pause: &api.Pause{}}, 0); r.objects() != before || len(sent.Refused) == 0 {
 		t.Errorf("refused: %q; the registry had\n%s\nand has\n%s", sent.Refused, before, r.objects())
 	}
 }
 
-// See journal/bugs/late-hold-ends-a-route.md.
-func TestKnownIssueAHoldPartsAGroupThatOverfillsARequest(t *testing.T) {
+func TestASaleThatOverfillsARequestIsPartedOnlyWithConsent(t *testing.T) {
 	testenv.Slow(t)
+	t.Parallel()
+	const count = api.MaxBulkChanges + 10
 	var objects strings.Builder
-	for i := range 1010 {
+	for i := range count {
 		fmt.Fprintf(&objects, "route: 10.%d.%d.0/24\norigin: AS9\n\n", i/256, i%256)
 	}
-	const row = "ipv4|10.0.0.0|262144|20200101|allocated|"
-	first, later := delegatedFile(row+"A", "asn|1|1|20200101|allocated|B"), delegatedFile(row+"B", "asn|1|1|20200101|allocated|B")
-	r := newCustodial(t, first, objects.String())
-	r.sendInGroups(r.plan(later, objects.String()), holdOn("10.0.0.0/14"), 1)
-	if routes := len(r.routing()); routes < 990 {
-		t.Errorf("%d routes are left", routes)
-	} else if routes < 1010 {
-		t.Skip("known issue: what does not fit in the sale's request is held")
+	const row, other = "ipv4|10.0.0.0|524288|", "asn|1|1|20200101|allocated|B"
+	later := []string{delegatedFile(row+"20250101|allocated|B", other), objects.String()}
+	r := newCustodial(t, delegatedFile(row+"20200101|allocated|A", other), objects.String())
+	if plan := r.plan(later...); len(plan.Steps) > 0 || len(plan.Waiting) < count || len(plan.Refused) != 1 || !strings.Contains(plan.Refused[0], "--accept-loss gaps") {
+		t.Fatalf("the plan has %d steps, and these are refused: %q", len(plan.Steps), plan.Refused)
 	}
+	inParts := func() *reconcile.Plan {
+		return must(r.tryPlan(importer.Options{}, reconcile.Choices{Gaps: true}, later...))
+	}
+	if sent := r.send(inParts(), holds.List{Pause: &api.Pause{}}, 0); sent.Saved > 0 || len(sent.Refused) != 1 || len(sent.Waiting) < count {
+		t.Errorf("after a refused sale, %d changes are saved, %d refused and %d wait", sent.Saved, len(sent.Refused), len(sent.Waiting))
+	}
+	r.send(inParts(), holds.List{}, 0)
+	r.wantNoDifference(later...)
+}
+
+func TestManyNewRecordsUnderOneRowAreNoGroup(t *testing.T) {
+	testenv.Slow(t)
+	t.Parallel()
+	objects := "inetnum: 10.0.0.0/13\nnetname: ALL\n\n" + routeObjects("10.0.0.0/13 AS1")
+	for i := range api.MaxBulkChanges + 10 {
+		objects += fmt.Sprintf("inetnum: 10.%d.%d.0/24\n\n", i/256, i%256)
+	}
+	rows := delegatedFile("ipv4|10.0.0.0|524288|20200101|allocated|A")
+	r := newCustodial(t, rows)
+	r.send(r.plan(rows, objects), holds.List{}, 0)
+	r.wantNoDifference(rows, objects)
 }
 
 func TestNoHoldPartsASuccessorFromWhatMadeWayForIt(t *testing.T) {
@@ -270,24 +234,23 @@ func TestNoHoldPartsASuccessorFromWhatMadeWayForIt(t *testing.T) {
 		fmt.Fprintf(&pagedSet, "members: AS%d\n", 100_000+i)
 	}
 	for name, c := range map[string]struct {
-		version      uint64
 		first, later []string
 		held, stays  string
 	}{
-		"the buyer's route": {rules.Version, []string{transitRows, route}, []string{soldRows, route}, "10.0.0.0/25", "AS9"},
+		"the buyer's route": {[]string{transitRows, route}, []string{soldRows, route}, "10.0.0.0/25", "AS9"},
 		"a buyer's route that reaches beside the sale": {
-			rules.Version, []string{buyerBeside, route}, []string{strings.Replace(buyerBeside, "|A\n", "|B\n", 1), routeObjects("10.0.0.0/23 AS9")}, "10.0.1.0/25", "AS9",
+			[]string{buyerBeside, route}, []string{strings.Replace(buyerBeside, "|A\n", "|B\n", 1), routeObjects("10.0.0.0/23 AS9")}, "10.0.1.0/25", "AS9",
 		},
 		"an assignment that crosses the old one": {
-			rules.Version, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.0 - 10.0.1.99")}, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.50 - 10.0.1.150")}, "10.0.1.64/27", "CAFE",
+			[]string{transitRows, fmt.Sprintf(assignment, "10.0.1.0 - 10.0.1.99")}, []string{transitRows, fmt.Sprintf(assignment, "10.0.1.50 - 10.0.1.150")}, "10.0.1.64/27", "CAFE",
 		},
-		"the buyer's set, with pages": {rules.Version, []string{autNums("A"), pagedSet.String()}, []string{autNums("B"), pagedSet.String()}, "AS1", "AS111999"},
+		"the buyer's set, with pages": {[]string{autNums("A"), pagedSet.String()}, []string{autNums("B"), pagedSet.String()}, "AS1", "AS111999"},
 		"a record that gains and loses routes": {
-			6, []string{transitRows, routeObjects("10.0.0.0/23 AS9 10.0.1.0/24 AS2")}, []string{transitRows, routeObjects("10.0.1.0/24 AS9")}, "10.0.1.0/25", "AS9",
+			[]string{transitRows, routeObjects("10.0.0.0/23 AS9 10.0.1.0/24 AS2")}, []string{transitRows, routeObjects("10.0.1.0/24 AS9")}, "10.0.1.0/25", "AS9",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			wheneverAHoldBegins(t, c.version, c.first, c.later, c.held, func(r *registry, unheld int) {
+			wheneverAHoldBegins(t, c.first, c.later, c.held, func(r *registry, unheld int) {
 				if !strings.Contains(r.objects(), c.stays) {
 					t.Errorf("it is lost if the hold begins after %d changes", unheld)
 				}
@@ -303,7 +266,7 @@ func TestNoLateHoldMakesReconcilingLoseARouteOrARow(t *testing.T) {
 		dice := rand.New(rand.NewPCG(seed, 3))
 		first, later := randomRoutes(dice), randomRoutes(dice)
 		had, wanted := newCustodial(t, first...).routedBy("AS1"), newCustodial(t, later...).routedBy("AS1")
-		wheneverAHoldBegins(t, rules.Version, first, later, fmt.Sprintf("10.0.%d.0/25", dice.IntN(4)), func(r *registry, unheld int) {
+		wheneverAHoldBegins(t, first, later, fmt.Sprintf("10.0.%d.0/25", dice.IntN(4)), func(r *registry, unheld int) {
 			for _, want := range wanted {
 				if missing := want.Without(r.routedBy("AS1")); slices.ContainsFunc(missing, func(m number.Range) bool { return slices.ContainsFunc(had, m.Overlaps) }) {
 					t.Errorf("seed %d, after %d changes: %s lost its route", seed, unheld, missing)
@@ -314,11 +277,4 @@ func TestNoLateHoldMakesReconcilingLoseARouteOrARow(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestARecordGainsAndLosesRoutesInOneRunBeforeVersion7(t *testing.T) {
-	r := newCustodialUnder(t, 6, transitRows, routeObjects("10.0.0.0/23 AS1 10.0.0.0/24 AS2"))
-	later := routeObjects("10.0.0.0/24 AS1")
-	r.take(r.plan(transitRows, later).Steps)
-	r.wantNoDifference(transitRows, later)
 }

@@ -1,12 +1,65 @@
 package exporter
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/reconcile"
 )
+
+// answering returns the answers of an operator who gives one word for all of each kind, in pairs such as "new-id same".
+func answering(before *reconcile.Answers, open reconcile.Questions, pairs string) *reconcile.Answers {
+	file := string(before.Marshal(open))
+	for pair := range slices.Chunk(strings.Fields(pairs), 2) {
+		file = strings.Replace(file, "? "+pair[0]+" all", pair[1]+" "+pair[0]+" all", 1)
+	}
+	return must(reconcile.ParseAnswers([]byte(file)))
+}
+
+// These are the answers for a database whose ids never pass to another holder, and for one in which only the ids change.
+const (
+	stableIDs   = "new-id sold kept-date sold reused-id same new-key same moved-key new"
+	shiftingIDs = "new-id same kept-date sold reused-id new new-key sold moved-key same"
+)
+
+// planAnswering answers the questions that a first run leaves.
+func (r *registry) planAnswering(pairs string, options importer.Options, texts ...string) *reconcile.Plan {
+	r.t.Helper()
+	plan, err := r.tryPlan(options, reconcile.Choices{}, texts...)
+	if open, ok := errors.AsType[reconcile.Questions](err); ok {
+		plan, err = r.tryPlan(options, reconcile.Choices{Answers: answering(nil, open, pairs)}, texts...)
+	}
+	r.check(err)
+	return plan
+}
+
+func (r *registry) planShifted(texts ...string) *reconcile.Plan {
+	r.t.Helper()
+	return r.planAnswering(shiftingIDs, importer.Options{}, texts...)
+}
+
+// wantQuestions requires that the files stop a run, with so many questions of each kind.
+func (r *registry) wantQuestions(counts string, answers *reconcile.Answers, texts ...string) reconcile.Questions {
+	r.t.Helper()
+	_, err := r.tryPlan(importer.Options{}, reconcile.Choices{Answers: answers}, texts...)
+	open, ok := errors.AsType[reconcile.Questions](err)
+	if !ok || !strings.Contains(err.Error(), "("+counts+")") {
+		r.t.Fatalf("got %v, want %s", err, counts)
+	}
+	return open
+}
+
+func (r *registry) takeAnswered(answers *reconcile.Answers, texts ...string) {
+	r.t.Helper()
+	r.take(must(r.tryPlan(importer.Options{}, reconcile.Choices{Answers: answers}, texts...)).Steps)
+	r.wantRows(texts[0])
+	r.wantNoDifference(texts...)
+}
 
 // dumpOfIDs gives the nth AS number to the nth id, or to nobody for "-". With a mailbox, each has an organisation.
 func dumpOfIDs(ids, mailbox string) []string {
@@ -45,8 +98,8 @@ func TestAHolderFollowsTheDumpWhoeverHadItsID(t *testing.T) {
 			for n, ids := range history[1:] {
 				was, mailbox := r.holderOf("AS3"), fmt.Sprint("box", n)
 				files = dumpOfIDs(ids+others, mailbox)
-				r.take(r.plan(files...).Steps[:1]) // and is interrupted
-				r.take(r.plan(files...).Steps)
+				r.take(r.planShifted(files...).Steps[:1]) // and is interrupted
+				r.take(r.planShifted(files...).Steps)
 				r.wantRows(files[0])
 				r.wantNoDifference(files...)
 				id := r.holderOf("AS3")
@@ -71,7 +124,7 @@ func TestAnIDThatIsAMembersHandleHoldsUpNoOtherField(t *testing.T) {
 	member := r.holderOf("AS1")
 	r.claim(member)
 	r.do(&entry.SetFields{Holder: member, Fields: entry.Fields{}.With(entry.FieldHandle, "F3")}, "alice", "registrar")
-	plan := r.plan(dumpOfIDs("F1 F3 A B C", "new")...)
+	plan := r.planShifted(dumpOfIDs("F1 F3 A B C", "new")...)
 	r.take(plan.Steps)
 	if holder, _ := r.txn.Holder(r.holderOf("AS3")); len(plan.Refused) != 1 || holder.Fields.Get("abuse-mailbox") != "new@1.example" {
 		t.Errorf("the holder has %v, and these are refused: %q", holder.Fields.Map(), plan.Refused)
@@ -95,7 +148,8 @@ func TestIDsThatShiftAmongHoldersAreNoSales(t *testing.T) {
 						had[r.holderOf(fmt.Sprint("AS", 2*i+1))] = i
 					}
 					delete(had, entry.Pool)
-					r.take(r.plan(files...).Steps)
+					r.take(r.planShifted(files...).Steps)
+					r.wantRows(files[0])
 					r.wantNoDifference(files...)
 					for i, id := range strings.Fields(ids) {
 						holder := r.holderOf(fmt.Sprint("AS", 2*i+1))
@@ -159,11 +213,12 @@ func TestABuyerThatGetsItsSellersIDIsAnotherHolder(t *testing.T) {
 				had[number] = r.holderOf(number)
 			}
 			files := countedDump(c.after, c.buyersDate, c.withOrganisations)
-			for range 2 {
-				r.take(r.plan(files...).Steps[:1]) // and is interrupted
-			}
-			r.take(r.plan(files...).Steps)
-			r.wantNoDifference(files...)
+			// The same answers serve each run that goes on from one that was cut short.
+			_, err := r.tryPlan(importer.Options{}, reconcile.Choices{}, files...)
+			open, _ := errors.AsType[reconcile.Questions](err)
+			answers := answering(nil, open, shiftingIDs)
+			r.take(must(r.tryPlan(importer.Options{}, reconcile.Choices{Answers: answers}, files...)).Steps[:1])
+			r.takeAnswered(answers, files...)
 			for number, was := range had {
 				if isSold := r.holderOf(number) != was; isSold != (number == "AS3") {
 					t.Errorf("%s is sold: %v", number, isSold)
@@ -173,18 +228,22 @@ func TestABuyerThatGetsItsSellersIDIsAnotherHolder(t *testing.T) {
 	}
 }
 
-// See journal/bugs/shift-freed-numeric-id-cannot-come-back.md.
-func TestKnownIssueAFreedNumericIDCannotComeBack(t *testing.T) {
+func TestAFreedNumericIDComesBack(t *testing.T) {
 	const objects, others = "organisation: ORG-B\n\naut-num: AS3\norg: ORG-B\n", " A B C D"
-	r := newCustodial(t, dumpOfIDs("1 2"+others, "")[0], objects)
-	r.take(r.plan(dumpOfIDs("- 1"+others, "")[0], objects).Steps)
-	if refused := r.plan(dumpOfIDs("1 2"+others, "")[0], objects).Refused; len(refused) > 0 {
-		t.Skipf("known issue: %s", refused)
+	first := dumpOfIDs("1 2"+others, "")[0]
+	r := newCustodial(t, first, objects)
+	was := r.holderOf("AS1")
+	r.take(r.planShifted(dumpOfIDs("- 1"+others, "")[0], objects).Steps)
+	open := r.wantQuestions("2 reused-id", nil, first, objects)
+	open = slices.DeleteFunc(open, func(q reconcile.Question) bool { return !strings.Contains(q.About, "no numbers") })
+	answers := answering(nil, open, "reused-id same")
+	r.takeAnswered(answering(answers, r.wantQuestions("1 reused-id", answers, first, objects), "reused-id new"), first, objects)
+	if r.holderOf("AS1") != was {
+		t.Error("the holder that came back is another")
 	}
 }
 
-// See journal/bugs/order-new-keys-for-all-make-buyers-their-sellers.md.
-func TestKnownIssueNewKeysForAllMakeBuyersTheirSellers(t *testing.T) {
+func TestNewKeysForAllDoNotMakeBuyersTheirSellers(t *testing.T) {
 	objects := func(prefix string) (text string) {
 		for i := range 3 {
 			text += fmt.Sprintf("organisation: %s-%d\n\naut-num: AS%d\norg: %[1]s-%[2]d\n\n", prefix, i, 2*i+1)
@@ -192,9 +251,125 @@ func TestKnownIssueNewKeysForAllMakeBuyersTheirSellers(t *testing.T) {
 		return text
 	}
 	r := newCustodial(t, dumpOfIDs("A B C A B C", "")[0], objects("ORG"))
-	seller := r.holderOf("AS1")
-	r.take(r.plan(dumpOfIDs("A B C X Y Z", "")[0], objects("NEW")).Steps)
-	if r.holderOf("AS1") != seller {
-		t.Skip("known issue: the seller's other row has gone to a new holder")
+	seller, later := r.holderOf("AS1"), []string{dumpOfIDs("A B C X Y Z", "")[0], objects("NEW")}
+	r.takeAnswered(answering(nil, r.wantQuestions("3 kept-date, 3 new-key", nil, later...), "kept-date sold new-key same"), later...)
+	if r.holderOf("AS1") != seller || r.holderOf("AS7") == seller {
+		t.Error("the buyer is taken for the seller")
+	}
+}
+
+func TestOnlyTheOperatorTellsAFreshIDFromASale(t *testing.T) {
+	t.Parallel()
+	for _, id := range []string{"freshB", "12345"} {
+		for word, isSold := range map[string]bool{"same": false, "sold": true} {
+			r, later := newCustodial(t, transitRows), strings.ReplaceAll(transitRows, "|B\n", "|"+id+"\n")
+			r.takeAnswered(answering(nil, r.wantQuestions("1 new-id", nil, later), "new-id "+word), later)
+			if sold := r.holderOf("AS2") != entry.ImportedHolder("B"); sold != isSold {
+				t.Errorf("after the answer %s for %s, the row is sold: %t", word, id, sold)
+			}
+		}
+	}
+}
+
+func TestANewcomerNeverBecomesTheHolderThatHadItsID(t *testing.T) {
+	t.Parallel()
+	for name, history := range map[string][]string{"after it left": {"X9 - A", "- - A", "- X9 A"}, "as it leaves": {"X9 - A", "- X9 A"}} {
+		for _, mailbox := range []string{"", "abuse"} {
+			t.Run(name+" "+mailbox, func(t *testing.T) {
+				r := newCustodial(t, dumpOfIDs(history[0], mailbox)...)
+				departed, last := r.holderOf("AS1"), len(history)-1
+				for _, ids := range history[1:last] {
+					r.takeAnswered(nil, dumpOfIDs(ids, mailbox)...)
+				}
+				files := dumpOfIDs(history[last], mailbox)
+				r.takeAnswered(answering(nil, r.wantQuestions("1 reused-id", nil, files...), "reused-id new"), files...)
+				if r.holderOf("AS3") == departed || slices.Contains(r.txn.HoldersByHandle("X9"), departed) {
+					t.Error("a claim of the newcomer would take the holder that has left")
+				}
+			})
+		}
+	}
+}
+
+// A producer that counts its holders renumbers those after one that leaves.
+func TestAFewIDsThatShiftGiveNoRowToANeighbour(t *testing.T) {
+	dump := func(leaver int) string {
+		var rows []string
+		for i := range 200 {
+			if id := i; i != leaver {
+				if i > leaver {
+					id--
+				}
+				rows = append(rows, fmt.Sprintf("asn|%d|1|20200101|allocated|F%d", 2*i+1, id))
+			}
+		}
+		return delegatedFile(rows...)
+	}
+	r := newCustodial(t, dump(200))
+	last := r.holderOf("AS399")
+	r.takeAnswered(answering(nil, r.wantQuestions("8 new-id, 8 reused-id", nil, dump(191)), shiftingIDs), dump(191))
+	if r.holderOf("AS399") != last {
+		t.Error("the last row has gone to a neighbour")
+	}
+}
+
+func TestAnAnswerServesNoOtherQuestion(t *testing.T) {
+	r := newCustodial(t, dumpOfIDs("X9 - - A", "")...)
+	r.takeAnswered(nil, dumpOfIDs("- - - A", "")...)
+	back := dumpOfIDs("- X9 - A", "")
+	answers := answering(nil, r.wantQuestions("1 reused-id", nil, back...), "reused-id same")
+	r.wantQuestions("1 reused-id", answers, strings.Replace(back[0], "20200102", "20250102", 1))
+	r.wantQuestions("1 reused-id", answers, back[0], "organisation: ORG-NEW\n\naut-num: AS3\norg: ORG-NEW\n")
+	r.takeAnswered(answers, back...)
+	r.takeAnswered(answers, dumpOfIDs("- - - A", "")...)
+	r.wantQuestions("1 reused-id", answers, dumpOfIDs("- - X9 A", "")...)
+}
+
+func TestAnAnswerTakesNoHolderFromAnotherUnasked(t *testing.T) {
+	r, merged := newCustodial(t, transitRows), strings.ReplaceAll(transitRows, "|B\n", "|A\n")
+	answers := answering(nil, r.wantQuestions("1 kept-date", nil, merged), "kept-date same")
+	answers = answering(answers, r.wantQuestions("1 new-key", answers, merged), "new-key same")
+	if _, err := r.tryPlan(importer.Options{}, reconcile.Choices{Answers: answers}, merged); err == nil || !strings.Contains(err.Error(), "make two holders the same as one") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestANewcomerIsEnrolledOnlyWithItsNumbers(t *testing.T) {
+	later := strings.Replace(transitRows, "20200101|allocated|B", "20250101|allocated|NEW", 1)
+	held, claimed := newCustodial(t, transitRows), newCustodial(t, transitRows)
+	held.reconcileUnder(holdOn("AS2"), false, later)
+	held.takeAnswered(nil, later)
+	claimed.claim(entry.ImportedHolder("B"))
+	if plan := claimed.plan(later); len(plan.Steps) > 0 || len(plan.Alarms) == 0 {
+		t.Errorf("a member's row calls for %d changes, and raises %q", len(plan.Steps), plan.Alarms)
+	}
+}
+
+func TestAKeyThatMovesToAnotherIDLeadsToNoFormerHolder(t *testing.T) {
+	const organisation = "organisation: ORG-X\n\naut-num: %s\norg: ORG-X\n"
+	r := newCustodial(t, dumpOfIDs("- B", "")...)
+	rows := dumpOfIDs("A B", "")[0]
+	r.takeAnswered(nil, rows, fmt.Sprintf(organisation, "AS1")) // which enrols A with the key as its handle
+	former, later := r.holderOf("AS1"), []string{rows, fmt.Sprintf(organisation, "AS3")}
+	r.takeAnswered(answering(nil, r.wantQuestions("2 new-key, 1 moved-key", nil, later...), stableIDs), later...)
+	if r.holderOf("AS1") != former || slices.Contains(r.txn.HoldersByHandle("ORG-X"), former) {
+		t.Error("the numbers have moved, or the key is still the former holder's handle")
+	}
+}
+
+func TestASetStaysWithItsHolderAndNotWithItsID(t *testing.T) {
+	const set = "as-set: AS-TRANSIT\nmembers: AS9\n"
+	first := dumpOfIDs("A B", "")[0]
+	for name, c := range map[string]struct {
+		later, answers string
+		sets           int
+	}{
+		"a new id":            {dumpOfIDs("C B", "")[0], "new-id same", 1},
+		"a buyer with its id": {strings.Replace(first, "20200101", "20250101", 1), "reused-id new", 0},
+	} {
+		r := newCustodial(t, first, set+"owner-as: AS1\n")
+		if r.take(r.planAnswering(c.answers, importer.Options{AcceptLoss: []string{"routing"}}, c.later, set).Steps); len(r.routing()) != c.sets {
+			t.Errorf("%s: the sets are %q", name, r.routing())
+		}
 	}
 }

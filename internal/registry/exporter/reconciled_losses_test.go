@@ -84,12 +84,10 @@ func TestReconcilingKeepsWhatTheDumpStillHas(t *testing.T) {
 }
 
 func TestASetDoesNotFollowItsASNumberToABuyer(t *testing.T) {
-	for version, want := range map[uint64]string{6: "AS2:AS-TRANSIT", 7: " AS-TRANSIT\nowner-as:       AS2"} {
-		r := newCustodialUnder(t, version, transitRows, transitObjects)
-		r.take(r.plan(strings.NewReplacer("asn|1|", "asn|2|", "asn|2|", "asn|1|").Replace(transitRows), strings.Replace(transitObjects, "# of the set", "\norg: A", 1)).Steps)
-		if got := r.objects(); !strings.Contains(got, want) {
-			t.Errorf("the export is\n%s", got)
-		}
+	r := newCustodial(t, transitRows, transitObjects)
+	r.take(r.plan(strings.NewReplacer("asn|1|", "asn|2|", "asn|2|", "asn|1|").Replace(transitRows), strings.Replace(transitObjects, "# of the set", "\norg: A", 1)).Steps)
+	if got := r.objects(); !strings.Contains(got, " AS-TRANSIT\nowner-as:       AS2") {
+		t.Errorf("the export is\n%s", got)
 	}
 }
 
@@ -138,29 +136,49 @@ func TestADumpThatIsCutBetweenAnyTwoObjectsDeletesNothing(t *testing.T) {
 	}
 }
 
-// A heldLeader admits changes as a leader does whose operators hold some back, and that knows no groups.
+// A heldLeader admits changes as a leader does whose operators hold some back, once it has judged a number of others.
 type heldLeader struct {
 	*registry
-	list holds.List
+	list   holds.List
+	unheld int
 }
 
-func (l heldLeader) SubmitPatiently(_ context.Context, changes []*client.Change) (results []client.Result) {
+func (l *heldLeader) SubmitPatiently(_ context.Context, changes []*client.Change) (results []client.Result) {
 	var entries [][]byte
-	for _, c := range changes {
-		var result client.Result
+	for len(changes) > 0 {
+		size := 1
+		for size < len(changes) && changes[0].Group != 0 && changes[size].Group == changes[0].Group && len(changes[size].Pages) == 0 {
+			size++
+		}
+		before, outcomes := l.txn.Commit(), make([]client.Result, size)
+		if admitted, culprit, err := l.admit(changes[:size], len(entries)); err == nil {
+			entries = append(entries, admitted...)
+		} else {
+			l.txn, outcomes = before.Begin(), slices.Repeat([]client.Result{{Err: &client.RefusedError{Reason: api.ReasonGroup}}}, size)
+			outcomes[culprit].Err = &client.RefusedError{Reason: err.Error()}
+		}
+		changes, results, l.unheld = changes[size:], append(results, outcomes...), l.unheld-size
+	}
+	l.seal(entries...)
+	return results
+}
+
+func (l *heldLeader) admit(group []*client.Change, unsealed int) (entries [][]byte, culprit int, _ error) {
+	list := l.list
+	if l.unheld > 0 {
+		list = holds.List{}
+	}
+	for i, c := range group {
 		for _, part := range append(slices.Clone(c.Pages), c.Change) {
-			act := rules.NewAct(l.tree.Size+uint64(len(entries)), part.ID(), part, func(int) bool { return true })
-			if err := cmp.Or(l.list.Refusal(part, time.Time{}, rules.RoutingEnded(l.txn, part.Op)...), rules.Admit(l.txn, act, time.Time{})); err != nil {
-				result.Err = &client.RefusedError{Reason: err.Error()}
-				break
+			act := rules.NewAct(l.tree.Size+uint64(unsealed+len(entries)), part.ID(), part, func(int) bool { return true })
+			if err := cmp.Or(list.Refusal(part, time.Time{}, rules.RoutingEnded(l.txn, part.Op)...), rules.Admit(l.txn, act, time.Time{})); err != nil {
+				return nil, i, err
 			}
 			rules.Apply(l.txn, act)
 			entries = append(entries, part.Bytes())
 		}
-		results = append(results, result)
 	}
-	l.seal(entries...)
-	return results
+	return entries, 0, nil
 }
 
 func holdOn(numbers string) holds.List {
@@ -178,7 +196,7 @@ func TestARefusalThatNoPlanForesawLosesNoRecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newCustodial(t, c.first...)
 			before := r.objects()
-			sent := must(r.plan(c.later...).Send(t.Context(), heldLeader{r, c.list}, reconcilers))
+			sent := must(r.plan(c.later...).Send(t.Context(), &heldLeader{r, c.list, 0}, reconcilers))
 			if after := r.objects(); after != before || len(sent.Refused) == 0 {
 				t.Errorf("refused: %q; the registry had\n%s\nand has\n%s", sent.Refused, before, after)
 			}
@@ -215,7 +233,7 @@ func TestNoPauseOrHoldMakesReconcilingLoseARecord(t *testing.T) {
 			before := map[entry.Kind][]number.Range{entry.KindHolding: r.described(entry.KindHolding), entry.KindAssignment: r.described(entry.KindAssignment)}
 			plan := r.plan(files...)
 			plan.Heed(list, reconcilers, time.Time{})
-			if sent := must(plan.Send(r.t.Context(), heldLeader{r, list}, reconcilers)); len(sent.Refused) > 0 {
+			if sent := must(plan.Send(r.t.Context(), &heldLeader{r, list, 0}, reconcilers)); len(sent.Refused) > 0 {
 				r.t.Errorf("the plan did not foresee %q", sent.Refused[0])
 			}
 			for kind, had := range before {
@@ -255,19 +273,4 @@ func TestNeitherSpoiltObjectsNorItsOwnExportChangeARegistry(t *testing.T) {
 			r.t.Errorf("%q; %q; the registry had\n%s\nand has\n%s", own.Alarms, own.Refused, before, after)
 		}
 	})
-}
-
-func TestAHeldSetKeepsItsPages(t *testing.T) {
-	var large strings.Builder
-	for i := range 1000 {
-		fmt.Fprintf(&large, "members: AS%d\n", 1000+i)
-	}
-	set := "as-set: AS1:AS-LARGE\n" + large.String()
-	r := newCustodialUnder(t, 6, transitRows, set)
-	before, plan := r.routing(), r.plan(transitRows, set+"members: AS2\n")
-	plan.Heed(holdOn("AS1"), reconcilers, time.Time{})
-	must(plan.Send(t.Context(), heldLeader{r, holdOn("AS1")}, reconcilers))
-	if after := r.routing(); len(before) != 1 || !slices.Equal(after, before) {
-		t.Errorf("the registry had %.80q, and has %.80q", before, after)
-	}
 }

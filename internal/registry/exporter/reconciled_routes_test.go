@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"meridian.example/cadastre/internal/registry/routes/inforce"
 )
 
 // numbered repeats a format for each number from 1 to count.
@@ -34,24 +32,5 @@ func TestLeavingOutTheFileOfOneSmallClassIsALargeLoss(t *testing.T) {
 		if err := r.plan(slices.Concat(files[:i], files[i+1:])...).Losses.Check(); err == nil || !strings.Contains(err.Error(), class+" records") {
 			t.Errorf("without %s: %v", class, err)
 		}
-	}
-}
-
-func TestWhatOnlyAnImportCanWriteOfASetIsRefusedByItself(t *testing.T) {
-	const row = "2|example|1|1|||+0000\nexample|KE|asn|1|1||allocated|A\n"
-	set := func(name string, members int) string {
-		return "as-set: " + name + "\nowner-as: AS1\n" + numbered("members: AS%d\n", members) + "\n"
-	}
-	r := newCustodialUnder(t, 6, row, set("AS-OLD", 1)+set("AS-GONE", 1)+set("AS1:AS-LARGE", 4000))
-	plan := r.plan(row, set("AS-OLD", 2)+set("AS-NEW", 3)+set("AS1:AS-LARGE", 4001))
-	r.take(plan.Steps)
-	s := r.txn.Commit()
-	for name, want := range map[string]int{"AS1:AS-OLD": 2, "AS1:AS-GONE": 0, "AS1:AS-NEW": 3, "AS1:AS-LARGE": 4000} {
-		if members, err := inforce.Members(s, name); len(members) != want || (err == nil) != (want > 0) {
-			t.Errorf("%s has %d members, want %d", name, len(members), want)
-		}
-	}
-	if len(plan.Refused) != 2 || !strings.Contains(plan.Refused[0], "the name AS-NEW") || !strings.Contains(plan.Refused[1], "members of AS1:AS-LARGE") {
-		t.Errorf("refused: %q", plan.Refused)
 	}
 }

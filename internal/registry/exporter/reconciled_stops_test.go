@@ -80,12 +80,13 @@ func (movedLately) DayMoved(h rules.Holding) string {
 
 func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 	later := delegatedFile("asn|1|1|20200101|allocated|A", "asn|2|1|20200101|allocated|B", "asn|3|1|20200101|allocated|B", "ipv4|10.0.0.0|1024|20200101|allocated|A")
+	later = strings.Replace(later, "|||+0000", "||20240101|+0000", 1)
 	r := newCustodial(t, transitRows)
 	checkAge := func() error {
 		s := r.txn.Commit()
 		r.txn = s.Begin()
-		past := movedLately{View{founding: r.founded()}}
-		return must(reconcile.Make(s, r.tree.Size, past, must(importer.Options{}.Load(saved(t, later)...)), reconcilers, time.Unix(1767225600, 0))).Losses.CheckAge("20240101")
+		past := movedLately{View{State: s, founding: r.founded()}}
+		return must(reconcile.Make(s, r.tree.Size, past, must(importer.Options{}.Load(saved(t, later)...)), reconcile.Choices{}, reconcilers, time.Unix(1767225600, 0))).CheckAge()
 	}
 	r.do(&entry.AddNumbers{Range: parse("AS3")}, "registrar")
 	if err := checkAge(); err != nil {
@@ -94,6 +95,36 @@ func TestAnOlderFileDoesNotUndoAReturnToThePool(t *testing.T) {
 	r.do(&entry.Transfer{From: entry.ImportedHolder("A"), To: entry.Pool, Range: parse("AS1")}, "custodian", "registrar")
 	if checkAge() == nil {
 		t.Error("the return is undone")
+	}
+}
+
+func TestAnOldDumpBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	const customer, route = "inetnum: 10.0.1.0/24\nnetname: N%d\n%s\n\n", "route: 10.0.1.0/24\norigin: AS%d\n%s\n\n"
+	for name, c := range map[string]struct{ object, date string }{
+		"an assignment":  {customer, "last-modified: %d-01-01T00:00:00Z"},
+		"a changed line": {customer, "changed: %d0101"},
+		"only a route":   {route, "last-modified: %d-01-01T00:00:00Z"},
+	} {
+		// The other file is always the newest, and says nothing of this one's age.
+		dumpOf := func(year int) []string {
+			return []string{transitRows, fmt.Sprintf(c.object, year, fmt.Sprintf(c.date, year)), "aut-num: AS1\nlast-modified: 2025-12-01T00:00:00Z\n"}
+		}
+		r := newCustodial(t, dumpOf(2021)...)
+		if err := r.plan(dumpOf(2020)...).CheckAge(); err == nil && c.object == customer {
+			t.Errorf("%s: a dump from before the founding is taken", name)
+		}
+		for _, run := range []struct {
+			year  int
+			stops bool
+		}{{2024, false}, {2022, true}, {2023, false}, {2999, false}, {2023, false}} {
+			plan := r.plan(dumpOf(run.year)...)
+			if err := plan.CheckAge(); (err != nil) != run.stops {
+				t.Errorf("%s, in %d: %v", name, run.year, err)
+			}
+			r.take(plan.Steps)
+			r.wantNoDifference(dumpOf(run.year)...)
+		}
 	}
 }
 

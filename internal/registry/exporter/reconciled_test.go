@@ -22,11 +22,7 @@ import (
 )
 
 func newCustodial(t *testing.T, texts ...string) *registry {
-	return newCustodialUnder(t, rules.Version, texts...)
-}
-
-func newCustodialUnder(t *testing.T, version uint64, texts ...string) *registry {
-	r := foundRegistry(t, importer.Options{Custodian: key("custodian"), Rules: func() uint64 { return version }}, saved(t, texts...)...)
+	r := foundRegistry(t, importer.Options{Custodian: key("custodian")}, saved(t, texts...)...)
 	for _, order := range must(custody.Appoint(r.txn, key("custodian"))) {
 		r.do(order, "trustee-0", "trustee-1", "trustee-2")
 	}
@@ -40,13 +36,18 @@ func (r *registry) plan(texts ...string) *reconcile.Plan {
 }
 
 func (r *registry) planWith(options importer.Options, texts ...string) *reconcile.Plan {
+	r.t.Helper()
+	return r.planAnswering(stableIDs, options, texts...)
+}
+
+func (r *registry) tryPlan(options importer.Options, chosen reconcile.Choices, texts ...string) (*reconcile.Plan, error) {
 	s := r.txn.Commit()
 	r.txn = s.Begin()
-	options.Stored = func() importer.StoredSets { return reconcile.StoredSets(s) }
-	options.Rules = func() uint64 { return s.Meta().Version }
 	founded := View{State: s, Time: time.Unix(1767225600, 0), founding: r.founded()}
-	options.Rows = founded.StoredRows
-	return must(reconcile.Make(s, r.tree.Size, founded, must(tolerant(options).Load(saved(r.t, texts...)...)), must(reconcile.Signers(s, reconcilers)), time.Unix(1767225600, 0)))
+	options.Stored = func(later []entry.Imported) importer.StoredSets {
+		return reconcile.StoredSets(s, founded, chosen.Answers, later)
+	}
+	return reconcile.Make(s, r.tree.Size, founded, must(tolerant(options).Load(saved(r.t, texts...)...)), chosen, must(reconcile.Signers(s, reconcilers)), founded.Time)
 }
 
 func (r *registry) take(steps []reconcile.Step) {

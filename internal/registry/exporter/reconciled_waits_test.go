@@ -1,7 +1,6 @@
 package exporter
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,45 +9,70 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/replica/holds"
 	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/reconcile"
 )
 
-func TestARecordThatNoLeaderTakesHoldsNoTransferBack(t *testing.T) {
+// wantOnlyBeside requires that a plan changes the route at 10.9.0.0/24 and nothing else, and names a change that waits.
+func (r *registry) wantOnlyBeside(plan *reconcile.Plan, waits string) {
+	r.t.Helper()
+	if len(plan.Steps) != 1 || !strings.Contains(plan.Steps[0].Op.String(), "10.9.0.0/24") || len(plan.Refused) == 0 {
+		r.t.Errorf("the plan has %d steps, and these are refused: %.200q", len(plan.Steps), plan.Refused)
+	}
+	if !strings.Contains(strings.Join(plan.Waiting, "\n"), waits) {
+		r.t.Errorf("%s is not named among %q", waits, plan.Waiting)
+	}
+}
+
+// withBystander adds a row that no other overlaps.
+func withBystander(rows string) string {
+	_, rest, _ := strings.Cut(rows, "\n")
+	return delegatedFile(strings.Fields(strings.ReplaceAll(rest, "example|KE|", "") + "ipv4|10.9.0.0|256|20200101|allocated|A")...)
+}
+
+var bystandersRoute = routeObjects("10.9.0.0/24 AS1")
+
+func TestWhatARefusedRecordWouldReplaceWaitsAndIsNamed(t *testing.T) {
 	large := "inetnum: 10.0.0.0/24\n"
 	for _, field := range []string{"import", "export", "mp-import", "mp-export", "remarks"} {
 		large += field + ": " + strings.Repeat("x", 7000) + "\n"
 	}
-	const neighbour = "inetnum: 10.0.2.0/23\n\n"
-	for name, later := range map[string]string{"too large": large, "not nested": "inetnum: 10.0.1.0 - 10.0.2.255\n"} {
+	const neighbour, crossing = "inetnum: 10.0.2.0/23\n\n", "inetnum: 10.0.1.0 - 10.0.2.255\n"
+	for name, c := range map[string]struct{ rows, refused, waits string }{
+		"a buyer's record is too large":   {soldRows, large, "transfer 10.0.0.0/24"},
+		"a seller's record does not nest": {soldRows, crossing, "transfer 10.0.0.0/24"},
+		"with no sale":                    {transitRows, crossing, "delete assignment 10.0.0.0/23"},
+	} {
 		t.Run(name, func(t *testing.T) {
-			r := newCustodial(t, transitRows, neighbour+"inetnum: 10.0.0.0/23\n")
-			plan := r.plan(soldRows, neighbour+later)
-			r.take(plan.Steps)
-			if held := r.txn.Holdings(parse("10.0.0.0/24"), nil); held[0].Holder != entry.ImportedHolder("B") || len(plan.Refused) != 1 {
-				t.Errorf("refused: %.200q; the holdings are %v", plan.Refused, held)
-			}
+			r := newCustodial(t, withBystander(transitRows), neighbour+"inetnum: 10.0.0.0/23\n")
+			r.wantOnlyBeside(r.plan(withBystander(c.rows), bystandersRoute+neighbour+c.refused), c.waits)
 		})
 	}
 }
 
-func TestARefusedAssignmentHoldsBackNoneThatNest(t *testing.T) {
+func TestARefusedAssignmentThatReplacesNothingHoldsBackNoOther(t *testing.T) {
 	const neighbour = "inetnum: 10.0.0.64/26\n\n"
-	r := newCustodial(t, transitRows, neighbour+"inetnum: 10.0.0.0/26\nnetname: CAFE\n")
-	r.take(r.plan(transitRows, neighbour+"inetnum: 10.0.0.0 - 10.0.0.99\n\ninetnum: 10.0.0.8/29\nnetname: INNER\n\ninetnum: 10.0.0.0/23\nnetname: OUTER\n").Steps)
-	for _, name := range []string{"CAFE", "INNER", "OUTER"} {
-		if !strings.Contains(r.objects(), name) {
-			t.Errorf("the export lacks %s", name)
-		}
+	r := newCustodial(t, transitRows, neighbour)
+	plan := r.plan(transitRows, neighbour+"inetnum: 10.0.0.0 - 10.0.0.99\n\ninetnum: 10.0.0.8/29\n\ninetnum: 10.0.0.0/23\n")
+	if len(plan.Steps) != 2 || len(plan.Refused) != 1 || len(plan.Waiting) > 0 {
+		t.Errorf("the plan has %d steps; refused: %q; waiting: %q", len(plan.Steps), plan.Refused, plan.Waiting)
 	}
 }
 
-func TestAPauseHoldsBackNoRouteOfUnsoldNumbers(t *testing.T) {
-	r := newCustodial(t, transitRows, "route: 10.0.2.0/24\norigin: AS1\n")
-	plan := r.plan(soldRows, "route: 10.0.3.0/24\norigin: AS1\n")
-	plan.Heed(holds.List{Pause: &api.Pause{}}, reconcilers, time.Time{})
-	r.take(plan.Steps)
-	r.wantRows(transitRows)
-	if got := r.routing(); len(got) != 1 || !strings.Contains(got[0], "10.0.3.0/24") {
-		t.Errorf("the routes are %q", got)
+func TestAWithdrawnRouteThatWaitsBehindAHeldChangeIsNamed(t *testing.T) {
+	const halves = "10.0.2.0/24 AS1 10.0.3.0/24 AS1 "
+	for name, c := range map[string]struct {
+		list holds.List
+		rows string
+	}{
+		"a pause": {holds.List{Pause: &api.Pause{}}, soldRows},
+		"a hold":  {holdOn("10.0.3.0/24"), transitRows},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newCustodial(t, withBystander(transitRows), routeObjects(halves+"10.0.2.0/25 AS666"))
+			plan := r.plan(withBystander(c.rows), bystandersRoute+routeObjects("10.0.2.0/23 AS1"))
+			plan.Heed(c.list, reconcilers, time.Time{})
+			r.wantOnlyBeside(plan, "10.0.2.0/25")
+		})
 	}
 }
 
@@ -80,42 +104,5 @@ func TestAMembersOwnRoutingIsNotKeptForAClassThatIsLeftOut(t *testing.T) {
 	plan := r.planWith(importer.Options{AcceptLoss: []string{"route", "as-set"}}, transitRows, customer+own)
 	if len(r.routing()) != 2 || len(plan.Refused)+len(plan.Alarms) > 0 {
 		t.Errorf("the member has %q; refused: %q; alarms: %q", r.routing(), plan.Refused, plan.Alarms)
-	}
-}
-
-func TestARouteStaysUntilItsSuccessorIsMade(t *testing.T) {
-	const parts = "route: 10.0.2.0/24\norigin: AS1\n\nroute: 10.0.3.0/24\norigin: AS1\n\n"
-	halfSold := strings.NewReplacer("|256|", "|512|", "10.0.1.0|768", "10.0.2.0|512").Replace(soldRows)
-	const joined = "route: 10.0.2.0/23\norigin: AS1\n"
-	for name, c := range map[string]struct {
-		list holds.List
-		want string
-	}{
-		"pause": {holds.List{Pause: &api.Pause{}}, joined},
-		"hold":  {holdOn("10.0.3.0/24"), parts},
-	} {
-		r := newCustodial(t, transitRows, parts+"route: 10.0.2.0/25\norigin: AS666\n")
-		plan := r.plan(halfSold, joined)
-		plan.Heed(c.list, reconcilers, time.Time{})
-		r.take(plan.Steps)
-		if got, want := r.routing(), newCustodial(t, transitRows, c.want).routing(); !slices.Equal(got, want) {
-			t.Errorf("%s: the routes are %q, want %q", name, got, want)
-		}
-	}
-}
-
-func TestASellersRefusedRecordHoldsBackNoneOfTheBuyers(t *testing.T) {
-	large := "inetnum: 10.0.1.0 - 10.0.3.255\n"
-	for _, field := range []string{"import", "export", "mp-import", "mp-export", "remarks"} {
-		large += field + ": " + strings.Repeat("x", 7000) + "\n"
-	}
-	const neighbour, bought = "inetnum: 10.0.2.0/23\n\n", "inetnum: 10.0.0.0/24\nnetname: BUYER\n\ninetnum: 10.0.0.0/25\nnetname: CAFE\n\n"
-	for name, refused := range map[string]string{"too large": large, "not nested": "inetnum: 10.0.1.0 - 10.0.2.255\n"} {
-		r := newCustodial(t, transitRows, neighbour+"inetnum: 10.0.0.0/23\n")
-		plan := r.plan(soldRows, neighbour+bought+refused)
-		r.take(plan.Steps)
-		if got := r.objects(); !strings.Contains(got, "BUYER") || !strings.Contains(got, "CAFE") || plan.Waiting != 1 {
-			t.Errorf("%s: %d changes wait, and the export has\n%s", name, plan.Waiting, got)
-		}
 	}
 }

@@ -7,36 +7,20 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/rpsl"
-	"meridian.example/cadastre/number"
 )
 
 // StoredRows returns the holders' rows as an export has them, in order, for comparison with a later dump.
 func (v View) StoredRows() (stored []importer.StoredRow) {
 	t := newTable(v)
-	since := map[entry.HolderID]uint64{}
-	for _, family := range number.Families {
-		for h := range v.State.EachHolding(family.All()) {
-			if known, ok := since[h.Holder]; h.Imported {
-				since[h.Holder] = 0
-			} else if !ok || h.Since.Index < known {
-				since[h.Holder] = h.Since.Index
-			}
-		}
-	}
 	rows, source := t.joinParts(t.datedRows()), strings.ToUpper(t.registry)
 	for i, r := range rows {
 		if r.holder == entry.Pool {
 			continue
 		}
-		holder, _ := v.State.Holder(r.holder)
-		org := holder.Fields.Get(rpsl.FieldOrganisation)
-		if strings.EqualFold(org, t.ids[r.holder]) {
-			org = ""
-		}
 		for _, line := range t.lines(r) {
 			stored = append(stored, importer.StoredRow{
-				Range: line, Holder: r.holder, Registry: cmp.Or(r.registry, t.registry), ID: t.ids[r.holder], Date: t.date(r),
-				Org: org, Source: source, Since: since[r.holder], Fields: func() map[string]string { return t.exportedFields(rows[i]) },
+				Range: line, Holder: r.holder, ID: t.ids[r.holder], Date: t.date(r), HasRecord: fromRow(r.fields),
+				Source: source, Fields: func() map[string]string { return t.exportedFields(rows[i]) },
 			})
 		}
 	}

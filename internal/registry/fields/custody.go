@@ -23,6 +23,10 @@ const (
 	// OtherRegistryHandle begins the handle of such a holder. Every release has had the registrar approve
 	// handles, while a member could write any field alone up to 0.8.0, as an intruder can with one edit key.
 	OtherRegistryHandle = "OTHER-REGISTRY"
+	// DumpDates, on the pool, has a line for each RPSL class, with the date of the last dump that was reconciled.
+	DumpDates = "dump-dates"
+	// MadeUpHandle begins the handle of a custodial holder whose id cannot be one.
+	MadeUpHandle = "ID-"
 	// OtherRDAP is the base URL of that registry's RDAP service.
 	OtherRDAP = "other-registry-rdap"
 	// UnknownRegistry is the OtherRegistry of numbers that have left the old database, which does not say where they went.

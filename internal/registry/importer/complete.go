@@ -42,7 +42,7 @@ func (l *loader) checkEnd(in *lines, objects int, last *paragraph) {
 		return
 	}
 	l.mayBeCut = true
-	if objects > shortDump && l.options.Rows == nil {
+	if objects > shortDump && l.options.Stored == nil {
 		l.lose(LossUnmarkedEnd, last.at, Note, "the dump stops after this object, the last of %d, and has no end mark, so it may have been cut", objects)
 	}
 }

@@ -27,10 +27,9 @@ type Options struct {
 	OwnSources []string
 	// Custodian, unless it is zero, is the key that is to sign for every holder until its member claims it.
 	Custodian sig.PublicKey
-	// Stored is set if the files are a later dump for a registry, and returns its AS sets. It is called once the files are read.
-	Stored func() StoredSets
-	// Rows is set with Stored, and returns the registry's rows. It may wait as Stored does.
-	Rows func() []StoredRow
+	// Stored is set if the files are a later dump for a registry. It is called once they are read, with their
+	// holders, holdings and rows, and returns the registry's AS sets whose AS numbers keep their holders.
+	Stored func(later []entry.Imported) StoredSets
 	// Rules, if set, returns the registry's version of the rules, which decides the form of AS sets. It may wait as Stored does.
 	Rules func() uint64
 }

@@ -20,6 +20,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/memory"
@@ -39,8 +40,8 @@ type Result struct {
 	LeftOut []LeftOut
 	// Whole means that every file shows where it ends, so an object that they lack was not merely cut off.
 	Whole bool
-	// StoredRows is what Options.Rows returned.
-	StoredRows []StoredRow
+	// Modified has, for each RPSL class in a later dump, the newest date of any object in that class's files.
+	Modified map[string]time.Time
 }
 
 // Load reads delegated-extended files and RPSL dumps, in any order, or one
@@ -71,9 +72,6 @@ func (o Options) Load(paths ...string) (*Result, error) {
 			return nil, fmt.Errorf("%s is a finished manifest, so --custodian cannot change it; make it again from the source files", path)
 		}
 		if saved != nil {
-			if o.Rows != nil {
-				saved.StoredRows = o.Rows()
-			}
 			return saved, nil
 		}
 	}
@@ -95,6 +93,7 @@ type loader struct {
 	leftOut  []LeftOut
 	// mayBeCut is set by an RPSL dump that does not show where it ends.
 	mayBeCut bool
+	modified map[string]time.Time
 	// mailboxes are the abuse contacts in objects of other classes, of which contactsRead had one.
 	mailboxes    map[contactName]string
 	contactsRead int
@@ -130,7 +129,8 @@ func newLoader(o Options) *loader {
 	return &loader{
 		report:  &Report{Findings: []Finding{}, Lost: []Loss{}, Public: []fields.PublicField{}, NotImported: map[string]int{}, Withheld: map[string]int{}},
 		holders: map[string]*holder{}, mailboxes: map[contactName]string{}, lost: map[lossKey]*Loss{},
-		store: newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
+		modified: map[string]time.Time{},
+		store:    newFieldStore(fieldRoom), options: o, omitted: map[string]bool{}, personal: map[string][]Place{},
 	}
 }
 

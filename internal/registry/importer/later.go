@@ -2,8 +2,10 @@ package importer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
@@ -28,12 +30,23 @@ type LeftOut struct {
 	owners *setObject
 }
 
+// A StoredRow is a holder's row in the delegated file that a registry would export.
+type StoredRow struct {
+	number.Range
+	Holder   entry.HolderID
+	ID, Date string
+	// HasRecord is false if no delegated file gave the row, so that its date is only that of a transfer.
+	HasRecord bool
+	// Source is what the RPSL export gives every object that has none.
+	Source string
+	// Fields returns what the two exports say of the row, as the fields of a record.
+	Fields func() map[string]string
+}
+
 // A StoredSet is an AS set that a registry has.
 type StoredSet struct {
-	// Name begins with an AS number, which Holder has.
+	// Name begins with an AS number.
 	Name    string
-	Holder  entry.HolderID
-	Handle  string
 	Members []string
 	// Independent means that the holder signs for itself, so no dump changes the set.
 	Independent bool
@@ -76,19 +89,50 @@ func (l *loader) leaveOut(o LeftOut, why string) {
 	l.leftOut = append(l.leftOut, o)
 }
 
-// staying returns the sets whose AS numbers keep their holders. The others end with the transfer, and must not pass to the buyer.
-func (all StoredSets) staying(holdings []holding) StoredSets {
-	kept := StoredSets{}
-	for name, set := range all {
-		if h, err := soleHolder(holdings, set.owner()); err == nil && (h.identity == set.Holder || h.isCalled(set.Handle)) {
-			kept[name] = set
-		}
+// whoHoldsWhat returns the holders, the holdings and their rows, as a manifest would have them.
+func (l *loader) whoHoldsWhat(holdings []holding) (items []entry.Imported) {
+	for _, key := range slices.Sorted(maps.Keys(l.holders)) {
+		described := l.holders[key].fields.Map()
+		described[entry.FieldHandle] = l.holders[key].id
+		items = append(items, entry.Imported{What: entry.ImportHolder, Holder: l.holders[key].identity, Fields: entry.NewFields(described)})
 	}
-	return kept
+	for _, h := range holdings {
+		held := entry.Imported{What: entry.ImportHolding, Holder: entry.Pool, Name: entry.Name{Range: h.Range}}
+		if h.holder != nil {
+			held.Holder = h.holder.identity
+		}
+		items = append(items, held, entry.Imported{What: entry.ImportRecord, Name: entry.Name{Kind: entry.KindHolding, Range: h.Range}, Fields: h.row})
+	}
+	return items
 }
 
-func (h *holder) isCalled(name string) bool {
-	return strings.EqualFold(h.id, name) || name != "" && strings.EqualFold(get(h.fields, rpsl.FieldOrganisation), name)
+// ModifiedAttributes say when an object was last changed.
+var ModifiedAttributes = []string{"last-modified", "changed"}
+
+// fileDates finds the newest date in an RPSL file, and the classes that it has. A date in the future is a slip.
+type fileDates struct {
+	classes          map[string]bool
+	newest, tomorrow time.Time
+}
+
+func (d *fileDates) note(p *paragraph) {
+	class := string(p.name(p.attrs[0]))
+	if slices.Contains(routingClasses, class) || slices.Contains([]string{"inetnum", "inet6num", "aut-num", "organisation"}, class) {
+		d.classes[class] = true
+	}
+	for _, name := range ModifiedAttributes {
+		if _, latest := rpsl.Dates(p.lines(name)); latest.After(d.newest) && latest.Before(d.tomorrow) {
+			d.newest = latest
+		}
+	}
+}
+
+func (d *fileDates) addTo(byClass map[string]time.Time) {
+	for class := range d.classes {
+		if d.newest.After(byClass[class]) {
+			byClass[class] = d.newest
+		}
+	}
 }
 
 func (s StoredSet) owner() number.Range {

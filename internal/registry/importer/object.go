@@ -119,7 +119,7 @@ func (l *loader) addParagraph(p *paragraph) {
 	}
 	source := sourceOf(p)
 	// Such an object adds nothing to its row but a source. A later dump keeps it whole, since that is compared with an export.
-	if p.madeUp && l.options.Rows == nil && err == nil {
+	if p.madeUp && l.options.Stored == nil && err == nil {
 		p.attrs = slices.DeleteFunc(p.attrs, func(a attribute) bool { return string(p.name(a)) == "source" })
 		if class == "organisation" && len(p.attrs) == 1 {
 			l.report.Objects.Duplicates++

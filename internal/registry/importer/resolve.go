@@ -20,12 +20,8 @@ import (
 func (l *loader) finish() (*Result, error) {
 	l.checkDisjoint(l.rows)
 	chunks := newChunkList()
-	var stored []StoredRow
 	if l.report.Count(Conflict) == 0 {
-		if l.options.Rows != nil {
-			stored = l.options.Rows()
-		}
-		l.resolve(chunks, stored)
+		l.resolve(chunks)
 	}
 	if err := cmp.Or(l.store.err, chunks.list.Err()); err != nil {
 		return nil, inTemporaryFile(err)
@@ -38,16 +34,15 @@ func (l *loader) finish() (*Result, error) {
 		return nil, &Refusal{l.report}
 	}
 	l.report.Manifest = chunks.link()
-	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut, StoredRows: stored}, nil
+	return &Result{First: l.report.Manifest, Chunks: chunks.all, Report: l.report, LeftOut: l.leftOut, Whole: !l.mayBeCut, Modified: l.modified}, nil
 }
 
-func (l *loader) resolve(chunks *chunkList, stored []StoredRow) {
+func (l *loader) resolve(chunks *chunkList) {
 	l.resolveAbuseContacts()
 	l.sortObjects()
 	slices.SortStableFunc(l.orgs, func(a, b organisation) int { return strings.Compare(a.id, b.id) })
 	paired := l.pairOrganisations()
 	l.checkFreeRows(paired)
-	l.restoreIDs(stored, paired)
 	holderOf := func(org string, at Place) *holder {
 		if h := paired[strings.ToUpper(org)]; h != nil {
 			return h

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/rpsl"
@@ -138,6 +139,7 @@ func (l *loader) readRPSL(in *lines) error {
 	p, previous := new(paragraph), new(paragraph)
 	before, contactsBefore := l.report.Objects, l.contactsRead
 	sourced, suspect := true, false
+	dates := fileDates{classes: map[string]bool{}, tomorrow: time.Now().Add(24 * time.Hour)}
 	end := func() {
 		if len(p.attrs) == 0 {
 			return
@@ -147,6 +149,9 @@ func (l *loader) readRPSL(in *lines) error {
 		suspect = sourced && len(previous.attrs) > 0 && (!hasSource || in.unended && p.cutLike(previous))
 		sourced = sourced && hasSource
 		p.madeUp, in.madeUp = in.madeUp, false
+		if l.options.Stored != nil {
+			dates.note(p)
+		}
 		l.addParagraph(p)
 		p, previous = previous, p
 		*p = paragraph{text: p.text[:0], attrs: p.attrs[:0]}
@@ -202,6 +207,7 @@ func (l *loader) readRPSL(in *lines) error {
 		return fmt.Errorf("%s has no inetnum, inet6num, aut-num or organisation object, no route, domain or as-set, and no abuse contact, so it is not a dump that can be imported", in.at.File)
 	}
 	l.checkEnd(in, read, previous)
+	dates.addTo(l.modified)
 	l.report.Files = append(l.report.Files, File{in.at.File, "rpsl", read})
 	return nil
 }

@@ -107,7 +107,7 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 		inRecords: l.options.Rules != nil && l.options.Rules() < rules.SetsVersion, taken: map[string]bool{}, sizes: map[number.Range]uint64{},
 	}
 	if l.options.Stored != nil {
-		p.stored = l.options.Stored().staying(holdings)
+		p.stored = l.options.Stored(l.whoHoldsWhat(holdings))
 	}
 	for _, h := range holdings {
 		if h.holder != nil {

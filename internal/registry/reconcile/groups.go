@@ -1,57 +1,182 @@
 package reconcile
 
 import (
-	"context"
-	"errors"
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"meridian.example/cadastre/api"
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/inforce"
+	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/number"
+	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/sig"
 )
 
-// Some successors cannot be written first: a buyer's records, and a row that crosses the one that it replaces.
-// So the steps that work on the same numbers go to the leader as a group, which no hold can part.
+// A sale or a deletion ends what only a later step writes again, so a refusal between the two would lose it. There is
+// one rule: a step that ends something and the steps on overlapping numbers go together, or wait together.
+// They reach the leader as a group, which it admits whole or refuses whole.
 
-// sendGroups sends the groups ahead of the other steps. It takes only a hold's refusal for the last
-// word, since a step may need one that is in no group. Whatever else is not saved keeps its turn in the plan.
-func (s *sender) sendGroups(ctx context.Context) error {
-	for groups := groupsOf(s.steps, s.plan.preparations); len(groups) > 0; {
-		tied := tiedTo(s.refused, s.steps)
-		var batch []Step
-		var indexes, places []int
-		for room := new(request); len(groups) > 0 && room.take(s.steps, groups[0]) == len(groups[0]); groups = groups[1:] {
-			for _, i := range groups[0] {
-				if s.isDue(i, tied) {
-					batch = append(batch, s.steps[i].inGroup(uint32(len(groups)))...)
-					indexes, places = append(indexes, i), append(places, len(batch)-1)
-				}
-			}
-		}
-		results, err := s.submit(ctx, batch)
-		for i := 0; results != nil && i < len(places); i++ {
-			result := results[places[i]]
-			if refusal, ok := errors.AsType[*client.RefusedError](result.Err); !ok || api.SaysHeld(refusal.Reason) {
-				s.note(indexes[i], result)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+// LossGaps is the name under which an operator lets a group go in parts, if no leader could take it whole.
+const LossGaps = "gaps"
+
+// A group is steps in the order in which they were tried.
+type group []Step
+
+func (t *trial) add(s Step) {
+	t.place(&s)
+	t.steps = append(t.steps, s)
 }
 
-// inGroup returns the step's pages, and then the step. The client would send those in a request of their own, and so
-// part the group. Here a page that is refused takes its list with it.
-func (s Step) inGroup(group uint32) (parts []Step) {
-	for _, page := range s.Pages {
-		parts = append(parts, Step{Change: &client.Change{Change: page, Group: group}, Signers: s.Signers})
+// place sets the numbers on which a step works, and whether it binds the other steps there. The step is yet to be applied.
+func (t *trial) place(s *Step) {
+	op := s.Op
+	// These are read from before the plan, since the step that first cuts a route may have to wait.
+	s.unrouted = rules.RoutingEnded(t.before, op)
+	s.reach = slices.Concat(s.reach, s.unrouted)
+	record, isRecord := op.(*entry.RecordOp)
+	if !isRecord {
+		if numbers, ok := entry.Addresses(op); ok {
+			s.reach = append(s.reach, numbers)
+		}
+		s.binds = true
+		return
 	}
-	grouped := *s.Change
-	grouped.Group, grouped.Pages = group, nil
-	return append(parts, Step{Change: &grouped, Signers: s.Signers})
+	s.reach = append(s.reach, record.Name.Range)
+	s.binds = record.Action == entry.CodeDeleteRecord || record.Name.Range.Family == number.ASN // a set and its short name are two steps
+	stored, _ := t.wholeRecord(record.Name)
+	for field, value := range record.Fields.All() {
+		// An edit can end a route, a domain or a row. No other step makes up for the rest of a record.
+		s.binds = s.binds || stored.Fields.Get(field) != "" && (routes.IsField(field) || field == rpsl.FieldStatus && value == "")
+		if field != routes.FieldAliases {
+			continue
+		}
+		for full := range strings.FieldsSeq(value) { // a short name can pass to a set at another AS number
+			if former, ok := t.shortNames()[routes.ShortName(full)]; ok {
+				s.reach = append(s.reach, former)
+			}
+		}
+	}
+}
+
+// shortNames returns the AS number of the set that had each short name before the plan.
+func (t *trial) shortNames() map[string]number.Range {
+	if t.namedSets == nil {
+		t.namedSets = map[string]number.Range{}
+		for full, short := range inforce.ShortNames(t.before) {
+			id, _ := rules.SetIDOf(full)
+			t.namedSets[short] = id.Numbers()
+		}
+	}
+	return t.namedSets
+}
+
+// groupsOf divides steps into groups, in the order of their first steps. Most groups have only one.
+func groupsOf(steps []Step) (groups []group) {
+	// A run is numbers that binding steps cover with no break. Each step joins the runs that it overlaps.
+	type run struct {
+		number.Range
+		first int // the index of a step in it
+	}
+	var bound, runs []run
+	for i, step := range steps {
+		for _, r := range step.reach {
+			if step.binds {
+				bound = append(bound, run{r, i})
+			}
+		}
+	}
+	slices.SortFunc(bound, func(a, b run) int { return a.Compare(b.Range) })
+	for _, r := range bound {
+		if last := len(runs) - 1; last < 0 || !runs[last].Overlaps(r.Range) {
+			runs = append(runs, r)
+		} else if runs[last].Last.Less(r.Last) {
+			runs[last].Last = r.Last
+		}
+	}
+	// joined leads from each step towards the first of its group.
+	joined := make([]int, len(steps))
+	for i := range joined {
+		joined[i] = i
+	}
+	firstOf := func(i int) int {
+		for ; joined[i] != i; i = joined[i] {
+			joined[i] = joined[joined[i]]
+		}
+		return i
+	}
+	for i, step := range steps {
+		for _, r := range step.reach {
+			for _, run := range spans.Overlapping(runs, r) {
+				a, b := firstOf(i), firstOf(run.first)
+				joined[max(a, b)] = min(a, b)
+			}
+		}
+	}
+	groups = make([]group, len(steps))
+	for i, step := range steps {
+		groups[firstOf(i)] = append(groups[firstOf(i)], step)
+	}
+	return slices.DeleteFunc(groups, func(g group) bool { return g == nil })
+}
+
+// withhold takes out each group for which objections has some, and names the steps that wait.
+func (p *Plan) withhold(objections func(group) []string) {
+	p.groups = slices.DeleteFunc(p.groups, func(g group) bool {
+		refused := objections(g)
+		p.Refused = append(p.Refused, refused...)
+		for _, step := range g {
+			if len(refused) > 0 && step.refusal == "" {
+				p.Waiting = append(p.Waiting, describe(step.Op))
+			}
+		}
+		return len(refused) > 0
+	})
+	p.Steps = slices.Concat(p.groups...)
+}
+
+func (g group) refusals() (refused []string) {
+	for _, step := range g {
+		if step.refusal != "" {
+			refused = append(refused, step.refusal)
+		}
+	}
+	return refused
+}
+
+// oversize objects to a group that no leader could take whole.
+func (g group) oversize() []string {
+	if new(request).take(g) == len(g) {
+		return nil
+	}
+	named := g[max(0, slices.IndexFunc(g, func(s Step) bool { return s.Op.Code() == entry.CodeTransfer }))]
+	return []string{fmt.Sprintf("%s: it is one of %d changes that belong together, which a leader cannot take at once. "+
+		"With --accept-loss %s they go in parts, and a hold or a crash in between leaves records missing until the next run", describe(named.Op), len(g), LossGaps)}
+}
+
+// Holds are the operators' pause and holds, of which the state knows nothing.
+type Holds interface {
+	Refusal(c *entry.Change, now time.Time, unrouted ...number.Range) error
+}
+
+// Heed counts as refused the steps that the operators hold back, and has the rest of their groups wait.
+func (p *Plan) Heed(holds Holds, keys []*sig.PrivateKey, now time.Time) {
+	signatures := make([]entry.Signature, len(keys))
+	for i, key := range keys {
+		signatures[i].Key = key.Public()
+	}
+	p.withhold(func(g group) []string {
+		for i, step := range g {
+			if err := holds.Refusal(&entry.Change{Op: step.Op, Signatures: signatures[:step.Signers]}, now, step.unrouted...); err != nil {
+				g[i].refusal = describeRefusal(step.Op, err)
+			}
+		}
+		return g.refusals()
+	})
 }
 
 // requestBytes leaves room for signatures in a leader's round, which takes less than the client's request does.
@@ -60,79 +185,22 @@ const requestBytes = 11 << 20
 // A request counts what is to be sent at once.
 type request struct{ changes, bytes int }
 
-// take adds the steps of a group, and returns how many of them fit.
-func (r *request) take(steps []Step, group []int) int {
-	for taken, i := range group {
-		for _, c := range append(slices.Clip(steps[i].Pages), steps[i].Change.Change) {
+// take adds the steps of a group, and returns how many of them fit. One step always fits an empty request.
+func (r *request) take(g group) int {
+	isEmpty, reads := r.changes == 0, 0
+	for taken, step := range g {
+		for _, c := range append(slices.Clip(step.Pages), step.Change.Change) {
 			r.changes, r.bytes = r.changes+1, r.bytes+len(c.Bytes())
 		}
-		if r.changes > batchSteps || r.bytes > requestBytes {
+		// The leader's state may have grown since the plan, so that keeps to half of the reads.
+		if (r.changes > api.MaxBulkChanges || r.bytes > requestBytes || reads > api.MaxGroupReads/2) && (taken > 0 || !isEmpty) {
 			return taken
 		}
+		reads += step.reads
 	}
-	return len(group)
+	return len(g)
 }
 
-// groupsOf returns the indexes of the steps, from first on, that work on overlapping numbers. A group keeps the
-// plan's order, and ends where one request is full.
-func groupsOf(steps []Step, first int) (groups [][]int) {
-	var reaches []number.Range
-	for _, step := range steps[first:] {
-		reaches = append(reaches, step.reach()...)
-	}
-	// Each step joins the runs of overlapping numbers that it reaches.
-	slices.SortFunc(reaches, number.Range.Compare)
-	var runs []number.Range
-	for _, r := range reaches {
-		if last := len(runs) - 1; last < 0 || !runs[last].Overlaps(r) {
-			runs = append(runs, r)
-		} else if runs[last].Last.Less(r.Last) {
-			runs[last].Last = r.Last
-		}
-	}
-	joined := make([]int, len(runs))
-	for i := range joined {
-		joined[i] = i
-	}
-	rootOf := func(r number.Range) int {
-		run, _ := slices.BinarySearchFunc(runs, r, func(run, r number.Range) int {
-			if run.Overlaps(r) {
-				return 0
-			}
-			return run.Compare(r)
-		})
-		for ; joined[run] != run; run = joined[run] {
-			joined[run] = joined[joined[run]]
-		}
-		return run
-	}
-	for _, step := range steps[first:] {
-		reach := step.reach()
-		for _, r := range reach {
-			joined[rootOf(r)] = rootOf(reach[0])
-		}
-	}
-	groups = make([][]int, len(runs))
-	for i := first; i < len(steps); i++ {
-		if reach := steps[i].reach(); len(reach) > 0 {
-			groups[rootOf(reach[0])] = append(groups[rootOf(reach[0])], i)
-		}
-	}
-	for g, group := range groups {
-		groups[g] = group[:new(request).take(steps, group)]
-	}
-	return slices.DeleteFunc(groups, func(group []int) bool { return len(group) < 2 })
-}
+func describe(op entry.Op) string { return fmt.Sprintf("%.200s", op) }
 
-// reach returns the numbers on which a step works, or to which it is tied.
-func (s Step) reach() (reach []number.Range) {
-	if op, ok := s.Op.(*entry.RecordOp); ok {
-		reach = append(reach, op.Name.Range)
-	} else if numbers, ok := entry.Addresses(s.Op); ok {
-		reach = append(reach, numbers)
-	}
-	for _, t := range s.ties {
-		reach = append(reach, t.Range)
-	}
-	return reach
-}
+func describeRefusal(op entry.Op, err error) string { return fmt.Sprintf("%s: %v", describe(op), err) }

@@ -12,8 +12,8 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/registry/fields"
-	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -30,18 +30,20 @@ type holders struct {
 	independent, abroad map[entry.HolderID]bool
 	// unknown is the holder for fields.UnknownRegistry, once there is one.
 	unknown entry.HolderID
-	// beforeFreeing has the last write to each holder that freeMovedIDs has renamed.
+	// beforeFreeing has the last write to each holder that freeHandles has renamed.
 	beforeFreeing map[entry.HolderID]rules.Write
 }
 
-// matchHolders enrols the holders that are new.
-func matchHolders(t *trial, d *dump) *holders {
+func newHolders(t *trial, d *dump, matched map[entry.HolderID]entry.HolderID) *holders {
 	h := &holders{
-		t: t, custodians: rules.Custodians(t), matched: map[entry.HolderID]entry.HolderID{entry.Pool: entry.Pool},
+		t: t, custodians: rules.Custodians(t), matched: matched,
 		labels: map[entry.HolderID]string{}, independent: map[entry.HolderID]bool{}, abroad: map[entry.HolderID]bool{},
 		beforeFreeing: map[entry.HolderID]rules.Write{},
 	}
-	inDump := h.match(d)
+	inDump := map[entry.HolderID]bool{}
+	for _, id := range matched {
+		inDump[id] = true
+	}
 	for id, holder := range t.Holders() {
 		if id == entry.Pool {
 			continue
@@ -53,113 +55,39 @@ func matchHolders(t *trial, d *dump) *holders {
 			h.unknown = id
 		}
 	}
-	for _, item := range d.holders {
-		described := item.Fields.Map()
-		h.labels[item.Holder] = cmp.Or(described[rpsl.FieldOrganisation], described[entry.FieldHandle])
-		if _, done := h.matched[item.Holder]; done {
-			continue
-		}
-		described[fields.CustodyID] = described[entry.FieldHandle]
-		if id, ok := h.enrol(admissible(described, nil)); ok {
-			h.matched[item.Holder] = id
-		}
+	for _, p := range d.parties() {
+		h.labels[p.identity] = cmp.Or(p.key, p.id)
 	}
 	return h
 }
 
-// match pairs the dump's holders with the registry's, one to one, and returns those of the registry that it has paired. A holder that keeps its id and
-// some of its numbers is the same, unless only its organisation has rows of unchanged date. Next it goes by identity, since a member may have changed its handle,
-// then by a key that is kept with some numbers, since an id may have been another's, and then by id. An organisation has an id only while it has numbers, so last it goes by the organisation's key.
-func (h *holders) match(d *dump) (taken map[entry.HolderID]bool) {
-	taken = map[entry.HolderID]bool{entry.Pool: true}
-	pairBy := func(candidate func(entry.Imported) entry.HolderID) {
-		for _, item := range d.holders {
-			if _, done := h.matched[item.Holder]; !done {
-				id := candidate(item)
-				if _, exists := h.t.Holder(id); exists && !taken[id] {
-					h.matched[item.Holder], taken[id] = id, true
-				}
-			}
+// enrolNewcomers enrols each together with its numbers, or not at all. The next run could not tell a holder that never got them from one that has left.
+func (h *holders) enrolNewcomers(d *dump) {
+	isFree := func(row holding) bool {
+		return !slices.ContainsFunc(h.t.heldIn(row.Range), func(part holding) bool { return h.independent[part.holder] })
+	}
+	for _, p := range d.parties() {
+		if _, isKnown := h.matched[p.identity]; isKnown || len(p.rows) > 0 && !slices.ContainsFunc(p.rows, isFree) {
+			continue
+		}
+		p.fields[fields.CustodyID] = p.id
+		if id, ok := h.enrol(admissible(p.fields, nil), rangesOf(p.rows)...); ok {
+			h.matched[p.identity] = id
 		}
 	}
-	pairByField := func(field string, index map[string]entry.HolderID) {
-		delete(index, "")
-		pairBy(func(item entry.Imported) entry.HolderID { return index[rules.FoldHandle(item.Fields.Map()[field])] })
-	}
-	byRowID, byOldID, byHandle, byKey := map[string]entry.HolderID{}, map[string]entry.HolderID{}, map[string]entry.HolderID{}, map[string]entry.HolderID{}
-	for _, row := range h.t.exported {
-		byRowID[rules.FoldHandle(row.ID)] = row.Holder
-	}
-	for id, holder := range h.t.Holders() {
-		byOldID[rules.FoldHandle(holder.Fields.Get(fields.CustodyID))] = id
-		inCustody := rules.InCustody(h.t, id, holder, h.custodians)
-		if holder.OtherRegistry() != fields.UnknownRegistry || !inCustody {
-			byHandle[rules.FoldHandle(holder.Handle())] = id
-		}
-		if inCustody { // a member may write any key there
-			byKey[rules.FoldHandle(holder.Fields.Get(rpsl.FieldOrganisation))] = id
-		}
-	}
-	staying := h.keeping(d, entry.FieldHandle, func(row importer.StoredRow) string {
-		if row.LostID {
-			return ""
-		}
-		return row.ID
-	})
-	withKey := h.keeping(d, rpsl.FieldOrganisation, func(row importer.StoredRow) string {
-		if byKey[rules.FoldHandle(row.Org)] != row.Holder {
-			return ""
-		}
-		return row.Org
-	})
-	pairBy(func(item entry.Imported) entry.HolderID { return staying[item.Holder] })
-	pairBy(func(item entry.Imported) entry.HolderID { return item.Holder })
-	pairBy(func(item entry.Imported) entry.HolderID { return withKey[item.Holder] })
-	pairByField(entry.FieldHandle, byRowID)
-	pairByField(entry.FieldHandle, byOldID)
-	pairByField(entry.FieldHandle, byHandle)
-	pairBy(func(item entry.Imported) entry.HolderID {
-		return entry.ImportedOrganisation(item.Fields.Map()[rpsl.FieldOrganisation])
-	})
-	pairBy(func(item entry.Imported) entry.HolderID {
-		return entry.ImportedHolder(item.Fields.Map()[rpsl.FieldOrganisation])
-	})
-	pairByField(rpsl.FieldOrganisation, byHandle)
-	pairByField(rpsl.FieldOrganisation, byKey)
-	// A member may have got its organisation after the import, and changed its handle since.
-	pairBy(func(item entry.Imported) entry.HolderID {
-		return entry.ImportedHolder(item.Fields.Map()[entry.FieldHandle])
-	})
-	return taken
-}
-
-// keeping gives the registry's holder for each of the dump's that has one of its rows, and that row's name in a field.
-func (h *holders) keeping(d *dump, field string, nameOf func(importer.StoredRow) string) map[entry.HolderID]entry.HolderID {
-	names, staying := map[entry.HolderID]string{}, map[entry.HolderID]entry.HolderID{}
-	for _, item := range d.holders {
-		names[item.Holder] = item.Fields.Map()[field]
-	}
-	for _, row := range h.t.exported {
-		for _, held := range spans.Overlapping(d.holdings, row.Range) {
-			if name := names[held.holder]; name != "" && strings.EqualFold(name, nameOf(row)) {
-				staying[held.holder] = row.Holder
-			}
-		}
-	}
-	return staying
 }
 
 // handlesFor returns the handles that an enrolled holder may have, the best first. Only an import can make a holder
 // findable by two names, so the organisation's key goes before the id. A handle is made up if neither can be one, as a number cannot.
 func handlesFor(described map[string]string) []string {
 	id := described[entry.FieldHandle]
-	return slices.Compact([]string{cmp.Or(described[rpsl.FieldOrganisation], id), id, "ID-" + id, "ID-" + entry.ImportedHolder(id).String()[:16]})
+	return slices.Compact([]string{cmp.Or(described[rpsl.FieldOrganisation], id), id, fields.MadeUpHandle + id, fields.MadeUpHandle + entry.ImportedHolder(id).String()[:16]})
 }
 
 // withFreeHandle does an operation with the first of some handles that a leader would admit.
-func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.Op) (entry.HolderID, bool) {
+func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.Op, further ...number.Range) (entry.HolderID, bool) {
 	for ; len(handles) > 1; handles = handles[1:] {
-		id, err := h.t.try(op(handles[0]))
+		id, err := h.t.try(op(handles[0]), further...)
 		if err == nil {
 			return id, true
 		}
@@ -167,18 +95,18 @@ func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.
 			break
 		}
 	}
-	return h.t.do(op(handles[0]))
+	return h.t.do(op(handles[0]), further...)
 }
 
 // enrol makes a custodial holder.
-func (h *holders) enrol(described map[string]string) (entry.HolderID, bool) {
+func (h *holders) enrol(described map[string]string, rows ...number.Range) (entry.HolderID, bool) {
 	custodian := h.custodians[0]
 	described[fields.Custody] = fields.CustodyMark(custodian)
 	return h.withFreeHandle(handlesFor(described), func(handle string) entry.Op {
 		described[entry.FieldHandle] = handle
 		setup := entry.Setup{Contacts: []entry.Contact{{Key: custodian, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
 		return &entry.Enrol{Fields: entry.NewFields(described), Setup: setup, LastResort: true}
-	})
+	}, rows...)
 }
 
 // isFoundOnlyByHandle reports whether a holder's handle is all that leads to it from its organisation's key.
@@ -190,36 +118,41 @@ func rename(id entry.HolderID, handle string) entry.Op {
 	return &entry.SetFields{Holder: id, Fields: entry.Fields{}.With(entry.FieldHandle, handle)}
 }
 
-// freeMovedIDs makes up a handle for each custodial holder whose own is an id that the dump has given to another.
-// If the dump has that holder too, describe gives it its next.
-func (h *holders) freeMovedIDs(d *dump) {
-	for _, item := range d.holders {
-		id, exists := h.matched[item.Holder]
-		if !exists || h.independent[id] {
+// freeHandles makes up a handle for each custodial holder whose own is an id or a key that the dump has given to another.
+// Otherwise a lookup or a claim of that name would reach the wrong holder. If the dump has that holder too, describe gives it its next.
+func (h *holders) freeHandles(d *dump) {
+	for _, p := range d.parties() {
+		id, isKnown := h.matched[p.identity]
+		if h.independent[id] {
 			continue
 		}
-		for _, other := range slices.Clone(h.t.HoldersByHandle(item.Fields.Map()[entry.FieldHandle])) {
-			holder, _ := h.t.Holder(other)
-			if other == id || other == entry.Pool || h.independent[other] || h.abroad[other] || isFoundOnlyByHandle(other, holder, holder.Fields.Get(rpsl.FieldOrganisation)) {
-				continue
+		for _, name := range slices.Compact([]string{p.id, cmp.Or(p.key, p.id)}) {
+			for _, other := range slices.Clone(h.t.HoldersByHandle(name)) {
+				holder, _ := h.t.Holder(other)
+				keepsIt := name != p.key && isFoundOnlyByHandle(other, holder, holder.Fields.Get(rpsl.FieldOrganisation))
+				if isKnown && other == id || other == entry.Pool || h.independent[other] || h.abroad[other] || keepsIt {
+					continue
+				}
+				h.beforeFreeing[other] = lastWrite(holder)
+				h.t.do(rename(other, fields.MadeUpHandle+other.Short()))
 			}
-			h.beforeFreeing[other] = lastWrite(holder)
-			h.t.do(rename(other, "ID-"+other.Short()))
 		}
 	}
 }
 
-// handleOf returns the handle for a holder that has no custody-id. That is its id in the dump, or else its organisation's
-// key, under which an export reads the id from its rows. That is no way out if another holder goes by the id.
+// handleOf returns the handle for a holder that has no custody-id. That is its id in the dump, or else its organisation's key or a
+// made-up one, under which an export reads the id from its rows. That is no way out if another holder goes by the id.
 func (h *holders) handleOf(id entry.HolderID, holder rules.Holder, wanted map[string]string) string {
 	inDump, key := wanted[entry.FieldHandle], wanted[rpsl.FieldOrganisation]
-	if isFoundOnlyByHandle(id, holder, key) {
+	switch {
+	case isFoundOnlyByHandle(id, holder, key):
 		return holder.Handle()
-	}
-	if key != "" && !h.independent[id] && len(h.t.HoldersByHandle(inDump)) == 0 && h.t.refusesHandle(id, inDump) {
+	case h.independent[id] || len(h.t.HoldersByHandle(inDump)) > 0 || !h.t.refusesHandle(id, inDump):
+		return inDump
+	case key != "" && (strings.EqualFold(holder.Handle(), key) || !h.t.refusesHandle(id, key)):
 		return key
 	}
-	return inDump
+	return fields.MadeUpHandle + id.Short()
 }
 
 // stateIDs has the dump's rows state their id, if neither the custody-id nor the handle of their holder can. An export then takes it from there.
@@ -312,6 +245,7 @@ func (h *holders) describe(before rules.Reader, d *dump) {
 			h.compare(id, holder, wanted, edits)
 			continue
 		}
+		h.t.plan.age.noteStored("organisation", holder.Fields)
 		if len(h.t.withoutMadeUp(edits, holder.Fields, wanted[entry.FieldHandle])) == 0 {
 			clear(edits)
 		}

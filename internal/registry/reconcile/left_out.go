@@ -1,14 +1,13 @@
 package reconcile
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/spans"
-	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -17,19 +16,26 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-// StoredSets returns what the importer must know of a registry's AS sets to read a later dump.
-func StoredSets(s *state.State) importer.StoredSets {
-	t, sets := &trial{Txn: s.Begin()}, importer.StoredSets{}
+// StoredSets returns what the importer must know of a registry's AS sets to read a later dump, which has these holders and rows.
+// It leaves out the sets whose AS numbers are sold. Those end with the transfer, and must not pass to the buyer.
+func StoredSets(s *state.State, past Past, answers *Answers, later []entry.Imported) importer.StoredSets {
+	t, sets, d := &trial{Txn: s.Begin()}, importer.StoredSets{}, &dump{}
+	d.add(later)
+	d.dateRows()
+	matched := sync.OnceValues(func() (map[entry.HolderID]entry.HolderID, error) { return identify(s, past.StoredRows(), d, answers) })
 	custodians := rules.Custodians(t)
 	for owner, name := range inforce.Sets(s, number.ASN.All()) {
 		members, err := inforce.Members(s, name)
 		if errors.Is(err, state.ErrNoSet) { // a set that has lost a page keeps its name
 			continue
 		}
-		held := t.heldIn(owner)[0]
+		held, rows := t.heldIn(owner)[0], spans.Overlapping(d.holdings, owner)
+		// While it is not known who is who, all sets stay, and Make stops the run.
+		if known, err := matched(); len(rows) == 0 || rows[0].holder == entry.Pool || err == nil && known[rows[0].holder] != held.holder {
+			continue
+		}
 		holder, _ := t.Holder(held.holder)
-		independent := !rules.InCustody(t, held.holder, holder, custodians)
-		sets[name] = importer.StoredSet{Name: name, Holder: held.holder, Handle: cmp.Or(holder.Fields.Get(fields.CustodyID), holder.Handle()), Members: members, Independent: independent}
+		sets[name] = importer.StoredSet{Name: name, Members: members, Independent: !rules.InCustody(t, held.holder, holder, custodians)}
 	}
 	for full, short := range inforce.ShortNames(s) {
 		if set, ok := sets[full]; ok {

@@ -5,14 +5,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"meridian.example/cadastre/internal/registry/importer"
 	"meridian.example/cadastre/internal/registry/rpsl"
 	"meridian.example/cadastre/rules"
 )
 
-// The names under which an operator accepts what Losses.Check, Losses.CheckAge and Losses.CheckWhole refuse.
+// The names under which an operator accepts what Losses.Check, Plan.CheckAge and Losses.CheckWhole refuse.
 const (
 	LossLarge   = "large"
 	LossNewer   = "newer-rows"
@@ -30,8 +29,6 @@ type Losses struct {
 	Records map[string]Share `json:"records"`
 	// Holders lose a field.
 	Holders Share `json:"holders"`
-	// newest is the latest date that a row loses.
-	newest string
 	// missing counts the records and holders that the dump lacks an object of, and firstMissing names one.
 	missing      int
 	firstMissing string
@@ -73,22 +70,6 @@ func (l *Losses) countRecord(lostByClass map[string]bool) {
 	}
 }
 
-// noteDate passes over a date in the future, which is a slip that any dump may correct.
-func (l *Losses) noteDate(day string, now time.Time) {
-	if day <= now.Add(24*time.Hour).Format("20060102") {
-		l.newest = max(l.newest, day)
-	}
-}
-
-// CheckAge refuses a dump that would undo a row from after the end of its period. An older dump
-// that is only a few days old loses too little for Check. The end is a row's date, or "" if it is not known.
-func (l Losses) CheckAge(end string) error {
-	if end == "" || l.newest <= end {
-		return nil
-	}
-	return fmt.Errorf("nothing was sent, since the dump's period ends on %s, and it would undo a row of %s. Use the newest files; to go back to these, give --accept-loss %s", end, l.newest, LossNewer)
-}
-
 // A Share is how many of some things are lost.
 type Share struct {
 	Lost int `json:"lost"`
@@ -102,11 +83,15 @@ func (s *Share) count(lost bool) {
 	}
 }
 
+// isLarge reports whether more is lost than ordinary business takes. It allows one in twenty, about five times what
+// AFRINIC's holders lost in 566 days. In a small registry a few changes are more than that, so it also allows ten, but not most.
+func (s Share) isLarge() bool { return s.Lost > max(s.Of/20, min(10, s.Of/2), 1) }
+
 // Check refuses an unusually large loss.
 func (l Losses) Check() error {
 	var large []string
 	note := func(s Share, what string) {
-		if importer.IsUnusual(s.Lost, s.Of) {
+		if s.isLarge() {
 			large = append(large, fmt.Sprintf("%d of %d %s", s.Lost, s.Of, what))
 		}
 	}

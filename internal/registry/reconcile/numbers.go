@@ -32,20 +32,25 @@ func moveNumbers(t *trial, h *holders, rows []holding, past Past) (disputed, mov
 			if day := past.DayMoved(held); day != "" && !h.abroad[held.Holder] && !mayBePassing(held) && !t.hasRow(held.Range) {
 				undated[held.Range] = day
 			}
-			m.release(holding{held.Range, held.Holder}, spans.Overlapping(rows, held.Range))
+			m.release(holding{Range: held.Range, holder: held.Holder}, spans.Overlapping(rows, held.Range))
 		}
 	}
 	for _, row := range rows {
 		if to, exists := h.matched[row.holder]; exists {
 			m.gather(row.Range, to)
-		} else {
-			m.disputed = append(m.disputed, row.Range)
+			continue
+		}
+		m.disputed = append(m.disputed, row.Range)
+		for _, part := range t.heldIn(row.Range) {
+			if h.independent[part.holder] {
+				m.alarm("the dump gives %s to %q, but %s holds it, which signs for itself", part.Range, h.labels[row.holder], h.name(part.holder))
+			}
 		}
 	}
 	moved = unionOf(m.moved)
 	for numbers, day := range undated {
 		if len(spans.Overlapping(moved, numbers)) > 0 {
-			t.plan.Losses.noteDate(day, t.now)
+			t.plan.age.noteUndoneRow(day)
 		}
 	}
 	return unionOf(m.disputed), moved
@@ -91,7 +96,7 @@ func (m *mover) release(held holding, rows []holding) {
 		if independent {
 			m.alarm("%s is held by %s, which signs for itself, and the dump lacks it", r, m.holders.name(held.holder))
 		} else if to, ok := m.holders.elsewhere(); ok {
-			m.transfer(r, held.holder, to)
+			m.transfer(r, held.holder, to, r)
 		} else {
 			m.disputed = append(m.disputed, r)
 		}
@@ -114,20 +119,21 @@ func (m *mover) gather(row number.Range, to entry.HolderID) {
 		return
 	}
 	for _, r := range fresh {
-		m.do(&entry.AddNumbers{Range: r})
+		m.do(&entry.AddNumbers{Range: r}, row)
 	}
 	if len(fresh) > 0 {
 		parts = m.heldIn(row)
 	}
 	for _, part := range parts {
 		if part.holder != to {
-			m.transfer(part.Range, part.holder, to)
+			m.transfer(part.Range, part.holder, to, row)
 		}
 	}
 }
 
 // transfer first deletes the assignments that lie across an edge of r. Those that the dump has are created again later.
-func (m *mover) transfer(r number.Range, from, to entry.HolderID) {
+// It goes with the other transfers into the same row, whose record needs them all.
+func (m *mover) transfer(r number.Range, from, to entry.HolderID, row number.Range) {
 	var straddling []entry.Name
 	for name := range m.Records(r) {
 		if name.Kind == entry.KindAssignment && !r.Contains(name.Range) {
@@ -141,7 +147,7 @@ func (m *mover) transfer(r number.Range, from, to entry.HolderID) {
 		within, _ := name.Range.Intersect(r)
 		m.erase(name, within)
 	}
-	if _, ok := m.do(&entry.Transfer{From: from, To: to, Range: r, KeepAssignments: true}); !ok {
+	if _, ok := m.do(&entry.Transfer{From: from, To: to, Range: r, KeepAssignments: true}, row); !ok {
 		m.disputed = append(m.disputed, r)
 	}
 }
@@ -153,7 +159,7 @@ func (t *trial) heldIn(r number.Range) (runs []holding) {
 		if n := len(runs) - 1; n >= 0 && runs[n].holder == held.Holder && runs[n].Abuts(part) {
 			runs[n].Last = part.Last
 		} else {
-			runs = append(runs, holding{part, held.Holder})
+			runs = append(runs, holding{Range: part, holder: held.Holder})
 		}
 	}
 	return runs

@@ -9,8 +9,8 @@ package reconcile
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"meridian.example/cadastre/client"
@@ -25,23 +25,18 @@ import (
 
 // A Plan is what a dump calls for.
 type Plan struct {
-	// Steps are to be submitted in order.
+	// Steps are in the order in which they are sent.
 	Steps []Step
-	// Moves is how many of the first steps move numbers, or prepare for that.
-	Moves int
 	// Alarms are the differences that concern a holder which signs for itself. No step touches those.
 	Alarms []string
 	// Refused are the differences that no leader would admit.
 	Refused []string
-	// Waiting counts the changes that are left out only because they belong with one that is refused.
-	Waiting int
+	// Waiting are the changes that are left out only because they belong with one that is refused.
+	Waiting []string
 	Losses  Losses
-	// Groups says that the replicas heed groups. One that does not would take what follows a refused sale.
-	Groups bool
 
-	// preparations is how many of the first steps must be judged before any transfer is sent.
-	preparations         int
-	drafter              *custody.Drafter
+	groups               []group
+	age                  age
 	ofRecords, ofHolders disclosure
 	followsObjects       bool
 }
@@ -50,11 +45,15 @@ type Plan struct {
 type Step struct {
 	*client.Change
 	Signers int
-	ties    []tie
-	// was has the fields of the whole record that a step with ties edits or deletes from. It is nil if there is none.
-	was entry.Fields
-	// unrouted is its rules.RoutingEnded before the plan, since an earlier step that ends the same route may be held.
+	// reach has the numbers on which it works. If it binds, the other steps there go in its group.
+	reach []number.Range
+	binds bool
+	// unrouted is its rules.RoutingEnded, which a hold covers too.
 	unrouted []number.Range
+	// reads is what its admission costs a leader.
+	reads int
+	// refusal says why no leader would admit it, if none would.
+	refusal string
 }
 
 // Signers puts the custodian's key first, and refuses any that is neither it nor the registrar's.
@@ -89,35 +88,49 @@ type Past interface {
 	ImportedRows() []number.Range
 	ImportedFields() []string
 	DayMoved(rules.Holding) string
+	StoredRows() []importer.StoredRow
 }
 
-// Make compares the state of a log of this size with files that were read with its StoredSets and rows. The keys are from Signers, and sign nothing here.
-func Make(s *state.State, size uint64, past Past, files *importer.Result, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
+// Choices are what the operator has decided.
+type Choices struct {
+	Answers *Answers
+	// Gaps accepts LossGaps.
+	Gaps bool
+}
+
+// Make compares the state of a log of this size with files that were read with its StoredSets. The keys are from Signers, and sign nothing here.
+// The error is Questions if it cannot tell who is who.
+func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen Choices, keys []*sig.PrivateKey, now time.Time) (*Plan, error) {
 	d, err := readDump(files)
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{Txn: s.Begin(), before: s, exported: files.StoredRows, index: size, now: now}
-	t.plan = Plan{drafter: custody.NewDrafter(s, size, now), Losses: newLosses(files)}
-	t.plan.ofRecords, t.plan.ofHolders, t.plan.followsObjects = newDisclosure(), newDisclosure(), followsObjects(s, past)
+	t := &trial{Txn: s.Begin(), before: s, exported: past.StoredRows(), drafter: custody.NewDrafter(s, size, now), index: size, now: now}
+	matched, err := identify(s, t.exported, d, chosen.Answers)
+	if err != nil {
+		return nil, err
+	}
+	t.plan = Plan{Losses: newLosses(files), age: newAge(s, files, now), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
 	}
-	holders := matchHolders(t, d)
-	writeBeforeMoves(t, holders, d, past)
-	t.plan.preparations = len(t.plan.Steps)
+	holders := newHolders(t, d, matched)
+	holders.freeHandles(d)
+	holders.enrolNewcomers(d)
 	disputed, moved := moveNumbers(t, holders, d.holdings, past)
-	t.plan.Moves, t.hasMoved = len(t.plan.Steps), true
-	refusedMoves := len(t.refused)
-	holders.freeMovedIDs(d)
+	// A group is sent at its first step, so the steps on no numbers, such as the freeing of a handle, go before all groups.
+	slices.SortStableFunc(t.steps, func(a, b Step) int { return min(len(a.reach), 1) - min(len(b.reach), 1) })
 	holders.stateIDs(d)
 	t.listRows(d, past.ImportedRows())
 	(&recordWriter{t, holders, disputed, moved, d.holdings}).run(s, d)
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
-	t.plan.withhold(t.refused[:refusedMoves], tiedTo(t.refused[:refusedMoves], t.plan.Steps), nil)
-	// A record that the rules refuse is refused in every run, so a transfer that waited for it would never be made.
-	t.plan.withhold(t.refused[refusedMoves:], t.plan.tiedOnceMoved(t.refused[refusedMoves:]), nil)
+	t.recordAge()
+	t.plan.groups = groupsOf(t.steps)
+	t.plan.withhold(group.refusals)
+	if !chosen.Gaps {
+		t.plan.withhold(group.oversize)
+	}
 	return &t.plan, t.lacksKey
 }
 
@@ -127,21 +140,22 @@ type trial struct {
 	before *state.State
 	// exported are the rows that an export had before the plan.
 	exported []importer.StoredRow
-	plan     Plan
-	index    uint64
-	keys     []sig.PublicKey
-	now      time.Time
-	// hasMoved is set once every transfer is planned.
-	hasMoved bool
-	// refused are the ties of the changes that no leader would admit.
-	refused []tie
-	// lacksKey spoils the whole plan, which might otherwise delete a record and not write its successor.
+	// namedSets is kept by shortNames.
+	namedSets map[string]number.Range
+	plan      Plan
+	// steps include those that are refused, since others must wait for them.
+	steps   []Step
+	drafter *custody.Drafter
+	index   uint64
+	keys    []sig.PublicKey
+	now     time.Time
+	// lacksKey spoils the whole plan, since the operator has only left a key out.
 	lacksKey error
 }
 
-// try adds op to the plan if a leader would admit it. The registrar signs only what needs it.
-func (t *trial) try(op entry.Op) (entry.ID, error) {
-	return t.tryChange(t.plan.drafter.Draft(op)[0])
+// try adds op to the plan if a leader would admit it. The registrar signs only what needs it. The step also goes with those on some further numbers.
+func (t *trial) try(op entry.Op, further ...number.Range) (entry.ID, error) {
+	return t.tryChange(t.drafter.Draft(op)[0], further...)
 }
 
 // actOf places a change next in the log.
@@ -151,12 +165,12 @@ func (t *trial) actOf(c *entry.Change, signers int) *rules.Act {
 
 // refusesHandle reports whether a leader would refuse a holder this handle. It adds nothing to the plan.
 func (t *trial) refusesHandle(id entry.HolderID, handle string) bool {
-	change := t.plan.drafter.Draft(rename(id, handle))[0]
+	change := t.drafter.Draft(rename(id, handle))[0]
 	refusal, ok := errors.AsType[*rules.Refusal](rules.Admit(t.Txn, t.actOf(change.Change, len(t.keys)), t.now))
 	return ok && refusal.Code == rules.RefusedHandle
 }
 
-func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
+func (t *trial) tryChange(change *client.Change, further ...number.Range) (id entry.ID, err error) {
 	if err := change.Check(); err != nil {
 		return id, err
 	}
@@ -168,15 +182,10 @@ func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
 		rules.Apply(t.Txn, act)
 		t.index++
 	}
-	op := change.Op
 	for _, signers := range []int{1, len(t.keys)} {
-		act := t.actOf(change.Change, signers)
-		if err = rules.Admit(t.Txn, act, t.now); err == nil {
-			step := Step{Change: change, Signers: signers, ties: t.tiesOf(op), unrouted: rules.RoutingEnded(t.before, op)}
-			if len(step.ties) > 0 {
-				step.was = t.recordBefore(op)
-			}
-			t.plan.Steps = append(t.plan.Steps, step)
+		act, step := t.actOf(change.Change, signers), Step{Change: change, Signers: signers, reach: further}
+		if step.reads, err = rules.AdmitWithin(t.Txn, act, t.now, math.MaxInt); err == nil {
+			t.add(step)
 			rules.Apply(t.Txn, act)
 			t.index++
 			return act.ID, nil
@@ -186,12 +195,13 @@ func (t *trial) tryChange(change *client.Change) (id entry.ID, err error) {
 }
 
 // do is try, but notes a refusal in the plan.
-func (t *trial) do(op entry.Op) (entry.ID, bool) {
-	id, err := t.try(op)
+func (t *trial) do(op entry.Op, further ...number.Range) (entry.ID, bool) {
+	change := t.drafter.Draft(op)[0]
+	id, err := t.tryChange(change, further...)
 	if err == nil {
 		return id, true
 	}
-	t.plan.Refused, t.refused = append(t.plan.Refused, describeRefusal(op, err)), append(t.refused, t.tiesOf(op)...)
+	t.add(Step{Change: change, reach: further, refusal: describeRefusal(op, err)})
 	if r, ok := errors.AsType[*rules.Refusal](err); ok && t.lacksKey == nil && (r.Code == rules.RefusedApproval || r.Code == rules.NoAuthority.String()) {
 		t.lacksKey = fmt.Errorf("nothing was sent; give the registrar's --key too, as many as the pool's threshold asks for: %.200s: %w", op, err)
 	}
@@ -204,42 +214,4 @@ func (t *trial) refuse(format string, args ...any) {
 
 func (t *trial) alarm(format string, args ...any) {
 	t.plan.Alarms = append(t.plan.Alarms, fmt.Sprintf(format, args...))
-}
-
-// A dump is what an import of the later files would hold.
-type dump struct {
-	holders, records []entry.Imported
-	holdings         []holding // in order
-	leftOut          []importer.LeftOut
-	// sets has the sorted members of each AS set, unless those lie in records.
-	sets map[string][]string
-}
-
-type holding struct {
-	number.Range
-	holder entry.HolderID
-}
-
-func readDump(files *importer.Result) (d *dump, err error) {
-	d = &dump{leftOut: files.LeftOut, sets: map[string][]string{}}
-	var items []entry.Imported
-	for chunk := range files.Chunks {
-		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
-			return nil, err
-		}
-		for _, item := range items {
-			switch item.What {
-			case entry.ImportHolder:
-				d.holders = append(d.holders, item)
-			case entry.ImportHolding:
-				d.holdings = append(d.holdings, holding{item.Name.Range, item.Holder})
-			case entry.ImportRecord:
-				d.records = append(d.records, item)
-			case entry.ImportSet:
-				d.sets[item.Set.Name] = append(d.sets[item.Set.Name], strings.Fields(item.Set.Text)...)
-			}
-		}
-	}
-	slices.SortFunc(d.holdings, func(a, b holding) int { return a.Compare(b.Range) })
-	return d, nil
 }

@@ -26,15 +26,11 @@ type recordWriter struct {
 	rows []holding
 }
 
-// run writes routes and assignments before it deletes those that they replace. Rows come after, since a new one may not overlap an old one.
+// run deletes records before it writes those that the rules would refuse beside them, such as a row that overlaps an old one.
 func (w *recordWriter) run(before *state.State, d *dump) {
 	leftOut := w.keepLeftOut(d)
-	if w.Meta().HasSets() {
-		w.writeSets(before, d.sets)
-		w.fitAliases(d)
-	} else {
-		d.records = w.fitSets(d.records)
-	}
+	w.writeSets(before, d.sets)
+	w.fitAliases(d)
 	wanted := make(map[entry.Name]entry.Fields, len(d.records))
 	for _, item := range d.records {
 		wanted[item.Name] = item.Fields
@@ -51,7 +47,6 @@ func (w *recordWriter) run(before *state.State, d *dump) {
 			}
 		}
 	}
-	w.writeSuccessors(d, nil)
 	wasPlanned := func(op entry.Op) bool {
 		_, err := w.try(op)
 		return err == nil
@@ -92,6 +87,7 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[e
 			}
 			continue
 		}
+		w.plan.age.noteStored(rpsl.Class(name.Range.Family), stored)
 		var edits map[string]string
 		if !sameFields(stored, want) {
 			edits = difference(stored.Map(), want.Map())
@@ -102,7 +98,7 @@ func (w *recordWriter) countLoss(name entry.Name, rec rules.Record, wanted map[e
 			w.plan.ofRecords.note(stored, cell.Last, nil)
 		}
 		if _, changes := edits[rpsl.FieldDate]; changes {
-			w.plan.Losses.noteDate(stored.Get(rpsl.FieldDate), w.now)
+			w.plan.age.noteUndoneRow(stored.Get(rpsl.FieldDate))
 		}
 		isCounted := want != nil || stored.Get(rpsl.FieldStatus) == ""
 		lost := map[string]bool{}

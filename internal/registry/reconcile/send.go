@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/sig"
 )
 
@@ -22,143 +20,84 @@ type Submitter interface {
 
 // Sent is what became of a plan's steps.
 type Sent struct {
-	Saved   int
-	Refused []string
-	// Restored counts the records that were deleted or lost a route, and were written again because what was to replace them was refused.
-	Restored int
+	Saved int
+	// Refused and Waiting are as in a Plan, for what it did not foresee.
+	Refused, Waiting []string
 }
 
-// Send goes on past a refusal that the plan did not foresee, as under a hold that has just begun, so that one holder does not stop all others.
+// Send goes on past a group that is refused, as under a hold that has just begun, so that one holder does not stop all others.
 func (p *Plan) Send(ctx context.Context, c Submitter, keys []*sig.PrivateKey) (Sent, error) {
-	s := &sender{to: c, keys: keys, plan: p, steps: p.Steps, outcomes: make([]api.Outcome, len(p.Steps))}
-	err := s.send(ctx, 0, p.preparations)
-	if err == nil && p.Groups {
-		err = s.sendGroups(ctx)
-	}
-	if err == nil {
-		err = s.send(ctx, p.preparations, p.Moves)
-	}
-	if err == nil {
-		err = s.send(ctx, p.Moves, len(p.Steps))
-	}
-	if err == nil {
-		err = s.restore(ctx)
+	s := &sender{to: c, keys: keys}
+	var err error
+	for rest := p.groups; len(rest) > 0 && err == nil; {
+		count := 0
+		for room := new(request); count < len(rest) && room.take(rest[count]) == len(rest[count]); {
+			count++
+		}
+		if count > 0 {
+			err = s.submit(ctx, rest[:count])
+		} else {
+			count, err = 1, s.submitInParts(ctx, rest[0])
+		}
+		rest = rest[count:]
 	}
 	return s.Sent, err
 }
 
 type sender struct {
 	Sent
-	to    Submitter
-	keys  []*sig.PrivateKey
-	plan  *Plan
-	steps []Step
-	// outcomes has "" for a step that is still to be sent.
-	outcomes []api.Outcome
-	refused  []tie
+	to   Submitter
+	keys []*sig.PrivateKey
 }
 
-const batchSteps = 1000
-
-// isDue leaves out the steps that are tied to a refused one. Creations still go, since what they replace may be gone already.
-func (s *sender) isDue(i int, tied []bool) bool {
-	return s.outcomes[i] == "" && (!tied[i] || s.steps[i].creates())
-}
-
-func (s *sender) note(i int, result client.Result) {
-	if result.Err == nil {
-		s.outcomes[i] = api.Saved
-		s.Saved++
-	} else if client.OutcomeOf(result.Err) == api.Refused {
-		s.outcomes[i], s.refused = api.Refused, append(s.refused, s.steps[i].ties...)
-		s.Refused = append(s.Refused, describeRefusal(s.steps[i].Op, result.Err))
-	}
-}
-
-func (s *sender) send(ctx context.Context, first, end int) error {
-	for ; first < end; first += batchSteps {
-		tied := tiedTo(s.refused, s.steps)
-		var batch []Step
-		var indexes []int
-		for i := first; i < min(end, first+batchSteps); i++ {
-			if s.isDue(i, tied) {
-				batch, indexes = append(batch, s.steps[i]), append(indexes, i)
-			}
-		}
-		results, err := s.submit(ctx, batch)
-		for i, result := range results {
-			s.note(indexes[i], result)
-		}
-		if err != nil {
+// submitInParts sends a group that overfills a request. It stops at a part that is refused, since the later ones rest on that.
+func (s *sender) submitInParts(ctx context.Context, g group) error {
+	for saved := s.Saved; len(g) > 0 && s.Saved == saved; {
+		count := new(request).take(g)
+		if err := s.submit(ctx, []group{g[:count]}); err != nil {
 			return err
 		}
+		g, saved = g[count:], saved+count
+	}
+	for _, step := range g {
+		s.Waiting = append(s.Waiting, describe(step.Op))
 	}
 	return nil
 }
 
-// restore writes again what was ended to make way for a change which was then refused, and withdraws the routes that
-// need not wait with the steps that were left out. The registrar signs only what the custodian alone is refused.
-// A refusal of every attempt is no news: a successor is there, or the same hold.
-func (s *sender) restore(ctx context.Context) error {
-	tied := tiedTo(s.refused, s.steps)
-	isStuck := stuckWith(s.refused, s.steps, tied)
-	var undo [][3]entry.Op
-	var withdrawals []Step
-	for i, step := range slices.Backward(s.steps) {
-		if !tied[i] {
-			continue
-		}
-		if s.outcomes[i] == api.Saved {
-			whole, onlyRoutes := step.undo(isStuck)
-			undo = append(undo, [3]entry.Op{whole, whole, onlyRoutes})
-		} else if part, ok := s.plan.withdrawal(step, isStuck); ok {
-			withdrawals = append(withdrawals, part)
-		}
-	}
-	for attempt, signers := range [3]int{1, len(s.keys), 1} {
-		undo = slices.DeleteFunc(undo, func(ops [3]entry.Op) bool { return ops[attempt] == nil })
-		var steps []Step
-		for _, ops := range undo {
-			steps = append(steps, Step{Change: s.plan.drafter.Draft(ops[attempt])[0], Signers: signers})
-		}
-		results, err := s.submit(ctx, steps)
-		for i, result := range results {
-			if result.Err == nil {
-				s.Restored++
-				undo[i] = [3]entry.Op{}
+// submit sends groups that fit one request.
+func (s *sender) submit(ctx context.Context, groups []group) (err error) {
+	var changes []*client.Change
+	isPage := map[*client.Change]bool{}
+	for n, g := range groups {
+		for _, step := range g {
+			if err := sig.UseEach(s.keys[:step.Signers], step.Sign); err != nil {
+				return err
 			}
-		}
-		if err != nil {
-			return err
+			change := *step.Change
+			if len(g) > 1 { // the client would send a set's pages in a request of their own, and so part the group
+				change.Group, change.Pages = uint32(n+1), nil
+				for _, page := range step.Pages {
+					changes = append(changes, &client.Change{Change: page, Group: change.Group})
+					isPage[changes[len(changes)-1]] = true
+				}
+			}
+			changes = append(changes, &change)
 		}
 	}
-	results, err := s.submit(ctx, withdrawals)
-	for _, result := range results {
-		if result.Err == nil {
+	for i, result := range s.to.SubmitPatiently(ctx, changes) {
+		refusal, isRefused := errors.AsType[*client.RefusedError](result.Err)
+		switch {
+		case result.Err != nil && client.OutcomeOf(result.Err) != api.Refused:
+			err = fmt.Errorf("%w: %w", ErrInterrupted, result.Err)
+		case result.Err != nil && (!isRefused || refusal.Reason != api.ReasonGroup):
+			s.Refused = append(s.Refused, describeRefusal(changes[i].Op, result.Err))
+		case isPage[changes[i]]:
+		case isRefused:
+			s.Waiting = append(s.Waiting, describe(changes[i].Op))
+		default:
 			s.Saved++
 		}
 	}
 	return err
 }
-
-func (s *sender) submit(ctx context.Context, steps []Step) (results []client.Result, err error) {
-	if len(steps) == 0 {
-		return nil, nil
-	}
-	changes := make([]*client.Change, len(steps))
-	for i, step := range steps {
-		changes[i] = step.Change
-		if err := sig.UseEach(s.keys[:step.Signers], step.Sign); err != nil {
-			return nil, err
-		}
-	}
-	results = s.to.SubmitPatiently(ctx, changes)
-	for _, result := range results {
-		if result.Err != nil && client.OutcomeOf(result.Err) != api.Refused {
-			err = fmt.Errorf("%w: %w", ErrInterrupted, result.Err)
-		}
-	}
-	return results, err
-}
-
-func describeRefusal(op entry.Op, err error) string { return fmt.Sprintf("%.200s: %v", op, err) }

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -64,12 +65,6 @@ func contradicts(wanted, stored []string, short map[string]string, byMember bool
 }
 
 func (t *trial) writeSet(action rules.SetAction, name string, members []string) {
-	if err := t.trySet(action, name, members); err != nil {
-		t.refuse("the members of %s: %v", name, err)
-	}
-}
-
-func (t *trial) trySet(action rules.SetAction, name string, members []string) error {
 	id, _ := rules.SetIDOf(name)
 	for _, held := range t.heldIn(id.Numbers()) {
 		change, err := t.draftSet(held.holder, action, name, members)
@@ -77,10 +72,9 @@ func (t *trial) trySet(action rules.SetAction, name string, members []string) er
 			_, err = t.tryChange(change)
 		}
 		if err != nil {
-			return err
+			t.steps = append(t.steps, Step{reach: []number.Range{id.Numbers()}, binds: true, refusal: fmt.Sprintf("the members of %s: %v", name, err)})
 		}
 	}
-	return nil
 }
 
 // draftSet leaves a set that is replaced with no members in being, as the dump has it.
@@ -89,7 +83,7 @@ func (t *trial) draftSet(holder entry.HolderID, action rules.SetAction, name str
 	if err != nil {
 		return nil, err
 	}
-	change := t.plan.drafter.Draft(bare)[0]
+	change := t.drafter.Draft(bare)[0]
 	if len(members) > 0 {
 		change.Change, change.Pages, err = rules.DraftSet(change.Context, change.Stamp, holder, action, name, members)
 	}

@@ -1,0 +1,86 @@
+package reconcile
+
+import (
+	"slices"
+	"strings"
+
+	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/base/spans"
+	"meridian.example/cadastre/internal/registry/importer"
+	"meridian.example/cadastre/internal/registry/rpsl"
+	"meridian.example/cadastre/number"
+)
+
+// A dump is what an import of the later files would hold.
+type dump struct {
+	holders, records []entry.Imported
+	holdings         []holding // in order
+	leftOut          []importer.LeftOut
+	// sets has the sorted members of each AS set.
+	sets map[string][]string
+}
+
+type holding struct {
+	number.Range
+	holder entry.HolderID
+	// date is that of a dump's row, if it has one.
+	date string
+}
+
+func readDump(files *importer.Result) (d *dump, err error) {
+	d = &dump{leftOut: files.LeftOut, sets: map[string][]string{}}
+	var items []entry.Imported
+	for chunk := range files.Chunks {
+		if _, items, err = entry.AppendImport(items[:0], chunk); err != nil {
+			return nil, err
+		}
+		d.add(items)
+	}
+	d.dateRows()
+	return d, nil
+}
+
+func (d *dump) add(items []entry.Imported) {
+	for _, item := range items {
+		switch item.What {
+		case entry.ImportHolder:
+			d.holders = append(d.holders, item)
+		case entry.ImportHolding:
+			d.holdings = append(d.holdings, holding{Range: item.Name.Range, holder: item.Holder})
+		case entry.ImportRecord:
+			d.records = append(d.records, item)
+		case entry.ImportSet:
+			d.sets[item.Set.Name] = append(d.sets[item.Set.Name], strings.Fields(item.Set.Text)...)
+		}
+	}
+}
+
+// dateRows sorts the holdings, and gives each the date in its own record.
+func (d *dump) dateRows() {
+	slices.SortFunc(d.holdings, func(a, b holding) int { return a.Compare(b.Range) })
+	for _, item := range d.records {
+		if item.Name.Kind != entry.KindHolding {
+			continue
+		}
+		if date := item.Fields.Map()[rpsl.FieldDate]; date != "" {
+			rows := spans.Overlapping(d.holdings, item.Name.Range)
+			for i := range rows {
+				rows[i].date = date
+			}
+		}
+	}
+}
+
+func (d *dump) parties() (parties []*party) {
+	rows := map[entry.HolderID][]holding{}
+	for _, row := range d.holdings {
+		rows[row.holder] = append(rows[row.holder], row)
+	}
+	for _, item := range d.holders {
+		described := item.Fields.Map()
+		parties = append(parties, &party{
+			identity: item.Holder, id: described[entry.FieldHandle], key: described[rpsl.FieldOrganisation], fields: described, rows: rows[item.Holder],
+		})
+	}
+	return parties
+}
