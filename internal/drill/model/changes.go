@@ -340,7 +340,7 @@ func (s *State) applyToContact(a Act) Fault {
 			return noContact
 		case !c.Live:
 			return none
-		case a.Flag && a.Role != RoleEdit && c.Limit != Range{}:
+		case a.Flag && c.Limit != Range{}:
 			return limitedKey
 		case a.Flag:
 			c.Roles |= a.Role

@@ -153,7 +153,7 @@ func (all claims) makeUp(s *State, a Act, d demand, withShadowed bool) (things [
 		role := HasRole(Seat{d.Holder, k}, d.Role)
 		if s.counts(a.Change, d.Holder, k, d.Role) {
 			have++
-		} else if c, claimed := all.find(a, role); claimed && a.within(c.Limit) && (withShadowed || !c.shadowed) {
+		} else if c, claimed := all.find(a, role); claimed && (withShadowed || !c.shadowed) {
 			have++
 			things = append(things, role)
 		}

@@ -8,14 +8,10 @@ const Ranged = 8
 // addsContact reports whether c is what the sections on rank and irregular changes call an add-contact.
 func (c *Change) addsContact() bool { return c.Op == AddContact || c.Op == PutContact }
 
-// within reports whether a key with this limit, which may be none, can count for c.
-func (c *Change) within(limit Range) bool {
-	return limit == Range{} || c.Op >= CreateRecord && limit.Contains(c.Name.Range)
-}
-
 // counts reports whether k is a contact of the holder that counts for c in one of these roles.
 func (s *State) counts(c *Change, holder Hash, k Key, roles byte) bool {
-	return s.Has(holder, k, roles) && c.within(s.Contacts[Seat{holder, k}].Limit)
+	limit := s.Contacts[Seat{holder, k}].Limit
+	return s.Has(holder, k, roles) && (limit == Range{} || c.Op >= CreateRecord && limit.Contains(c.Name.Range))
 }
 
 // put applies a put-contact whose key is a contact already.
@@ -24,7 +20,7 @@ func (s *State) put(a Act) Fault {
 		return f
 	}
 	c, stamp := s.Contacts[a.Seat()], a.rank.judged
-	namesAll := a.Limit != Range{} || c.Limit != Range{}
+	namesAll := a.rank.applies || a.Limit != Range{} || c.Limit != Range{}
 	for _, role := range Roles {
 		if !namesAll && a.Member.Roles&role == 0 {
 			continue
