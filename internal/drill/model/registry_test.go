@@ -91,6 +91,12 @@ func (g *registry) enrol(numbers Range, keys ...Key) Hash {
 	return holder
 }
 
+// snapshot copies the live state, by trying a change that nobody signed.
+func (g *registry) snapshot() *State {
+	s, _ := g.live.Trial(Act{Change: &Change{}})
+	return s
+}
+
 // recovered replays the log with the thief's key ruled stolen.
 func (g *registry) recovered() (*State, Quarantine) {
 	return g.log.Replay(g.next(), slices.Clone(g.epochs), Ruling{Thefts: []Theft{{Key: thief}}}, nil)
