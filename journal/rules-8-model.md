@@ -32,7 +32,7 @@ The first four were found by reading. The histories then confirmed 1 to 3, and f
 | 2 | One order takes a contact's manage role. A later put-contact order names only edit, and is logged first. It supersedes the earlier order, so the contact keeps manage. | A put-contact that is an order names all three roles. |
 | 3 | A claim on the edit role had a range, and a later claim replaces an earlier one. So an unsigned put-contact for one address turned that key's honest edits from dependent into unauthorized. | A claim has no range. It guarded nothing, since any skipped entry can claim the role without one. |
 | 4 | A replacement ends the claims of unauthorized changes. A grant that fails as `no-contact` is now inapplicable, so the new class would have changed other verdicts. | It ends the claims of both classes. |
-| 5 | A thief gives an unlimited editor a range. The holder signs a put-contact for the transfer role, which in the live registry also ends the edit role. The recovery gives the unlimited edit role back. | Validity is unchanged. A holder who means that must sign an add-contact. |
+| 5 | A thief gives an unlimited editor a range. The holder signs a put-contact for the transfer role, which in the live registry also ends the edit role. The recovery gives the unlimited edit role back. | The leader refuses that put-contact as `limited-key`, and validity is unchanged. A holder who means it signs an add-contact. |
 
 The class inapplicable hid no forgery: it changes only a verdict's class byte, and no state.
 Anyone who has a holder's key and the log key can earn that class by naming another's numbers, so a report must not present it as innocent.

@@ -105,7 +105,7 @@ func TestARecoveryGivesAKeyNoPowerThatItsHolderDidNotAndBlamesNoHonestChange(t *
 			case who < 3:
 				g.try(c, thief)
 			case c.Op == PutContact && grants&RoleEdit == 0 && before.Limit != Range{}:
-				// It would end the edit role without naming it, so the holder must sign an add-contact.
+				// The leader refuses it, since it would end the edit role without naming it.
 			default:
 				if index := g.try(c, manager); index != 0 {
 					now := g.live.Contacts[seat]
