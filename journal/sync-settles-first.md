@@ -13,18 +13,20 @@
 ## The decision
 
 - A run first sends the noted steps again, and plans only once none can still be saved. Each is then saved, or refused with a proven reason that lasts: its record was written since its drafting, or is gone. Any other refusal, such as a hold, leaves it unknown, and the run exits 3. `--afresh` forgets such steps.
+- A step is sent again only if the present file can put right all that it alters. One that alters nothing of which the file speaks is left to its own command. One that does both stops the run, and a person decides.
 - Runs from one memory go one at a time. So a step is noted just before it is sent, and not at the start of its run. A run that is stopped leaves only the requests that were on their way.
 - The two kinds of row are refused, with the `record` commands that make them. What they were to replace stays. The other rows go on.
 - A row that overlaps a deletion still goes before it. That is three lines, and keeps a customer from having no record.
 
-The product lost about 800 lines net. `pending/` is read as before, and the rules keep their marker.
+The product lost about 700 lines net. `pending/` is read as before, and the rules keep their marker.
 
 ## Options that lost
 
 - **Forgetting a step once the leader refuses it again.** A copy that is still on its way passes once a hold ends. Refusals carry no code on the wire, so the state is read instead.
 - **Waiting for a `final` refusal.** That takes the whole window of a stamp, which on a quiet registry never ends.
+- **Sending every noted step again.** It was built first, and is 100 lines shorter. But a mistaken deletion that had never arrived then lost the fields with no column, and a column that the member had since omitted was published.
 - **Sending again only the steps that the present file agrees with.** The others must still be kept out, which is the mechanism that was to go.
 
 ## What it costs
 
-A mistaken step that never arrived is now saved, and then corrected. A mistaken deletion loses the fields that have no column, as it would have had it arrived, and a mistaken value stays in the log. The run that leaves steps unknown says so, and names `--afresh`. A dry run lists them.
+A mistaken value that never arrived is now saved, and then corrected, so it stays in the log. A late step can still alter what a file only keeps, such as a field with an empty cell, which markers prevented. The run that leaves steps unknown says so, and names `--afresh`.

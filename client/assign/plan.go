@@ -95,11 +95,9 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 		return nil, err
 	}
 	plan := &Plan{head: c.Head(), holder: holder.ID, reshaped: map[entry.Name]bool{}}
-	if plan.abandoned, err = findUnsettled(c, holder.ID, rows, options.Prune); err != nil {
+	noted, err := readNotes(c)
+	if err != nil {
 		return nil, err
-	}
-	if len(plan.abandoned.Changes) > 0 && !options.Afresh {
-		return nil, plan.abandoned
 	}
 	held, err := c.Held(ctx, holder.ID)
 	if err != nil {
@@ -122,6 +120,9 @@ func Compare(ctx context.Context, c *client.Client, holderName string, rows []Ro
 	}
 	if options.EmptyCells != RemoveFields {
 		options.EmptyCells = KeepFields // or a new record's empty cell would remove a value that a recovery brings back
+	}
+	if plan.abandoned = noted.unsettled(holder.ID, found, rows, options); len(plan.abandoned.Changes) > 0 && !options.Afresh {
+		return nil, plan.abandoned
 	}
 
 	plan.prune(found, rows)

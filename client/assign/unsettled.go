@@ -19,6 +19,8 @@ import (
 type UnsettledError struct {
 	// Changes are in the order of their stamps.
 	Changes []*client.Change
+	// Lasting are those of them that would also remove or publish a field which the file leaves alone.
+	Lasting []*client.Change
 
 	batches []*client.Batch
 	// singles are those of the changes that a command sent by itself.
@@ -26,38 +28,128 @@ type UnsettledError struct {
 }
 
 func (u *UnsettledError) Error() string {
+	if len(u.Lasting) > 0 {
+		return fmt.Sprintf("%d earlier change(s) of unknown outcome would alter fields that this file cannot put right, such as: %s", len(u.Lasting), u.Lasting[0].Op)
+	}
 	return fmt.Sprintf("the outcome of %d earlier change(s) is unknown, such as: %s", len(u.Changes), u.Changes[0].Op)
 }
 
-// findUnsettled returns the noted changes to a holder's assignments. Those of single
-// commands count only if the file has a say in their numbers.
-func findUnsettled(c *client.Client, holder entry.HolderID, rows []Row, prune bool) (*UnsettledError, error) {
+// notes are what a client's memory has of changes whose outcome is unknown. They are read
+// before the registry, so that a change which is settled in between shows in one or the other.
+type notes struct {
+	batches []*client.Batch
+	singles []*client.Change
+}
+
+func readNotes(c *client.Client) (notes, error) {
 	batches, batchErr := c.Pending().Batches()
 	singles, singleErr := c.Pending().Changes()
+	return notes{batches, singles}, errors.Join(batchErr, singleErr)
+}
+
+// unsettled returns the noted changes to a holder's assignments, but for those that alter only what the file leaves alone.
+func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, options Options) *UnsettledError {
 	u := new(UnsettledError)
-	for _, batch := range batches {
-		if !slices.Contains(batch.Changes[0].Parties(), holder) {
-			continue
+	if len(n.batches)+len(n.singles) == 0 {
+		return u
+	}
+	file := newSay(found, rows, options)
+	add := func(change *client.Change) bool {
+		op, ok := change.Op.(*entry.RecordOp)
+		if !ok || op.Holder != holder || op.Name.Kind != entry.KindAssignment {
+			return false
 		}
-		u.batches = append(u.batches, batch)
+		stated, leftAlone := file.over(op)
+		if leftAlone && !stated {
+			return false
+		}
+		if u.Changes = append(u.Changes, change); leftAlone {
+			u.Lasting = append(u.Lasting, change)
+		}
+		return true
+	}
+	for _, batch := range n.batches {
+		before := len(u.Changes)
 		for _, change := range batch.Changes {
-			u.Changes = append(u.Changes, &client.Change{Change: change, InDoubt: true})
+			add(&client.Change{Change: change, InDoubt: true})
+		}
+		if len(u.Changes) > before {
+			u.batches = append(u.batches, batch)
 		}
 	}
-	for _, change := range singles {
-		op, ok := change.Op.(*entry.RecordOp)
-		if ok && op.Holder == holder && op.Name.Kind == entry.KindAssignment &&
-			(prune || slices.ContainsFunc(rows, func(row Row) bool { return row.Range.Overlaps(op.Addresses) })) {
-			u.Changes, u.singles = append(u.Changes, change), append(u.singles, change)
+	for _, change := range n.singles {
+		if add(change) {
+			u.singles = append(u.singles, change)
 		}
 	}
 	slices.SortStableFunc(u.Changes, func(a, b *client.Change) int { return a.Stamp.Compare(b.Stamp) })
-	return u, errors.Join(batchErr, singleErr)
+	return u
+}
+
+// A say is what a file states of each record.
+type say struct {
+	// pieces are those that stay, and those that rows would create, which have no fields.
+	pieces map[entry.Name][]statedPiece
+	prunes bool
+}
+
+type statedPiece struct {
+	state.Record
+	isListed, isNew bool
+	want            map[string]string
+}
+
+func newSay(found matching, rows []Row, options Options) say {
+	s := say{map[entry.Name][]statedPiece{}, options.Prune}
+	for _, row := range rows {
+		want := options.selectFields(row)
+		for _, piece := range found.pieces[row.Range] {
+			s.pieces[piece.Name] = append(s.pieces[piece.Name], statedPiece{piece, true, false, want})
+		}
+		if len(found.pieces[row.Range]) == 0 {
+			s.pieces[row.name()] = append(s.pieces[row.name()], statedPiece{state.Record{Range: row.Range}, true, true, want})
+		}
+	}
+	for _, piece := range found.unlisted {
+		s.pieces[piece.Name] = append(s.pieces[piece.Name], statedPiece{Record: piece})
+	}
+	return s
+}
+
+// over reports whether op would alter anything that the file states, and anything that it leaves alone.
+func (s say) over(op *entry.RecordOp) (stated, leftAlone bool) {
+	pieces := s.pieces[op.Name]
+	if len(pieces) == 0 && op.Action == entry.CodeCreateRecord {
+		return s.prunes, !s.prunes
+	}
+	for _, piece := range pieces {
+		if !piece.Range.Overlaps(op.Addresses) {
+			continue
+		}
+		written := op.Fields.Map()
+		if op.Replaces() {
+			for name := range piece.Fields {
+				written[name] += "" // any that it does not give is removed
+			}
+		}
+		if piece.isNew || op.Action == entry.CodeDeleteRecord {
+			stated, leftAlone = stated || piece.isListed, leftAlone || !piece.isListed
+		}
+		for name := range differences(piece.Fields, written) {
+			_, isStated := piece.want[name]
+			stated, leftAlone = stated || isStated, leftAlone || !isStated
+		}
+	}
+	return stated, leftAlone
 }
 
 // Settle sends the changes again as they were signed, and hands keep, which may be nil, the receipts of those that are saved.
 // A mistaken one is then saved too, for the next plan to correct. It returns a *[client.UnknownError] if one can still be saved later.
+// If any is Lasting it sends nothing, and returns u, since only a person knows whether that one is still wanted.
 func (u *UnsettledError) Settle(ctx context.Context, c *client.Client, keep func([]*receipt.Receipt) error) (saved int, _ error) {
+	if len(u.Lasting) > 0 {
+		return 0, u
+	}
 	results := c.SubmitPatiently(ctx, u.Changes)
 	receipts := receiptsOf(results)
 	if keep != nil {
@@ -107,11 +199,7 @@ func piecesOfRefused(ctx context.Context, c *client.Client, results []client.Res
 // canStillApply reports whether a change that the leader has just refused could pass later, as once a hold has ended. It cannot if its
 // record has been written since it was drafted. Nor can an edit or a deletion whose record is gone, since a new one would outrank it.
 func canStillApply(refused *client.Change, pieces map[entry.Name][]state.Record) bool {
-	op, ok := refused.Op.(*entry.RecordOp)
-	if !ok {
-		return true
-	}
-	exists := false
+	op, exists := refused.Op.(*entry.RecordOp), false
 	for _, piece := range pieces[op.Name] {
 		if !piece.Range.Overlaps(op.Addresses) {
 			continue
@@ -124,12 +212,16 @@ func canStillApply(refused *client.Change, pieces map[entry.Name][]state.Record)
 }
 
 func (u *UnsettledError) forgetAllBut(c *client.Client, open map[entry.ID]bool) error {
+	settled := map[entry.ID]bool{}
+	for _, change := range u.Changes {
+		settled[change.ID()] = !open[change.ID()]
+	}
 	var failures []error
-	if settled := slices.DeleteFunc(slices.Clone(u.singles), func(change *client.Change) bool { return open[change.ID()] }); len(settled) > 0 {
-		failures = append(failures, c.Pending().SettleMany(settled, false))
+	if singles := slices.DeleteFunc(slices.Clone(u.singles), func(change *client.Change) bool { return !settled[change.ID()] }); len(singles) > 0 {
+		failures = append(failures, c.Pending().SettleMany(singles, false))
 	}
 	for _, batch := range u.batches {
-		failures = append(failures, batch.Replace(slices.DeleteFunc(batch.Changes, func(change *entry.Change) bool { return !open[change.ID()] })))
+		failures = append(failures, batch.Replace(slices.DeleteFunc(batch.Changes, func(change *entry.Change) bool { return settled[change.ID()] })))
 	}
 	return errors.Join(failures...)
 }

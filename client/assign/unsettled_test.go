@@ -64,7 +64,7 @@ func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
 					for _, i := range random.Perm(len(ranges))[:1+random.IntN(len(ranges))] {
 						fmt.Fprintf(&file, "%s,%s,%s\n", ranges[i], pick("", "A", "B"), pick("", "a", "b"))
 					}
-					options := Options{Prune: true, EmptyCells: EmptyCells(pick("keep", "remove"))}
+					options := Options{Prune: true, EmptyCells: RemoveFields}
 					refused := slices.ContainsFunc(s.plan(file.String(), options).Steps, func(step Step) bool { return step.Refusal != nil })
 					if refused != s.listsARecordWithAGap(file.String()) {
 						t.Fatalf("%q is refused: %t; the registry has %q", file.String(), refused, s.cells())
@@ -76,7 +76,7 @@ func TestNoLateStepChangesWhatAPruningSyncLeft(t *testing.T) {
 			}
 			s.create(whole)
 			if random.IntN(2) == 0 {
-				s.split(whole, pick(lower, "10.1.0.0/26"))
+				s.change(entry.CodeEditRecord, whole, pick(lower, "10.1.0.0/26"), entry.Fields{}.With("descr", "part"))
 			}
 			if random.IntN(3) == 0 {
 				s.lose(whole, upper)
@@ -154,14 +154,45 @@ func TestAStepThatCanNeverBeSavedStopsNoSync(t *testing.T) {
 	}
 }
 
+func TestASyncSendsNoEarlierStepThatItsFileCannotPutRight(t *testing.T) {
+	const emptied = "10.1.0.0/28,A,\n"
+	prune, omit := Options{Prune: true}, Options{Omit: []string{"descr"}}
+	for name, c := range map[string]struct {
+		mistake, rows  string
+		first, options Options
+		stops          bool
+	}{
+		"a deletion that loses a field with no column": {rowB, rowA + rowB, prune, omit, true},
+		"an edit that also publishes such a field":     {"10.1.0.0/28,NEW,private\n", rowA, Options{}, omit, true},
+		"a creation that publishes one":                {"10.1.2.0/28,C,private\n", "10.1.2.0/28,C,private\n", Options{}, omit, true},
+		"an edit of only such a field":                 {emptied, emptied, Options{EmptyCells: RemoveFields}, Options{EmptyCells: KeepFields}, false},
+		"a deletion of an unlisted record":             {rowB, rowB, prune, Options{}, false},
+		"a creation of one":                            {"10.1.2.0/28,C,c\n", rowB, Options{}, Options{}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSyncer(t)
+			s.apply(s.plan(rowA+rowB, Options{}))
+			good := s.cells()
+			s.delay(s.plan(c.mistake, c.first))
+			if _, err := s.compare(c.rows, c.options); (err != nil) != c.stops || !maps.Equal(s.cells(), good) {
+				t.Errorf("the run ends with %v, and the registry has %q", err, s.cells())
+			}
+			if steps := s.plan(c.mistake, c.first).Steps; len(steps) > 0 || len(must(s.c.Pending().Batches())) > 0 {
+				t.Error("the earlier file does not settle its own step")
+			}
+		})
+	}
+}
+
 func TestAFreshSyncSendsNoEarlierMistake(t *testing.T) {
 	t.Parallel()
 	s := newSyncer(t)
 	s.apply(s.plan(rowA+rowB, Options{}))
 	good := s.cells()
 	s.delay(s.plan(rowB, Options{Prune: true}))
-	s.apply(s.plan(rowB, Options{Afresh: true}))
-	if s.apply(s.plan(rowB, Options{})); !maps.Equal(s.cells(), good) {
+	s.apply(s.plan(rowA, Options{Afresh: true}))
+	if s.plan(rowA, Options{}); !maps.Equal(s.cells(), good) {
 		t.Errorf("the registry has %q", s.cells())
 	}
 }
@@ -171,7 +202,7 @@ func TestAStoppedRunLeavesNoUnsentStepForTheNext(t *testing.T) {
 	s := newSyncer(t)
 	s.apply(s.plan(rowA+rowB, Options{}))
 	s.delay(s.plan(rowB+"10.1.2.0/28,NEVER SENT,a\n", Options{Prune: true}))
-	if s.plan(rowB, Options{}); len(s.records()) != 1 {
+	if s.plan(rowB, Options{Prune: true}); len(s.records()) != 1 {
 		t.Errorf("only the deletion was sent, and the registry has %q", s.records())
 	}
 }

@@ -137,7 +137,7 @@ func (s *recordSync) plan(cmd *cobra.Command, c *client.Client, holder string, r
 		for _, change := range earlier.Changes {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Sent earlier, with an unknown outcome:", change.Op)
 		}
-		if !s.dryRun {
+		if !s.dryRun && len(earlier.Lasting) == 0 {
 			if err = s.settle(cmd, c, earlier); err == nil {
 				plan, err = assign.Compare(cmd.Context(), c, holder, rows, s.allowed)
 			}
@@ -162,7 +162,7 @@ func (s *recordSync) settle(cmd *cobra.Command, c *client.Client, earlier *assig
 	return err
 }
 
-const unsettledAdvice = "The next run sends them again first. If they are a mistake, or stay refused, add --afresh to forget them."
+const unsettledAdvice = "To settle them, run the command that sent them again. If they are a mistake, or stay refused, add --afresh to forget them."
 
 // An unsettledError stops a sync before it plans.
 type unsettledError struct{ error }
