@@ -53,7 +53,7 @@ func (s Subject) Known(name string) bool {
 }
 
 // Public reports whether a value may enter the log without further consent: its
-// field is known, and it is not plainly a person's address or name in the wrong place.
+// field is known, and it is not plainly a person's address, phone number or name in the wrong place.
 func (s Subject) Public(name, value string) bool {
 	switch {
 	case value == "":
@@ -64,6 +64,8 @@ func (s Subject) Public(name, value string) bool {
 		return true
 	case strings.HasSuffix(name, "-c") && slices.ContainsFunc(manyWords.cut(value), hasBlank):
 		return false // a contact's handle is one word
+	case hasPhoneNumber(name, value):
+		return false
 	}
 	return !strings.Contains(value, "@") || !emailAddress.MatchString(value)
 }

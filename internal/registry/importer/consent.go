@@ -148,7 +148,7 @@ func (l *loader) checkConsent() {
 		case field.Personal*strayShare < field.Values && isFreeText(field.Name):
 			l.report.Public[i].Personal = 0
 			for _, at := range places {
-				l.loseOf(LossPersonalLines, field.Name, at, Note, "a line of this object's %s has an e-mail address or a name, and is left out without --publish %[1]s", field.Name)
+				l.loseOf(LossPersonalLines, field.Name, at, Note, "a line of this object's %s has an e-mail address, a phone number or a name, and is left out without --publish %[1]s", field.Name)
 			}
 		default:
 			l.report.add(places[0], Conflict, "%[1]s is not known as a public field, or holds personal data, in %[2]d of %[3]d values, and the log is public and permanent; pass --omit %[1]s or --publish %[1]s",
