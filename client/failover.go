@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/client/internal/headfile"
 	"meridian.example/cadastre/internal/base/direct"
 	"meridian.example/cadastre/internal/node/recipient"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/trust"
 )
 
@@ -233,5 +234,6 @@ func hasCode(err error, codes ...string) bool {
 func fatal(err error) bool {
 	_, fork := errors.AsType[*ForkError](err)
 	_, memory := errors.AsType[headfile.Error](err)
-	return fork || memory
+	_, newerRules := errors.AsType[rules.UnknownVersionError](err)
+	return fork || memory || newerRules
 }

@@ -71,6 +71,9 @@ func (h *Head) MovesAside() bool {
 	return h.chain.Epoch(h.Number.Epoch).Config.Rules >= rules.MoveAsideVersion
 }
 
+// Rules is the version of the rules at h.
+func (h *Head) Rules() uint64 { return uint64(h.chain.Epoch(h.Number.Epoch).Config.Rules) }
+
 // Keeping returns the fields of a creation that writes values, of which an empty one removes a field. If h
 // [Head.Merges], the creation keeps the other fields of a record that a recovery brings back.
 func (h *Head) Keeping(values map[string]string) entry.Fields {

@@ -154,6 +154,9 @@ func (k *headKeeper) checkHead(ctx context.Context, e *endpoint, wire api.Head) 
 	if err != nil {
 		return nil, err
 	}
+	if err := chain.Epoch(verified.Number.Epoch).CheckRules(); err != nil {
+		return nil, err
+	}
 	h, err := newHead(chain, verified, wire)
 	if err != nil {
 		return nil, err

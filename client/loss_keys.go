@@ -63,9 +63,7 @@ func (o *outlook) ofContactOp(ctx context.Context, i int) (loss Loss, _ error) {
 		return loss, err
 	}
 	if op, ok := change.Op.(*entry.AddContact); ok {
-		if was := t.Contact(holder.ID, op.Contact.Key); was.Roles&^op.Contact.Roles != 0 || !was.Details.Hash.IsZero() && op.Contact.Details.IsZero() {
-			loss.Overwrite = fmt.Sprintf("%s is a contact already (%s), and would lose roles or details", op.Contact.Key, was.Roles)
-		}
+		loss.Overwrite = overwriteOf(t.Contact(holder.ID, op.Contact.Key), op)
 	}
 	if loss.Lockout = o.lockout(ctx, i, holder, t); loss.Lockout == "" && o.byHolder[holder.ID][0] < i {
 		// The leader may refuse the earlier changes, and save this one.
@@ -76,6 +74,24 @@ func (o *outlook) ofContactOp(ctx context.Context, i int) (loss Loss, _ error) {
 		}
 	}
 	return loss, nil
+}
+
+// overwriteOf says how adding a key that is a contact already would leave it otherwise than its signers may think, or returns "".
+func overwriteOf(was rules.Contact, op *entry.AddContact) string {
+	var harm string
+	switch unnamed := was.Roles &^ op.Contact.Roles; {
+	case !was.Live:
+		return ""
+	case was.Range != op.Range:
+		harm = "would become one with " + op.Contact.Roles.Within(op.Range)
+	case unnamed != 0 && op.IsPut():
+		harm = "has roles that are not given here"
+	case unnamed != 0, !op.IsPut() && !was.Details.Hash.IsZero() && op.Contact.Details.IsZero():
+		harm = "would lose roles or details"
+	default:
+		return ""
+	}
+	return fmt.Sprintf("%s is a contact already (%s), and %s", op.Contact.Key, was.Roles.Within(was.Range), harm)
 }
 
 // lockout applies change i to t, and returns its Loss.Lockout.

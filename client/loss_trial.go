@@ -94,7 +94,7 @@ func recordsAfter(head *Head, pieces []state.Record, within number.Range, change
 func (t *trial) putHolder(h *state.Holder) {
 	t.PutHolder(h.ID, rules.Holder{LastResort: true, Manage: rules.Threshold{Need: uint8(h.ManageThreshold)}})
 	for _, c := range h.Contacts {
-		t.PutContact(h.ID, c.Key, rules.Contact{Live: true, Roles: c.Roles, Details: c.Details})
+		t.PutContact(h.ID, c.Key, h.Contact(c.Key))
 	}
 }
 

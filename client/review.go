@@ -275,7 +275,7 @@ func (r *Review) label(key sig.PublicKey, is string) int {
 // labelContacts returns how many of the holder's signers have the transfer role.
 func (r *Review) labelContacts(holder *state.Holder) (transferors int) {
 	for _, contact := range holder.Contacts {
-		signed := r.label(contact.Key, fmt.Sprintf("contact of %q (%s)", holder.Handle, contact.Roles))
+		signed := r.label(contact.Key, fmt.Sprintf("contact of %q (%s)", holder.Handle, contact.Roles.Within(contact.Range)))
 		if contact.Roles&entry.RoleTransfer != 0 {
 			transferors += signed
 		}

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -80,7 +81,7 @@ func (s *sender) checkSigners(ctx context.Context, head *Head, index uint64, w *
 		past.holders[id], past.demands[id] = holder, demandBefore(index, id, head.chain, steps[id])
 		if byTrustees && holder.LastResort && logged.Op.Code() != entry.CodeEnrol {
 			isOrder = true
-		} else if !isEnough(holder, logged.Op, have) {
+		} else if !holder.Authorizes(logged.Op, have) {
 			return undersigned
 		}
 	}
@@ -101,24 +102,16 @@ func (p pastKeys) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Role
 	return countSigned(p.holders[id], roles, []sig.PublicKey{key}) > 0
 }
 
-func (p pastKeys) Demand(id entry.HolderID) int { return p.demands[id] }
-
-// isEnough reports whether keys may sign op for a holder.
-func isEnough(holder *state.Holder, op entry.Op, keys []sig.PublicKey) bool {
-	listed := func(key sig.PublicKey) (entry.Roles, bool) {
-		for _, contact := range holder.Contacts {
-			if contact.Key == key {
-				return contact.Roles, true
-			}
-		}
-		return 0, false
-	}
-	return rules.Party{Transfer: holder.TransferThreshold, Manage: holder.ManageThreshold, Contact: listed}.Authorizes(op, keys)
+func (p pastKeys) EditRange(id entry.HolderID, key sig.PublicKey) number.Range {
+	return p.holders[id].Contact(key).EditRange()
 }
 
+func (p pastKeys) Demand(id entry.HolderID) int { return p.demands[id] }
+
+// countSigned leaves out the keys that have a range.
 func countSigned(holder *state.Holder, role entry.Roles, keys []sig.PublicKey) (n int) {
 	for _, contact := range holder.Contacts {
-		if contact.Roles&role != 0 && slices.Contains(keys, contact.Key) {
+		if contact.Roles&role != 0 && contact.Range.IsZero() && slices.Contains(keys, contact.Key) {
 			n++
 		}
 	}

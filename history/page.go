@@ -141,6 +141,9 @@ func (l Logged) Check(chain *trust.Chain, epoch uint64, tree checkpoint.Tree, s 
 	if err := tree.Includes(l.Index, l.Entry, l.Proof); err != nil {
 		return Item{}, fmt.Errorf("entry %d: %w", l.Index, err)
 	}
+	if err := signers.EpochAt(chain, l.Index).CheckRules(); err != nil {
+		return Item{}, err
+	}
 	item := describe(chain, l, s)
 	if recovery := LatestRecovery(chain, epoch); recovery != nil && l.Index < recovery.Head.Size {
 		if err := item.judge(l.Quarantine, recovery.QuarantineRoot); err != nil {

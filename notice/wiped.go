@@ -141,5 +141,8 @@ func keyHiddenBy(op entry.Op) (key sig.PublicKey, hides bool) {
 
 // IsLackedBy reports whether a contact is there without this part, and was written after an entry.
 func (p ContactPart) IsLackedBy(c rules.Contact, after uint64) bool {
-	return c.Live && c.Last.Index > after && c.Roles&p.Role == 0 && (p.Role != 0 || c.Details.Hash.IsZero())
+	if p.Role == 0 {
+		return c.Live && c.Last.Index > after && c.Details.Hash.IsZero()
+	}
+	return c.Live && c.Last.Index > after && c.Roles&p.Role == 0 && c.Range.IsZero() // a key with a range takes no grant
 }

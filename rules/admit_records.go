@@ -3,7 +3,6 @@ package rules
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
@@ -80,14 +79,6 @@ func (m admission) record(op *entry.RecordOp, is Record) error {
 	return nil
 }
 
-const wouldOverlap = " would overlap "
-
-// SaysOverlaps reports whether the words of a refusal, which is all that a client gets, are that a record would not nest.
-// The change has then passed the holds, the rules of validity and the limits.
-func SaysOverlaps(reason string, own entry.Name) bool {
-	return strings.Contains(reason, own.String()+wouldOverlap)
-}
-
 // nests refuses a new extent of a record that overlaps another record of its kind,
 // unless both are assignments and one contains the other. An order or the import may leave two that
 // overlap. Either may then be cut down, since often no single cut parts them.
@@ -108,7 +99,7 @@ func (m admission) nests(own entry.Name, extent number.Range, before []number.Ra
 		}
 		for _, run := range describedRuns(name, rec) {
 			if clash(run, extent) && (cutFrom < 0 || !clash(run, before[cutFrom])) {
-				return refuse(RefusedOverlap, "%s%s%s at %s", own, wouldOverlap, name, run)
+				return refuse(RefusedOverlap, "%s would overlap %s at %s", own, name, run)
 			}
 		}
 	}

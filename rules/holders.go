@@ -149,7 +149,8 @@ func (u *update) addContact(op *entry.AddContact) {
 // putOver applies a put-contact to the live contact c. It leaves the floor, so that it supersedes nothing that it keeps.
 func (u *update) putOver(c Contact, op *entry.AddContact) {
 	named := op.NamedRoles()
-	if !c.Range.IsZero() { // or an edit role that nobody granted afresh would lose its limit
+	// Or else an edit role would lose its limit unasked, or an order would keep a role from an earlier order that it outranks.
+	if !c.Range.IsZero() || u.Order {
 		named = entry.AllRoles
 	}
 	highest := c.Floor
@@ -192,7 +193,7 @@ func (u *update) setRole(op *entry.SetRole) {
 	stamp := &c.RoleStamps[bits.TrailingZeros8(uint8(op.Role))]
 	// Revoking from an absent contact succeeds, so that a victim's repair stands.
 	u.Effect = u.notReplaced(op.Holder) && u.over(c.Floor.Max(*stamp)) && u.require(c.Live || !op.Grant, NoContact) &&
-		u.require(c.Range.IsZero() || !op.Grant || op.Role == entry.RoleEdit, LimitedKey)
+		u.require(c.Range.IsZero() || !op.Grant, LimitedKey)
 	if u.Effect && c.Live {
 		c.Roles &^= op.Role
 		if op.Grant {

@@ -17,6 +17,7 @@ func (m *Meta) CountsKeys() bool { return m.since5() }
 type Keyring interface {
 	// HasRole reports whether key is a contact of the holder with any of the roles, and no range.
 	HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool
+	Ranges
 	// Demand is Holder.Demand.
 	Demand(id entry.HolderID) int
 }
@@ -46,11 +47,9 @@ func (k stateKeyring) Demand(id entry.HolderID) int {
 // countSigners counts a's signers that are a holder's contacts with any of the roles. A key
 // that a ruling discounts still counts, since the leader could not know of the theft.
 func countSigners(k Keyring, a *Act, id entry.HolderID, roles entry.Roles) (n int) {
-	ranges, mayEdit := k.(Ranges)
-	mayEdit = mayEdit && roles&entry.RoleEdit != 0
 	for _, keys := range [...][]sig.PublicKey{a.Signers, a.Discounted} {
 		for _, key := range keys {
-			if k.HasRole(id, key, roles) || mayEdit && countsInRange(ranges, id, key, a.Op) {
+			if k.HasRole(id, key, roles) || roles&entry.RoleEdit != 0 && countsInRange(k, id, key, a.Op) {
 				n++
 			}
 		}

@@ -46,7 +46,7 @@ var faults = [...]struct{ name, meaning string }{
 	NotHeld:      {"not-held", "the holder does not hold the numbers"},
 	NoRecord:     {"no-record", "the record does not exist there"},
 	Voided:       {"voided", "a ruling of the trustees voids it, or a signature that it needs"},
-	LimitedKey:   {"limited-key", "the contact is limited to a range, and so can have only the edit role"},
+	LimitedKey:   {"limited-key", "the contact is limited to a range, so it takes no grant, and must be added again"},
 }
 
 // Known reports whether f is one of the faults above.

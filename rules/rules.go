@@ -35,6 +35,21 @@ func Knows(version uint64, code entry.Code) bool {
 	return code != entry.CodePutContact || version >= PutVersion
 }
 
+// An UnknownVersionError is a version of the rules that is newer than this program, which would misread or pass over its entries.
+type UnknownVersionError uint64
+
+func (e UnknownVersionError) Error() string {
+	return fmt.Sprintf("the registry uses version %d of the rules, and this program knows up to version %d: upgrade it", uint64(e), Version)
+}
+
+// CheckVersion returns an UnknownVersionError, or nil.
+func CheckVersion(version uint64) error {
+	if version > Version {
+		return UnknownVersionError(version)
+	}
+	return nil
+}
+
 // Outdated says what a registry risks by staying on a version of the rules, or returns "" for the newest.
 func Outdated(version uint64) string {
 	if version >= Version {

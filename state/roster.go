@@ -41,3 +41,22 @@ func VerifyRoster(root [32]byte, id entry.HolderID, proof []byte) (*Roster, erro
 	}
 	return r, nil
 }
+
+// Contact returns the listed contact with this key, without its stamps, or else the zero one.
+func (h *Holder) Contact(key sig.PublicKey) rules.Contact {
+	for _, c := range h.Contacts {
+		if c.Key == key {
+			return rules.Contact{Live: true, Roles: c.Roles, Range: c.Range, Details: c.Details}
+		}
+	}
+	return rules.Contact{}
+}
+
+// Authorizes reports whether keys have the authority that the rules ask of the listed contacts for op.
+func (h *Holder) Authorizes(op entry.Op, keys []sig.PublicKey) bool {
+	listed := func(key sig.PublicKey) (entry.Roles, bool) {
+		c := h.Contact(key)
+		return c.Roles.For(op, c.Range), c.Live
+	}
+	return rules.Party{Transfer: h.TransferThreshold, Manage: h.ManageThreshold, Contact: listed}.Authorizes(op, keys)
+}

@@ -12,6 +12,10 @@ func (e *Epoch) Effect() rules.Epoch {
 	return effect
 }
 
+// CheckRules refuses an epoch whose rules this program does not know. Whoever reads
+// entries or a state must ask. Cosigners read neither, so they need no upgrade for new rules.
+func (e *Epoch) CheckRules() error { return rules.CheckVersion(uint64(e.Config.Rules)) }
+
 // Effects returns the effect of every epoch, oldest first.
 func (c *Chain) Effects() []rules.Epoch {
 	effects := make([]rules.Epoch, len(c.epochs))

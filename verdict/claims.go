@@ -26,10 +26,7 @@ func contact(holder entry.HolderID, key sig.PublicKey) seat { return seat{holder
 // exists stands in for a role, to name the claim that a seat exists.
 const exists entry.Roles = 0
 
-// placeOf is where a seat keeps its claim on a role.
-func placeOf(role entry.Roles) int { return bits.Len8(uint8(role)) }
-
-// claim is the index of a skipped change above a threshold's value and four
+// claim is the index of a skipped change above a threshold's value and three
 // flags, or 0 for none.
 type claim uint64
 
@@ -37,11 +34,9 @@ const (
 	stands claim = 1 << (8 + iota)
 	// isShadowed is set once a skipped change would have overridden the claim.
 	isShadowed
-	// isForged is set if the change was unauthorized, and so cannot have been an order.
+	// isForged is set if the change was unauthorized or inapplicable, and so no order that took effect.
 	isForged
-	// hasRange is set on a claim to the edit role in a range, which Judge.ranges has.
-	hasRange
-	indexShift = 12
+	indexShift = 11
 )
 
 func (c claim) need() int { return int(uint8(c)) }
@@ -56,11 +51,8 @@ func (c claim) link(v *Verdict) bool {
 
 // on returns the claim on a seat that counts in judging a skip.
 func (j *Judge) on(s seat, role entry.Roles, skip *Skip) claim {
-	c := j.seats.Get(s)[placeOf(role)]
+	c := j.seats.Get(s)[bits.Len8(uint8(role))]
 	if s.isContact && skip.version() >= 4 && j.replaced[s.holder].ends(c) {
-		return 0
-	}
-	if c&hasRange != 0 && role.For(skip.Op, j.ranges.Get(s)) == 0 {
 		return 0
 	}
 	return c
@@ -71,8 +63,6 @@ type edit struct {
 	seat
 	overrides, provides uint8
 	need                uint8
-	// limit is the range, if any, of the edit role that it provides.
-	limit number.Range
 }
 
 // editsOf visits what op, whose ID is id, does to each seat.
@@ -83,7 +73,7 @@ func editsOf(op entry.Op, id entry.ID, visit func(edit)) {
 	case *entry.Enrol:
 		visit(edit{seat: seat{holder: id}, provides: existence})
 	case *entry.AddContact:
-		visit(edit{seat: contact(op.Holder, op.Contact.Key), overrides: existence | bitsOf(op.NamedRoles()), provides: existence | bitsOf(op.Contact.Roles), limit: op.Range})
+		visit(edit{seat: contact(op.Holder, op.Contact.Key), overrides: existence | bitsOf(op.NamedRoles()), provides: existence | bitsOf(op.Contact.Roles)})
 	case *entry.RemoveContact:
 		visit(edit{seat: contact(op.Holder, op.Key), overrides: all})
 	case *entry.BindKeys:
@@ -116,7 +106,6 @@ func Seats(op entry.Op, visit func(entry.HolderID, sig.PublicKey)) {
 func (j *Judge) Claim(op entry.Op, v *Verdict) {
 	if j.seats == nil {
 		j.seats = spill.NewMap[seat, [4]claim](j.Scratch)
-		j.ranges = spill.NewMap[seat, number.Range](j.Scratch)
 		j.holdings = spill.NewMap[entry.HolderID, stretches](j.Scratch)
 		j.records = spill.NewMap[entry.Name, stretches](j.Scratch)
 		j.pages = spill.NewMap[claimedPage, claim](j.Scratch)
@@ -128,16 +117,12 @@ func (j *Judge) Claim(op entry.Op, v *Verdict) {
 		for i, c := range claims {
 			if e.provides>>i&1 != 0 {
 				claims[i] = claim(v.Index)<<indexShift | stands | claim(e.need)
-				if v.Class == Unauthorized {
+				if v.Class.IsUnexplained() {
 					claims[i] |= isForged
 				}
 			} else if e.overrides>>i&1 != 0 && c != 0 {
 				claims[i] |= isShadowed
 			}
-		}
-		if !e.limit.IsZero() {
-			claims[placeOf(entry.RoleEdit)] |= hasRange
-			j.ranges.Set(e.seat, e.limit)
 		}
 		j.seats.Set(e.seat, claims)
 	})

@@ -34,7 +34,6 @@ type Judge struct {
 	Scratch string
 
 	seats    *spill.Map[seat, [4]claim]
-	ranges   *spill.Map[seat, number.Range]
 	holdings *spill.Map[entry.HolderID, stretches]
 	records  *spill.Map[entry.Name, stretches]
 	pages    *spill.Map[claimedPage, claim]

@@ -109,11 +109,10 @@ func (h *holdingsBeforeWatch) takeSale(index uint64, change *entry.Change, parts
 // doubtOf judges a sale by the keys and thresholds of its own day. It returns "" for one that they or the trustees signed.
 func (h *holdingsBeforeWatch) doubtOf(sale keyring.Step) filter.Doubt {
 	then, change := h.powersAt(sale.Index), sale.Change
-	seller := rules.Party{Transfer: then.TransferThreshold, Manage: then.ManageThreshold, Contact: then.rolesOf}
 	switch {
 	case change.Context != signers.EpochAt(h.chain, sale.Index).Context || change.Stamp.Seen > sale.Index:
 		return filter.StaleChange
-	case h.isOrder(sale, then), seller.Authorizes(change.Op, sale.Signers) && !h.isIrregular(sale, then):
+	case h.isOrder(sale, then), then.Authorizes(change.Op, sale.Signers) && !h.isIrregular(sale, then):
 		return ""
 	case h.ring.Has(sale.Signers):
 		return filter.TooFewKeys

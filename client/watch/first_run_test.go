@@ -19,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/store/archive/logtest"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/state"
 )
 
@@ -143,7 +144,7 @@ func TestASetsShortNameIsToConfirm(t *testing.T) {
 
 func TestAPositionKeepsItsKeysWhateverTheAssignments(t *testing.T) {
 	contacts, records := filter.Listed(9, 2, 2, true), new(filter.Records)
-	contacts.Believe(key("ALICE"), entry.AllRoles, 2)
+	contacts.Believe(key("ALICE"), entry.AllRoles, number.Range{}, 2)
 	for i := range maxListBytes {
 		records.Given = append(records.Given, block(fmt.Sprintf("10.%d.%d.0/24", i/256, i%256)))
 	}

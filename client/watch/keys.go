@@ -22,7 +22,7 @@ import (
 
 // A position's Keys has one of four forms:
 //
-//   - keysForm, and then a filter's contacts in base64, and after 0.11.0 a dot and its records;
+//   - keysForm, and then a filter's contacts in base64, which end with the place and range of each that has one, and after 0.11.0 a dot and its records;
 //   - from 0.8.0 to 0.10.0, the same after undemandingForm, without the demand at the end;
 //   - from 0.7.0, fingerprints with commas between, and then rosterForm and a roster;
 //   - from 0.6.0, the fingerprints alone.
@@ -44,12 +44,16 @@ func formatKeys(c *filter.Contacts) string {
 	b := c.Floor.Append(binary.AppendUvarint([]byte{flag(c.LastResort), flag(c.Enrolled)}, c.Since))
 	b = appendThreshold(appendThreshold(b, c.Transfer), c.Manage)
 	b = binary.AppendUvarint(b, uint64(len(c.Keys)))
-	for _, key := range slices.SortedFunc(maps.Keys(c.Keys), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+	var ranges []byte
+	for place, key := range slices.SortedFunc(maps.Keys(c.Keys), func(a, b sig.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
 		contact := c.Keys[key]
 		b = append(append(b, key[:]...), flag(contact.Counts), byte(contact.Roles))
 		b = contact.Floor.Append(binary.AppendUvarint(binary.AppendUvarint(b, contact.Added), contact.Dropped))
+		if !contact.Range.IsZero() {
+			ranges = contact.Range.Append(binary.AppendUvarint(ranges, uint64(place)))
+		}
 	}
-	return keysForm + base64.RawURLEncoding.EncodeToString(appendThreshold(b, c.Demand))
+	return keysForm + base64.RawURLEncoding.EncodeToString(append(appendThreshold(b, c.Demand), ranges...))
 }
 
 func appendThreshold(b []byte, t filter.Threshold) []byte {
@@ -94,12 +98,23 @@ func (p Position) contacts(o overflow) (*filter.Contacts, error) {
 		LastResort: r.Byte() == 1, Enrolled: r.Byte() == 1, Since: r.Uint(), Floor: stamp(),
 		Transfer: threshold(), Manage: threshold(), Keys: map[sig.PublicKey]filter.Contact{},
 	}
+	var keys []sig.PublicKey
 	for range r.Count(len(sig.PublicKey{})) {
 		key := sig.PublicKey(r.Hash())
+		keys = append(keys, key)
 		c.Keys[key] = filter.Contact{Counts: r.Byte() == 1, Roles: entry.Roles(r.Byte()), Added: r.Uint(), Dropped: r.Uint(), Floor: stamp()}
 	}
 	if hasDemand {
 		c.Demand = filter.Threshold{Need: int(r.Byte()), Lowered: r.Uint(), Floor: stamp()}
+	}
+	for r.Len() > 0 {
+		place, limit := r.Uint(), r.Range()
+		if place >= uint64(len(keys)) || limit.IsZero() {
+			return nil, errBadKeys
+		}
+		contact := c.Keys[keys[place]]
+		contact.Range = limit
+		c.Keys[keys[place]] = contact
 	}
 	if r.Finish() != nil {
 		return nil, errBadKeys
@@ -167,7 +182,7 @@ func (p Position) roster(o overflow) *filter.Contacts {
 		if err != nil || keyErr != nil {
 			return nil
 		}
-		c.Believe(key, entry.Roles(roles), p.Next-1) // any entry before the position may have added it
+		c.Believe(key, entry.Roles(roles), number.Range{}, p.Next-1) // any entry before the position may have added it
 	}
 	return &c
 }

@@ -3,13 +3,13 @@ package watch
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"meridian.example/cadastre/client/watch/internal/filter"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/internal/registry/signers"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
@@ -39,16 +39,12 @@ type powers struct {
 	demand int
 }
 
-func (p powers) rolesOf(key sig.PublicKey) (roles entry.Roles, live bool) {
-	if i := slices.IndexFunc(p.Contacts, func(c state.Contact) bool { return c.Key == key }); i >= 0 {
-		return p.Contacts[i].Roles, true
-	}
-	return 0, false
+func (p powers) HasRole(_ entry.HolderID, key sig.PublicKey, wanted entry.Roles) bool {
+	return p.Contact(key).UnlimitedRoles()&wanted != 0
 }
 
-func (p powers) HasRole(_ entry.HolderID, key sig.PublicKey, wanted entry.Roles) bool {
-	roles, _ := p.rolesOf(key)
-	return roles&wanted != 0
+func (p powers) EditRange(_ entry.HolderID, key sig.PublicKey) number.Range {
+	return p.Contact(key).EditRange()
 }
 
 func (p powers) Demand(entry.HolderID) int { return p.demand }
@@ -151,8 +147,8 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 	// Keys that were edited or removed since a run was stopped are as the past had them there.
 	wasStopped := l.wasStopped()
 	for _, contact := range then.Contacts {
-		if _, live := now.rolesOf(contact.Key); wasStopped && !live {
-			contacts.Believe(contact.Key, contact.Roles, m.next-1)
+		if wasStopped && !now.Contact(contact.Key).Live {
+			contacts.Believe(contact.Key, contact.Roles, contact.Range, m.next-1)
 		}
 	}
 	holder.Contacts = nil
@@ -161,16 +157,21 @@ func (s *starter) takeContacts(l listing, then, now powers) {
 		if p.hasFingerprints() && !s.options.Relist {
 			contact.Roles, believed = p.vouchedRoles(contact, &l.holder)
 		}
-		roles, added := now.rolesOf(contact.Key)
-		if earlier, live := then.rolesOf(contact.Key); wasStopped && live && !believed {
-			contact.Roles, roles, believed = earlier, earlier, true
+		proven := now.Contact(contact.Key)
+		if earlier := then.Contact(contact.Key); wasStopped && earlier.Live && !believed {
+			contact.Roles, contact.Range, proven.Roles, proven.Range, believed = earlier.Roles, earlier.Range, earlier.Roles, earlier.Range, true
 		}
-		switch contact.Roles &= roles; {
-		case !added:
+		if both, shared := filter.Narrower(contact.Range, proven.Range); shared {
+			contact.Roles, contact.Range = contact.Roles&proven.Roles, both
+		} else {
+			contact.Roles = 0
+		}
+		switch {
+		case !proven.Live:
 			s.options.Trouble(fmt.Errorf("the registry lists %s as a contact of holder %s, but the log does not show that enough of its keys or the trustees added it: "+
 				"it does not count, and you should tell the registry", contact.Key, holder.ID.Short()))
 		case believed:
-			contacts.Believe(contact.Key, contact.Roles, min(contact.Index, m.next-1))
+			contacts.Believe(contact.Key, contact.Roles, contact.Range, min(contact.Index, m.next-1))
 			holder.Contacts = append(holder.Contacts, contact)
 		case contact.Index >= m.next:
 			contacts.Expect(contact.Key)

@@ -20,6 +20,7 @@ import (
 	"meridian.example/cadastre/internal/store/archive/logtest"
 	"meridian.example/cadastre/internal/store/archive/segment"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
@@ -142,7 +143,7 @@ func TestAPositionFitsInAnArgumentAndLosesNothing(t *testing.T) {
 	for i := range 3 * maxShown {
 		start := fmt.Sprintf("2001:1db8:1000:%x:1111:1111:1111:", 0x1000+i)
 		f.Numbers.Add(block(start + "1111-" + start + "1113"))
-		f.Contacts.Believe(sig.PublicKey{byte(i), byte(i >> 8)}, entry.RoleEdit, 5)
+		f.Contacts.Believe(sig.PublicKey{byte(i), byte(i >> 8)}, entry.RoleEdit, number.Range{}, 5)
 	}
 	for i, r := range f.Numbers {
 		f.Sold.Add(filter.Sale{Range: r, Index: uint64(i)})
@@ -210,7 +211,7 @@ func TestAWatchThatLostItsListOfVeryManyRangesSaysWhenItCannotSee(t *testing.T) 
 
 func FuzzAPositionsKeysSurviveTheirText(f *testing.F) {
 	contacts := filter.Listed(7, 2, 3, true)
-	contacts.Believe(key("ALICE"), entry.AllRoles, 5)
+	contacts.Believe(key("ALICE"), entry.AllRoles, number.Range{}, 5)
 	f.Add(formatKeys(&contacts))
 	f.Add("00,k1.2.true/7." + key("ALICE").String())
 	o := overflow{f.TempDir()}

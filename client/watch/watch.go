@@ -236,6 +236,9 @@ func (w *watcher) first() uint64 {
 
 // readTo takes every member to the end of a checkpoint's tree. No read crosses a recovery, whose verdicts can alter what the sieve must keep.
 func (w *watcher) readTo(ctx context.Context, head *trust.Verified) error {
+	if err := w.feed.Chain().Current().CheckRules(); err != nil {
+		return err
+	}
 	line, size := timelineOf(w.feed.Chain()), head.Tree.Size
 	tell := func(e Event) error {
 		if err := ctx.Err(); err != nil {

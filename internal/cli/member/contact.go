@@ -7,6 +7,7 @@ import (
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
+	"meridian.example/cadastre/rules"
 )
 
 func contactGroup() *cobra.Command {
@@ -17,17 +18,31 @@ func contactGroup() *cobra.Command {
 }
 
 func contactAddCommand() *cobra.Command {
-	var roles, details string
+	var roles, details, limit string
 	var replace bool
 	cmd := &cobra.Command{Use: "add HOLDER KEY", Short: "Add a contact", Args: cobra.ExactArgs(2)}
 	cmd.Flags().StringVar(&roles, "roles", "edit", "any of edit,transfer,manage")
 	cmd.Flags().StringVar(&details, "details", "", "`file` of personal data, which stays private")
+	cmd.Flags().StringVar(&limit, "range", "", "let the key edit only the records and routes inside these `numbers`")
 	// --replace is off because a repeated add would silently take roles and details away.
-	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles and details not given here")
+	cmd.Flags().BoolVar(&replace, "replace", false, "if the key is a contact already, it loses any roles, range and details not given here; with --range its details stay")
 	return changeCommand(cmd, func(d *drafting) entry.Op {
 		contact := entry.Contact{Key: d.publicKey(d.args[1]), Roles: d.roles(roles), Details: d.document(details)}
 		d.keeps, d.replaces = !replace, replace
-		return &entry.AddContact{Holder: d.holder(d.args[0]), Contact: contact}
+		op := &entry.AddContact{Holder: d.holder(d.args[0]), Contact: contact}
+		if cmd.Flags().Changed("range") { // even if it is empty, as a script's unset variable is
+			op.Range = d.numbers(limit)
+			if contact.Roles != entry.RoleEdit {
+				d.fail(fmt.Errorf("a key with a range has only the edit role, and --roles gives %s: leave out --roles or --range", contact.Roles))
+			}
+		}
+		if !d.ready() {
+			return nil
+		}
+		// The key may be a contact that a forgery has hidden, whose other roles a recovery should bring back.
+		op.Put = !replace && contact.Roles != 0 && d.head.Rules() >= rules.PutVersion
+		d.fail(rules.CheckKnown(d.head.Rules(), op))
+		return op
 	})
 }
 
@@ -69,6 +84,9 @@ func contactRoleCommand(verb, short string) *cobra.Command {
 		Use: verb + " HOLDER KEY edit|transfer|manage", Short: short, Args: cobra.ExactArgs(3),
 	}, func(d *drafting) entry.Op {
 		holder, contact := d.contact(d.args[0], d.args[1])
+		if verb == "grant" && !contact.Range.IsZero() {
+			d.fail(fmt.Errorf("contact %s is limited to %s, so it takes no grant: say all that it may do with \"contact add --replace\", with or without --range", contact.Key, contact.Range))
+		}
 		return &entry.SetRole{Holder: holder, Key: contact.Key, Role: d.roles(d.args[2]), Grant: verb == "grant"}
 	})
 }

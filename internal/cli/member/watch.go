@@ -186,7 +186,7 @@ func printBelieved(cmd *cobra.Command, holder *state.Holder) {
 		if c.Order {
 			by = ", an order of the trustees"
 		}
-		fmt.Fprintf(w, "  - %s (%s), added or last changed by entry %d%s\n", c.Key, c.Roles, c.Index, by)
+		fmt.Fprintf(w, "  - %s (%s), added or last changed by entry %d%s\n", c.Key, c.Roles.Within(c.Range), c.Index, by)
 	}
 	fmt.Fprintf(w, "  Of %d, a transfer needs %d, and a change of contacts %d.\n", len(holder.Contacts), holder.TransferThreshold, holder.ManageThreshold)
 }

@@ -17,19 +17,19 @@ type partsPast struct {
 	notice.ContactPart
 	// given is the entry that stands and gave the part, and hidden the fallen one that then took it. Either may be 0.
 	given, hidden uint64
-	// wiped says that an addition has since left it out.
+	// wiped says that an addition has since left it out, and may have taken it.
 	wiped bool
 }
 
 // take follows a change that stands.
 func (p *partsPast) take(holder entry.HolderID, index uint64, c *entry.Change) {
+	added, adds := c.Op.(*entry.AddContact)
 	switch writes, gives := p.WrittenBy(c, holder); {
-	case !writes:
 	case gives:
 		*p = partsPast{ContactPart: p.ContactPart, given: index}
-	case p.hidden > 0 && c.Op.Code() == entry.CodeAddContact:
-		p.wiped = true
-	default:
+	case p.hidden > 0 && adds && added.Contact.Key == p.Key:
+		p.wiped = true // a put-contact does that only as an order, which the state will show
+	case writes:
 		*p = partsPast{ContactPart: p.ContactPart}
 	}
 }

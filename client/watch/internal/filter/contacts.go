@@ -1,11 +1,13 @@
 package filter
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -14,7 +16,7 @@ import (
 //
 // The rules cannot be run on a part of the state, so the list errs on one side: whatever any
 // logged change could take away is taken away, and a change adds only if the rules are sure to
-// take it. A key that counts is therefore a true contact, with at least those roles, and a
+// take it. A key that counts is therefore a true contact, with at least those roles and that range, and a
 // threshold is at least the true one. An error can only flag more. There is one exception: the
 // trustees' binding of keys for several holders counts, though it may fail for another's sake.
 type Contacts struct {
@@ -35,6 +37,8 @@ type Contacts struct {
 type Contact struct {
 	Counts bool
 	Roles  entry.Roles
+	// Range, unless zero, is all that it may edit.
+	Range number.Range
 	// Added is the entry that made it count. Dropped is the one entry since that removed
 	// it, and is 0 if the key would not count even without that entry.
 	Added, Dropped uint64
@@ -83,8 +87,16 @@ func (c *Contacts) clone() Contacts {
 }
 
 // Believe makes a key count, on the word of a list in which it was last written by an entry.
-func (c *Contacts) Believe(key sig.PublicKey, roles entry.Roles, written uint64) {
-	c.Keys[key] = Contact{Counts: true, Roles: roles, Added: written, Floor: c.Floor}
+func (c *Contacts) Believe(key sig.PublicKey, roles entry.Roles, limit number.Range, written uint64) {
+	c.Keys[key] = Contact{Counts: true, Roles: roles, Range: limit, Added: written, Floor: c.Floor}
+}
+
+// Narrower returns the limit of a key that may have either of two, of which a zero one is none. It reports false if they share no number.
+func Narrower(a, b number.Range) (number.Range, bool) {
+	if a.IsZero() || b.IsZero() {
+		return cmp.Or(a, b), true
+	}
+	return a.Intersect(b)
 }
 
 // Expect notes a key that a believed list dates from after Since. It counts once an authorized change adds it,
@@ -113,7 +125,10 @@ func (c *Contacts) signing(signers []sig.PublicKey, roles entry.Roles) (n int) {
 
 // authorize reports whether the signers that count have the authority that the rules ask of the holder for op.
 func (c *Contacts) authorize(op entry.Op, signers []sig.PublicKey) bool {
-	counted := func(key sig.PublicKey) (entry.Roles, bool) { return c.Keys[key].Roles, c.Keys[key].Counts }
+	counted := func(key sig.PublicKey) (entry.Roles, bool) {
+		contact := c.Keys[key]
+		return contact.Roles.For(op, contact.Range), contact.Counts
+	}
 	return rules.Party{Transfer: c.Transfer.Need, Manage: c.Manage.Need, Contact: counted}.Authorizes(op, signers)
 }
 
@@ -143,7 +158,8 @@ func (c *Contacts) enrol(op *entry.Enrol, signers []sig.PublicKey, s *step) {
 func (c *Contacts) take(holder entry.HolderID, op entry.Op, s *step) (counted bool) {
 	switch op := op.(type) {
 	case *entry.AddContact:
-		return c.add(op.Contact.Key, op.Contact.Roles, c.floorOf(op.Contact.Key), s)
+		// What a put-contact keeps is not counted, since a recovery may yet undo whatever gave it.
+		return c.add(op.Contact.Key, op.Contact.Roles, op.Range, c.floorOf(op.Contact.Key), s)
 	case *entry.RemoveContact:
 		c.edit(op.Key, s, func(contact *Contact) { contact.drop(s.index) })
 	case *entry.SetRole:
@@ -193,20 +209,28 @@ func (contact *Contact) drop(index uint64) {
 	contact.Counts, contact.Dropped = false, index
 }
 
-func (c *Contacts) add(key sig.PublicKey, roles entry.Roles, floor entry.Stamp, s *step) (counted bool) {
+func (c *Contacts) add(key sig.PublicKey, roles entry.Roles, limit number.Range, floor entry.Stamp, s *step) (counted bool) {
 	if s.applies(floor) && !s.stolen(key) {
-		c.Keys[key] = Contact{Counts: true, Roles: roles, Added: s.index, Floor: s.leaves}
+		c.Keys[key] = Contact{Counts: true, Roles: roles, Range: limit, Added: s.index, Floor: s.leaves}
 		return true
 	}
-	c.edit(key, s, func(contact *Contact) { contact.Roles &= roles }) // it would replace the contact
-	return c.Keys[key].Counts && c.Keys[key].Roles == roles
+	c.edit(key, s, func(contact *Contact) { // it would replace the contact
+		contact.Roles &= roles
+		if both, shared := Narrower(contact.Range, limit); shared {
+			contact.Range = both
+		} else {
+			contact.Roles = 0
+		}
+	})
+	is := c.Keys[key]
+	return is.Counts && is.Roles == roles && is.Range == limit
 }
 
 func (c *Contacts) setRole(op *entry.SetRole, s *step) (counted bool) {
 	c.edit(op.Key, s, func(contact *Contact) {
 		if !op.Grant {
 			contact.Roles &^= op.Role
-		} else if contact.Counts && s.applies(contact.Floor) {
+		} else if contact.Counts && contact.Range.IsZero() && s.applies(contact.Floor) {
 			contact.Roles |= op.Role
 		}
 	})
@@ -233,7 +257,7 @@ func (c *Contacts) bind(holder entry.HolderID, bindings []entry.Binding, s *step
 	}
 	counted = true
 	for key, floor := range floors {
-		counted = c.add(key, entry.AllRoles, floor, s) && counted
+		counted = c.add(key, entry.AllRoles, number.Range{}, floor, s) && counted
 	}
 	return counted
 }
@@ -245,7 +269,7 @@ func (c *Contacts) setUp(setup *entry.Setup, index uint64, floor entry.Stamp, st
 	c.Manage = Threshold{Need: max(int(setup.ManageThreshold), 1), Floor: floor}
 	for _, contact := range setup.Contacts {
 		if !stolen(contact.Key) {
-			c.Believe(contact.Key, contact.Roles, index)
+			c.Believe(contact.Key, contact.Roles, number.Range{}, index)
 		}
 	}
 }

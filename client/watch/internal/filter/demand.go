@@ -4,6 +4,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/keyring"
 	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -47,7 +48,14 @@ type ownKeyring struct {
 
 func (k ownKeyring) HasRole(id entry.HolderID, key sig.PublicKey, roles entry.Roles) bool {
 	contact := k.contacts.Keys[key]
-	return id == k.holder && contact.Counts && contact.Roles&roles != 0
+	return id == k.holder && contact.Counts && contact.Roles&roles != 0 && contact.Range.IsZero()
+}
+
+func (k ownKeyring) EditRange(id entry.HolderID, key sig.PublicKey) (limit number.Range) {
+	if contact := k.contacts.Keys[key]; id == k.holder && contact.Counts && contact.Roles != 0 {
+		return contact.Range
+	}
+	return limit
 }
 
 func (k ownKeyring) Demand(id entry.HolderID) int {

@@ -48,7 +48,7 @@ func listedIn(result *replay.Result, id entry.HolderID) *Filter {
 	f := &Filter{Holder: id, Contacts: Listed(result.Size, holder.Need(entry.RoleTransfer), holder.Need(entry.RoleManage), holder.LastResort)}
 	for key, contact := range txn.Contacts(id) {
 		if contact.Live {
-			f.Contacts.Believe(key, contact.Roles, contact.Last.Index)
+			f.Contacts.Believe(key, contact.Roles, contact.Range, contact.Last.Index)
 		}
 	}
 	for _, family := range number.Families {

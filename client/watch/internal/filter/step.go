@@ -13,7 +13,7 @@ type step struct {
 	index uint64
 	// stamp is its own, and leaves is at least the one that it would leave.
 	stamp, leaves entry.Stamp
-	// current says that it has the context of its epoch, and is not dated ahead of the log.
+	// current says that it has the context of its epoch, an operation that those rules have, and is not dated ahead of the log.
 	current bool
 	// trustees says that a quorum of them signed it, not counting keys that were ruled stolen.
 	trustees bool
@@ -32,7 +32,7 @@ func newStep(epochs []rules.Epoch, index uint64, change *entry.Change, signers [
 	s := &step{
 		index: index, stamp: change.Stamp, leaves: change.Stamp, stolen: ruledStolen(epochs), ranked: epoch.IsRanked(),
 		countsKeys: (&rules.Meta{Version: epoch.Version}).CountsKeys(),
-		current:    change.Context == epoch.Context && change.Stamp.Seen <= index,
+		current:    change.Context == epoch.Context && change.Stamp.Seen <= index && rules.Knows(epoch.Version, change.Op.Code()),
 	}
 	trustees := 0
 	for _, key := range signers {
