@@ -33,6 +33,7 @@ var generators = map[string]func(seed uint64) *history{
 		return h
 	},
 	"tangled set changes": func(seed uint64) *history { return adopted(seed, modeltest.TangledWithSetChanges(seed, false)) },
+	"ranges":              func(seed uint64) *history { return adopted(seed, modeltest.TangledWithRanges(seed)) },
 	"adoption":            setsAroundAnAdoption,
 	"market": func(seed uint64) *history {
 		m := newMarket(seed)
@@ -76,6 +77,9 @@ func TestEveryPathAgreesOnEveryHistoryUnderEveryVersion(t *testing.T) {
 			seeds := max(1, *histories/24)
 			if name == "sets" && version >= rules.MergeVersion { // they are short, and only some displace anything
 				seeds *= 12
+			}
+			if name == "ranges" && version >= rules.PutVersion {
+				seeds *= 8
 			}
 			if name == "set changes" && version >= rules.SetsVersion || name == "adoption" && version == adopting {
 				seeds *= 4

@@ -85,7 +85,7 @@ func (p *plainReplay) step(index uint64) {
 		return
 	}
 	c, err := entry.ParseChange(b)
-	if err == nil {
+	if err == nil && rules.Knows(p.txn.Meta().Version, c.Op.Code()) {
 		p.change(index, c)
 		return
 	}

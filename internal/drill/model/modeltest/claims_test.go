@@ -123,7 +123,7 @@ func TestVersionOneStillLinksToWhatARecoveryUndid(t *testing.T) {
 }
 
 func TestWhatARecoveryUndidExcusesNoLaterChange(t *testing.T) {
-	for version := range uint64(model.Newest) {
+	for version := range uint64(rules.Version) {
 		s := newScene(registrar)
 		s.forge(addition(stale, entry.AllRoles))
 		s.recover(registrar, rules.Ruling{})

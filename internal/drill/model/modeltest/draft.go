@@ -64,6 +64,9 @@ func (g *tangle) op() entry.Op {
 		// Favour the operations on holders, and among them bindings and withdrawals.
 		roll = oneOf(g.dice, roll, roll, roll, roll, 8+g.IntN(31), 8+g.IntN(31), 15+g.IntN(19), 29+g.IntN(10))
 	}
+	if g.rangesFoundedIn > 0 && len(g.holders) > 2 && g.percent(25) {
+		return g.rangeOp(holder, key)
+	}
 	switch {
 	case roll < 2, len(g.holders) < 4 && roll < 30:
 		return &entry.Enrol{Fields: g.fields(0), Setup: g.setup(), LastResort: g.percent(60)}
@@ -164,6 +167,9 @@ func (g *tangle) entitled(c *model.Change) (keys []model.Key) {
 			if d.Need > 0 || g.percent(g.either(4, 45)) {
 				order()
 			}
+		}
+		if g.rangesFoundedIn > 0 {
+			keys = g.withRangedKey(c.Holder, keys)
 		}
 	}
 	return keys

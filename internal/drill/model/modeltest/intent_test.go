@@ -14,7 +14,7 @@ import (
 
 // This test judges the rules themselves, against a ground truth that they cannot see.
 func TestNoForgerySurvivesAndNoHonestChangeIsBlamed(t *testing.T) {
-	for version := uint64(4); version <= model.Newest; version++ {
+	for version := uint64(4); version <= rules.Version; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) { judgeRules(t, version) })
 	}
 }

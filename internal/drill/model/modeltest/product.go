@@ -1,6 +1,7 @@
 package modeltest
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -155,7 +156,7 @@ func stateFacts(s *state.State, atoms model.Atoms) facts {
 		maps.Insert(contacts, s.Contacts(id))
 		for k, c := range contacts {
 			stamps := [...]model.Stamp{model.RoleEdit: model.Stamp(c.RoleStamps[0]), model.RoleTransfer: model.Stamp(c.RoleStamps[1]), model.RoleManage: model.Stamp(c.RoleStamps[2])}
-			f.put(model.Contact{Live: c.Live, Floor: model.Stamp(c.Floor), Roles: byte(c.Roles), RoleStamps: stamps, Details: documentOf(c.Details), DetailsStamp: model.Stamp(c.DetailsStamp), Write: model.Write(c.Last)}, "contact %v", model.Seat{Holder: model.Hash(id), Key: model.Key(k)})
+			f.put(model.Contact{Live: c.Live, Floor: model.Stamp(c.Floor), Roles: byte(c.Roles), RoleStamps: stamps, Details: documentOf(c.Details), DetailsStamp: model.Stamp(c.DetailsStamp), Limit: rangeOf(c.Range), Write: model.Write(c.Last)}, "contact %v", model.Seat{Holder: model.Hash(id), Key: model.Key(k)})
 		}
 	}
 	for m := range s.Marks() {
@@ -271,7 +272,9 @@ func epochsOf(job Job) (epochs []model.Epoch) {
 }
 
 func expect(l *model.Log, job Job) (*model.State, model.Quarantine) {
-	return l.Replay(job.Size, epochsOf(job), rulingOf(job.Pending), quarantineOf(job.Earlier))
+	judged := *l
+	judged.Newest = int(cmp.Or(job.Rules, rules.Version))
+	return judged.Replay(job.Size, epochsOf(job), rulingOf(job.Pending), quarantineOf(job.Earlier))
 }
 
 // misremarked lists the first differences in the kinds of irregular changes, and in late orders, since the latest recovery.

@@ -264,6 +264,9 @@ func TestNoEntryParsesDifferently(t *testing.T) {
 		if seed%5 == 4 {
 			h = TangledWithSetChanges(seed, false)
 		}
+		if seed%5 == 3 {
+			h = TangledWithRanges(seed)
+		}
 		for index := range h.Size {
 			b := h.Entries[index]
 			// Without signatures, most of the damage falls on bytes that a parser reads.

@@ -32,7 +32,7 @@ func newScene(registrar model.Key) *scene {
 
 func (s *scene) recover(registrar model.Key, r rules.Ruling) {
 	s.Epochs = append(s.Epochs, rules.Epoch{
-		Index: s.Size, Version: model.Newest, Context: entry.Hash{1, byte(len(s.Epochs))}, Pool: new(everyRole(registrar)), Ruling: r,
+		Index: s.Size, Version: rules.Version, Context: entry.Hash{1, byte(len(s.Epochs))}, Pool: new(everyRole(registrar)), Ruling: r,
 		Trustees: entry.Trustees{Keys: []sig.PublicKey{sig.PublicKey(trusteeKeys[0])}, Threshold: 1},
 	})
 	s.Size++

@@ -81,6 +81,8 @@ type tangle struct {
 	// In a history with set changes, this is the version of the founding. In any other it is 0.
 	setsFoundedIn uint64
 	lateChunks    [][]byte // of the import, logged long after the others
+	// The same for a history with put-contacts.
+	rangesFoundedIn uint64
 
 	holders  []model.Hash
 	names    []model.Name
@@ -144,6 +146,12 @@ func (g *tangle) either(ordinary, contested int) int {
 
 // version returns a new epoch's version of the rules. It may fall, but not from 7.
 func (g *tangle) version() uint64 {
+	if g.rangesFoundedIn > 0 && len(g.Epochs) == 0 {
+		return g.rangesFoundedIn
+	}
+	if g.rangesFoundedIn > 0 {
+		return oneOf(g.versions, uint64(g.believed.Version), 8, 8, 8)
+	}
 	if g.setsFoundedIn > 0 && len(g.Epochs) == 0 {
 		return g.setsFoundedIn
 	}

@@ -120,7 +120,7 @@ func TestAConvertedListTakesAsManyMembersAsFit(t *testing.T) {
 
 func newestSetScene(numbers int) setScene {
 	s := newSetScene(numbers)
-	s.Epochs[0].Version = model.Newest
+	s.Epochs[0].Version = rules.Version
 	return s
 }
 
