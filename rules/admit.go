@@ -258,6 +258,10 @@ func (m admission) contact(id entry.HolderID, next *keyedContact) error {
 	if replaced := m.d.Ordered(subject(subjectReplaced, id)); !restrains && !m.order && !replaced.Less(m.a.Stamp) {
 		return refuse(RefusedConflict, "entry %d replaced the holder's contacts after this change was drafted: look again and sign afresh", replaced.Seen)
 	}
+	// If a thief gave the range, a recovery would take this for an addition to an unlimited editor's roles.
+	if m.a.Op.Code() == entry.CodePutContact && !m.order && !was.Range.IsZero() && next.Roles&entry.RoleEdit == 0 {
+		return refuse(LimitedKey.String(), "contact %s may edit %s, and this would end that without saying so: use `cadastre contact add --replace`", next.key, was.Range)
+	}
 	if next.Live && !was.Live && !m.order && hasNoRoom(m.d, id, next.key) {
 		return refuse(RefusedLimit, "a holder has at most %d contacts", MaxContacts)
 	}

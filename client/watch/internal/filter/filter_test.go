@@ -64,11 +64,15 @@ func listedIn(result *replay.Result, id entry.HolderID) *Filter {
 // The histories have forgeries by the log key, changes by keys that are later ruled stolen, stamps
 // ahead of the log, and changes that are held back or logged again.
 func TestEveryTheftInTheModelsHistoriesIsFlagged(t *testing.T) {
+	flagsEveryTheft(t, func(seed uint64) *modeltest.History { return modeltest.Tangled(seed, false) })
+}
+
+func flagsEveryTheft(t *testing.T, generate func(seed uint64) *modeltest.History) {
 	testenv.Slow(t)
 	var mu sync.Mutex
 	met := map[string]int{}
 	modeltest.Seeds(t, 40, func(t *testing.T, seed uint64) {
-		h := modeltest.Tangled(seed, false)
+		h := generate(seed)
 		log, indexes := model.Read(h.Entries), slices.Sorted(maps.Keys(h.Entries))
 		holders := map[entry.HolderID]bool{}
 		for _, logged := range h.Entries {
@@ -199,7 +203,9 @@ func (r *run) compare(t *testing.T, truth *Filter) {
 	}
 	c, listed := &r.Contacts, &truth.Contacts
 	for key, contact := range c.Keys {
-		if contact.Counts && listed.signing([]sig.PublicKey{key}, contact.Roles) == 0 {
+		limit := listed.Keys[key].Range
+		isWider := contact.Roles != 0 && !limit.IsZero() && !limit.Contains(contact.Range)
+		if contact.Counts && (isWider || listed.signing([]sig.PublicKey{key}, contact.Roles) == 0) {
 			t.Errorf("since %d, at %d, %s counts %+v for %s, and the rules have %+v", c.Since, listed.Since, r.Holder.Short(), contact, key, listed.Keys[key])
 		}
 	}

@@ -128,11 +128,13 @@ func everyCase() []string {
 		}
 		return values
 	}
-	add("class 1, %v", rules.Malformed, rules.Unsigned, rules.FutureStamp, rules.NoAuthority, rules.StolenKey, rules.Withdrawn, rules.NoContact, rules.NotHeld, rules.NoRecord)
+	add("class 1, %v", rules.Malformed, rules.Unsigned, rules.FutureStamp, rules.NoAuthority, rules.StolenKey, rules.Withdrawn)
+	lacking := int(verdict.Unexplained(rules.NotHeld, rules.Version))
+	add(fmt.Sprint("class ", lacking, ", %v"), rules.NoContact, rules.NotHeld, rules.NoRecord)
 	add("class 2, %v", rules.WrongContext, rules.Expired, rules.Superseded)
 	add("class 3, %v", rules.Voided)
 	add("class 4, %v", rules.NoAuthority, rules.NoContact, rules.NotHeld, rules.NoRecord)
-	add("partly applied, class %d", 1, 2, 4)
+	add("partly applied, class %d", lacking, 2, 4)
 	cases = append(cases, forEachRankedOp("a %v order prevails")...)
 	cases = append(cases, forEachRankedOp("a %v order does not prevail")...)
 	add("%s", "adoption", "a contact replaced", "a contact spared", "an order older than a replacement", "a withdrawal outranked", "details' stamp kept")

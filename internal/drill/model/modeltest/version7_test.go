@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/model"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/rules"
 )
 
 func TestSetChangesDoNotDiffer(t *testing.T) {
