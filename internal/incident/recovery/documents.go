@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
+	"meridian.example/cadastre/internal/incident/delivery"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/workdir"
 	"meridian.example/cadastre/internal/provenlog"
@@ -39,153 +41,160 @@ const (
 	documentsGrace = 2 * time.Second
 )
 
-// leaveDocuments checks what it quickly can, for a run that cannot go on.
-func (r *recovery) leaveDocuments(ctx context.Context, result *audit.Result) error {
-	if !result.Findings.DocumentsPending {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, documentsGrace)
-	defer cancel()
-	if err := result.FinishDocuments(ctx); err != nil {
-		r.Log.Printf("some documents are left to check once writes have resumed")
-	}
-	return r.publish(result.Findings)
+// documentsLeft is the part of the Finish step that checks the documents, and hands on those that the new nodes lack.
+type documentsLeft struct {
+	options *Options
+	dir     directory
+	log     *progress.Log
+	view    *view
+	sender  *delivery.Sender
+	outcome *Outcome
+	opened  *opened
+	nodes   *newNodes
 }
 
-// finishDocuments makes the report of a complete recovery final.
-func (r *recovery) finishDocuments(ctx context.Context) error {
-	if !r.dir.has(documentsOwed) {
+// examined is this run's audit, or nil.
+func (d *documentsLeft) examined() *audit.Result {
+	if d.opened.examined == nil {
 		return nil
 	}
-	r.Earlier = false
-	if r.examined == nil {
-		if err := r.past.takeBackFindings(r.certificate); err != nil {
+	return d.opened.examined.audit
+}
+
+// finish makes the report of a complete recovery final.
+func (d *documentsLeft) finish(ctx context.Context) error {
+	if !d.dir.has(documentsOwed) {
+		return nil
+	}
+	d.outcome.Earlier = false
+	if d.examined() == nil {
+		if err := d.dir.past().takeBackFindings(d.opened.certificate); err != nil {
 			return err
 		}
 	}
-	f, err := r.findingsToFinish()
+	f, err := d.findingsToFinish()
 	if err != nil {
 		return err
 	}
-	if r.examined != nil {
-		r.Findings = f
+	if d.examined() != nil {
+		d.outcome.Findings = f
 	}
 	// Operations wait for these words, whether or not any document is left.
-	r.Log.Printf("replicas can start from %s now", r.dir.path(workdir.SeedDir))
-	r.awaitReport()
-	result, err := r.seekDocuments(ctx, f)
+	d.log.Printf("replicas can start from %s now", d.dir.path(workdir.SeedDir))
+	d.opened.awaitReport()
+	result, err := d.seekDocuments(ctx, f)
 	if err != nil {
 		return err
 	}
 	restored := result.Documents.FetchRestored(ctx, f, maxSeedDocuments, false)
-	if err := errors.Join(ctx.Err(), r.addRestored(ctx, result, restored)); err != nil {
+	if err := errors.Join(ctx.Err(), d.addRestored(ctx, result, restored)); err != nil {
 		return err
 	}
-	if err := r.past.keepFinalFindings(r.certificate); err != nil {
+	if err := d.dir.past().keepFinalFindings(d.opened.certificate); err != nil {
 		return err
 	}
-	if err := r.deliverLate(ctx); err != nil {
+	if err := d.deliverLate(ctx); err != nil {
 		return err
 	}
 	if f.DocumentsUnread > 0 {
 		return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start from %s, but %d documents are in no source that could be read, so keep every old disk. The findings say which sources failed. "+
 			"Run the same command again once those answer, or with a directory that has the documents as a --source. Name a mirror that is gone for good with --skip-mirror. To do without them, delete %s",
-			r.Record.Epoch, r.dir.path(workdir.SeedDir), f.DocumentsUnread, r.dir.path(documentsOwed))}
+			d.opened.record.Epoch, d.dir.path(workdir.SeedDir), f.DocumentsUnread, d.dir.path(documentsOwed))}
 	}
-	r.Log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
-	return durable.Remove(r.dir.path(documentsOwed))
+	d.log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
+	return durable.Remove(d.dir.path(documentsOwed))
 }
 
 // seekDocuments gives the seed each document that is out of the new nodes' reach, and publishes what is known of all.
-func (r *recovery) seekDocuments(ctx context.Context, f *findings.Findings) (*audit.Result, error) {
-	in, err := r.readDocumentReach()
+func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings) (*audit.Result, error) {
+	in, err := d.nodes.readDocumentReach()
 	if err != nil {
 		return nil, err
 	}
-	result, err := r.documentsToFinish(ctx, f, in)
+	result, err := d.documentsToFinish(ctx, f, in)
 	if err != nil || !f.DocumentsPending && f.DocumentsUnread == 0 {
 		return result, err
 	}
-	r.Log.Printf("checking the remaining documents")
+	d.log.Printf("checking the remaining documents")
 	if result.Documents.IsHeavy() {
-		yieldToReplicas(ctx, r.Record.Config.Replicas)
+		yieldToReplicas(ctx, d.opened.record.Config.Replicas)
 	}
-	if err := r.checkDocuments(ctx, result, in); err != nil {
+	if err := d.checkDocuments(ctx, result, in); err != nil {
 		return nil, err
 	}
 	// The audit read only the mirrors that had answered it.
 	isUnasked := func(url string) bool { return !slices.Contains(result.Documents.Sources(), url) }
-	mirrors := r.allMirrors()
+	mirrors := d.nodes.allMirrors()
 	if f.DocumentsUnread+f.DocumentsMissing > 0 {
-		mirrors = append(mirrors, r.earlierMirrors(ctx)...)
+		mirrors = append(mirrors, d.nodes.earlierMirrors(ctx)...)
 	}
 	if f.DocumentsUnread > 0 || f.DocumentsMissing > 0 && slices.ContainsFunc(mirrors, isUnasked) {
-		r.Log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
-		sources := r.documentSources()
+		d.log.Printf("looking again for %d documents that could not be read", f.DocumentsUnread+f.DocumentsMissing)
+		sources := d.documentSources()
 		sources.Locations = append(sources.Locations, mirrors...)
-		if result, err = audit.ReopenDocuments(ctx, r.atNewAddresses(r.Verified.Chain), f, sources, result); err != nil {
+		if result, err = audit.ReopenDocuments(ctx, d.nodes.chain(), f, sources, result); err != nil {
 			return nil, err
 		}
-		if err := r.checkDocuments(ctx, result, in); err != nil {
+		if err := d.checkDocuments(ctx, result, in); err != nil {
 			return nil, err
 		}
 	}
-	return result, r.publish(f)
+	return result, d.view.publish(f)
 }
 
 // checkDocuments is one pass over a result's sources. Handing on comes first, since old replicas are about to be shut down.
-func (r *recovery) checkDocuments(ctx context.Context, result *audit.Result, in reach) error {
+func (d *documentsLeft) checkDocuments(ctx context.Context, result *audit.Result, in reach) error {
 	f := result.Findings
-	left, err := r.handOnDocuments(ctx, result, in)
+	left, err := d.handOnDocuments(ctx, result, in)
 	if err != nil {
 		return err
 	}
 	if err := result.FinishDocuments(ctx); err != nil {
 		return err
 	}
-	result.ExcuseLaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
+	result.ExcuseLaterErasures(ctx, d.nodes.chain())
 	// A source may have shown the check a document that it had just failed to give the seed.
 	f.DocumentsUnread = max(f.DocumentsUnread, left-f.DocumentsMissing-len(f.Documents.ErasedLater))
 	return ctx.Err()
 }
 
-func (r *recovery) hadMirrors() bool {
-	return r.Verified.Chain.Epoch(r.Record.Epoch-1).Config.Mirrors.Quorum > 0
+func (d *documentsLeft) hadMirrors() bool {
+	return d.opened.verified.Chain.Epoch(d.opened.record.Epoch-1).Config.Mirrors.Quorum > 0
 }
 
 // documentsToFinish returns this run's audit, if the new nodes can read all that it has. Otherwise it opens the sources again, with the seed.
-func (r *recovery) documentsToFinish(ctx context.Context, f *findings.Findings, in reach) (*audit.Result, error) {
-	chain, err := r.Chain.Extend(r.Record)
+func (d *documentsLeft) documentsToFinish(ctx context.Context, f *findings.Findings, in reach) (*audit.Result, error) {
+	chain, err := d.view.chain.Extend(d.opened.record)
 	if err != nil {
 		return nil, err
 	}
-	sources := r.documentSources()
-	if r.examined != nil && sources.Key == r.Sources.Key && !slices.ContainsFunc(r.examined.Documents.Sources(), in.lacks) {
-		return r.examined, nil
+	sources := d.documentSources()
+	if d.examined() != nil && sources.Key == d.view.sources.Key && !slices.ContainsFunc(d.examined().Documents.Sources(), in.lacks) {
+		return d.examined(), nil
 	}
-	return audit.ReopenDocuments(ctx, chain, f, sources, r.examined)
+	return audit.ReopenDocuments(ctx, chain, f, sources, d.examined())
 }
 
 // documentSources returns the sources as they can be read once the new epoch is open.
-func (r *recovery) documentSources() provenlog.Sources {
-	sources := r.Sources
+func (d *documentsLeft) documentSources() provenlog.Sources {
+	sources := d.view.sources
 	// Mirrors now serve the new epoch's keys, and no longer those that it dropped, such as the old operators'.
 	// Old replicas refuse the new log key, and with no mirrors only they have the documents.
-	if sources.Key == nil || r.hadMirrors() && !readsDocuments(r.Record, sources.Key.Public()) {
-		sources.Key = r.LogKey
+	if sources.Key == nil || d.hadMirrors() && !readsDocuments(d.opened.record, sources.Key.Public()) {
+		sources.Key = d.options.LogKey
 	}
-	sources.Locations = append(slices.Clip(sources.Locations), r.dir.path(workdir.SeedDir))
-	sources.OwnCopy = r.dir.path(workdir.CopyDir)
+	sources.Locations = append(slices.Clip(sources.Locations), d.dir.path(workdir.SeedDir))
+	sources.OwnCopy = d.dir.path(workdir.CopyDir)
 	return sources
 }
 
-func (r *recovery) findingsToFinish() (*findings.Findings, error) {
-	if r.examined != nil {
-		return r.examined.Findings, nil
+func (d *documentsLeft) findingsToFinish() (*findings.Findings, error) {
+	if d.examined() != nil {
+		return d.examined().Findings, nil
 	}
-	f, err := findings.Read(r.Dir)
+	f, err := findings.Read(string(d.dir))
 	if err != nil {
-		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, r.dir.path(documentsOwed))
+		return nil, fmt.Errorf("%w\nTo do without this recovery's report on documents, delete %s", err, d.dir.path(documentsOwed))
 	}
 	return f, nil
 }

@@ -122,3 +122,23 @@ func (ds drafts) recallDecided(record *trust.Record, f *findings.Findings) {
 		}
 	}
 }
+
+// install writes a record, and the files that lead up to it, where they differ.
+func (ds drafts) install(chain *trust.Chain, record *trust.Record) error {
+	closed := chain.UpTo(record.Epoch - 1)
+	if err := closed.Current().CheckNext(record); err != nil {
+		return err
+	}
+	if err := ds.noteDraft(record, ds.rulingOf(record)); err != nil {
+		return err
+	}
+	for _, f := range []struct {
+		name string
+		data []byte
+	}{{TrustFile, closed.Marshal()}, {FenceFile, record.Fence.Marshal()}, {RecordFile, trust.MarshalDraft(record)}} {
+		if err := ds.dir.writeChanged(f.name, f.data); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -4,156 +4,227 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
+	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/incident/settle"
 	"meridian.example/cadastre/internal/incident/workdir/saved"
+	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/state"
 	"meridian.example/cadastre/trust"
 )
 
-// auditor returns one for a single purpose, with the chain and the sources as they are now.
-func (r *recovery) auditor(purpose audit.Purpose) *audit.Auditor {
-	request := r.known
-	request.Purpose = purpose
-	return &audit.Auditor{Setup: r.Setup, Request: request}
+// An examiner sends the fence, settles the head and audits it.
+type examiner struct {
+	options *Options
+	dir     directory
+	log     *progress.Log
+	view    *view
+	asked   *request
+	held    *standby
+	outcome *Outcome
+	fence   *fenced
+
+	// record, unless nil, fixes the head and the ruling.
+	record *trust.Record
+	// reuse has the work that the audit in hand can go on from.
+	reuse audit.Request
 }
 
-// learn brings Chain up to date. It reports whether enough cosigners replied to show that no newer epoch has opened.
-func (r *recovery) learn(ctx context.Context) (newest bool) {
-	a := r.auditor(audit.ForRecovery)
-	newest = a.Learn(ctx)
-	r.Chain, r.known.Closed = a.Chain, a.Closed
-	if a.Closed && r.dir.sentFence() == r.Chain.Current().Number { // by a run that saved no answer
-		r.known.FencedHere, r.known.Closed = r.Chain.Current().Number, false
-	}
-	return newest
+// examined is an audit and the answers that its head rests on.
+type examined struct {
+	audit   *audit.Result
+	answers []trust.Answer
+	// decided is to be saved with a draft (drafts.go).
+	decided []byte
+	// rivalHeads are to be given up by a draft (checkRivalHeads).
+	rivalHeads []checkpoint.Tree
+	// findingsSaved waits until the findings are dated and on disk, and published until their report is too.
+	findingsSaved, published func() error
 }
 
-// examineFenced returns the audit of the fenced log, and starts to publish its findings. It is held already if this process drafted Record.
-func (r *recovery) examineFenced(ctx context.Context, order *trust.Fence) (*examined, error) {
-	if r.drafted != nil && r.Record != nil && r.draftDigest == r.Record.Digest() {
-		r.Findings = r.drafted.Findings
-		return r.drafted, nil
+// run returns the audit of the fenced log, and starts to publish its findings. It is held already if this process drafted record.
+func (x *examiner) run(ctx context.Context, record *trust.Record) (*examined, error) {
+	x.record, x.reuse = record, audit.Request{}
+	if x.held.drafted != nil && x.record != nil && x.held.draftDigest == x.record.Digest() {
+		x.outcome.Findings = x.held.drafted.audit.Findings
+		return x.held.drafted, nil
 	}
-	if err := r.dropDraft(); err != nil {
+	if err := x.held.dropDraft(); err != nil {
 		return nil, err
 	}
-	if r.known.From = r.live; r.live != nil {
-		r.known.Fingerprints = r.fingerprints
+	if x.reuse.From = x.held.live; x.held.live != nil {
+		x.reuse.Fingerprints = x.held.fingerprints
 	} else {
-		r.known.Progress = saved.Prefetch(replay.LoadInto, r.Dir)
-		r.seed.sender.Hint(ctx, r.Sources.Locations, r.Setup.Pool.NewestState())
+		x.reuse.Progress = saved.Prefetch(replay.LoadInto, string(x.dir))
+		x.held.seed.sender.Hint(ctx, x.view.sources.Locations, x.view.workers().NewestState())
 		// With trustees who sign apart, this run may end before it has a seed.
-		if r.Record != nil && r.approved(r.Record) || r.trusteesAreAtHand() {
-			r.known.Building = func(p *state.Preview) { r.seed.preview(ctx, p) }
+		if x.record != nil && x.view.approved(x.record) || x.options.trusteesAreAtHand() {
+			x.reuse.Building = func(p *state.Preview) { x.held.seed.preview(ctx, p) }
 		}
 	}
-	result, err := r.auditWithUnsaved(ctx, order)
-	if err == nil && r.hasRead && r.live != nil { // what this pass read before its fence is no earlier run's work
-		result.Findings.Resumed = min(result.Findings.Resumed, r.live.Findings.Resumed)
+	result, err := x.auditWithUnsaved(ctx)
+	if err == nil && x.fence.trial.hasRead && x.held.live != nil { // what this pass read before its fence is no earlier run's work
+		result.audit.Findings.Resumed = min(result.audit.Findings.Resumed, x.held.live.Findings.Resumed)
 	}
-	r.known.From, r.live = nil, nil
+	x.reuse.From, x.held.live = nil, nil
 	if err != nil {
 		return nil, err
 	}
-	if err := result.KeepProgressBeforeLoss(r.Dir); err != nil {
+	if err := result.audit.KeepProgressBeforeLoss(string(x.dir)); err != nil {
 		return nil, err
 	}
-	dated := sync.OnceFunc(func() { result.DateCauses(ctx) })
+	dated := sync.OnceFunc(func() { result.audit.DateCauses(ctx) })
 	result.findingsSaved = start(func() error {
 		dated()
-		return result.Findings.Write(r.Dir)
+		return result.audit.Findings.Write(string(x.dir))
 	})
 	result.published = start(func() error {
 		dated()
-		r.writeReport(result.Findings)
+		x.view.writeReport(result.audit.Findings)
 		return result.findingsSaved()
 	})
 	return result, nil
 }
 
+// auditWithUnsaved is audit, with the copies as a last resort. They are no sources
+// otherwise, since they have no documents and would be reported for lacking them.
+func (x *examiner) auditWithUnsaved(ctx context.Context) (*examined, error) {
+	result, err := x.audit(ctx)
+	refusal, _ := errors.AsType[*findings.Refusal](err)
+	lacksHead := errors.Is(err, settle.ErrHeadGone) || refusal != nil && (refusal.Cause == findings.MissingEntries || refusal.Cause == findings.Scattered || refusal.Cause == findings.BadCut)
+	lacksEntries := err == nil && len(result.audit.Findings.Missing) > 0
+	dirs, _ := x.dir.unsaved().list()
+	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {
+		return result, err
+	}
+	x.log.Printf("the sources lack entries: adding %s", strings.Join(dirs, ", "))
+	x.view.sources.Locations = slices.Concat(x.view.sources.Locations, dirs)
+	return x.audit(ctx)
+}
+
 // audit fences the cosigners, settles the head and audits it.
-func (r *recovery) audit(ctx context.Context, order *trust.Fence) (*examined, error) {
-	answers, err := r.fence(ctx, order)
+func (x *examiner) audit(ctx context.Context) (*examined, error) {
+	answers, err := x.fence.send(ctx, x.record)
 	if err != nil {
 		return nil, err
 	}
-	result, err := r.examineHead(ctx, answers)
+	result, err := x.examineHead(ctx, answers)
 	// A slow mirror's answer may show that what seems lost was saved, and that the end of this head was not.
-	if err == nil && r.Record == nil && len(result.Findings.Missing) > 0 && answers.awaitMirrors() {
-		result, err = r.examineHead(ctx, answers)
+	if err == nil && x.record == nil && len(result.Findings.Missing) > 0 && answers.awaitMirrors() {
+		result, err = x.examineHead(ctx, answers)
 	}
 	if err != nil {
 		return nil, err
 	}
-	r.Findings = result.Findings
-	r.Search().CutAroundHoles(result.Standing, result.Findings)
-	if r.Record != nil {
-		r.drafts.recallDecided(r.Record, result.Findings)
+	x.outcome.Findings = result.Findings
+	x.view.search().CutAroundHoles(result.Standing, result.Findings)
+	if x.record != nil {
+		x.view.drafts().recallDecided(x.record, result.Findings)
 	}
 	// Answers may still come, and the findings must go by those that the record has.
 	given := answers.list()
-	draft := &trust.Record{Epoch: r.Chain.Current().Number + 1, Head: result.Tree(), Answers: given}
-	result.Findings.NoteUntold(r.Chain, cmp.Or(r.Record, draft))
-	done := &examined{Result: result, answers: given, decided: marshalDecided(result.Findings)}
-	if r.Record == nil {
-		r.checkRivalHeads(ctx, done)
-		result.Findings.Refusal = cmp.Or(result.Findings.Refusal, r.cannotOpen)
+	draft := &trust.Record{Epoch: x.view.chain.Current().Number + 1, Head: result.Tree(), Answers: given}
+	result.Findings.NoteUntold(x.view.chain, cmp.Or(x.record, draft))
+	done := &examined{audit: result, answers: given, decided: marshalDecided(result.Findings)}
+	if x.record == nil {
+		x.checkRivalHeads(ctx, done)
+		result.Findings.Refusal = cmp.Or(result.Findings.Refusal, x.fence.trial.cannotOpen)
 	}
 	return done, nil
 }
 
 // examineHead audits the record's head, or without a record the one that the answers settle.
-func (r *recovery) examineHead(ctx context.Context, answers *answers) (_ *audit.Result, err error) {
+func (x *examiner) examineHead(ctx context.Context, answers *answers) (_ *audit.Result, err error) {
 	var s *settle.Standing
-	if r.Record != nil {
-		r.known.Draft = ruling.DraftOf(r.Record.Ruling)
-		r.known.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(r.Record))
-		s, err = r.Search().Pin(ctx, answers.hear(false), r.Record)
+	if x.record != nil {
+		s, err = x.view.search().Pin(ctx, answers.hear(false), x.record)
 	} else {
-		s, err = r.Search().Settle(ctx, answers.hear)
+		s, err = x.view.search().Settle(ctx, answers.hear)
 	}
 	if err = errors.Join(err, answers.err); err != nil {
 		return nil, err
 	}
 	if s.Refusal != nil {
-		r.Findings = r.auditor(audit.ForRecovery).Survey(ctx, s).Findings
-		return nil, errors.Join(s.Refusal, r.publish(r.Findings))
+		x.outcome.Findings = x.nextAuditor().Survey(ctx, s).Findings
+		return nil, errors.Join(s.Refusal, x.view.publish(x.outcome.Findings))
 	}
-	a := r.auditor(audit.ForRecovery)
-	r.known.Progress = nil // it is large, and only this audit is to hold it
-	return a.Examine(ctx, s, r.Record)
+	a := x.nextAuditor()
+	x.reuse.Progress = nil // it is large, and only this audit is to hold it
+	return a.Examine(ctx, s, x.record)
 }
 
-func (r *recovery) publish(f *findings.Findings) error {
-	var reported sync.WaitGroup
-	defer reported.Wait()
-	reported.Go(func() { r.writeReport(f) })
-	return f.Write(r.Dir)
+func (x *examiner) nextAuditor() *audit.Auditor {
+	a := x.asked.auditor(audit.ForRecovery)
+	a.From, a.Fingerprints, a.Progress, a.Building = x.reuse.From, x.reuse.Fingerprints, x.reuse.Progress, x.reuse.Building
+	if a.Draft = x.asked.nextRuling(); x.record != nil {
+		a.Draft = ruling.DraftOf(x.record.Ruling)
+		a.Draft.GiveUp.Entries = provenlog.SpansOf(provenlog.Lost(x.record))
+	}
+	return a
 }
 
-func (r *recovery) writeReport(f *findings.Findings) {
-	if err := report.Write(r.Dir, f); err != nil {
-		r.Log.Printf("going on without the report, since writes are stopped: %v", err)
+// Two records for the fenced epoch may have heads on different branches. The opening of the one that
+// is left may have saved the end of its head, and with liars among the witnesses no answers need
+// settle that. So the trustees give that head up in public, and only then do its cosigners follow.
+
+// checkRivalHeads notes the heads that the record must give up for that reason. It puts a
+// refusal in the findings unless the head is a cut.
+func (x *examiner) checkRivalHeads(ctx context.Context, result *examined) {
+	f, fenced := result.audit.Findings, x.view.chain.Current()
+	if fenced.Number == 1 || f.Refusal != nil {
+		return
+	}
+	heads, silent := cosigners.RivalHeads(ctx, x.view.client, x.view.chain, result.answers, result.audit.IsCut)
+	// Cosigners do not leave a longer head, ruling or not.
+	result.rivalHeads = slices.DeleteFunc(heads, func(head checkpoint.Tree) bool {
+		return head.Size > fenced.Record.Head.Size || result.audit.Head.Tree.Contains(head.Size, head.Root)
+	})
+	next, _ := x.asked.chosenKeys(fenced.Record)
+	switch {
+	case len(result.rivalHeads) > 0 && !result.audit.IsCut:
+		f.Refusal = result.audit.RefuseUncut(findings.RivalOpening,
+			fmt.Sprintf("some cosigners took another record for epoch %d, whose head %s is on another branch, and its opening may have saved the end of that head",
+				fenced.Number, settle.CutName(result.rivalHeads[0])),
+			"Members must send again any change that only that branch has.")
+	case !hasQuorumWithout(fenced.Config.Witnesses, silent):
+		f.Refusal = &findings.Refusal{
+			Cause:  findings.NoQuorum,
+			Reason: fmt.Sprintf("too many that answered the fence have cosigned nothing in epoch %d, and do not say now which record they took for it", fenced.Number),
+			WayOn:  "Bring those witnesses online, and run again.",
+		}
+	// Silent mirrors may be all that took the other record, and the opening needs them.
+	case !hasServed(fenced.Record, result) && !hasQuorumWithout(next.Mirrors, silent):
+		f.Refusal = &findings.Refusal{
+			Cause:  findings.NoQuorum,
+			Reason: fmt.Sprintf("epoch %d may never have opened, and too many mirrors do not say which record they took for it", fenced.Number),
+			WayOn:  "Bring those mirrors online, at the addresses that the trust file gives, or replace them with --roster, and run again.",
+		}
 	}
 }
 
-// examined is an audit and the answers that its head rests on.
-type examined struct {
-	*audit.Result
-	answers []trust.Answer
-	// decided is to be saved with a draft (drafts.go).
-	decided []byte
-	// rivalHeads are to be given up by a draft (competing_records.go).
-	rivalHeads []checkpoint.Tree
-	// findingsSaved waits until the findings are dated and on disk, and published until their report is too.
-	findingsSaved, published func() error
+// hasServed reports whether the epoch that a record began got past its opening.
+func hasServed(record *trust.Record, result *examined) bool {
+	opening := record.Head.Size + uint64(len(certificate.Entries(record)))
+	return result.audit.Head.Saved >= opening || result.audit.Tree().Size > opening
+}
+
+func hasQuorumWithout(group trust.Group, silent []trust.Cosigner) bool {
+	heard := 0
+	for _, c := range group.Members {
+		if !slices.ContainsFunc(silent, func(s trust.Cosigner) bool { return s.Key == c.Key }) {
+			heard++
+		}
+	}
+	return heard >= group.Quorum
 }

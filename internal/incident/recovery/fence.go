@@ -3,117 +3,178 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"sync"
+	"time"
 
 	"meridian.example/cadastre/internal/base/durable"
-	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/base/progress"
+	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/node/cosigners"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
-// signedOrder returns the signed fence order, and sets Chain to end at its epoch. Once
-// that is signed the chain is fixed, or a resumed run would learn of its own
-// record and fence the epoch that it is opening.
-func (r *recovery) signedOrder(ctx context.Context) (*trust.Fence, error) {
-	order, err := durable.Load(r.dir.path(FenceFile), trust.ParseFence)
+// fenceStep has the trustees sign the order to stop cosigning, and gets ready to send it.
+type fenceStep struct {
+	options *Options
+	dir     directory
+	log     *progress.Log
+	view    *view
+}
+
+// fenced is a recovery whose fence is signed. Each audit of the head sends it, to hear
+// from the cosigners that have not answered yet, so writes stop with the first call of send.
+type fenced struct {
+	step  *fenceStep
+	order *trust.Fence
+	// earlier and trial are as Prepare left them, but that the trial is over.
+	earlier earlierDraft
+	trial   *trial
+}
+
+func (p *pass) fenceStep() *fenceStep {
+	return &fenceStep{options: p.options, dir: p.view.dir, log: p.view.log, view: p.view}
+}
+
+func (f *fenceStep) run(ctx context.Context, ready *prepared) (*fenced, error) {
+	order, err := f.signedOrder(ready)
 	if err != nil {
 		return nil, err
 	}
-	fenced, err := durable.Load(r.dir.path(TrustFile), trust.Parse)
-	if err != nil {
+	if err := f.dir.past().retireEarlierSeed(); err != nil {
 		return nil, err
 	}
-	if fenced != nil && fenced.ID() != r.Chain.ID() {
-		return nil, fmt.Errorf("%s holds a recovery of another registry: give a new --dir", r.Dir)
+	result := &fenced{step: f, order: order, earlier: ready.earlier, trial: ready.trial}
+	if record := ready.earlier.record; record != nil {
+		result.order = record.Fence // its answers are to that order, whatever became of the file
+		return result, nil
 	}
-	if order != nil && fenced != nil && fenced.Current().CheckFence(order) == nil {
-		// The addresses were written for the trust file's newest epoch.
-		r.Chain, err = fenced.UpTo(r.trusted).WithAddresses(r.Chain.Addresses()).Extend(fenced.Records(r.trusted)...)
-		return r.Signatures.WithReason(fenced.Current(), order, r.Reason, r.Log), err
-	}
-	newest := r.learn(ctx)
-	// A question that was cut short looks like one that found no newer epoch.
-	if err := ctx.Err(); err != nil {
+	if err := ready.trial.getReady(ctx); err != nil {
 		return nil, err
 	}
-	e := r.Chain.Current()
-	// Cosigners would leave that record for this one, and the clients that followed it could not.
-	if e.Number > 1 && cosigners.RivalMayHaveOpened(ctx, r.Client, r.Chain) {
-		return nil, fmt.Errorf("nothing was fenced, since another record than %s has opened epoch %d, unless witnesses that are silent can show otherwise: bring those online, or run again with a trust file that ends before that epoch, and without sources that hold this record", e.Digest, e.Number)
-	}
-	if err := r.tryAll(ctx); err != nil {
-		return nil, err
+	return result, ready.trial.tryAll(ctx)
+}
+
+// signedOrder drafts the order for the view's newest epoch, unless it is signed, and gathers the signatures.
+func (f *fenceStep) signedOrder(ready *prepared) (*trust.Fence, error) {
+	e, order, signatures := f.view.chain.Current(), ready.order, &f.options.Signatures
+	if ready.isSigned {
+		return signatures.WithReason(e, order, f.options.Reason, f.log), nil
 	}
 	// A run that only goes on with a draft keeps the first one's note, or its lack of one.
-	if newest || order == nil || order.Record != e.Digest {
-		if err := r.dir.noteBlind(!newest); err != nil {
+	if !ready.isBlind || order == nil || order.Record != e.Digest {
+		if err := f.dir.noteBlind(ready.isBlind); err != nil {
 			return nil, err
 		}
 	}
-	for _, s := range r.Signatures.Copies {
+	for _, s := range signatures.Copies {
 		if signed, ok := s.(*trust.Fence); ok && signed.Record == e.Digest && (order == nil || len(order.Signatures) == 0) {
 			order = e.Fence(signed.Reason) // the trustees may have drafted it themselves
 		}
 	}
 	if order == nil || order.Record != e.Digest {
-		order = e.Fence(cmp.Or(r.Reason, "recovery"))
+		order = e.Fence(cmp.Or(f.options.Reason, "recovery"))
 	}
-	order = r.Signatures.WithReason(e, order, r.Reason, r.Log)
-	if err := r.dir.write(TrustFile, r.Chain.Marshal()); err != nil {
+	order = signatures.WithReason(e, order, f.options.Reason, f.log)
+	if err := f.dir.write(TrustFile, f.view.chain.Marshal()); err != nil {
 		return nil, err
 	}
-	return order, r.approve(order, FenceFile)
+	return order, approve(f.view, signatures, order, FenceFile)
 }
 
 // approve gathers the trustees' signatures on a statement, and saves it.
-func (r *recovery) approve(s trust.Statement, name string) error {
-	if err := r.Signatures.Gather(s, r.Chain, r.dir.path(name), r.dir.path(TrustFile)); err != nil {
+func approve(v *view, signatures *ceremony.Signatures, s trust.Statement, name string) error {
+	if err := signatures.Gather(s, v.chain, v.dir.path(name), v.dir.path(TrustFile)); err != nil {
 		return err
 	}
-	r.Log.Printf("%s: signed by the trustees", name)
+	v.log.Printf("%s: signed by the trustees", name)
 	return nil
 }
 
-// answers gathers the cosigners' answers to a fence, over any number of runs.
-type answers struct {
-	r       *recovery
-	fencing *cosigners.Fencing
-	err     error // from saving them
-
-	// kept is what the directory has. A record's answers may be fewer, and lack their escrowed notes, which a redraft needs.
-	keeping sync.Mutex
-	kept    cosigners.Answers
+// send gives the order to every witness and mirror. record, unless nil, has been drafted from their answers.
+func (f *fenced) send(ctx context.Context, record *trust.Record) (*answers, error) {
+	return f.step.send(ctx, f.order, record)
 }
 
-type answersForm struct {
-	Version int      `json:"version"`
-	Answers []string `json:"answers"`
-}
-
-func parseAnswers(file []byte) ([]trust.Answer, error) {
-	var form answersForm
-	file, err := workdir.UnwrapLasting(file)
-	if err == nil {
-		err = json.Unmarshal(file, &form)
-	}
+func (f *fenceStep) send(ctx context.Context, order *trust.Fence, record *trust.Record) (*answers, error) {
+	earlier, err := durable.Load(f.dir.path(answersFile), parseAnswers)
 	if err != nil {
-		return nil, fmt.Errorf("%w: put back a copy of it, or move it away and run again with the same cosigners online", err)
+		return nil, err
 	}
-	if form.Version != 1 {
-		return nil, fmt.Errorf("it is of version %d, and this release reads 1", form.Version)
+	kept := cosigners.AnswersTo(f.view.chain.Current(), order, earlier)
+	if record != nil {
+		earlier = record.Answers
 	}
-	list := make([]trust.Answer, len(form.Answers))
-	for i, text := range form.Answers {
-		if list[i], err = trust.ParseAnswer([]byte(text)); err != nil {
+	if len(earlier) == 0 {
+		if err := f.checkFenceCanBeAnswered(ctx); err != nil {
 			return nil, err
 		}
+		// A fence cannot be lifted, so the next run must know of it even if no answer can be saved.
+		if err := f.dir.saveAnswers(nil); err != nil {
+			return nil, err
+		}
+		f.log.Printf("fencing epoch %d: writes stop now", f.view.chain.Current().Number)
+	} else {
+		f.log.Printf("fencing epoch %d again, for any that have not answered", f.view.chain.Current().Number)
 	}
-	return list, nil
+	fencing := cosigners.Fence(ctx, f.view.client, f.view.chain, order, earlier)
+	fencing.Closed = record != nil
+	return &answers{view: f.view, fencing: fencing, kept: kept}, nil
+}
+
+// checkFenceCanBeAnswered refuses to stop writes that could not be resumed. Stock witnesses cosign
+// and cannot answer a fence, so with them a quorum may be up for writes and not for a recovery.
+// If too few are up even for writes, a fence stops nothing, and its answers add up over runs.
+func (f *fenceStep) checkFenceCanBeAnswered(ctx context.Context) error {
+	e := f.view.chain.Current()
+	witnesses, stock := e.Config.Witnesses, 0
+	for _, w := range witnesses.Members {
+		if w.Stock {
+			stock++
+		}
+	}
+	if stock == 0 || f.options.FenceAnyway {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	poll := cosigners.Ask(ctx, witnesses.Members, func(ctx context.Context, w trust.Cosigner) (gate.Status, error) {
+		return cosigners.StatusBeforeFence(ctx, f.view.client, f.view.chain, w)
+	})
+	poll.Wait(func() bool { return cosigners.Quorum(e, poll.Replies) }, 0)
+	// A question that was cut short looks like one that nobody answered.
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	cosigning := stock
+	for _, status := range poll.Replies {
+		if status.Epoch < e.Number || status.Epoch == e.Number && !status.Fenced {
+			cosigning++
+		}
+	}
+	lacking := witnesses.Quorum - len(poll.Replies)
+	if lacking <= 0 || cosigning < witnesses.Quorum {
+		return nil
+	}
+	return &findings.Refusal{
+		Cause: findings.NoQuorum,
+		Reason: fmt.Sprintf("nothing was fenced, since only %d witnesses that can answer a fence replied, and a recovery needs %d: the %d stock ones count for writes alone",
+			len(poll.Replies), witnesses.Quorum, stock),
+		WayOn: fmt.Sprintf("Bring %d more online, with disks that take writes, and run again. To stop an intruder's writes now, add --fence-anyway: all writes then stay stopped until those have answered.", lacking),
+	}
+}
+
+// blindFile has the time of the blind run that drafted the fence. A file's own time is lost in a copy.
+const blindFile = FenceFile + ".blind"
+
+// noteBlind records whether the fence is being drafted blind.
+func (d directory) noteBlind(blind bool) error {
+	if !blind {
+		return durable.Remove(d.path(blindFile))
+	}
+	return d.write(blindFile, []byte(time.Now().UTC().Format(time.RFC3339Nano)))
 }
 
 // FencedEpoch returns the epoch for whose fence an unfinished recovery in dir holds answers, or 0.
@@ -132,84 +193,3 @@ func (d directory) sentFence() uint64 {
 	}
 	return order.Epoch
 }
-
-// fence sends the order to every witness and mirror.
-func (r *recovery) fence(ctx context.Context, order *trust.Fence) (*answers, error) {
-	earlier, err := durable.Load(r.dir.path(answersFile), parseAnswers)
-	if err != nil {
-		return nil, err
-	}
-	kept := cosigners.AnswersTo(r.Chain.Current(), order, earlier)
-	if r.Record != nil {
-		earlier = r.Record.Answers
-	}
-	if len(earlier) == 0 {
-		if err := r.checkFenceCanBeAnswered(ctx); err != nil {
-			return nil, err
-		}
-		// A fence cannot be lifted, so the next run must know of it even if no answer can be saved.
-		if err := r.dir.saveAnswers(nil); err != nil {
-			return nil, err
-		}
-		r.Log.Printf("fencing epoch %d: writes stop now", r.Chain.Current().Number)
-	} else {
-		r.Log.Printf("fencing epoch %d again, for any that have not answered", r.Chain.Current().Number)
-	}
-	fencing := cosigners.Fence(ctx, r.Client, r.Chain, order, earlier)
-	fencing.Closed = r.Record != nil
-	return &answers{r: r, fencing: fencing, kept: kept}, nil
-}
-
-// hear waits for the answers that settle the head, or for all, and saves them.
-func (a *answers) hear(all bool) cosigners.Heard {
-	var heard cosigners.Heard
-	if all {
-		heard = a.fencing.Hear(true)
-	} else {
-		heard = a.fencing.HearHead()
-	}
-	a.err = errors.Join(a.err, a.keep(heard.Answers))
-	a.r.Log.Printf("%d of %d witnesses and mirrors have answered", len(heard.Last), len(a.r.Chain.Current().Config.Cosigners()))
-	if rest := heard.Rest; rest != nil {
-		heard.Rest = sync.OnceValue(func() cosigners.Heard {
-			whole := rest()
-			if len(whole.Last) > len(heard.Last) {
-				_ = a.keep(whole.Answers) // A quorum is saved already, and the next run asks the others again.
-				a.r.Log.Printf("%d more have answered", len(whole.Last)-len(heard.Last))
-			}
-			return whole
-		})
-	}
-	return heard
-}
-
-// awaitMirrors waits for every answer if a mirror's is lacking, and reports whether any came.
-func (a *answers) awaitMirrors() bool {
-	given := a.list()
-	isSilent := func(m trust.Cosigner) bool {
-		return !slices.ContainsFunc(given, func(answer trust.Answer) bool { return answer.Cosigner == m.Name })
-	}
-	return slices.ContainsFunc(a.r.Chain.Current().Config.Mirrors.Members, isSilent) && len(a.hear(true).Last) > len(given)
-}
-
-// keep adds answers to those in the directory.
-func (a *answers) keep(given []trust.Answer) error {
-	a.keeping.Lock()
-	defer a.keeping.Unlock()
-	a.kept.Add(given...)
-	return a.r.dir.saveAnswers(a.kept.Sorted())
-}
-
-func (d directory) saveAnswers(given []trust.Answer) error {
-	form := answersForm{Version: 1}
-	for _, answer := range given {
-		form.Answers = append(form.Answers, string(answer.Marshal()))
-	}
-	file, err := json.Marshal(form)
-	if err != nil {
-		return err
-	}
-	return d.write(answersFile, workdir.Wrap(file))
-}
-
-func (a *answers) list() []trust.Answer { return a.fencing.Answers() }

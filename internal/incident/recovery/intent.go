@@ -49,52 +49,30 @@ func (d directory) writeIntent(next intent) error {
 }
 
 // updateIntent saves what this run is given, before anything can refuse it.
-func (r *recovery) updateIntent() error {
-	last, err := r.dir.readIntent()
-	if err != nil && r.Ruling == nil {
+func (q *request) updateIntent() error {
+	last, err := q.view.dir.readIntent()
+	if err != nil && q.ruling == nil {
 		return fmt.Errorf("%w. It has this recovery's ruling, so %s", err, giveRulingAgain)
 	}
-	r.intent = intent{r.rulingOver(last.Ruling), last.Draft}
-	if err := r.dir.writeIntent(r.intent); err != nil {
+	q.intent = intent{q.rulingOver(last.Ruling), last.Draft}
+	if err := q.view.dir.writeIntent(q.intent); err != nil {
 		return err
 	}
-	if r.Ruling != nil {
-		return audit.NoteTriedRuling(r.Dir, *r.Ruling)
+	if q.ruling != nil {
+		return audit.NoteTriedRuling(string(q.view.dir), *q.ruling)
 	}
-	if r.tried, err = audit.ReadTriedRuling(r.Dir, !r.dir.has(FenceFile)); err != nil {
+	if q.tried, err = audit.ReadTriedRuling(string(q.view.dir), !q.view.dir.has(FenceFile)); err != nil {
 		return fmt.Errorf("%w. It says which ruling was last tried here, so %s", err, giveRulingAgain)
 	}
 	return nil
-}
-
-// checkTried refuses to go on under another ruling than the last that an audit here has tried. A record without
-// it would certify the theft that it names, and only the operator knows whether it was left out on purpose.
-func (r *recovery) checkTried(drafted ruling.Draft) error {
-	if !r.tried.IsLeftOutOf(drafted) {
-		return nil
-	}
-	return fmt.Errorf("a ruling was tried in %s (%s), and this recovery would go on without it, so whatever only that ruling undoes would stand. "+
-		"To recover under it, give its file with --ruling. To recover with no ruling, give --ruling a file that has only {}", r.Dir, r.tried.Time.Format(time.RFC3339))
-}
-
-// retireTriedRuling keeps the ruling of a certified record from holding up the next incident's recovery.
-func (r *recovery) retireTriedRuling() error {
-	if tried, _ := audit.ReadTriedRuling(r.Dir, false); tried.IsLeftOutOf(r.drafts.rulingOf(r.Record)) { // a damaged note is replaced
-		r.Log.Printf("WARNING: the signed record does not have the ruling that was last tried in %s. If that ruling is wanted, recover again with it, and with new keys", r.Dir)
-		return nil
-	}
-	return audit.NoteTriedRuling(r.Dir, ruling.Draft{})
 }
 
 const giveRulingAgain = "give --ruling again, or for none a file that has only {}"
 
 // checkIntended must pass the ruling of any record that is to be drafted, or to get its first signature. It does
 // not put back a ruling that was left out, since only the operator knows whether that was a slip or a withdrawal.
-func (r *recovery) checkIntended(drafted ruling.Draft) error {
-	if err := r.checkTried(drafted); err != nil {
-		return err
-	}
-	intended := r.intent.Ruling
+func (q *request) checkIntended(drafted ruling.Draft) error {
+	intended := q.intent.Ruling
 	isEmpty := changedRuling(ruling.Draft{}, drafted) == ""
 	switch what := changedRuling(intended, drafted); {
 	case what == "":
@@ -104,26 +82,20 @@ func (r *recovery) checkIntended(drafted ruling.Draft) error {
 	case isEmpty && !intended.RulesOnChanges(): // for want of its other items, a run stops by itself
 		return nil
 	}
-	return fmt.Errorf("this recovery was last given another ruling than its record would now have, as %s shows: %s", r.dir.path(intentFile), giveRulingAgain)
+	return fmt.Errorf("this recovery was last given another ruling than its record would now have, as %s shows: %s", q.view.dir.path(intentFile), giveRulingAgain)
 }
 
-// rulingOver returns the ruling that the options ask for, with what they leave out taken from an earlier one.
-func (o *Options) rulingOver(earlier ruling.Draft) ruling.Draft {
-	asked := *cmp.Or(o.Ruling, &earlier)
-	asked.Irregular = cmp.Or(o.Irregular, asked.Irregular, earlier.Irregular)
-	return asked
+// checkTried refuses to go on under another ruling than the last that an audit here has tried. A record without
+// it would certify the theft that it names, and only the operator knows whether it was left out on purpose.
+func (q *request) checkTried(drafted ruling.Draft) error {
+	if !q.tried.IsLeftOutOf(drafted) {
+		return nil
+	}
+	return fmt.Errorf("a ruling was tried in %s (%s), and this recovery would go on without it, so whatever only that ruling undoes would stand. "+
+		"To recover under it, give its file with --ruling. To recover with no ruling, give --ruling a file that has only {}", string(q.view.dir), q.tried.Time.Format(time.RFC3339))
 }
 
-const otherDecision = "decision on irregular changes"
-
-// changedRuling names the part in which a ruling asks for something else than a record was drafted from.
-func changedRuling(asked, drafted ruling.Draft) string {
-	// A record that was drafted without a decision needed none.
-	if asked.Irregular != drafted.Irregular && asked.Irregular != "" && drafted.Irregular != "" {
-		return otherDecision
-	}
-	if asked.Irregular = drafted.Irregular; asked.Digest() != drafted.Digest() {
-		return "ruling"
-	}
-	return ""
+// checkRuling must pass the ruling of a record that was drafted earlier, before that gets its first signature.
+func (q *request) checkRuling(drafted ruling.Draft) error {
+	return cmp.Or(q.checkIntended(drafted), q.checkTried(drafted))
 }

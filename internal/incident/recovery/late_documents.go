@@ -22,40 +22,18 @@ import (
 // documentsUnsent is an empty file that is there from before such documents go into the seed until a replica has them.
 const documentsUnsent = "documents.unsent"
 
-// seedSent is an empty file that is there from before the seed is first delivered. A later run may not name those replicas.
-const seedSent = "seed.sent"
-
-// deliverSeed gives the finished seed to the replicas that wait for it.
-func (r *recovery) deliverSeed(ctx context.Context) error {
-	var unnoted error
-	if len(r.Deliver) > 0 && !r.dir.has(seedSent) {
-		// An earlier run may have left documents to the directories. A failure must not keep writes stopped.
-		if !r.dir.has(documentsOwed) {
-			unnoted = r.dir.write(documentsOwed, nil)
-		}
-		if unnoted == nil {
-			unnoted = r.dir.write(seedSent, nil)
-		}
-	}
-	r.Undelivered = r.seed.sender.Finish(ctx, r.dir.path(workdir.SeedDir), r.Record.StateRoot)
-	return unnoted
-}
-
-// wasDelivered reports whether some replica may have a seed that does not follow this directory's.
-func (r *recovery) wasDelivered() bool { return len(r.Deliver) > 0 || r.dir.has(seedSent) }
-
 // handOnDocuments adds such documents to the seed. If any source is out of reach, it counts those that no source gave.
-func (r *recovery) handOnDocuments(ctx context.Context, result *audit.Result, in reach) (left int, err error) {
+func (d *documentsLeft) handOnDocuments(ctx context.Context, result *audit.Result, in reach) (left int, err error) {
 	if !slices.ContainsFunc(result.Documents.Sources(), in.lacks) {
 		return 0, nil
 	}
-	late, erasures := &lateDocuments{dir: r.dir}, result.LaterErasures(ctx, r.atNewAddresses(r.Verified.Chain))
+	late, erasures := &lateDocuments{dir: d.dir}, result.LaterErasures(ctx, d.nodes.chain())
 	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) error {
 		return late.put(erasures.Without(docs)) // An old replica or a dropped mirror has not heard of those.
 	}})
-	if late.added > 0 && !r.wasDelivered() {
-		r.Log.Printf("WARNING: no mirror gave %d documents, so they are added to %s. If the seed was copied already, copy those into one replica's --seed",
-			late.added, archive.DocumentDir(r.dir.path(workdir.SeedDir)))
+	if late.added > 0 && !d.nodes.wasDelivered() {
+		d.log.Printf("WARNING: no mirror gave %d documents, so they are added to %s. If the seed was copied already, copy those into one replica's --seed",
+			late.added, archive.DocumentDir(d.dir.path(workdir.SeedDir)))
 	}
 	return left, errors.Join(err, late.close())
 }
@@ -94,44 +72,44 @@ func (l *lateDocuments) close() error {
 
 // addRestored adds to the finished seed the documents that some source has lost. A replica
 // whose seed was delivered fetches for itself only those that a node in its reach gives.
-func (r *recovery) addRestored(ctx context.Context, result *audit.Result, docs []document.Document) error {
-	if docs = r.dir.notInSeed(docs); len(docs) == 0 {
+func (d *documentsLeft) addRestored(ctx context.Context, result *audit.Result, docs []document.Document) error {
+	if docs = d.dir.notInSeed(docs); len(docs) == 0 {
 		return nil
 	}
-	if r.wasDelivered() {
-		in, err := r.readDocumentReach()
+	if d.nodes.wasDelivered() {
+		in, err := d.nodes.readDocumentReach()
 		if err == nil && !result.Documents.NodesGive(ctx, docs, in.has) {
-			err = r.dir.write(documentsUnsent, nil)
+			err = d.dir.write(documentsUnsent, nil)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return r.dir.addToSeed(docs)
+	return d.dir.addToSeed(docs)
 }
 
-func (r *recovery) deliverLate(ctx context.Context) error {
-	if !r.dir.has(documentsUnsent) {
+func (d *documentsLeft) deliverLate(ctx context.Context) error {
+	if !d.dir.has(documentsUnsent) {
 		return nil
 	}
-	if r.wasDelivered() {
-		if err := r.sendDocuments(ctx); err != nil {
+	if d.nodes.wasDelivered() {
+		if err := d.sendDocuments(ctx); err != nil {
 			return &Unfinished{fmt.Sprintf("epoch %d is open, but no replica took the documents that were added to the seed: %v. Run this again with --deliver once they serve. Or copy %s into one replica's --seed, and delete %s",
-				r.Record.Epoch, err, archive.DocumentDir(r.dir.path(workdir.SeedDir)), r.dir.path(documentsUnsent))}
+				d.opened.record.Epoch, err, archive.DocumentDir(d.dir.path(workdir.SeedDir)), d.dir.path(documentsUnsent))}
 		}
-		r.Log.Printf("a replica has taken the documents that were added to the seed")
+		d.log.Printf("a replica has taken the documents that were added to the seed")
 	}
-	return durable.Remove(r.dir.path(documentsUnsent))
+	return durable.Remove(d.dir.path(documentsUnsent))
 }
 
 // sendDocuments gives a replica that has just taken its seed the time to start.
-func (r *recovery) sendDocuments(ctx context.Context) error {
-	if len(r.Deliver) == 0 {
+func (d *documentsLeft) sendDocuments(ctx context.Context) error {
+	if len(d.options.Deliver) == 0 {
 		return errors.New("this run names none")
 	}
-	for pauses, end := retry.Doubling(100*time.Millisecond, 2*time.Second), time.Now().Add(r.patience()); ; {
-		err := r.seed.sender.SendDocuments(ctx, r.dir.path(workdir.SeedDir), r.Record.Head.Size)
-		if err == nil || len(r.Undelivered) == len(r.Deliver) || time.Now().After(end) || !pauses.Wait(ctx) {
+	for pauses, end := retry.Doubling(100*time.Millisecond, 2*time.Second), time.Now().Add(d.options.patience()); ; {
+		err := d.sender.SendDocuments(ctx, d.dir.path(workdir.SeedDir), d.opened.record.Head.Size)
+		if err == nil || len(d.outcome.Undelivered) == len(d.options.Deliver) || time.Now().After(end) || !pauses.Wait(ctx) {
 			return err
 		}
 	}

@@ -18,21 +18,21 @@ import (
 // finalFile is the record as it is offered. A trustee may yet add a signature to RecordFile.
 const finalFile = RecordFile + ".final"
 
-// finalCopy returns Record as this directory has offered it, or nil.
-func (r *recovery) finalCopy() *trust.Record {
-	final, _ := durable.Load(r.dir.path(finalFile), trust.ParseRecord) // the cosigners have it too
-	if final == nil || final.Digest() != r.Record.Digest() || !r.approved(final) {
+// finalCopy returns a record as this directory has offered it, or nil.
+func (v *view) finalCopy(record *trust.Record) *trust.Record {
+	final, _ := durable.Load(v.dir.path(finalFile), trust.ParseRecord) // the cosigners have it too
+	if final == nil || final.Digest() != record.Digest() || !v.approved(final) {
 		return nil
 	}
 	return final
 }
 
-// takeOffered gives Record, which is approved, the signatures with which any earlier run has offered it.
-func (r *recovery) takeOffered(ctx context.Context, head certificate.Hashes) error {
-	if r.dir.has(CertificateFile) { // Record is as that has it
+// takeOffered gives the record, which is approved, the signatures with which any earlier run has offered it.
+func (o *openStep) takeOffered(ctx context.Context, head certificate.Hashes) error {
+	if o.dir.has(CertificateFile) { // the record is as that has it
 		return nil
 	}
-	chain, err := r.Chain.Extend(r.Record)
+	chain, err := o.view.chain.Extend(o.record)
 	if err != nil {
 		return err
 	}
@@ -40,33 +40,23 @@ func (r *recovery) takeOffered(ctx context.Context, head certificate.Hashes) err
 	if err != nil {
 		return err
 	}
-	offers := cosigners.Offers(ctx, r.Client, r.atNewAddresses(chain))
-	if voted := mostVoted(r.Record, offers, c.Edge); voted != nil {
-		r.Record.Signatures = voted.Signatures
-	} else if held := heldByAtLeast(r.Record.Config.Witnesses.Credible(), offers); held != nil && r.finalCopy() == nil {
+	offers := cosigners.Offers(ctx, o.view.client, o.view.atNewAddresses(o.record, chain))
+	if voted := mostVoted(o.record, offers, c.Edge); voted != nil {
+		o.record.Signatures = voted.Signatures
+	} else if held := heldByAtLeast(o.record.Config.Witnesses.Credible(), offers); held != nil && o.view.finalCopy(o.record) == nil {
 		// Cosigners that have gone past the opening no longer show their votes for it.
-		r.Record.Signatures = goodSignatures(held)
+		o.record.Signatures = goodSignatures(held)
 	}
 	return ctx.Err()
-}
-
-// isOutvoted reports whether the cosigners have voted for another opening than that of a certificate.
-func (r *recovery) isOutvoted(ctx context.Context, c *certificate.Certificate) bool {
-	chain, err := r.Chain.Extend(c.Records...)
-	if err != nil || chain.Current().Number != r.Record.Epoch {
-		return false // open says what is wrong
-	}
-	voted := mostVoted(r.Record, cosigners.Offers(ctx, r.Client, r.atNewAddresses(chain)), c.Edge)
-	return voted != nil && voted != r.Record
 }
 
 // mostVoted returns the copy whose opening has the most votes, which is own in a tie, or nil if none has any.
 func mostVoted(own *trust.Record, offers []*cosigners.Offer, edge []checkpoint.Hash) (best *trust.Record) {
 	copies, votes := []*trust.Record{own}, map[checkpoint.Tree]int{}
-	for _, o := range offers {
-		votes[o.Tree]++
-		if !slices.ContainsFunc(copies, func(c *trust.Record) bool { return slices.Equal(c.Signatures, o.Record.Signatures) }) {
-			copies = append(copies, o.Record)
+	for _, offer := range offers {
+		votes[offer.Tree]++
+		if !slices.ContainsFunc(copies, func(c *trust.Record) bool { return slices.Equal(c.Signatures, offer.Record.Signatures) }) {
+			copies = append(copies, offer.Record)
 		}
 	}
 	most := 0
@@ -80,15 +70,15 @@ func mostVoted(own *trust.Record, offers []*cosigners.Offer, edge []checkpoint.H
 
 // heldByAtLeast returns the commonest copy, if so many cosigners hold it.
 func heldByAtLeast(least int, offers []*cosigners.Offer) (commonest *trust.Record) {
-	for _, o := range offers {
+	for _, offer := range offers {
 		holders := 0
 		for _, other := range offers {
-			if slices.Equal(o.Record.Signatures, other.Record.Signatures) {
+			if slices.Equal(offer.Record.Signatures, other.Record.Signatures) {
 				holders++
 			}
 		}
 		if holders >= least {
-			commonest, least = o.Record, holders+1
+			commonest, least = offer.Record, holders+1
 		}
 	}
 	return commonest

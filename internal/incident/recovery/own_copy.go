@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian.example/cadastre/internal/base/durable"
+	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/audit"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/settle"
@@ -32,16 +33,6 @@ type chunkList struct {
 	Chunks  []uint64 `json:"chunks"`
 }
 
-// copyDirectories adds to the own copy what only directories have given, so that the fence need not wait for those.
-func (r *recovery) copyDirectories(ctx context.Context, live *audit.Result) error {
-	isDirectory := func(src *provenlog.Source) bool { return !src.Remote && !src.IsAttached() }
-	if !slices.ContainsFunc(live.Copies.Opened, isDirectory) {
-		return nil
-	}
-	r.Log.Printf("copying the log into %s, as far as there is room", r.dir.path(workdir.CopyDir))
-	return live.Log.Again().ProveUnkept(ctx)
-}
-
 func (d directory) noteCopyOwed(result *audit.Result) error {
 	chunks := result.Log.Relied()
 	// An audit that skips no chunk may still have read some from the own copy, and from nowhere else.
@@ -51,25 +42,30 @@ func (d directory) noteCopyOwed(result *audit.Result) error {
 	return workdir.WriteJSON(string(d), copyOwed, chunkList{1, chunks}, 0o644)
 }
 
-// rehashCopy hashes those chunks, and mends them from the sources. It fails for as long as some are nowhere.
-func (r *recovery) rehashCopy(ctx context.Context) error {
-	if !r.dir.has(copyOwed) {
-		return nil
-	}
-	r.Earlier = false
-	own := r.dir.path(workdir.CopyDir)
+// ownCopy is the part of the Finish step that checks that copy, and hands on what it alone holds.
+type ownCopy struct {
+	dir    directory
+	log    *progress.Log
+	view   *view
+	opened *opened
+	nodes  *newNodes
+}
+
+// rehash hashes those chunks, and mends them from the sources. It fails for as long as some are nowhere.
+func (c *ownCopy) rehash(ctx context.Context) error {
+	own := c.dir.path(workdir.CopyDir)
 	var skipped chunkList
-	if err := workdir.ReadJSON(r.Dir, copyOwed, &skipped); err != nil || skipped.Version != 1 {
+	if err := workdir.ReadJSON(string(c.dir), copyOwed, &skipped); err != nil || skipped.Version != 1 {
 		skipped.Chunks = nil // then any may have been
-		for n := range r.Record.Head.Size / stitch.ChunkSize {
+		for n := range c.opened.record.Head.Size / stitch.ChunkSize {
 			skipped.Chunks = append(skipped.Chunks, n)
 		}
 	}
-	r.Log.Printf("hashing %s again", own)
+	c.log.Printf("hashing %s again", own)
 	if len(skipped.Chunks) > lightRehash {
-		yieldToReplicas(ctx, r.Record.Config.Replicas)
+		yieldToReplicas(ctx, c.opened.record.Config.Replicas)
 	}
-	_, log, err := r.pinHead(ctx, r.searchAfterOpening(r.Sources))
+	_, log, err := c.pinHead(ctx, c.searchAfterOpening(c.view.sources))
 	if err != nil {
 		return err
 	}
@@ -79,16 +75,16 @@ func (r *recovery) rehashCopy(ctx context.Context) error {
 	}
 	if len(lost) > 0 {
 		return fmt.Errorf("epoch %d is open and its state is right, but %s are damaged in %s and are in no source, so no replica can complete its archive. "+
-			"Run the same command with a --source that has them. If there is none, recover again with new keys, and give them up", r.Record.Epoch, findings.FirstFewSpans(lost), own)
+			"Run the same command with a --source that has them. If there is none, recover again with new keys, and give them up", c.opened.record.Epoch, findings.FirstFewSpans(lost), own)
 	}
-	if err := r.handOnKept(ctx); err != nil {
+	if err := c.handOnKept(ctx); err != nil {
 		return err
 	}
-	return durable.Remove(r.dir.path(copyOwed))
+	return durable.Remove(c.dir.path(copyOwed))
 }
 
-func (r *recovery) pinHead(ctx context.Context, search *settle.Search) (*settle.Standing, *provenlog.Log, error) {
-	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: r.Record.Head})
+func (c *ownCopy) pinHead(ctx context.Context, search *settle.Search) (*settle.Standing, *provenlog.Log, error) {
+	s, err := search.Pin(ctx, cosigners.Heard{}, &trust.Record{Head: c.opened.record.Head})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,15 +92,82 @@ func (r *recovery) pinHead(ctx context.Context, search *settle.Search) (*settle.
 }
 
 // searchAfterOpening has some sources, and the seed and the nodes of a complete recovery.
-func (r *recovery) searchAfterOpening(sources provenlog.Sources) *settle.Search {
-	search := r.Search()
+func (c *ownCopy) searchAfterOpening(sources provenlog.Sources) *settle.Search {
+	search := c.view.search()
 	search.Sources = sources
 	search.Sources.CopyLocal = provenlog.CopyAll // a source that is given only now is none of the seed's
-	search.Chain = r.atNewAddresses(r.Verified.Chain)
-	search.Sources.Locations = append(slices.Clip(search.Sources.Locations), r.dir.path(workdir.SeedDir))
-	if len(r.Deliver) > 0 { // those are running by now
+	search.Chain = c.nodes.chain()
+	search.Sources.Locations = append(slices.Clip(search.Sources.Locations), c.dir.path(workdir.SeedDir))
+	if c.nodes.delivers { // those are running by now
 		search.Sources.Locations = append(search.Sources.Locations, search.Chain.Current().Config.Replicas...)
 	}
-	search.Sources.Locations = append(search.Sources.Locations, r.allMirrors()...)
+	search.Sources.Locations = append(search.Sources.Locations, c.nodes.allMirrors()...)
 	return search
+}
+
+// The own copy may have entries that every source has since lost, and a replica on another machine cannot read it.
+// So the seed carries those. The sources are asked briefly before the fence, and about every chunk once writes have resumed.
+
+// onlyKeptFile lists the chunks that only the own copy had before the fence.
+const onlyKeptFile = "copy.alone"
+
+// mostCarried bounds the time for which writing such chunks keeps writes stopped.
+const mostCarried = 256
+
+// A keptSearch is Log.OnlyKept or Log.SomeOnlyKept.
+type keptSearch func(*provenlog.Log, context.Context) ([]uint64, error)
+
+// inAllSources searches again, if that finds anything, with the sources that were too slow to be among the log's.
+func (find keptSearch) inAllSources(ctx context.Context, search *settle.Search, s settle.Standing, log *provenlog.Log) ([]uint64, error) {
+	chunks, err := find(log, ctx)
+	s.Head = new(*s.Head) // the caller's stays as it is
+	if len(chunks) == 0 || err != nil || !search.AwaitSlowSources(ctx, &s) {
+		return chunks, err
+	}
+	wider := log.Again()
+	wider.Tree = s.Head.Tree
+	return find(wider, ctx)
+}
+
+// onlyKept returns those of the noted chunks that the own copy has of an audit's head.
+func (d directory) onlyKept(result *audit.Result) []uint64 {
+	var noted chunkList
+	if workdir.ReadJSON(string(d), onlyKeptFile, &noted) != nil {
+		return nil // handOnKept finds them again
+	}
+	return slices.DeleteFunc(noted.Chunks, func(n uint64) bool { return n >= result.Tree().Size/stitch.ChunkSize || !result.Log.Kept(n) })
+}
+
+// handOnKept adds to the finished seed what no source in the new nodes' reach holds. A seed that was delivered cannot be amended.
+func (c *ownCopy) handOnKept(ctx context.Context) error {
+	in, err := c.nodes.readReach()
+	if err != nil {
+		return err
+	}
+	sources := c.view.sources
+	sources.Locations, sources.Attached = in, nil
+	search := c.searchAfterOpening(sources)
+	s, log, err := c.pinHead(ctx, search)
+	if err != nil {
+		return err
+	}
+	chunks, err := keptSearch((*provenlog.Log).OnlyKept).inAllSources(ctx, search, *s, log)
+	if len(chunks) == 0 || err != nil {
+		return err
+	}
+	own, seed, entries := c.dir.path(workdir.CopyDir), c.dir.path(workdir.SeedDir), describeChunks(log, chunks)
+	if c.nodes.wasDelivered() {
+		return &Unfinished{fmt.Sprintf("epoch %d is open, but no node that answers holds %s, so keep %s. "+
+			"Put a copy of it at the same path on one replica's machine, and run the same command again", c.opened.record.Epoch, entries, own)}
+	}
+	c.log.Printf("WARNING: only %s still holds %s whole, so they are added to %s. If that was copied already, copy it again to one replica's --seed", own, entries, seed)
+	return c.dir.amendSeed(archive.LogDir(""), func() error { return log.Deliver(ctx, chunks, archive.LogDir(seed)) })
+}
+
+func describeChunks(log *provenlog.Log, chunks []uint64) string {
+	var spans []stitch.Span
+	for _, n := range chunks {
+		spans = append(spans, log.Tree.ChunkSpan(n))
+	}
+	return findings.FirstFewSpans(stitch.Join(spans))
 }

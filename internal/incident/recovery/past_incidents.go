@@ -1,9 +1,9 @@
 package recovery
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/store/archive"
 )
 
@@ -34,6 +35,26 @@ var (
 // pastIncidents keeps the files of the recoveries that have ended in a directory.
 type pastIncidents struct{ dir directory }
 
+func (d directory) past() pastIncidents { return pastIncidents{d} }
+
+// ClaimDir readies an audit's directory, and keeps other processes out of it until the result is closed.
+func ClaimDir(a *audit.Auditor) (io.Closer, error) {
+	if err := errors.Join(a.Sources.Check(), durable.MkdirAll(a.Dir, 0o755)); err != nil {
+		return nil, err
+	}
+	lock, err := durable.Lock(a.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = durable.RemoveTemps(a.Dir); err == nil {
+		err = KeepIncident(&a.Setup)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
 // KeepIncident is called before an audit writes in its directory. If a recovery
 // has ended there, its findings and results are kept in a directory of their
 // own. What earlier recoveries quarantined is added to the audit's sources.
@@ -50,14 +71,15 @@ func KeepIncident(setup *audit.Setup) error {
 			break
 		}
 	}
-	return addKeptVerdicts(setup)
+	return directory(setup.Dir).past().addVerdicts(&setup.Sources)
 }
 
-func addKeptVerdicts(setup *audit.Setup) error {
-	files, err := os.ReadDir(setup.Dir)
+// addVerdicts adds what earlier recoveries here have quarantined to some sources.
+func (p pastIncidents) addVerdicts(sources *provenlog.Sources) error {
+	files, err := os.ReadDir(string(p.dir))
 	for _, f := range slices.Backward(files) {
 		if kept, _ := filepath.Match(keptPrefix+"*", f.Name()); kept {
-			setup.Sources.Verdicts = append(setup.Sources.Verdicts, archive.QuarantinePath(filepath.Join(setup.Dir, f.Name(), workdir.SeedDir)))
+			sources.Verdicts = append(sources.Verdicts, archive.QuarantinePath(filepath.Join(p.dir.path(f.Name()), workdir.SeedDir)))
 		}
 	}
 	return err
@@ -111,44 +133,6 @@ func linkPresent(from, to string, names []string) error {
 			return err
 		}
 	}
-	return nil
-}
-
-// clearForNext clears the directory of a complete recovery for the next one. Only the
-// audit's progress stays, and the seed until writes are fenced.
-func (r *recovery) clearForNext(ctx context.Context, c *certificate.Certificate) (err error) {
-	// Even with no witness in reach, the next fence must not be of the epoch that c closed.
-	if r.Chain, err = r.Chain.Extend(c.Records...); err != nil {
-		return fmt.Errorf("%s does not follow from the trust file: %w", r.dir.path(CertificateFile), err)
-	}
-	r.learn(ctx)
-	if _, _, err := r.checkNewKeys(nil); err != nil {
-		return err
-	}
-	if err := r.Sources.Check(); err != nil {
-		return err
-	}
-	if err := keep(r.Dir, c); err != nil {
-		return err
-	}
-	if err := r.dir.write(seedOwnerFile, []byte(filepath.Base(keptDir(r.Dir, c)))); err != nil {
-		return err
-	}
-	if err := r.past.checkEarlierSeedUnused(r.Sources.Locations); err != nil {
-		return errors.Join(err, durable.Remove(r.dir.path(seedOwnerFile)))
-	}
-	if err := r.past.moveSeed(partialSeed, keptDir(r.Dir, c)); err != nil {
-		return err
-	}
-	if err := os.RemoveAll(r.dir.path(draftsDir)); err != nil {
-		return err
-	}
-	for _, name := range slices.Concat([]string{unsignedFile}, recoveryFiles) {
-		if err := durable.Remove(r.dir.path(name)); err != nil {
-			return err
-		}
-	}
-	r.Log.Printf("the recovery that opened epoch %d is kept in %s", recordOf(c).Epoch, keptDir(r.Dir, c))
 	return nil
 }
 

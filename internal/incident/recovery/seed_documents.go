@@ -41,7 +41,7 @@ func (w *seedWriter) keepAllDocuments(ctx context.Context, fenced *trust.Chain, 
 	_, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{
 		Reachable: directories.has, Put: func(docs []document.Document) error { return store.Put(docs...) },
 	})
-	return err // finishDocuments seeks any that are left
+	return err // the Finish step seeks any that are left
 }
 
 // unsavedDocuments fetches those of the head's last entries, if a node that was given as a source has entries which no

@@ -8,14 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/audit"
-	"meridian.example/cadastre/internal/incident/findings"
-	"meridian.example/cadastre/internal/incident/settle"
-	"meridian.example/cadastre/internal/node/cosigners"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/provenlog/stitch"
 	"meridian.example/cadastre/internal/store/archive"
@@ -36,6 +32,8 @@ const (
 
 // unsavedHeads are those copies.
 type unsavedHeads struct{ dir directory }
+
+func (d directory) unsaved() unsavedHeads { return unsavedHeads{d} }
 
 // list returns the copies, and the place for one more.
 func (u unsavedHeads) list() (dirs []string, next string) {
@@ -105,35 +103,4 @@ func (u unsavedHeads) keep(ctx context.Context, fenced *trust.Chain, result *aud
 		return errors.Join(fmt.Errorf("keeping the entries that only one mirror may have: %w", err), os.RemoveAll(dir))
 	}
 	return durable.Rename(dir, next)
-}
-
-// keepUnsavedOfOldDraft makes the copy for a draft of a release up to 0.6.0, which made none.
-func (r *recovery) keepUnsavedOfOldDraft(ctx context.Context) {
-	d, _ := r.drafts.readDecided(r.Record) // one that cannot be read counts as old
-	if dirs, _ := r.unsaved.list(); len(dirs) > 0 || d != nil && !d.isOutdated {
-		return
-	}
-	s, err := r.Search().Pin(ctx, cosigners.Heard{}, r.Record)
-	if err == nil {
-		err = r.unsaved.keep(ctx, r.Chain, &audit.Result{Standing: s, Log: new(provenlog.Log)}, r.Record)
-	}
-	if err != nil {
-		r.Log.Printf("WARNING: the end of the record's head could not be copied, so keep every mirror's disk: %v", err)
-	}
-}
-
-// auditWithUnsaved is audit, with the copies as a last resort. They are no sources
-// otherwise, since they have no documents and would be reported for lacking them.
-func (r *recovery) auditWithUnsaved(ctx context.Context, order *trust.Fence) (*examined, error) {
-	result, err := r.audit(ctx, order)
-	refusal, _ := errors.AsType[*findings.Refusal](err)
-	lacksHead := errors.Is(err, settle.ErrHeadGone) || refusal != nil && (refusal.Cause == findings.MissingEntries || refusal.Cause == findings.Scattered || refusal.Cause == findings.BadCut)
-	lacksEntries := err == nil && len(result.Findings.Missing) > 0
-	dirs, _ := r.unsaved.list()
-	if !lacksHead && !lacksEntries || len(dirs) == 0 || ctx.Err() != nil {
-		return result, err
-	}
-	r.Log.Printf("the sources lack entries: adding %s", strings.Join(dirs, ", "))
-	r.Sources.Locations = slices.Concat(r.Sources.Locations, dirs)
-	return r.audit(ctx, order)
 }
