@@ -196,7 +196,7 @@ func TestKeepCoversNoChangeThatTheLastListLeftOutOrNobodyRead(t *testing.T) {
 			l.save(l.in)
 			l.purpose = audit.ForOperator
 			look(l, theft.Index)
-			l.options.Ruling, l.options.Irregular = nil, findings.Keep
+			l.options.Ruling, l.options.Irregular = new(ruling.Draft), findings.Keep
 			if _, f := l.refused(findings.UndecidedIrregular); !lists(f.Irregular, theft.Index) || l.fencedAgain() {
 				t.Errorf("the refusal lists %+v; fenced: %t", f.Irregulars, l.fencedAgain())
 			}
