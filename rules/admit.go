@@ -295,8 +295,8 @@ func (m admission) count(id entry.HolderID, roles entry.Roles, without *sig.Publ
 }
 
 func (m admission) transfer(op *entry.Transfer, now time.Time) error {
-	if HasLapsed(op, now) {
-		return refuse(RefusedLapsed, "the transfer lapsed at %s: draft it again", time.Unix(int64(op.Expires), 0).UTC().Format(time.RFC3339))
+	if HasLapsed(op, now.Add(LapseMargin)) {
+		return refuse(RefusedLapsed, "the transfer has lapsed, or does within two hours, at %s: draft it again", time.Unix(int64(op.Expires), 0).UTC().Format(time.RFC3339))
 	}
 	if isOrder(authorityOf(m.d), m.a, op.From) {
 		return nil // the seller could always put an assignment across its edge

@@ -132,6 +132,10 @@ func TestATransferNeedsApprovalTimeAndBothMinds(t *testing.T) {
 	late := sale
 	late.Expires = uint64(now.Unix()) - 1
 	l.want(rules.RefusedLapsed, l.draft(&late, alice, bob, registrar))
+	late.Expires = uint64(now.Add(2*time.Hour).Unix()) - 1
+	l.want(rules.RefusedLapsed, l.draft(&late, alice, bob, registrar))
+	late.Range, late.Expires = block("10.0.200/24"), late.Expires+1
+	l.want("", l.draft(&late, alice, bob, registrar))
 
 	signed := l.draft(&sale, alice, bob, registrar)
 	l.want("", l.draft(&entry.Withdraw{Holder: l.b, Transfer: signed.ID}, bob))
