@@ -57,7 +57,7 @@ type File struct {
 	// Entries are the holder's changes that were set aside, those that they relied on, and those of
 	// other ids that Index matches, in order of index. Their proofs are to the recovery's head.
 	Entries []history.Logged `json:"entries"`
-	// Drafted are the indexes of those that the writer found could stand if signed again.
+	// Drafted are the indexes of those that the writer found could stand if signed again. Only releases up to 0.14.0 wrote it.
 	Drafted []uint64 `json:"drafted,omitempty"`
 	// Whole and Merged are those of them whose drafts have that Form.
 	Whole  []uint64 `json:"whole,omitempty"`
@@ -132,6 +132,9 @@ type Notice struct {
 	epochs []rules.Epoch
 	pages  inforce.Pages
 	drafts []Draft
+	// recovery is the one that it tells of, and voided has the entries that any ruling voids by name.
+	recovery *certificate.Verified
+	voided   map[uint64]bool
 }
 
 // ToSign returns the drafts that the notice offers, in the order in which to save them.
@@ -142,7 +145,9 @@ type Undone struct {
 	history.Item
 	// Own says that a key which is still the holder's contact signed it, inside any range that it has.
 	Own bool `json:"own"`
-	// Drafts are the IDs of the changes that would do it again, if the writer offered any.
+	// Again says that Notice.Again can repeat it.
+	Again bool `json:"again,omitempty"`
+	// Drafts are the IDs of the changes that would do it again, if the writer offered any, as releases up to 0.14.0 did.
 	Drafts []entry.ID `json:"drafts,omitempty"`
 }
 
@@ -222,6 +227,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	if f.Format != FormatWiped && (f.Format == FormatWhole) != (len(f.Whole)+len(f.Merged) > 0) {
 		return nil, fmt.Errorf("%q has whole or merged drafts, and no earlier format has", FormatWhole)
 	}
+	n.markRepeatable(v)
 	return n, n.addDrafts(v, f.Drafted, f.Whole, f.Merged)
 }
 
@@ -296,7 +302,7 @@ func (f *File) caveats(v *certificate.Verified) []string {
 		lines = append(lines, "That the numbers shown as MOVED had another holder before, or that no others did. Compare your receipts with cadastre holdings.")
 	}
 	if v.Record.GivesUp() {
-		lines = append(lines, "What was in the entries that this recovery GAVE UP. Check that your recent changes are still there.")
+		lines = append(lines, "What was in the entries that this recovery GAVE UP. Check that your recent changes are still there, and repeat your erasures.")
 	}
 	return lines
 }

@@ -1,9 +1,6 @@
 package notice
 
 import (
-	"cmp"
-	"slices"
-
 	"meridian.example/cadastre/certificate"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
@@ -111,12 +108,6 @@ func (n *Notice) redraft(recovery *certificate.Verified, u *Undone, form Form) (
 		}
 	}
 	return drafts
-}
-
-// CanDraft reports whether the notice has all that it takes to draft the change at an index again.
-func (n *Notice) CanDraft(recovery *certificate.Verified, index uint64) bool {
-	at, listed := slices.BinarySearchFunc(n.Undone, index, func(u Undone, index uint64) int { return cmp.Compare(u.Index, index) })
-	return listed && len(n.redraft(recovery, &n.Undone[at], Form{})) > 0
 }
 
 // again returns op for the numbers r, if it has any.

@@ -49,7 +49,8 @@ func noticesCommand() *cobra.Command {
 aside, or that lost a key. Its holder reads it, offline, with "cadastre verify". If the recovery
 gave entries up, every holder gets one. Past 10,000 changes, NAME.2.notice and so on hold the rest.
 
-An innocent change that could stand is drafted again, as NAME.ID.change, for its parties to sign.`,
+A holder repeats an undone change with "cadastre change again". Only a role that a contact lost, or
+the completion of an AS set, comes as a draft to sign, in NAME.ID.change.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			found, err := finishedRecovery(dir)
 			if err != nil {
@@ -144,9 +145,7 @@ func writeLetter(dir string, letter *notices.Letter) (writtenNotice, error) {
 		if _, err := os.Stat(path); err == nil { // it may have been signed since the last run
 			continue
 		}
-		// A merge's record may exist by now, with what the recovery kept of later changes.
-		record, isRecord := draft.Op.(*entry.RecordOp)
-		change := &client.Change{Change: draft.Change, Pages: draft.Pages, Replaces: isRecord && record.IsMerge()}
+		change := &client.Change{Change: draft.Change, Pages: draft.Pages}
 		if err := outfile.Write(path, change.Marshal(), 0o644); err != nil {
 			return written, err
 		}
@@ -178,5 +177,5 @@ func printWrittenNotices(w io.Writer, epoch uint64, written []writtenNotice) {
 	}
 	_ = table.Flush()
 	fmt.Fprintf(w, "\nWrote %d notices of the recovery that opened epoch %d. A thief's holder gets one too: the report tells them apart.\n", len(written), epoch)
-	fmt.Fprintln(w, "Send each holder its notice and drafts. It reads the notice with: cadastre verify --trust TRUSTFILE FILE")
+	fmt.Fprintln(w, "Send each holder its notice, and any drafts. It reads the notice with: cadastre verify --trust TRUSTFILE FILE")
 }

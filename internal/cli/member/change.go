@@ -24,8 +24,8 @@ import (
 )
 
 func changeGroup() *cobra.Command {
-	return command.Group("change", "Show, sign, submit, withdraw or bundle changes drafted with --out",
-		changeShowCommand(), changeSignCommand(), changeSubmitCommand(), changeWithdrawCommand(), changeBundleCommand())
+	return command.Group("change", "Show, sign, submit, withdraw or bundle changes drafted with --out, or repeat an undone one",
+		changeShowCommand(), changeSignCommand(), changeSubmitCommand(), changeWithdrawCommand(), changeBundleCommand(), changeAgainCommand())
 }
 
 func changeShowCommand() *cobra.Command {

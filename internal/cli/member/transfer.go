@@ -18,6 +18,9 @@ func poolGroup() *cobra.Command {
 	}, func(d *drafting) entry.Op { return &entry.AddNumbers{Range: d.numbers(d.args[0])} }))
 }
 
+// defaultDays is how long a transfer lasts as a draft.
+const defaultDays = 30
+
 type transferFlags struct {
 	draftFlags
 	from, to        string
@@ -49,7 +52,7 @@ Several ranges, or --all, make a bundle that is signed in one act.`,
 	cmd.Flags().BoolVar(&t.keep, "keep-assignments", false, "the assignments in the range go to the new holder")
 	cmd.Flags().BoolVar(&t.drop, "drop-assignments", false, "the assignments in the range are deleted")
 	cmd.MarkFlagsMutuallyExclusive("keep-assignments", "drop-assignments")
-	cmd.Flags().Uint16Var(&t.days, "days", 30, "the draft lapses after this many days; 0 is never")
+	cmd.Flags().Uint16Var(&t.days, "days", defaultDays, "the draft lapses after this many days; 0 is never")
 	cmd.Flags().BoolVar(&t.all, "all", false, "transfer all that --from holds, in place of a range")
 	command.Require(cmd, "to")
 	t.addAll(cmd)

@@ -88,7 +88,7 @@ func printUndone(w io.Writer, n *notice.Notice) {
 	seen, left := map[kindUndone]int{}, 0
 	for _, u := range n.Undone {
 		kind := kindOfUndone(n.Holder, u)
-		if seen[kind]++; seen[kind] > shownOfEachKind && len(u.Drafts) == 0 && len(n.Undone) > shownWhole {
+		if seen[kind]++; seen[kind] > shownOfEachKind && len(u.Drafts) == 0 && !u.Again && len(n.Undone) > shownWhole {
 			left++
 			continue
 		}
@@ -99,7 +99,7 @@ func printUndone(w io.Writer, n *notice.Notice) {
 			fmt.Fprintf(w, "  TO SIGN AGAIN: the file that ends in .%s.change, whose change is %s\n", id.Short(), id)
 		}
 		if len(u.Drafts) == 0 {
-			fmt.Fprintf(w, "  %s\n", noDraft(u))
+			fmt.Fprintf(w, "  %s\n", howToRepeat(u))
 		}
 	}
 	if left > 0 {
@@ -118,6 +118,7 @@ func printGivenUp(w io.Writer, n *notice.Notice) {
 	}
 	if len(n.GivenUp) > 0 {
 		fmt.Fprintln(w, "Any change of this holder's that was given up is undone, even if it has a receipt. Make it afresh.")
+		fmt.Fprintln(w, "An erasure may be lost too, and its document served again: repeat your erasures.")
 	}
 	for _, m := range n.Moved {
 		switch {
@@ -138,16 +139,14 @@ func whyUndone(v *verdict.Verdict) string {
 	return v.Class.Reason(v.Fault) + v.Caveat()
 }
 
-func noDraft(u notice.Undone) string {
+func howToRepeat(u notice.Undone) string {
 	switch set, _, _ := inforce.PageIn(u.Change.Op); {
+	case u.Again:
+		return fmt.Sprintf("If you made it, and no later change of yours has ended it: cadastre change again NOTICE %d", u.Index)
 	case !u.Own:
 		return "No key that is now this holder's signed it. If it was yours all the same, make it afresh."
 	case set != "":
-		return "It is a page of " + set + ", and has no draft of its own."
-	case len(inforce.SetEditsIn(u.Change.Op)) > 0:
-		return "This holder signed it, and no draft is offered. Once any other drafts are saved, check the set with cadastre route as-set show."
-	case u.Verdict.Class == verdict.Dependent:
-		return "This holder signed it, and no draft is offered: signing it again does not bring back what it relied on."
+		return "It is a page of " + set + ", and is made again with its list."
 	}
-	return "This holder signed it, and no draft is offered."
+	return "This holder's key signed it. If you made it, and it is still right, make it afresh."
 }

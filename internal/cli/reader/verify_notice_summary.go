@@ -9,7 +9,7 @@ import (
 	"meridian.example/cadastre/notice"
 )
 
-// Of a notice with more than shownWhole changes, only the first shownOfEachKind are printed in full, and those with a draft.
+// Of a notice with more than shownWhole changes, only the first shownOfEachKind are printed in full, and those that can be made again.
 const shownWhole, shownOfEachKind = 50, 5
 
 // A kindUndone is what a notice's changes are summed up by.
@@ -32,7 +32,7 @@ func printNoticeSummary(w io.Writer, n *notice.Notice) {
 	}
 	var kinds []kindUndone
 	counts, amounts := map[kindUndone]int{}, map[kindUndone]explain.Amount{}
-	own, drafted := 0, 0
+	own, repeatable := 0, 0
 	for _, u := range n.Undone {
 		k := kindOfUndone(n.Holder, u)
 		if counts[k]++; counts[k] == 1 {
@@ -45,12 +45,12 @@ func printNoticeSummary(w io.Writer, n *notice.Notice) {
 		if u.Own {
 			own++
 		}
-		if len(u.Drafts) > 0 {
-			drafted++
+		if len(u.Drafts) > 0 || u.Again {
+			repeatable++
 		}
 	}
-	fmt.Fprintf(w, "\nUndone: %s, of which this holder's present keys signed %s. To sign again: %s.\n",
-		explain.Plural(len(n.Undone), "change"), explain.Commas(own), explain.Commas(drafted))
+	fmt.Fprintf(w, "\nUndone: %s, of which this holder's present keys signed %s. To consider making again: %s.\n",
+		explain.Plural(len(n.Undone), "change"), explain.Commas(own), explain.Commas(repeatable))
 	for _, k := range kinds {
 		amount := ""
 		if len(amounts[k]) > 0 {

@@ -31,7 +31,7 @@ func TestALongNoticeOpensWithASummaryAndHidesNoTheftOrDraft(t *testing.T) {
 	var text strings.Builder
 	printNotice(&text, n)
 	summary, details, _ := strings.Cut(text.String(), "entry 0")
-	for _, want := range []string{"Undone: 9,002 changes", "To sign again: 1.", "1 × transfer from this holder (256 IPv4 addresses)"} {
+	for _, want := range []string{"Undone: 9,002 changes", "making again: 1.", "1 × transfer from this holder (256 IPv4 addresses)"} {
 		if !strings.Contains(summary, want) {
 			t.Errorf("the summary lacks %q:\n%s", want, summary)
 		}

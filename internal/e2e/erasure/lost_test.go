@@ -18,7 +18,8 @@ import (
 	"meridian.example/cadastre/internal/testenv"
 )
 
-func TestKnownIssueAnErasureIsLostWithItsEntry(t *testing.T) { loseErasure(t, false) }
+// Only a hash is left of that entry, and an intruder could fake a replica's list of erasures.
+func TestANoticeSaysToRepeatAnErasureThatMayBeLostWithItsEntry(t *testing.T) { loseErasure(t, false) }
 
 func TestKnownIssueABackupUndoesALostErasureThatWasPassedOn(t *testing.T) { loseErasure(t, true) }
 
@@ -48,6 +49,17 @@ func loseErasure(t *testing.T, isPassedOn bool) {
 	s.Serve()
 
 	reader := s.Client()
+	if !isPassedOn {
+		out := t.TempDir()
+		s.JSON(0, "notices", "--dir", s.AuditDir, "--out", out)
+		told, _ := s.Text("verify", "--trust", s.Trust, site.Must(filepath.Glob(filepath.Join(out, "*"+holder.String()[:32]+".notice")))[0])
+		s.Expect(told, "served again: repeat your erasures")
+		site.Must(reader.Do(t.Context(), erase, site.Keys{key}))
+		if _, err := reader.Document(t.Context(), doc.Index, doc.Hash, key); err == nil {
+			t.Error("the document outlasts a second erasure")
+		}
+		return
+	}
 	for range 100 { // the replica fetches documents after it begins to serve
 		if _, err := reader.Document(t.Context(), doc.Index, doc.Hash, key); err == nil {
 			site.Must(reader.Do(t.Context(), erase, site.Keys{key}))

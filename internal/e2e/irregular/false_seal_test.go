@@ -2,7 +2,6 @@ package irregular
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +16,7 @@ import (
 	"meridian.example/cadastre/internal/testenv"
 )
 
-func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
+func TestAMemberWhoReliedOnAFalseSealMayStillSignAgain(t *testing.T) {
 	s := found(t)
 	s.StopReplicas()
 	writeOutsideHoldings := func(holder entry.HolderID, keys site.Keys) {
@@ -32,11 +31,9 @@ func TestAMemberWhoReliedOnAFalseSealStillGetsItsDrafts(t *testing.T) {
 	s.says(findings.FoundStatus, "Replayed:", s.auditArgs()...)
 	s.Recover(0, "--irregular", "keep", "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": "%s", "from": %d}]}`, s.Registrar().Public(), from)))
 
-	out := t.TempDir()
-	s.JSON(0, "notices", "--dir", s.AuditDir, "--out", out)
-	for handle, want := range map[string]int{"ACME": 1, "BUYER": 0} {
-		if drafts := site.Must(filepath.Glob(filepath.Join(out, handle+"-*.change"))); len(drafts) != want {
-			t.Errorf("%s gets %d drafts, want %d", handle, len(drafts), want)
+	for handle, want := range map[string]bool{"ACME": true, "BUYER": false} {
+		if text := s.says(0, handle, s.explainArgs(handle)...); strings.Contains(text, "Valid if signed again") != want {
+			t.Errorf("%s may sign again: %t, but:\n%s", handle, want, text)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
@@ -55,32 +54,28 @@ func TestEachAffectedHolderGetsANoticeThatProvesItself(t *testing.T) {
 			for _, cause := range u.Causes {
 				got[n.Handle] += fmt.Sprint(" for ", cause.Index)
 			}
-			if len(u.Drafts) > 0 {
+			if u.Again {
 				got[n.Handle] += " again"
 			}
 		}
 	}
 	want := map[string]string{
 		"VICTIM":    fmt.Sprintf("lost 0 keyless false, %d, %d for %[1]d", planted, sold),
-		"THIEF":     fmt.Sprintf("lost 0 keyless false, %d for %d, %d for %[2]d, %[4]d", sold, planted, bought, grabbed),
-		"BUYER":     fmt.Sprintf("lost 0 keyless false, %d for %d, %d again, %d for %[3]d again", bought, planted, allocated, described),
-		"POOL":      fmt.Sprintf("lost 1 keyless false, %d again, %d", allocated, grabbed),
+		"THIEF":     fmt.Sprintf("lost 0 keyless false, %d for %d again, %d for %[2]d again, %[4]d again", sold, planted, bought, grabbed),
+		"BUYER":     fmt.Sprintf("lost 0 keyless false, %d for %d again, %d again, %d for %[3]d again", bought, planted, allocated, described),
+		"POOL":      fmt.Sprintf("lost 1 keyless false, %d, %d", allocated, grabbed),
 		"CARE.LESS": "lost 1 keyless true",
 	}
 	if fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Fatalf("the notices say\n%v, want\n%v", got, want)
 	}
-	r.says(0, []string{"verify", files["BUYER"]}, "TO SIGN AGAIN", fmt.Sprintf("root cause: entry %d,", planted))
+	r.says(0, []string{"verify", files["BUYER"]}, "cadastre change again", fmt.Sprintf("root cause: entry %d,", planted))
 
-	for _, u := range decode[notice.Notice](r.JSON(0, "verify", "--trust", r.Trust, files["BUYER"]).All).Undone[1:] {
-		path := site.Must(filepath.Glob(filepath.Join(out, "BUYER-*."+u.Drafts[0].Short()+".change")))[0]
-		draft := site.Must(client.ParseChange(site.Must(os.ReadFile(path))))
-		draft.Sign(r.buyer.key)
-		if u.Index == allocated {
-			draft.Sign(site.Must(sig.ReadKeyFile(r.NewPoolKey)))
-		}
-		r.says(0, []string{"change", "submit", r.file("signed", draft.Marshal())})
-	}
+	buyersKey := filepath.Join(r.TempDir(), "key")
+	r.Check(sig.WriteKeyFile(buyersKey, r.buyer.key))
+	r.says(1, []string{"change", "again", files["VICTIM"], fmt.Sprint(sold), "--key", buyersKey}, "signed by no key that is now this holder's")
+	r.says(0, []string{"change", "again", files["BUYER"], fmt.Sprint(allocated), "--key", buyersKey, "--key", r.NewPoolKey})
+	r.says(0, []string{"change", "again", files["BUYER"], fmt.Sprint(described), "--key", buyersKey})
 	r.says(0, []string{"lookup", "100.73.0.1"}, "BUYER", "HONEST")
 	r.says(0, []string{"holdings", "holder:BUYER"}, "held by BUYER")
 
@@ -181,15 +176,8 @@ func TestExplainAndTheNoticesOfferTheSameChangesAndNeverAForgers(t *testing.T) {
 
 	out := r.TempDir()
 	r.JSON(0, "notices", "--dir", r.AuditDir, "--out", out)
-	for handle, offered := range want {
+	for handle := range want {
 		path := site.Must(filepath.Glob(filepath.Join(out, handle+"-*.notice")))[0]
-		got := map[uint64]bool{}
-		for _, u := range decode[notice.Notice](r.JSON(0, "verify", "--trust", r.Trust, path).All).Undone {
-			got[u.Index] = len(u.Drafts) > 0
-		}
-		if !maps.Equal(got, offered) {
-			t.Errorf("the notice offers %s %v, want %v", handle, got, offered)
-		}
 		if text := r.says(0, []string{"verify", path}, "by a recovery: voided]"); strings.Contains(text, "why: too few") {
 			t.Errorf("the notice blames its holder's signature:\n%s", text)
 		}

@@ -37,14 +37,26 @@ func (s *scene) draftsOf(told string) (files []string) {
 	return files
 }
 
-// signDrafts signs and saves those.
+// repeatsOf returns each command that a holder's notice gives to make a change again, in its order.
+func (s *scene) repeatsOf(holder string) (commands []string) {
+	file := s.noticeOf(holder)
+	for _, found := range regexp.MustCompile(`change again NOTICE (\d+)`).FindAllStringSubmatch(s.run("verify", file), -1) {
+		commands = append(commands, "change again "+file+" "+found[1])
+	}
+	return commands
+}
+
+// signDrafts signs and saves the drafts that the victim was told of, and then makes each of its changes again.
 func (s *scene) signDrafts(told string, keys ...string) {
+	var args []string
+	for _, key := range keys {
+		args = append(args, "--key", key)
+	}
 	for _, draft := range s.draftsOf(told) {
-		args := []string{draft}
-		for _, key := range keys {
-			args = append(args, "--key", key)
-		}
-		s.run("change submit", args...)
+		s.run("change submit "+draft, args...)
+	}
+	for _, again := range s.repeatsOf("VICTIM") {
+		s.run(again, args...)
 	}
 }
 
@@ -129,26 +141,22 @@ func TestANoticeCompletesASetWhosePageFell(t *testing.T) {
 	s.refused("verify "+filepath.Base(s.write("altered.notice", string(site.Must(f.Marshal())))), "bears out")
 }
 
-func TestANoticeDraftsAFallenSetChangeWithItsPages(t *testing.T) {
+func TestChangeAgainRepeatsAFallenSetChangeWithItsPages(t *testing.T) {
 	const set = "AS64500:AS-ALLOCATED"
 	var members []string
 	for n := range 8000 {
 		members = append(members, routes.ASN(1_000_000+n).String())
 	}
-	for _, version := range []uint32{rules.SetsVersion - 1, rules.SetsVersion} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			s := newSceneUnder(t, version)
-			s.run("pool add AS64500 --key", s.Keys.Registrars[0])
-			allocation := s.Allocate(s.Client(), victim, site.Must(sig.ReadKeyFile(s.path("victim.key"))), "AS64500")
-			s.run("route as-set add --key victim.key "+set, "AS1")
-			s.run("route as-set replace --key victim.key "+set, members...)
-			s.run("route as-set remove --key victim.key "+set, members[0])
-			s.Recover(0, "--source", s.Disk, "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": %q, "from": %d}]}`, s.Registrar().Public(), allocation.Index)))
-			s.Serve()
-			told := s.victimsNotice()
-			s.Expect(told, "WITHDRAWN: as-set "+set+", ")
-			s.signDrafts(told, "victim.key", s.NewPoolKey)
-			s.expectMembers(set, members[1:]...)
-		})
-	}
+	s := newScene(t)
+	s.run("pool add AS64500 --key", s.Keys.Registrars[0])
+	allocation := s.Allocate(s.Client(), victim, site.Must(sig.ReadKeyFile(s.path("victim.key"))), "AS64500")
+	s.run("route as-set add --key victim.key "+set, "AS1")
+	s.run("route as-set replace --key victim.key "+set, members...)
+	s.run("route as-set remove --key victim.key "+set, members[0])
+	s.Recover(0, "--source", s.Disk, "--ruling", s.Ruling(fmt.Sprintf(`{"stolen": [{"key": %q, "from": %d}]}`, s.Registrar().Public(), allocation.Index)))
+	s.Serve()
+	told := s.victimsNotice()
+	s.Expect(told, "WITHDRAWN: as-set "+set+", ")
+	s.signDrafts(told, "victim.key", s.NewPoolKey)
+	s.expectMembers(set, members[1:]...)
 }

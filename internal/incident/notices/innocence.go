@@ -11,7 +11,7 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-// Innocence decides which undone changes may be offered for signing again.
+// Innocence decides which undone changes their holders are seen to have wanted.
 type Innocence struct {
 	// State is the legitimate one, before or after the recovery removes stolen keys.
 	State   *state.State

@@ -41,11 +41,11 @@ type Recovery struct {
 	provesForgery func(index uint64, fault rules.Fault) bool
 	overwritten   []findings.Overwritten
 	paged         []inforce.PagedSet
-	// unread is why a search of the log was given up, so that Write left drafts out.
+	// unread is why a search of the log was given up, so that Write left lost roles out.
 	unread error
 }
 
-// A Letter is one holder's notice, with the changes that it offers for signing.
+// A Letter is one holder's notice, with the drafts that give back a lost role or complete an AS set.
 type Letter struct {
 	*notice.Notice
 	// Part counts a holder's letters from 1.
@@ -85,10 +85,6 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 	if err := r.findWiped(ctx, t, innocence); err != nil {
 		return err
 	}
-	drafted, err := r.redraft(ctx, t, innocence)
-	if err != nil {
-		return err
-	}
 	parts := map[entry.HolderID][]part{}
 	for id, n := range t.holders {
 		parts[id] = n.parts()
@@ -112,7 +108,7 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 			} else if t.holders[id].givenUp {
 				f.Format = notice.FormatGivenUp
 			}
-			letter, err := r.letter(ctx, f, p, drafted)
+			letter, err := r.letter(ctx, f, p)
 			if err != nil {
 				if failures++; failures == 1 {
 					firstFailure = fmt.Errorf("the notice for holder %s: %w", id, err)
@@ -130,7 +126,7 @@ func (r *Recovery) Write(ctx context.Context, send func(*Letter) error) error {
 		return fmt.Errorf("%d of the notices could not be made, and any others are written: %w", failures, firstFailure)
 	}
 	if r.unread != nil {
-		return fmt.Errorf("the notices are written, but may lack drafts and lost roles: %w: run this again with a whole copy as --source", r.unread)
+		return fmt.Errorf("the notices are written, but may lack lost roles: %w: run this again with a whole copy as --source", r.unread)
 	}
 	return nil
 }
@@ -222,7 +218,7 @@ func (r *Recovery) isLost(index uint64) bool {
 }
 
 // letter fills f with one part of its holder's news.
-func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted map[uint64]offer) (_ *Letter, err error) {
+func (r *Recovery) letter(ctx context.Context, f *notice.File, p part) (_ *Letter, err error) {
 	f.Certificate, f.Roster = r.bare, r.state.ProveRoster(f.Holder)
 	for _, numbers := range p.moved {
 		lookup := notice.Lookup{Range: numbers}
@@ -241,7 +237,6 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 	for _, index := range p.undone {
 		needed[index] = true
 		_, _ = history.FindCauses(r.verdicts.Find(index), need) // need never fails
-		f.Sets.Pages = append(f.Sets.Pages, drafted[index].standingPages...)
 	}
 	for _, set := range p.paged {
 		if !set.IsRestored() { // which may be all that the notice has to show
@@ -265,23 +260,8 @@ func (r *Recovery) letter(ctx context.Context, f *notice.File, p part, drafted m
 	if err != nil {
 		return nil, err
 	}
-	for _, index := range p.undone {
-		// After a flood, a list's pages may be in another part.
-		if _, offered := drafted[index]; offered && bare.CanDraft(r.Verified, index) {
-			f.Drafted = append(f.Drafted, index)
-			if drafted[index].form.Whole {
-				f.Whole = append(f.Whole, index)
-			}
-			if drafted[index].form.Merged {
-				f.Merged = append(f.Merged, index)
-			}
-		}
-	}
-	if len(f.Whole)+len(f.Merged) > 0 {
-		raiseFormat(f, notice.FormatWhole)
-	}
 	r.proveRouting(f, bare, p.paged)
-	if letter.Notice = bare; len(f.Drafted)+len(f.Routed)+len(p.paged) > 0 {
+	if letter.Notice = bare; len(f.Routed)+len(p.paged) > 0 {
 		if letter.Notice, err = r.check(f); err != nil {
 			return nil, err
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // An allocation falls, and with it a member's random work there, which has returns to the pool among it.
-func TestSigningEveryDraftGivesBackTheServedState(t *testing.T) {
+func TestRepeatingEveryChangeGivesBackTheServedState(t *testing.T) {
 	const block, asn = "10.77.0.0/23", "AS64500"
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -57,15 +57,11 @@ func TestSigningEveryDraftGivesBackTheServedState(t *testing.T) {
 			served := state()
 			s.Recover(0, "--source", s.Disk, "--ruling", ruling)
 			s.Serve()
-			for _, draft := range s.draftsOf(s.victimsNotice()) {
-				args := []string{draft, "--key", "victim.key"}
-				if shown := s.run("change show", draft); strings.Contains(shown, "transfer ") {
-					args = append(args, "--key", s.NewPoolKey, "--drop-assignments")
-				}
-				s.run("change submit", args...)
+			for _, again := range s.repeatsOf("VICTIM") {
+				s.run(again+" --drop-assignments --key victim.key --key", s.NewPoolKey)
 			}
 			if now := state(); !maps.Equal(now, served) {
-				t.Errorf("the registry served %q, and the drafts give %q", served, now)
+				t.Errorf("the registry served %q, and the repeated changes give %q", served, now)
 			}
 		})
 	}
