@@ -55,7 +55,10 @@ func Outdated(version uint64) string {
 	if version >= Version {
 		return ""
 	}
-	risk := "a large AS set together with the unrelated addresses that hold its pages"
+	risk := "roles of a contact that a forgery hid"
+	if version < SetsVersion {
+		risk = "a large AS set together with the unrelated addresses that hold its pages"
+	}
 	if version < MoveAsideVersion {
 		risk = "members of an AS set that a forgery hid"
 	}

@@ -111,7 +111,7 @@ func markProven(f *findings.Findings, unruled *replay.Ledger) {
 		if c.Class != verdict.Voided || c.Forged != rules.None {
 			continue
 		}
-		if v := verdicts.Find(c.Index); v != nil && v.Class == verdict.Unauthorized {
+		if v := verdicts.Find(c.Index); v != nil && v.Class.IsUnexplained() {
 			c.Forged = v.Fault
 			f.Forged++
 		}

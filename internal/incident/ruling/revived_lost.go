@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/verdict"
 )
 
 // An entry that is given up may have kept a forgery out too. It names nobody, and whoever forged could
@@ -32,7 +31,7 @@ func (h *Hearing) untriedFrom(f *findings.Findings, gaps replay.Gaps) uint64 {
 func firstEffect(ruling rules.Ruling, unruled *replay.Ledger) uint64 {
 	ruling.Void = slices.DeleteFunc(slices.Clone(ruling.Void), func(void rules.Void) bool {
 		v := unruled.Finder().Find(void.Index)
-		return v != nil && v.Class == verdict.Unauthorized && !v.Partly()
+		return v != nil && v.Class.IsUnexplained() && !v.Partly()
 	})
 	return ruling.Reach()
 }

@@ -62,10 +62,14 @@ func (s *Server) authorize(v *Served, r *api.DocumentRequest) error {
 		return failure(api.CodeNotFound, "entry %d did not bring document %s", r.Index, r.Hash)
 	}
 	isContact := func(holder entry.HolderID) bool {
-		return v.State.Contact(holder, r.Key).Roles != 0 && rules.FormerCustodian(v.State, holder, r.Key) == ""
+		c := v.State.Contact(holder, r.Key)
+		if !c.Range.IsZero() { // a customer's key, to which the holder's deeds and staff are no concern
+			return c.Details == rules.DocumentRef{Index: r.Index, Hash: r.Hash}
+		}
+		return c.Roles != 0 && rules.FormerCustodian(v.State, holder, r.Key) == ""
 	}
 	if slices.ContainsFunc(change.Parties(), isContact) || isContact(entry.Pool) || slices.Contains(v.State.Meta().Trustees.Keys, r.Key) {
 		return nil
 	}
-	return failure(api.CodeForbidden, "key %s is not a contact of any party to entry %d", r.Key, r.Index)
+	return failure(api.CodeForbidden, "key %s is not a contact of any party to entry %d, or is limited to a range", r.Key, r.Index)
 }
