@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -192,6 +193,8 @@ type table struct {
 	standing
 	rows     []row // of every family, in order
 	registry string
+	// source is that of the objects which were not imported with one.
+	source string
 	// ids and orgs are the holders' names in delegated files and in RPSL. No
 	// two holders share one.
 	ids, orgs map[entry.HolderID]string
@@ -230,6 +233,9 @@ func newTable(v View) *table {
 	}
 	t.findAssigned(v.State)
 	t.nameRegistries(v.Registry)
+	t.spellFreeRows()
+	pool, _ := v.State.Holder(entry.Pool)
+	t.source = cmp.Or(rpsl.Source(pool.Fields.Get("source")), strings.ToUpper(t.registry))
 	t.nameHolders(v.State)
 	t.findCountries(v.State)
 	return t
@@ -273,6 +279,27 @@ func (t *table) nameRegistries(otherwise string) {
 		r := &t.rows[i]
 		if r.registry == "" && r.holder != entry.Pool {
 			r.registry = ofHolder[r.holder]
+		}
+	}
+}
+
+// spellFreeRows gives the pool's rows that have no record the columns of most that have one. Registries
+// differ in how they write that a row has no country, date or id, and an import gives wide free rows no record.
+func (t *table) spellFreeRows() {
+	var commonest rules.Table
+	counts, most := map[[3]string]int{}, 0
+	for _, r := range t.rows {
+		if r.holder != entry.Pool || !rpsl.SaysOnlyAvailable(r.fields.Map()) {
+			continue
+		}
+		spelling := [...]string{r.fields.Get(rpsl.FieldCountry), r.fields.Get(rpsl.FieldDate), r.fields.Get(rpsl.FieldTail)}
+		if counts[spelling]++; counts[spelling] > most {
+			commonest, most = r.fields, counts[spelling]
+		}
+	}
+	for i, r := range t.rows {
+		if r.holder == entry.Pool && len(r.fields) == 0 {
+			t.rows[i].fields = commonest
 		}
 	}
 }

@@ -40,7 +40,7 @@ func writeRPSL(w io.Writer, v View) (int, error) {
 	t := newTable(v)
 	out := bufio.NewWriterSize(w, 1<<16)
 	newWriter := func(w io.Writer) *rpslWriter {
-		return &rpslWriter{table: t, out: w, source: attr("source", strings.ToUpper(t.registry))}
+		return &rpslWriter{table: t, out: w, source: attr("source", t.source)}
 	}
 	fmt.Fprintf(out, "%% checkpoint %s\n%s\n\n", v.Checkpoint, rpsl.EndPromise)
 	head := newWriter(out)
@@ -60,7 +60,7 @@ func writeRPSL(w io.Writer, v View) (int, error) {
 	return head.objects + objects, out.Flush()
 }
 
-// routing writes the as-set, route and domain objects.
+// routing writes the as-set, route and domain objects, and the providers.
 func (p *rpslWriter) routing(s *state.State) {
 	p.sets(s)
 	for _, family := range number.Families {
@@ -69,7 +69,9 @@ func (p *rpslWriter) routing(s *state.State) {
 			zones.Add(d)
 		}
 		for d := range inforce.Overlapping(s, family.All()) {
-			d.Sets = nil
+			if d.Sets = nil; len(d.Providers) > 0 {
+				fmt.Fprintf(p.out, "%s%s: %s\n\n", rpsl.ProvidersOf, d.Numbers, routes.JoinASNs(d.Providers))
+			}
 			for _, o := range d.Objects() {
 				if o.Class != "domain" || zones[o.Numbers].Numbers == d.Numbers {
 					p.routingObject(o)

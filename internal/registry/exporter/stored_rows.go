@@ -12,7 +12,7 @@ import (
 // StoredRows returns the holders' rows as an export has them, in order, for comparison with a later dump.
 func (v View) StoredRows() (stored []importer.StoredRow) {
 	t := newTable(v)
-	rows, source := t.joinParts(t.datedRows()), strings.ToUpper(t.registry)
+	rows, source := t.joinParts(t.datedRows()), t.source
 	for i, r := range rows {
 		if r.holder == entry.Pool {
 			continue
@@ -37,7 +37,7 @@ func (t *table) exportedFields(r row) map[string]string {
 	for _, a := range object.attrs {
 		said[string(a.Name)] = strings.TrimPrefix(said[string(a.Name)]+"\n"+string(a.Value), "\n")
 	}
-	said["source"] = cmp.Or(said["source"], strings.ToUpper(t.registry))
+	said["source"] = cmp.Or(said["source"], t.source)
 	return said
 }
 

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"regexp"
 
@@ -13,7 +14,7 @@ import (
 
 var producerError = regexp.MustCompile(`^[%#]+\s*(?i:error|fatal)\s*:`)
 
-// readComment heeds what a comment says about whether its file is whole.
+// readComment heeds what a comment says about whether its file is whole, and the other comments of an export.
 func (l *loader) readComment(in *lines) {
 	switch {
 	case string(in.text) == rpsl.EndPromise:
@@ -24,6 +25,8 @@ func (l *loader) readComment(in *lines) {
 		in.atEnd = true
 	case string(in.text) == rpsl.MadeUp:
 		in.madeUp = true
+	case bytes.HasPrefix(in.text, []byte(rpsl.ProvidersOf)):
+		l.addProviders(string(in.text[len(rpsl.ProvidersOf):]), in.at)
 	case producerError.Match(in.text):
 		l.lose(LossIncomplete, in.at, Note, "the program that wrote this file reported %.80q, so it may be incomplete", in.text)
 	}

@@ -274,7 +274,7 @@ func TestSavedManifestIsTheSameImportOrIsRefused(t *testing.T) {
 
 func FuzzRead(f *testing.F) {
 	f.Add(fixture(f, "delegated"), fixture(f, "dump.db"), "")
-	f.Add(routed, "*xxte: 10.0.0.0/24\ndescr: \xe3\x1b\n\nroute: 10.0.0.0/24\norigin: AS1\nsource: X\n", "utf-8,gbk")
+	f.Add(routed+"\n% as-providers of AS1: AS2 AS3\n", "*xxte: 10.0.0.0/24\ndescr: \xe3\x1b\n\nroute: 10.0.0.0/24\norigin: AS1\nsource: X\n", "utf-8,gbk")
 	f.Fuzz(func(t *testing.T, a, b, charset string) {
 		l := newLoader(Options{AcceptLoss: slices.Collect(maps.Keys(losses)), Publish: []string{"address"}})
 		l.charset, _ = parseCharset(charset)

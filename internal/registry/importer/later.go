@@ -73,6 +73,9 @@ func routingKey(class, key string, p *paragraph) LeftOut {
 }
 
 func (o routingObject) key() LeftOut {
+	if len(o.Providers) > 0 {
+		return LeftOut{Place: o.at, Class: "aut-num", Numbers: o.Numbers, Field: routes.FieldProviders}
+	}
 	if len(o.Routes) == 0 {
 		return LeftOut{Place: o.at, Class: "domain", Numbers: o.Numbers}
 	}

@@ -84,7 +84,11 @@ func (l *loader) resolve(chunks *chunkList) {
 		}
 		add(h.at, &l.report.Holdings, item)
 	}
+	isBare := l.bareRows()
 	for _, h := range holdings {
+		if isBare(&h) {
+			continue
+		}
 		at, numbers := h.at, h.Range
 		if h.own != nil {
 			at, numbers = h.own.at, h.own.Range

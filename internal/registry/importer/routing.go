@@ -20,7 +20,7 @@ import (
 // routingClasses become routing fields, unless the operator accepts the loss of the class.
 var routingClasses = []string{"route", "route6", "as-set", "domain"}
 
-// A routingObject is a route or a domain.
+// A routingObject is a route, a domain, or the providers of an AS number.
 type routingObject struct {
 	routes.Data
 	at     Place
@@ -91,6 +91,23 @@ func (l *loader) addRouting(class, key string, p *paragraph) {
 		l.loseRouting(routingKey(class, key, p), fmt.Errorf("%s: %w", class, err))
 	} else if class != "as-set" {
 		l.routing = append(l.routing, routingObject{d, p.at, sourceOf(p)})
+	}
+}
+
+// addProviders reads what follows rpsl.ProvidersOf, which counts as an object.
+func (l *loader) addProviders(text string, at Place) {
+	l.report.Objects.Read++
+	l.report.Objects.Routing++
+	customer, providers, _ := strings.Cut(text, ":")
+	asn, err := routes.ParseASN(customer)
+	o := routingObject{Data: routes.Data{Numbers: asn.Range()}, at: at, source: unique.Make("")}
+	if err = cmp.Or(err, o.Read(routes.FieldProviders, providers)); err == nil && len(o.Providers) == 0 {
+		err = errors.New("there are none")
+	}
+	if err != nil {
+		l.loseRouting(LeftOut{Place: at}, fmt.Errorf("providers: %w", err))
+	} else {
+		l.routing = append(l.routing, o)
 	}
 }
 
@@ -206,6 +223,10 @@ func (l *loader) placeRouting(holdings []holding, paired map[string]*holder) rou
 			l.loseRouting(o.key(), fmt.Errorf("%s has over %d origins", o.Numbers, mostOrigins))
 		case len(o.Routes) > 0:
 			record.Routes = slices.Compact(append(record.Routes, o.Routes...))
+		case len(o.Providers) > 0 && record.Providers == nil:
+			record.Providers = o.Providers
+		case !slices.Equal(record.Providers, o.Providers):
+			l.report.add(o.at, Conflict, "%s has two lists of providers; remove one", o.Numbers)
 		case record.NameServers == nil:
 			record.NameServers, record.DS = o.NameServers, o.DS
 		case !slices.Equal(record.NameServers, o.NameServers) || !slices.Equal(record.DS, o.DS):

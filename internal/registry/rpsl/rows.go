@@ -1,6 +1,7 @@
 package rpsl
 
 import (
+	"slices"
 	"strings"
 
 	"meridian.example/cadastre/number"
@@ -39,3 +40,15 @@ func CutTail(tail string) (id, extensions string) {
 	id, extensions, _ = strings.Cut(strings.TrimPrefix(columns, "|"), "|")
 	return id, extensions
 }
+
+// SaysOnlyAvailable reports whether a record is that of an available row with no country, date or id, however its file spells those.
+func SaysOnlyAvailable(record map[string]string) bool {
+	for name, value := range record {
+		if !slices.Contains(blankColumns[name], value) && name != FieldRegistry {
+			return false
+		}
+	}
+	return record[FieldStatus] != ""
+}
+
+var blankColumns = map[string][]string{FieldStatus: {"available"}, FieldCountry: {"ZZ"}, FieldDate: {NoDate}, FieldTail: {NoTail}}

@@ -20,6 +20,10 @@ const MaxAutNums = 1024
 // MadeUp is the comment before an object that an export wrote for a row, or a holder, that has none.
 const MadeUp = "% the next object is made up from the delegated file"
 
+// ProvidersOf begins the comment in which an export gives an AS number and, after a colon, its providers.
+// RPSL has no attribute for those, and other programs refuse one that they do not know.
+const ProvidersOf = "% as-providers of "
+
 // FromColumns reports whether an import gives this attribute to a row that has no object.
 func FromColumns(name string) bool { return name == "org" || name == "status" || name == "country" }
 
