@@ -345,6 +345,14 @@ func TestANewcomerIsEnrolledOnlyWithItsNumbers(t *testing.T) {
 	}
 }
 
+func TestAHoldOnOneRowOfANewcomerHoldsBackNoOther(t *testing.T) {
+	r, later := newCustodial(t, dumpOfIDs("- - A", "")...), dumpOfIDs("NEW NEW A", "")
+	if r.reconcileUnder(holdOn("AS1"), false, later...); r.holderOf("AS1") != entry.Pool || r.holderOf("AS3") == entry.Pool {
+		t.Error("it is not just the held row that waits")
+	}
+	r.takeAnswered(nil, later...)
+}
+
 func TestAKeyThatMovesToAnotherIDLeadsToNoFormerHolder(t *testing.T) {
 	const organisation = "organisation: ORG-X\n\naut-num: %s\norg: ORG-X\n"
 	r := newCustodial(t, dumpOfIDs("- B", "")...)

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -124,28 +125,56 @@ func groupsOf(steps []Step) (groups []group) {
 	return slices.DeleteFunc(groups, func(g group) bool { return g == nil })
 }
 
-// withhold takes out each group for which objections has some, and names the steps that wait.
-func (p *Plan) withhold(objections func(group) []string) {
-	p.groups = slices.DeleteFunc(p.groups, func(g group) bool {
-		refused := objections(g)
-		p.Refused = append(p.Refused, refused...)
+// deferEnrolment takes the last step aside, to be sent with the first numbers that its holder gets, or not at all.
+// The next run could not tell a holder that never got any from one that has left.
+func (t *trial) deferEnrolment(id entry.HolderID) {
+	last := len(t.steps) - 1
+	t.plan.enrolments[id], t.steps = t.steps[last], t.steps[:last]
+}
+
+// withhold takes out each group that has a step which is refused or held, and names the steps that wait.
+func (p *Plan) withhold(held func(Step) error) {
+	p.groups = nil
+	unsent := maps.Clone(p.enrolments)
+	p.tried = slices.DeleteFunc(p.tried, func(g group) bool {
+		var refused []string
+		var waiting, whole group
+		var newcomers []entry.HolderID
 		for _, step := range g {
-			if len(refused) > 0 && step.refusal == "" {
-				p.Waiting = append(p.Waiting, describe(step.Op))
+			if step.refusal != "" {
+				refused = append(refused, step.refusal)
+			} else if err := held(step); err != nil {
+				refused = append(refused, describeRefusal(step.Op, err))
+			} else {
+				waiting = append(waiting, step)
+			}
+			if id, ok := step.buyer(); ok && unsent[id].Change != nil && !slices.Contains(newcomers, id) {
+				whole, newcomers = append(whole, unsent[id]), append(newcomers, id)
 			}
 		}
-		return len(refused) > 0
+		if whole = append(whole, g...); refused == nil && !p.acceptsGaps {
+			refused = whole.oversize()
+		}
+		if refused != nil {
+			p.Refused, p.Waiting = append(p.Refused, refused...), append(p.Waiting, waiting.describe()...)
+			return true
+		}
+		for _, id := range newcomers {
+			delete(unsent, id)
+		}
+		p.groups = append(p.groups, whole)
+		return false
 	})
 	p.Steps = slices.Concat(p.groups...)
 }
 
-func (g group) refusals() (refused []string) {
-	for _, step := range g {
-		if step.refusal != "" {
-			refused = append(refused, step.refusal)
+func (s Step) buyer() (id entry.HolderID, isTransfer bool) {
+	if s.Change != nil { // a set that could not be drafted has none
+		if op, ok := s.Op.(*entry.Transfer); ok {
+			return op.To, true
 		}
 	}
-	return refused
+	return id, false
 }
 
 // oversize objects to a group that no leader could take whole.
@@ -169,13 +198,8 @@ func (p *Plan) Heed(holds Holds, keys []*sig.PrivateKey, now time.Time) {
 	for i, key := range keys {
 		signatures[i].Key = key.Public()
 	}
-	p.withhold(func(g group) []string {
-		for i, step := range g {
-			if err := holds.Refusal(&entry.Change{Op: step.Op, Signatures: signatures[:step.Signers]}, now, step.unrouted...); err != nil {
-				g[i].refusal = describeRefusal(step.Op, err)
-			}
-		}
-		return g.refusals()
+	p.withhold(func(step Step) error {
+		return holds.Refusal(&entry.Change{Op: step.Op, Signatures: signatures[:step.Signers]}, now, step.unrouted...)
 	})
 }
 
@@ -199,6 +223,13 @@ func (r *request) take(g group) int {
 		reads += step.reads
 	}
 	return len(g)
+}
+
+func (g group) describe() (lines []string) {
+	for _, step := range g {
+		lines = append(lines, describe(step.Op))
+	}
+	return lines
 }
 
 func describe(op entry.Op) string { return fmt.Sprintf("%.200s", op) }

@@ -13,7 +13,6 @@ import (
 	"meridian.example/cadastre/internal/base/spans"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/rpsl"
-	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
@@ -61,18 +60,17 @@ func newHolders(t *trial, d *dump, matched map[entry.HolderID]entry.HolderID) *h
 	return h
 }
 
-// enrolNewcomers enrols each together with its numbers, or not at all. The next run could not tell a holder that never got them from one that has left.
 func (h *holders) enrolNewcomers(d *dump) {
-	isFree := func(row holding) bool {
-		return !slices.ContainsFunc(h.t.heldIn(row.Range), func(part holding) bool { return h.independent[part.holder] })
-	}
 	for _, p := range d.parties() {
-		if _, isKnown := h.matched[p.identity]; isKnown || len(p.rows) > 0 && !slices.ContainsFunc(p.rows, isFree) {
+		if _, isKnown := h.matched[p.identity]; isKnown {
 			continue
 		}
 		p.fields[fields.CustodyID] = p.id
-		if id, ok := h.enrol(admissible(p.fields, nil), rangesOf(p.rows)...); ok {
+		if id, ok := h.enrol(admissible(p.fields, nil)); ok {
 			h.matched[p.identity] = id
+			if len(p.rows) > 0 {
+				h.t.deferEnrolment(id)
+			}
 		}
 	}
 }
@@ -85,9 +83,9 @@ func handlesFor(described map[string]string) []string {
 }
 
 // withFreeHandle does an operation with the first of some handles that a leader would admit.
-func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.Op, further ...number.Range) (entry.HolderID, bool) {
+func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.Op) (entry.HolderID, bool) {
 	for ; len(handles) > 1; handles = handles[1:] {
-		id, err := h.t.try(op(handles[0]), further...)
+		id, err := h.t.try(op(handles[0]))
 		if err == nil {
 			return id, true
 		}
@@ -95,18 +93,18 @@ func (h *holders) withFreeHandle(handles []string, op func(handle string) entry.
 			break
 		}
 	}
-	return h.t.do(op(handles[0]), further...)
+	return h.t.do(op(handles[0]))
 }
 
 // enrol makes a custodial holder.
-func (h *holders) enrol(described map[string]string, rows ...number.Range) (entry.HolderID, bool) {
+func (h *holders) enrol(described map[string]string) (entry.HolderID, bool) {
 	custodian := h.custodians[0]
 	described[fields.Custody] = fields.CustodyMark(custodian)
 	return h.withFreeHandle(handlesFor(described), func(handle string) entry.Op {
 		described[entry.FieldHandle] = handle
 		setup := entry.Setup{Contacts: []entry.Contact{{Key: custodian, Roles: entry.AllRoles}}, TransferThreshold: 1, ManageThreshold: 1}
 		return &entry.Enrol{Fields: entry.NewFields(described), Setup: setup, LastResort: true}
-	}, rows...)
+	})
 }
 
 // isFoundOnlyByHandle reports whether a holder's handle is all that leads to it from its organisation's key.

@@ -38,13 +38,8 @@ func moveNumbers(t *trial, h *holders, rows []holding, past Past) (disputed, mov
 	for _, row := range rows {
 		if to, exists := h.matched[row.holder]; exists {
 			m.gather(row.Range, to)
-			continue
-		}
-		m.disputed = append(m.disputed, row.Range)
-		for _, part := range t.heldIn(row.Range) {
-			if h.independent[part.holder] {
-				m.alarm("the dump gives %s to %q, but %s holds it, which signs for itself", part.Range, h.labels[row.holder], h.name(part.holder))
-			}
+		} else {
+			m.disputed = append(m.disputed, row.Range)
 		}
 	}
 	moved = unionOf(m.moved)

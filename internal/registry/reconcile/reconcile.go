@@ -35,7 +35,11 @@ type Plan struct {
 	Waiting []string
 	Losses  Losses
 
-	groups               []group
+	// tried are the groups that need not wait, and groups the same with the enrolments that they need.
+	tried, groups []group
+	enrolments    map[entry.HolderID]Step
+	acceptsGaps   bool
+
 	age                  age
 	ofRecords, ofHolders disclosure
 	followsObjects       bool
@@ -111,6 +115,7 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 		return nil, err
 	}
 	t.plan = Plan{Losses: newLosses(files), age: newAge(s, files, now), ofRecords: newDisclosure(), ofHolders: newDisclosure(), followsObjects: followsObjects(s, past)}
+	t.plan.enrolments, t.plan.acceptsGaps = map[entry.HolderID]Step{}, chosen.Gaps
 	for _, key := range keys {
 		t.keys = append(t.keys, key.Public())
 	}
@@ -126,11 +131,8 @@ func Make(s *state.State, size uint64, past Past, files *importer.Result, chosen
 	// A transfer is refused if its buyer has just changed its country, so fields come last.
 	holders.describe(s, d)
 	t.recordAge()
-	t.plan.groups = groupsOf(t.steps)
-	t.plan.withhold(group.refusals)
-	if !chosen.Gaps {
-		t.plan.withhold(group.oversize)
-	}
+	t.plan.tried = groupsOf(t.steps)
+	t.plan.withhold(func(Step) error { return nil })
 	return &t.plan, t.lacksKey
 }
 
@@ -153,9 +155,9 @@ type trial struct {
 	lacksKey error
 }
 
-// try adds op to the plan if a leader would admit it. The registrar signs only what needs it. The step also goes with those on some further numbers.
-func (t *trial) try(op entry.Op, further ...number.Range) (entry.ID, error) {
-	return t.tryChange(t.drafter.Draft(op)[0], further...)
+// try adds op to the plan if a leader would admit it. The registrar signs only what needs it.
+func (t *trial) try(op entry.Op) (entry.ID, error) {
+	return t.tryChange(t.drafter.Draft(op)[0])
 }
 
 // actOf places a change next in the log.
@@ -194,7 +196,7 @@ func (t *trial) tryChange(change *client.Change, further ...number.Range) (id en
 	return id, err
 }
 
-// do is try, but notes a refusal in the plan.
+// do is try, but notes a refusal in the plan. The step also goes with those on some further numbers.
 func (t *trial) do(op entry.Op, further ...number.Range) (entry.ID, bool) {
 	change := t.drafter.Draft(op)[0]
 	id, err := t.tryChange(change, further...)

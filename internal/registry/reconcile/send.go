@@ -59,9 +59,7 @@ func (s *sender) submitInParts(ctx context.Context, g group) error {
 		}
 		g, saved = g[count:], saved+count
 	}
-	for _, step := range g {
-		s.Waiting = append(s.Waiting, describe(step.Op))
-	}
+	s.Waiting = append(s.Waiting, g.describe()...)
 	return nil
 }
 
