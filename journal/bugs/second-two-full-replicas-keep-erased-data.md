@@ -14,4 +14,6 @@ Zeroing only the document was rejected on paper: a follower that got such a roun
 
 **Test.** `TestAReplicaThatRejoinsIsNotSentAnErasedDocument`.
 
-**The rest is open** (`TestKnownIssueAFullMajorityKeepsErasedData`). A fix failed: in 44539db3 a full replica overwrote its file in place, which [could lose a saved change](wal-blanking-on-btrfs-loses-a-saved-change.md). Not tried: deleting a log whose rounds and documents are all in the archive.
+**The rest** stayed open until 0.15.0. A fix failed: in 44539db3 a full replica overwrote its file in place, which [could lose a saved change](wal-blanking-on-btrfs-loses-a-saved-change.md). Now each log [keeps room for its own rewrite](../raft-reserve.md), and none is deleted for an erasure.
+
+**Tests.** `TestAFullMajorityKeepsNoErasedData`, `TestErasedDataLeavesTheLogOfANodeWhosePeersAreDown`.

@@ -16,8 +16,8 @@ import (
 	"meridian.example/cadastre/internal/testenv"
 )
 
-// Just after an erasure, two of three replicas lack the room to rewrite their Raft logs.
-func TestKnownIssueAFullMajorityKeepsErasedData(t *testing.T) {
+// Just after an erasure, two of three replicas have less free room than their Raft logs take.
+func TestAFullMajorityKeepsNoErasedData(t *testing.T) {
 	testenv.Slow(t)
 	s := site.FoundWith(t, cluster.Options{Replicas: 3, Witnesses: 4, Quorum: 3})
 	full := s.Replicas[1:]
@@ -51,7 +51,7 @@ func TestKnownIssueAFullMajorityKeepsErasedData(t *testing.T) {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Skipf("known issue: these files keep the erased data: %v", left)
+			t.Fatalf("these files keep the erased data: %v", left)
 		}
 	}
 }

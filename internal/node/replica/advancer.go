@@ -93,7 +93,7 @@ func (a *advancer) applyRound(ctx context.Context, rd *round) error {
 	switch {
 	case a.trail.leftBehind(rd.from, l) || l.find(rd.to) >= 0:
 		err := a.keepDocuments(rd, l.base())
-		if durable.IsFull(err) && (a.hasMirrors() || a.surveyor.newest(ctx, nil).hasSoundMajority(a.group, rd.to.Size)) {
+		if durable.IsFull(err) && a.hasMirrors() {
 			return nil // The archive fetches them later, perhaps into the room that a compaction now frees.
 		}
 		return err
@@ -142,18 +142,6 @@ func (a *advancer) keepDocuments(rd *round, saved *sealedState) error {
 		i := d.Index - rd.from.Size
 		return i >= uint64(len(rd.entries)) || !d.Matches(d.Data) || a.archive.Erasures().Withholds(d.Key, rd.entries[i])
 	})...)
-}
-
-// salvage is keepDocuments for a log that Raft gives up. It needs no a.mu, since it touches only what is saved.
-func (a *advancer) salvage(snapshot []byte, commands [][]byte) {
-	if a.hasMirrors() {
-		return
-	}
-	for _, rd := range roundsIn(append(readList(new(codec.NewReader(snapshot))), commands...)) {
-		if err := a.keepDocuments(rd, a.line.Load().base()); err != nil {
-			a.log.Warn("cannot store the documents in a Raft log that is being replaced", "first_entry", rd.from.Size, "cause", err)
-		}
-	}
 }
 
 // chainOf returns the chain that ends with the epoch of a round that starts at place i.

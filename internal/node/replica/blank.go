@@ -13,19 +13,19 @@ import (
 // fetches it, as saved history, when the next command shows the gap.
 type blanker struct {
 	erased func(document.Key) bool
-	// stored returns the checkpoint on the archive's disk. Raft must keep a later round, or a rival of the same size.
-	stored func() checkpoint.Tree
+	// saved returns a checkpoint that outlasts Raft's log. Raft must keep a later round, or a rival of the same size.
+	saved func() checkpoint.Tree
 }
 
 // Command implements consensus.Blanker.
 func (b blanker) Command(command []byte) []byte {
-	in, stored := codec.NewReader(command), b.stored()
-	// Most rounds are beyond the stored size, and need not be parsed.
-	if in.Byte() != commandRound || in.Uint() >= stored.Size {
+	in, saved := codec.NewReader(command), b.saved()
+	// Most rounds are beyond the saved size, and need not be parsed.
+	if in.Byte() != commandRound || in.Uint() >= saved.Size {
 		return nil
 	}
 	rd, err := parseRound(command[1:])
-	if err != nil || rd.to.Size >= stored.Size && rd.to != stored ||
+	if err != nil || rd.to.Size >= saved.Size && rd.to != saved ||
 		!slices.ContainsFunc(rd.documents, func(d document.Document) bool { return b.erased(d.Key) }) {
 		return nil
 	}

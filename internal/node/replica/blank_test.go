@@ -70,7 +70,7 @@ func TestOnlyAStoredRoundWithAnErasedDocumentIsBlanked(t *testing.T) {
 		{true, true, rd.to}, // the erasure's own checkpoint may have found no room
 		{true, false, checkpoint.Tree{Size: 6}}, {true, false, checkpoint.Tree{Size: 7, Root: checkpoint.Hash{1}}},
 	} {
-		b := blanker{erased: func(document.Key) bool { return c.erased }, stored: func() checkpoint.Tree { return c.stored }}
+		b := blanker{erased: func(document.Key) bool { return c.erased }, saved: func() checkpoint.Tree { return c.stored }}
 		got := b.Snapshot(snapshot)
 		if (got != nil) != c.want || c.want && (len(got) != len(snapshot) || bytes.Contains(got, details)) {
 			t.Errorf("%+v gives %q", c, got)

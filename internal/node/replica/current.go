@@ -28,7 +28,6 @@ type readiness struct {
 	advancer *advancer
 	lost     *lostRounds
 	lag      *lagWatch
-	isStuck  func() bool
 	started  time.Time
 	log      *slog.Logger
 

@@ -86,10 +86,8 @@ func (d *droppedRounds) list() []byte {
 }
 
 // parseDropped returns the sound rounds in what list gave, here or at a peer.
-func parseDropped(list []byte) []*round { return roundsIn(readList(new(codec.NewReader(list)))) }
-
-func roundsIn(commands [][]byte) (rounds []*round) {
-	for _, command := range commands {
+func parseDropped(list []byte) (rounds []*round) {
+	for _, command := range readList(new(codec.NewReader(list))) {
 		if len(command) == 0 || command[0] != commandRound {
 			continue
 		}

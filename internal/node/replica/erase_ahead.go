@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/sleep"
@@ -33,7 +35,11 @@ type aheadEraser struct {
 	dropped  *droppedRounds
 	group    *peer.Group
 	web      *http.Client
+	stored   func() checkpoint.Tree // the archive's checkpoint
 	log      *slog.Logger
+
+	// followed is the newest checkpoint that it has followed, which the mirrors have cosigned, or nil.
+	followed atomic.Pointer[checkpoint.Tree]
 
 	// edge and state are those of the newest checkpoint that it has followed.
 	edge  merkle.Edge
@@ -45,46 +51,46 @@ type aheadEraser struct {
 }
 
 func (r *Replica) newAheadEraser() *aheadEraser {
-	return &aheadEraser{progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, group: r.group, web: r.web, log: r.log}
+	return &aheadEraser{
+		progress: &r.progress, archive: r.archive, surveyor: r.surveyor, dropped: r.dropped, group: r.group, web: r.web,
+		stored: r.persister.storedTree, log: r.log,
+	}
 }
 
 func (e *aheadEraser) run(ctx context.Context, node *consensus.Node) {
 	disk := &roomProbe{write: func() error { return durable.CheckRoom(e.archive.Dir, 64<<10) }}
-	for hadRoom := time.Now(); sleep.For(ctx, 2*time.Second); {
+	for sleep.For(ctx, 2*time.Second) {
 		isStuck := e.stale() || node.Status().Role == "joining"
 		if isFull := isStuck && disk.isFull() || node.LacksRoom(); !isFull {
-			e.state, e.brought, e.asked, hadRoom = nil, nil, nil, time.Now()
+			e.state, e.brought, e.asked = nil, nil, nil
 			continue
 		}
-		if time.Since(hadRoom) < 2*quietAfter { // Peers whose disks filled at the same moment may not yet say that they have stalled.
-			continue
-		}
-		if err := e.pass(ctx, node); err != nil && ctx.Err() == nil {
+		if err := e.pass(ctx); err != nil && ctx.Err() == nil {
 			e.log.Warn("erasing documents on the full disk failed, and will be retried", "cause", err)
 		}
 	}
 }
 
 // pass carries out the erasures that are known here or at a peer.
-func (e *aheadEraser) pass(ctx context.Context, node *consensus.Node) error {
+func (e *aheadEraser) pass(ctx context.Context) error {
 	o := e.surveyor.newest(ctx, nil)
 	if o == nil {
 		return nil
 	}
 	failures := errors.Join(e.follow(ctx, o), e.erase())
-	// Only while the others save without this replica can they spare its Raft log. A leader that serves does not
-	// show that, since a full replica can still have room to acknowledge its rounds.
-	if o.served >= e.savedSize() && o.hasSoundMajority(e.group, 0) {
-		failures = errors.Join(failures, node.DiscardLogIf(func(file []byte) bool { return namesAny(file, e.archive.Documents.Listed()) }))
+	if e.state != nil && e.hasMirrors() {
+		e.followed.Store(&checkpoint.Tree{Size: e.edge.Size(), Root: e.edge.Root()})
 	}
 	return failures
 }
 
-// isStuck reports whether a peer that deletes its Raft log must not rely on this replica. A catch-up
-// brings only entries, and without mirrors that log may have the second copy of a saved document.
-func (r *Replica) isStuck() bool {
-	mayLackDocuments := !r.hasMirrors() && !r.archive.Complete()
-	return mayLackDocuments || r.trouble.Load() != nil || r.raftStatus().Role == "joining"
+// savedTree returns the newest checkpoint whose rounds Raft need not keep, since the archive or the mirrors have them.
+func (e *aheadEraser) savedTree() checkpoint.Tree {
+	stored := e.stored()
+	if followed := e.followed.Load(); followed != nil && followed.Size > stored.Size {
+		return *followed
+	}
+	return stored
 }
 
 // follow executes the entries up to an offer. It keeps nothing of them unless they hash to its root.
@@ -156,18 +162,4 @@ func (e *aheadEraser) erase() (failures error) {
 	}
 	e.dropped.forget(e.edge.Size())
 	return failures
-}
-
-// namesAny reports whether commands have the hash of one of some documents, as each does that brings one.
-func namesAny(commands []byte, documents []document.Key) bool {
-	hashes := map[entry.Hash]bool{}
-	for _, k := range documents {
-		hashes[k.Hash] = true
-	}
-	for ; len(hashes) > 0 && len(commands) >= len(entry.Hash{}); commands = commands[1:] {
-		if hashes[entry.Hash(commands)] {
-			return true
-		}
-	}
-	return false
 }

@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/bounded"
 	"meridian.example/cadastre/internal/node/cosigners"
-	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/trust"
 )
@@ -28,8 +27,6 @@ type claim struct {
 	Records []*trust.Record    `json:"records"`
 	// Serving means that the peer has made sure that it is not behind the witnesses.
 	Serving bool `json:"serving,omitempty"`
-	// Stuck means that the peer is out of Raft, cannot apply a command, or may lack a document that no mirror keeps. It may still serve what it catches up with.
-	Stuck bool `json:"stuck,omitempty"`
 }
 
 // An offer is a verified claim, and the peer that made it, or 0.
@@ -38,13 +35,6 @@ type offer struct {
 	from uint64
 	// served is the size of the newest checkpoint that a serving peer showed, this or an older one, or else 0.
 	served uint64
-	// sound has the saved size of each peer that serves and is not stuck.
-	sound []uint64
-}
-
-// hasSoundMajority reports whether a majority without this replica is sound, and has saved size entries. The offer may be nil.
-func (o *offer) hasSoundMajority(group *peer.Group, size uint64) bool {
-	return o != nil && len(slices.DeleteFunc(slices.Clone(o.sound), func(saved uint64) bool { return saved < size })) > group.Size()/2
 }
 
 func (c *cosigned) number() checkpoint.Number {
@@ -75,7 +65,7 @@ func (r *readiness) serveNewest(w http.ResponseWriter, req *http.Request) {
 	vouches := r.vouches()                // before the checkpoint is read, so that it is of one no older
 	known := r.known.Load()
 	c := known.claim()
-	c.Serving, c.Stuck = vouches, r.isStuck()
+	c.Serving = vouches
 	for _, e := range known.chain.Epochs() {
 		if e.Digest == held {
 			c.Records = known.chain.Records(e.Number)
@@ -92,7 +82,6 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 	var mu sync.Mutex
 	var best *offer
 	var served uint64
-	var sound []uint64
 	consider := func(c claim, from uint64) {
 		o, err := v.verify(c, from)
 		mu.Lock()
@@ -101,13 +90,10 @@ func (v *surveyor) newest(ctx context.Context, hint *checkpoint.Signed) *offer {
 			return
 		}
 		served = max(served, o.served)
-		if c.Serving && !c.Stuck {
-			sound = append(sound, c.Note.Size)
-		}
 		if best == nil || best.number().Less(o.number()) {
 			best = o
 		}
-		best.served, best.sound = served, sound
+		best.served = served
 	}
 	var wg sync.WaitGroup
 	held := v.known.Load().chain.Current().Digest

@@ -276,7 +276,6 @@ func (r *Replica) assemble() {
 	}
 	r.readiness = &readiness{
 		progress: progress, archive: r.archive, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, lag: r.lag, started: r.started, log: r.log,
-		isStuck: r.isStuck,
 	}
 	r.catchUpLoop = &catchUpLoop{progress: progress, surveyor: r.surveyor, advancer: r.advancer, lost: r.lost, raftStatus: r.raftStatus, log: r.log}
 }
@@ -292,12 +291,12 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	if err := r.archive.SettleErasures(); err != nil {
 		r.log.Warn("erasing documents failed, and will be retried", "cause", err)
 	}
+	eraser := r.newAheadEraser()
 	node := consensus.New(consensus.Config{
 		Dir: filepath.Join(r.cfg.Dir, "raft"), Cluster: r.line.Load().tip().epoch().Context,
 		Group: r.group, Machine: machine{r}, Logger: r.log, CompactEvery: r.cfg.compactEvery,
 		Replacements: r.surveyor.witnessedReplacements,
-		Blanker:      blanker{erased: r.archive.Documents.Erased, stored: r.persister.storedTree},
-		Salvage:      r.advancer.salvage,
+		Blanker:      blanker{erased: r.archive.Documents.Erased, saved: eraser.savedTree},
 		Overloaded:   r.outbox.isOverloaded,
 		Pressed:      func() bool { return r.roundTimes.Load().Pressed() },
 	})
@@ -327,7 +326,7 @@ func (r *Replica) takePart(ctx context.Context, private *http.ServeMux) error {
 	tasks.Go(func() error { r.verdicts.run(working); return nil })
 	tasks.Go(func() error { r.snapshots.run(working); return nil })
 	tasks.Go(func() error { r.lag.run(working); return nil })
-	tasks.Go(func() error { r.newAheadEraser().run(working, node); return nil })
+	tasks.Go(func() error { eraser.run(working, node); return nil })
 	tasks.Go(func() error { r.archive.Maintain(working); return nil })
 	if err := tasks.Wait(); err != nil {
 		r.log.Error("stopping", "cause", err)

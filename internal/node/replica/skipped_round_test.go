@@ -6,32 +6,11 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/store/archive/document"
-	"meridian.example/cadastre/trust"
 )
 
 // A catch-up brings only entries. The next compaction drops the round, which may have the last copy of their documents.
 func TestARoundThatACatchUpOvertookStillGivesItsDocuments(t *testing.T) {
-	checkKeptDocuments(t, newRegistry(t, 3), func(r *Replica, command []byte) { check(t, r.advancer.apply(t.Context(), command)) })
-}
-
-func TestARaftLogThatIsReplacedStillGivesItsDocuments(t *testing.T) {
-	for name, salvage := range map[string]func(*Replica, []byte){
-		"from a command":    func(r *Replica, command []byte) { r.advancer.salvage(nil, [][]byte{command}) },
-		"from its snapshot": func(r *Replica, command []byte) { r.advancer.salvage(appendList(nil, [][]byte{command}), nil) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newRegistry(t, 3)
-			g.open(g.fenceFor(func(c *trust.Config) { c.Mirrors = trust.Group{} }))
-			g.save(0, g.fresh())
-			g.chain = g.at(0).knownChain()
-			checkKeptDocuments(t, g, salvage)
-		})
-	}
-}
-
-// checkKeptDocuments shows rounds to a replica that has caught up past them.
-func checkKeptDocuments(t *testing.T, g *registry, show func(r *Replica, command []byte)) {
-	t.Helper()
+	g := newRegistry(t, 3)
 	g.hold(g.save(0, g.fresh()))
 	cfg := g.at(2).cfg
 	g.stop(2)
@@ -55,7 +34,7 @@ func checkKeptDocuments(t *testing.T, g *registry, show func(r *Replica, command
 		if rival {
 			rd.to.Root[0]++
 		}
-		show(r, rd.command())
+		check(t, r.advancer.apply(t.Context(), rd.command()))
 		return r.archive.Documents.OnDisk(key)
 	}
 	if stores(acme, erased, false) || stores(other, kept, true) {

@@ -62,16 +62,10 @@ type applier struct {
 // compactNow asks the applier for a snapshot, however few the commands since the last.
 var compactNow = new(pb.Message)
 
-// apply takes a snapshot, compactNow, a log that was given up, or one of the library's MsgStorageApply requests.
+// apply takes a snapshot, compactNow, or one of the library's MsgStorageApply requests.
 func (a *applier) apply(m *pb.Message) error {
 	if m == compactNow {
 		return a.compact()
-	}
-	if m.GetType() == msgGivenUp {
-		a.busy.Store(new(time.Now()))
-		defer a.busy.Store(nil)
-		a.salvage(wholeLog{m.GetSnapshot(), m.GetEntries()})
-		return nil
 	}
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		if err := a.restore(snapshot); err != nil {

@@ -32,6 +32,11 @@ func blank(b Blanker, data []byte) []byte {
 	return slices.Concat(data[:len(data)-len(standIn)], standIn)
 }
 
+// needsBlanking reports whether a rewrite would put a stand-in anywhere in w.
+func (w wholeLog) needsBlanking(b Blanker) bool {
+	return blank(b, w.snapshot.GetData()) != nil || slices.ContainsFunc(w.entries, func(e *pb.Entry) bool { return blank(b, e.GetData()) != nil })
+}
+
 // blankEntries and blankSnapshot change nothing that they are given, which the library may share.
 func blankEntries(b Blanker, entries []*pb.Entry) []*pb.Entry {
 	entries = slices.Clone(entries)

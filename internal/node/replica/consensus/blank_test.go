@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -35,4 +36,24 @@ func TestBlankingChangesOnlyTheErasedDataOfACopy(t *testing.T) {
 			t.Errorf("the log that should say %s is %q", word, got)
 		}
 	}
+}
+
+// No compaction comes without a leader.
+func TestErasedDataLeavesTheLogOfANodeWhosePeersAreDown(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.save(1)
+	g.agree()
+	for i := range 3 {
+		g.stop(i)
+	}
+	hasText := func() bool {
+		file, _ := os.ReadFile(g.wal(0))
+		return bytes.Contains(file, []byte(`"Text"`))
+	}
+	if !hasText() {
+		t.Fatal("the log lacks the command")
+	}
+	g.blanker = starring(`"Text"`)
+	g.start(0)
+	g.eventually("the data leaves the file", func() bool { return !hasText() })
 }

@@ -103,7 +103,6 @@ type testGroup struct {
 	publicTerm    atomic.Uint64
 	witnessesDown atomic.Bool
 	compactEvery  time.Duration
-	salvage       func(snapshot []byte, commands [][]byte)
 	blanker       Blanker
 	// beforeSnapshot, if set, can hold a snapshot up or fail it.
 	beforeSnapshot atomic.Pointer[func(*list) error]
@@ -169,7 +168,7 @@ func (g *testGroup) start(i int) {
 	log := slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", i+1)
 	n := &testNode{list: &list{group: g}, done: make(chan error, 1)}
 	n.Node = New(Config{Dir: filepath.Dir(g.wal(i)), Group: group, Machine: n.list, Logger: log, CompactAfter: 20, CompactEvery: g.compactEvery,
-		Salvage: g.salvage, Blanker: g.blanker})
+		Blanker: g.blanker})
 	l, err := net.Listen("tcp", g.members[i].Addr)
 	check(g.t, err)
 	mux := http.NewServeMux()

@@ -60,7 +60,6 @@ func (s *session) copyLongestLog(term uint64, floor position) error {
 	if !ok {
 		return nil
 	}
-	s.applies.put(s.giveUpLog()) // The queue waits until the copy's snapshot is restored.
 	if err := s.store.load(copied.whole); err != nil {
 		return err
 	}

@@ -64,9 +64,6 @@ type Config struct {
 	Logger  *slog.Logger
 	// Blanker, if set, keeps erased data out of what the node sends, and out of each rewrite of its log.
 	Blanker Blanker
-	// Salvage, if set, is shown the snapshot and the commands of a log that is given up, though they may never have been applied
-	// or committed. It may be called at any time, and again with the same log. It must wait for no peer, and for no room.
-	Salvage func(snapshot []byte, commands [][]byte)
 	// Pressed, if set, reports whether commands have no time to spare for an election. See [lead.Silence].
 	Pressed func() bool
 	// Overloaded, if set, reports whether this replica is turning a flood away. It must not wait for a lock.
@@ -91,8 +88,6 @@ type Node struct {
 
 	// endedFull is set if the last incarnation ended for lack of room.
 	endedFull atomic.Bool
-	// discarded is the length of a log file that was deleted for an erasure, until Run has seen to that.
-	discarded atomic.Uint64
 
 	recalling sync.Mutex
 	recalled  []replacement
@@ -146,11 +141,14 @@ func (n *Node) Run(ctx context.Context) error {
 		if time.Since(began) > lastRestart {
 			pauses.Reset()
 		}
-		if !pauses.Wait(ctx) || !n.stayOutAfterDiscard(ctx) {
+		if !pauses.Wait(ctx) {
 			return nil
 		}
 	}
 }
+
+// LacksRoom reports whether the node is out of the group since its log did not fit. Smaller files may still fit.
+func (n *Node) LacksRoom() bool { return n.endedFull.Load() && n.Status().Role == roleJoining }
 
 // Status is a node's view of the group.
 type Status struct {

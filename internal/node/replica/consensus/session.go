@@ -113,15 +113,24 @@ func (n *Node) runSession(parent context.Context) error {
 	err = context.Cause(s.ctx)
 	n.vain = s.vain.after(err)
 	if errors.Is(err, errDiverged) {
-		old := store.unblanked()
-		s.salvage(old)
-		defer s.salvage(old) // into the room that the file frees
 		return errors.Join(err, store.discard())
 	}
 	return err
 }
 
+// keepBlanking takes erased data out of the file while no compaction can, as when the survey or the machine waits.
+func (s *session) keepBlanking() {
+	for sleep.For(s.ctx, s.CompactEvery) {
+		if err := s.store.blank(); err != nil {
+			s.end(err)
+		}
+	}
+}
+
 func (s *session) run() error {
+	if err := s.store.blank(); err != nil { // On a full disk, no session may last until keepBlanking's first turn.
+		return err
+	}
 	machine := &applier{session: s}
 	if err := machine.restoreGroup(s.whole.snapshot); err != nil {
 		return fatal{err}
@@ -130,6 +139,7 @@ func (s *session) run() error {
 	s.replaced = appliedReplacements{At: snapshotPosition(s.whole.snapshot), List: slices.Clone(machine.replacements)}
 	s.mu.Unlock()
 	s.wg.Go(s.recall)
+	s.wg.Go(s.keepBlanking)
 	// The streams open during the survey. They carry nothing until it has ended.
 	for id, outbox := range s.outbox {
 		s.wg.Go(func() { s.sendTo(id, outbox) })
@@ -144,9 +154,6 @@ func (s *session) run() error {
 		if err := s.copyLongestLog(term, floor); err != nil {
 			return err
 		}
-	}
-	if s.store.unblanked().needsBlanking(s.Blanker) {
-		s.applies.put(s.giveUpLog())
 	}
 	snapshot := s.whole.snapshot
 	if err := s.begin(term, floor); err != nil {
@@ -329,9 +336,6 @@ func (s *session) step(m *pb.Message) {
 
 // persist makes some of the library's writes durable.
 func (s *session) persist(writes []*pb.Message) error {
-	if slices.ContainsFunc(writes, func(m *pb.Message) bool { return !raft.IsEmptySnap(m.GetSnapshot()) }) {
-		defer s.applies.put(s.giveUpLog())
-	}
 	if err := s.store.save(writes, s.disk); err != nil {
 		return err
 	}

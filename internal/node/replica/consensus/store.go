@@ -14,8 +14,14 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 )
 
-// A store is the Raft log: in memory for the library, and in one file that is
-// rewritten at each start and each snapshot.
+const (
+	walName = "wal"
+	// rewriteSlack is what a rewrite may add to the file, since it gives each entry a block of its own.
+	rewriteSlack = 64 << 10
+)
+
+// A store is the Raft log: in memory for the library, and in one file that is rewritten at each start and each snapshot.
+// The file grows only as far as its reserve does, so erased data can leave it however full the disk becomes.
 type store struct {
 	*raft.MemoryStorage
 	path      string
@@ -23,9 +29,11 @@ type store struct {
 	blanker   Blanker
 	startTerm uint64 // as read from the disk
 
-	mu   sync.Mutex
-	file *os.File
-	hard *pb.HardState
+	mu      sync.Mutex
+	file    *os.File
+	size    int64 // of the file
+	reserve *durable.Reserve
+	hard    *pb.HardState
 }
 
 func openStore(cfg Config) (*store, error) {
@@ -36,6 +44,10 @@ func openStore(cfg Config) (*store, error) {
 		return nil, err
 	}
 	s := &store{MemoryStorage: raft.NewMemoryStorage(), path: filepath.Join(cfg.Dir, walName), cluster: cfg.Cluster, blanker: cfg.Blanker, startTerm: 1}
+	var err error
+	if s.reserve, err = durable.OpenReserve(s.path, 0o600); err != nil {
+		return nil, err
+	}
 	data, err := os.ReadFile(s.path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -73,6 +85,8 @@ func openStore(cfg Config) (*store, error) {
 
 // load replaces the log in memory. It comes before begin, which stores the result.
 func (s *store) load(whole wholeLog) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.MemoryStorage = raft.NewMemoryStorage()
 	if err := s.ApplySnapshot(whole.snapshot); err != nil {
 		return err
@@ -83,13 +97,6 @@ func (s *store) load(whole wholeLog) error {
 func (s *store) outline() outline { return s.contents().outline() }
 
 func (s *store) contents() wholeLog { return contentsOf(s) }
-
-// unblanked is contents as they were written.
-func (s *store) unblanked() wholeLog {
-	s.mu.Lock() // against a compaction
-	defer s.mu.Unlock()
-	return contentsOf(s.MemoryStorage)
-}
 
 func contentsOf(s raft.Storage) (whole wholeLog) {
 	whole.snapshot, _ = s.Snapshot() // none of these fail in memory
@@ -144,6 +151,10 @@ func (s *store) save(requests []*pb.Message, timer *DiskTimer) error {
 	if len(records) == 0 {
 		return nil
 	}
+	s.size += int64(len(records))
+	if err := s.reserve.Keep(s.size + rewriteSlack); err != nil {
+		return err
+	}
 	if _, err := s.file.Write(records); err != nil {
 		return err
 	}
@@ -168,10 +179,29 @@ func (s *store) compact(index, keep uint64, data []byte) error {
 	return s.rewrite()
 }
 
+// blank rewrites the file if the log has erased data. Unlike a compaction, it needs neither the machine nor a peer.
+func (s *store) blank() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !contentsOf(s.MemoryStorage).needsBlanking(s.blanker) {
+		return nil
+	}
+	return s.rewrite()
+}
+
 func (s *store) rewrite() error {
-	data := s.contents().encode(s.cluster, s.hard.GetTerm())
+	whole := s.contents()
+	data := whole.encode(s.cluster, max(s.hard.GetTerm(), s.startTerm, whole.last().Term)) // There is no hard state before begin.
 	s.close()
-	if err := durable.WriteFile(s.path, data, 0o600); err != nil {
+	s.size = int64(len(data))
+	// The slack is not demanded here, or a log that had used some of it could not be rewritten.
+	if err := s.reserve.Keep(s.size); err != nil {
+		return err
+	}
+	if err := s.reserve.Replace(data); err != nil {
+		return err
+	}
+	if err := s.reserve.Keep(s.size + rewriteSlack); err != nil {
 		return err
 	}
 	var err error
