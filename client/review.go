@@ -44,6 +44,8 @@ type Review struct {
 type Party struct {
 	ID     entry.HolderID `json:"id"`
 	Handle string         `json:"handle,omitempty"`
+	// ImportedAs is the name that ID was made from, as the drafter noted it. That name may since have passed to another holder.
+	ImportedAs string `json:"imported_as,omitempty"`
 	// ProvenAt is set if Handle is from a proof in the change's file.
 	ProvenAt time.Time `json:"proven_at,omitzero"`
 }
@@ -52,6 +54,8 @@ func (p Party) String() string {
 	switch {
 	case p.Handle == "" && p.ID == entry.Pool:
 		return fmt.Sprintf("%s  the pool", p.ID)
+	case p.Handle == "" && p.ImportedAs != "":
+		return fmt.Sprintf("%s  imported as %q, which may now name another holder", p.ID, p.ImportedAs)
 	case p.Handle == "":
 		return p.ID.String()
 	case p.ID == entry.Pool && !rules.NamesThePool(p.Handle):
@@ -110,7 +114,7 @@ func (c *Change) Review() *Review {
 		handles[entry.ImportedOrganisation(handle)] = handle
 	}
 	for _, id := range c.Parties() {
-		r.Parties = append(r.Parties, Party{ID: id, Handle: handles[id]})
+		r.Parties = append(r.Parties, Party{ID: id, ImportedAs: handles[id]})
 	}
 	switch op := c.Op.(type) {
 	case *entry.Transfer:

@@ -26,13 +26,33 @@ func (c *Client) WrittenOver(ctx context.Context, saved *Change, index uint64) (
 		}
 		for _, item := range h.Items {
 			isLater := item.Index > index && item.Change != nil && item.ID != saved.ID() && item.Standing != history.SetAside
-			if isLater && sameObject(&Change{Change: item.Change}, saved) && mayUndo(item.Change.Op, saved.Op) {
+			if isLater && sameObject(&Change{Change: item.Change}, saved) && (mayUndo(item.Change.Op, saved.Op) || c.refiles(ctx, item.Change, saved.Op)) {
 				return item.Index, nil
 			}
 		}
 		before = h.Next
 	}
 	return 0, nil
+}
+
+// refiles reports whether a later change may give new details to the contact whose details an erasure erased.
+func (c *Client) refiles(ctx context.Context, later *entry.Change, earlier entry.Op) bool {
+	erasure, isErasure := earlier.(*entry.Erase)
+	key, _ := contactWritten(later.Op)
+	if !isErasure || key == nil || len(later.Documents()) == 0 {
+		return false
+	}
+	// An erasure names only the entry that brought its document. If that cannot be read, it may be this contact's.
+	logged, err := c.Entry(ctx, erasure.Index)
+	if err != nil {
+		return true
+	}
+	brought, err := entry.ParseChange(logged.Entry)
+	if err != nil {
+		return true
+	}
+	erasedKey, _ := contactWritten(brought.Op)
+	return erasedKey != nil && *erasedKey == *key || brought.Op.Code() == entry.CodeEnrol
 }
 
 // mayUndo reports whether the later of two operations on the same numbers or holder may write over what the earlier wrote.

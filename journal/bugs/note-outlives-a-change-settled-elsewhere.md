@@ -14,6 +14,6 @@ In both of these histories the removal is saved, its reply is lost, another mach
 Submitting a saved change again logs nothing. So the log, the first machine's memory and the command line are the same in both, and need opposite answers. A replica that remembered such submissions could not tell one whose reply arrived from one whose reply was lost too.
 Only the user knows, and says so with `--afresh`.
 
-**Fix.** The intent is unknowable, but status 0 was wrong. A rerun whose change is saved reads the history since. If an entry has written to the same thing, it prints the receipt, exits 4 and names `--afresh`. The note stays, so a script that retries until it succeeds undoes nothing.
+**Fix.** The intent is unknowable, but status 0 was wrong. A rerun whose change is saved reads the history since. If an entry has written to the same thing, it prints the receipt, exits 4 and names `--afresh`. So does a rerun of an erasure, if that contact's details have been filed again. The note stays, so a script that retries until it succeeds undoes nothing.
 
 **Test.** `TestARerunDoesNotSucceedOnAnEarlierRunThatWasUndoneElsewhere`.
