@@ -1,4 +1,4 @@
-# The same data gives different fields by different ways in (partly open)
+# The same data gives different fields by different ways in
 
 **Found by** a model that listed the known bugs from the manual and the journal. A test showed it before 0.14.0.
 
@@ -17,6 +17,6 @@
 
 Having the import make the remark would change the manifests of real dumps, which would no longer come out as they went in.
 
-**Test of what is open.** `TestKnownIssueReconcilingMakesARemarkOfACountryThatAnImportKeeps`.
+**Fix, for the country, in 0.15.0.** Both commands stop at such a value until given `--accept-loss bad-values`. With it the two ways still store the value differently, and RDAP and WHOIS show both as a remark. `TestNeitherImportNorReconcileTakesABadValueInSilence`.
 
 **Tested since.** A registry of AFRINIC's delegated file exports two files that give its own manifest again. Imported without the delegated file, the made-up objects lose their source too, so the new registry exports them under its own name, where 0.13.0 kept `AFRINIC`. The report counts each dropped organisation under duplicates.

@@ -231,13 +231,6 @@ func (d Data) WithoutEnded() Data {
 	return d
 }
 
-// HasEndingOrEditAside reports whether releases up to 0.10.0 read d's sets otherwise:
-// they show an ended set as empty, and pass over an edit that has no slot.
-func (d Data) HasEndingOrEditAside() bool {
-	return slices.ContainsFunc(d.Sets, func(s Set) bool {
-		return s.isEnded() || slices.ContainsFunc(s.Edits, func(e Edit) bool { return e.aside != "" })
-	})
-}
 
 // Blank returns the fields of s, with no values. Even if s has no list of its own, that field is among
 // them, in each spelling of the name: it tells the rules whose edits are not to be moved aside.

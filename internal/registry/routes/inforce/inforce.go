@@ -45,29 +45,14 @@ func WithEnded(piece state.Record, holder entry.HolderID, holdsAll func(number.R
 }
 
 // Among is [Of] for each record of which an answer has a piece. It leaves out those that say nothing.
-func Among(pieces []state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) []routes.Data {
-	return WithoutEnded(AmongWithEnded(pieces, holder, holdsAll))
-}
-
-// WithoutEnded leaves out the ended sets, and the records that say nothing else.
-func WithoutEnded(stored []routes.Data) (all []routes.Data) {
-	for _, d := range stored {
-		if left := d.WithoutEnded(); len(left.Sets) == len(d.Sets) || len(left.Lines()) > 0 {
-			all = append(all, left)
-		}
-	}
-	return all
-}
-
-// AmongWithEnded is to [WithEnded] as [Among] is to [Of].
-func AmongWithEnded(pieces []state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) (all []routes.Data) {
+func Among(pieces []state.Record, holder entry.HolderID, holdsAll func(number.Range) bool) (all []routes.Data) {
 	seen := map[entry.Name]bool{}
 	for _, piece := range pieces {
 		if !HasFields(piece.Fields) || seen[piece.Name] {
 			continue
 		}
 		seen[piece.Name] = true
-		if d := WithEnded(piece, holder, holdsAll); len(d.Lines()) > 0 {
+		if d := Of(piece, holder, holdsAll); len(d.Lines()) > 0 {
 			all = append(all, d)
 		}
 	}
