@@ -75,7 +75,7 @@ func (all parties) note(b []byte) error {
 	}
 	switch op := change.Op.(type) {
 	case *entry.Enrol:
-		all.write(entry.HolderID(change.ID()), op.Fields)
+		all.write(change.ID(), op.Fields)
 	case *entry.SetFields:
 		all.write(op.Holder, op.Fields)
 	}

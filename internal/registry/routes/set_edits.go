@@ -231,7 +231,6 @@ func (d Data) WithoutEnded() Data {
 	return d
 }
 
-
 // Blank returns the fields of s, with no values. Even if s has no list of its own, that field is among
 // them, in each spelling of the name: it tells the rules whose edits are not to be moved aside.
 func (s Set) Blank() map[string]string {

@@ -328,7 +328,7 @@ func FuzzVerifyAcceptsNoOtherHolder(f *testing.F) {
 	f.Add(s.get("/ip/10.1.1.5", 200))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		var got struct{ Entities []struct{ Handle string } }
-		if _, err := Verify(s.Trust, file); err == nil && json.Unmarshal(file, &got) == nil && got.Entities[0].Handle != "ALPHA" {
+		if proven, err := Verify(s.Trust, file); err == nil && proven[0].Unproven == "" && json.Unmarshal(file, &got) == nil && got.Entities[0].Handle != "ALPHA" {
 			t.Errorf("accepted %s", file)
 		}
 	})

@@ -49,7 +49,6 @@ type shownObject struct {
 var (
 	objectText = regexp.MustCompile(`(?m)^(inetnum|route|domain): +(.+)\n(?:.+\n)+`)
 	nextPage   = regexp.MustCompile(`Next query: (.+)`)
-	proofLines = regexp.MustCompile(`(?m)^% proof: .*\n`)
 )
 
 // objects returns those of every page, each of which must verify.

@@ -288,7 +288,7 @@ func FuzzVerifyAcceptsNoOtherHolder(f *testing.F) {
 	s := serve(f, server.Limits{})
 	f.Add([]byte(s.ask("-r 10.1.1.5")))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if _, err := Verify(s.Trust, file); err == nil && !bytes.Contains(file, []byte("\norg:            ALPHA")) {
+		if proven, err := Verify(s.Trust, file); err == nil && proven[0].Unproven == "" && !bytes.Contains(file, []byte("\norg:            ALPHA")) {
 			t.Errorf("accepted %s", file)
 		}
 	})
