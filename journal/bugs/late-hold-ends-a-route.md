@@ -39,3 +39,7 @@ The rules drop a sale's records, and take the buyer's only after it. Their numbe
 3. Stay unconfirmed until it comes. A thief could then keep any hold from being confirmed, or if that wait ends, a slow sender meets the first choice.
 
 A larger request only moves the bound. Selling in parts logs transfers that never happened, and cannot part one AS number or one route's prefix. Only a transfer that carries its records would do, which is a new version of the rules.
+
+## In 0.15.0
+
+A group that overfills a request is [refused](../reconcile-has-one-rule-of-order.md), unless the operator accepts the gap: `TestASaleThatOverfillsARequestIsPartedOnlyWithConsent`.

@@ -11,3 +11,7 @@
 **Avoid it.** Reconcile the new keys in a dump that has no sales.
 
 **Test.** `TestKnownIssueNewKeysForAllMakeBuyersTheirSellers`, which passes without `ebc720ce`.
+
+## In 0.15.0
+
+The run [asks](../reconcile-asks-who-is-who.md): `TestNewKeysForAllDoNotMakeBuyersTheirSellers`.

@@ -27,3 +27,7 @@ Nor is a claimed holder found by a key that a later dump gave it. A first idea w
 `TestTheStateDoesNotShowWhoWroteAClaimedHoldersKey` is the proof. In one log the custodian and the registrar write a key, and the member then claims. In another the member claims, and then writes that key alone, with the same stamp. Both end at one state root. A lookup is a function of the state, so it finds the holder in both or in neither, and to find it in the second lets any member answer for any organisation. The claim cannot leave a mark either, since the rules guard no spare field, and `custody-id` is the id that exports give. It would take a new version of the rules, or a new kind of answer that carries the logged entry.
 
 That stays open, as `TestKnownIssueAClaimEndsALaterOrganisationsKey`.
+
+## In 0.15.0
+
+A claim stops until the key is the handle, or is given up: `TestAClaimStopsUntilALaterOrganisationsKeyIsTheHandle`, seen failing. An imported id then no longer finds the holder, since it has only one handle. Holders that were claimed earlier stay as they are.

@@ -9,3 +9,7 @@
 **Why it is open.** If the handle stayed, the id would name the wrong holder meanwhile, which is worse. That is what 0.13.0 does.
 
 **Test.** `TestKnownIssueAFreedNumericIDCannotComeBack`.
+
+## In 0.15.0
+
+The run [asks](../reconcile-asks-who-is-who.md), and the rows of a holder with a made-up handle can state its id: `TestAFreedNumericIDComesBack`.

@@ -21,3 +21,7 @@
 ## Why no fix exists
 
 This is about the table's last two lines. Between those real files, five holders vanish, and a new id has their rows with the same dates. For three, every column of every row is the same. A fresh id gives those very bytes, and needs the opposite answer. Only an organisation's key tells the two apart, and it is used where the files have one. Without it the program can only go by which is likelier.
+
+## In 0.15.0
+
+The run [asks](../reconcile-asks-who-is-who.md): `TestOnlyTheOperatorTellsAFreshIDFromASale`.

@@ -44,7 +44,7 @@ func (r *registry) planShifted(texts ...string) *reconcile.Plan {
 }
 
 // wantQuestions requires that the files stop a run, with so many questions of each kind.
-func (r *registry) wantQuestions(counts string, answers *reconcile.Answers, texts ...string) reconcile.Questions {
+func (r *registry) wantQuestions(counts string, answers *reconcile.Answers, texts ...string) []reconcile.Question {
 	r.t.Helper()
 	_, err := r.tryPlan(importer.Options{}, reconcile.Choices{Answers: answers}, texts...)
 	open, ok := errors.AsType[reconcile.Questions](err)
@@ -355,13 +355,14 @@ func TestAHoldOnOneRowOfANewcomerHoldsBackNoOther(t *testing.T) {
 
 func TestAKeyThatMovesToAnotherIDLeadsToNoFormerHolder(t *testing.T) {
 	const organisation = "organisation: ORG-X\n\naut-num: %s\norg: ORG-X\n"
-	r := newCustodial(t, dumpOfIDs("- B", "")...)
-	rows := dumpOfIDs("A B", "")[0]
-	r.takeAnswered(nil, rows, fmt.Sprintf(organisation, "AS1")) // which enrols A with the key as its handle
-	former, later := r.holderOf("AS1"), []string{rows, fmt.Sprintf(organisation, "AS3")}
-	r.takeAnswered(answering(nil, r.wantQuestions("2 new-key, 1 moved-key", nil, later...), stableIDs), later...)
-	if r.holderOf("AS1") != former || slices.Contains(r.txn.HoldersByHandle("ORG-X"), former) {
-		t.Error("the numbers have moved, or the key is still the former holder's handle")
+	for ids, questions := range map[string]string{"A B": "2 new-key, 1 moved-key", "- B": "1 new-key, 1 moved-key"} {
+		r := newCustodial(t, dumpOfIDs("- B", "")...)
+		r.takeAnswered(nil, dumpOfIDs("A B", "")[0], fmt.Sprintf(organisation, "AS1")) // which enrols A with the key as its handle
+		former, later := r.holderOf("AS1"), []string{dumpOfIDs(ids, "")[0], fmt.Sprintf(organisation, "AS3")}
+		r.takeAnswered(answering(nil, r.wantQuestions(questions, nil, later...), stableIDs), later...)
+		if r.holderOf("AS3") != entry.ImportedHolder("B") || slices.Contains(r.txn.HoldersByHandle("ORG-X"), former) {
+			t.Errorf("%s: the numbers have moved, or the key is still the former holder's handle", ids)
+		}
 	}
 }
 

@@ -1,0 +1,15 @@
+# `reconcile` took an old RPSL dump, and brought an ended route back
+
+**Found by** a model that compared 0.14.0 with other routing registries.
+
+**How it showed.** A dump whose `last-modified` was two years older was applied with status 0. The present route ended, and the former origin was in the feed again.
+
+**Cause.** Only a delegated file's header was compared with the registry.
+
+**Fix.** An RPSL file is as new as its newest object. For each class, that must not be before the dates in the stored records. Routes are stored without dates, so a run also writes the dump's to the pool's `dump-dates` (`reconcile/age.go`).
+
+**Test.** `TestAnOldDumpBringsNothingBack`, seen failing.
+
+**Cost.** One more change in a run. A dump whose only difference is the deletion of its newest object needs `--accept-loss newer-rows`, since an old dump has those very bytes.
+
+**Left.** A file with no dates cannot be checked. Nor can a file of routes alone, until a run with the registrar's key has changed something.
