@@ -40,6 +40,8 @@ func everyOperation() []Op {
 		&SetFields{holder, fields},
 		&SetThreshold{holder, RoleManage, 2},
 		&AddContact{Holder: holder, Contact: contact},
+		&AddContact{Holder: holder, Contact: contact, Put: true},
+		&AddContact{Holder: holder, Contact: Contact{Key: key, Roles: RoleEdit}, Put: true, Range: testBlock},
 		&RemoveContact{holder, key},
 		&SetRole{holder, key, RoleTransfer, true},
 		&SetDetails{holder, key, Hash{}},

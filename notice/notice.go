@@ -124,8 +124,8 @@ type Notice struct {
 	Incomplete []Incomplete `json:"incomplete,omitempty"`
 	// Wiped are the roles and details that it must give again, if it still wants them.
 	Wiped []Wiped `json:"wiped,omitempty"`
-	// Revived are the contacts that may have more roles than the holder last saw.
-	Revived []Revived `json:"revived,omitempty"`
+	// Regained are the contacts that may have more roles than the holder last saw.
+	Regained []Regained `json:"regained,omitempty"`
 
 	NotProven []string `json:"not_proven"`
 
@@ -209,7 +209,7 @@ func (f *File) Check(v *certificate.Verified) (*Notice, error) {
 	if err := cmp.Or(n.addGivenUp(v, f), n.addRouting(v, f), n.addOverwritten(v, f), n.addWiped(v, f, roster, items)); err != nil {
 		return nil, err
 	}
-	n.addRevived(v, roster)
+	n.addRegained(v, roster)
 	incomplete, err := n.proveComplete(v.Chain, f, items)
 	if err != nil {
 		return nil, err

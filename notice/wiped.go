@@ -105,15 +105,15 @@ func (p ContactPart) isBorneOut(holder entry.HolderID, given, hidden *history.It
 	return wasGiven && writes && !gives && p.IsLackedBy(roster.Live[p.Key], hidden.Index)
 }
 
-// Revived is a contact that the undone change Hidden removed or limited, and that the holder wrote again
+// Regained is a contact that the undone change Hidden removed or limited, and that the holder wrote again
 // while it was so. A put-contact keeps the roles that it does not name, so Roles may be more than the holder meant.
-type Revived struct {
+type Regained struct {
 	Key    sig.PublicKey `json:"key"`
 	Roles  entry.Roles   `json:"roles"`
 	Hidden uint64        `json:"hidden"`
 }
 
-func (n *Notice) addRevived(v *certificate.Verified, roster *state.Roster) {
+func (n *Notice) addRegained(v *certificate.Verified, roster *state.Roster) {
 	epochs, listed := v.Chain.Effects(), map[sig.PublicKey]bool{}
 	for _, u := range n.Undone {
 		key, hides := keyHiddenBy(u.Change.Op)
@@ -121,7 +121,7 @@ func (n *Notice) addRevived(v *certificate.Verified, roster *state.Roster) {
 		// A contact that was added afresh since has a later floor, and keeps nothing.
 		kept := now.Floor.Seen <= u.Index && u.Index < now.Last.Index && rules.VersionAt(epochs, now.Last.Index) >= rules.PutVersion
 		if hides && kept && now.UnlimitedRoles() != 0 && !listed[key] {
-			listed[key], n.Revived = true, append(n.Revived, Revived{key, now.Roles, u.Index})
+			listed[key], n.Regained = true, append(n.Regained, Regained{key, now.Roles, u.Index})
 		}
 	}
 }

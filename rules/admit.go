@@ -97,7 +97,7 @@ func admit(d *meter, a *Act, now time.Time) error {
 		return refuse(RefusedVersion, "from version %d of the rules, an order binds keys for several holders only if all were imported: draft one order for each of the others", PutVersion)
 	}
 	if err := out.Err(); err != nil {
-		return err
+		return cmp.Or(beyondRange(d, a, out), err)
 	}
 	if d.exhausted() {
 		return ErrTooWide
@@ -116,6 +116,18 @@ func admit(d *meter, a *Act, now time.Time) error {
 		return ErrTooWide
 	}
 	return err
+}
+
+// beyondRange explains a want of authority by a signer's range, or returns nil if no signer has one.
+func beyondRange(r Reader, a *Act, out Outcome) error {
+	for _, short := range out.Shortfalls {
+		for _, key := range short.Others {
+			if limit := r.Contact(short.Holder, key).EditRange(); !limit.IsZero() {
+				return refuse(out.Fault.String(), "%v: key %s counts only for records inside its range, %s", out.Err(), key, limit)
+			}
+		}
+	}
+	return nil
 }
 
 // CheckKnown refuses an operation that this version of the rules does not have yet.

@@ -33,7 +33,7 @@ func admitSet(d *meter, a *Act) error {
 		return refuse(NoRecord.String(), "%d of the %d pages of this change to %s are not saved: submit its whole file", lacked, len(t.Pages), t.Name)
 	}
 	if err := t.Err(); err != nil {
-		return err
+		return cmp.Or(beyondRange(d, a, t.Outcome), err)
 	}
 	m := admission{d, a, t.Order}
 	err := checkSetValues(t.SetChange, a.Op.Parties()[0])

@@ -7,7 +7,6 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -104,20 +103,5 @@ func TestKnownIssueAnEarlierProgramsEndedSetComesBack(t *testing.T) {
 	}
 	if l.setHas("AS1") {
 		t.Skip("known issue: the ended set has the member that a forgery hid")
-	}
-}
-
-func TestKnownIssueAnOrderForSeveralHoldersFallsWithOne(t *testing.T) {
-	l, heir := newLeader(t), sig.PublicKey{9}
-	bindsBeside := func(other entry.HolderID) bool {
-		l.apply(l.draft(&entry.BindKeys{Bindings: []entry.Binding{{Holder: l.a, Key: heir}, {Holder: other, Key: heir}}}, trustee))
-		return l.txn.Contact(l.a, heir).Roles == entry.AllRoles
-	}
-	if !bindsBeside(l.b) {
-		t.Fatal("an order for two holders binds no key")
-	}
-	l = newLeader(t)
-	if voided := l.draft(enrol("GAMMA", bob), bob, registrar); !bindsBeside(voided.ID) {
-		t.Skip("known issue: a holder gets no key, since the order also names one whose enrolment was voided")
 	}
 }

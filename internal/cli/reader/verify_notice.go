@@ -79,7 +79,7 @@ func printWiped(w io.Writer, n *notice.Notice) {
 		fmt.Fprintf(w, "NOT RESTORED: the %s role that entry %d gave contact %s, which was added again after entry %d hid it.\n", wiped.Role, wiped.Given, wiped.Key, wiped.Hidden)
 		fmt.Fprintf(w, "  TO SIGN, if the key should have that role: the file that ends in .%s.change, whose change is %s\n", wiped.Draft.Short(), wiped.Draft)
 	}
-	for _, c := range n.Revived {
+	for _, c := range n.Regained {
 		fmt.Fprintf(w, "ROLES ARE BACK: contact %s now has %s, with whatever entry %d had taken before you wrote it again. Take any that it should not have with cadastre contact revoke.\n", c.Key, c.Roles, c.Hidden)
 	}
 }
