@@ -11,10 +11,10 @@ import (
 
 // Whether WithoutRuling gives up is defined by what the tables count in one run from CountFrom. A machine that has the
 // result for a shorter log adds the new entries to its trie instead, and charges each the most that the tables could
-// have (ceiling.go). If even that is within the allowance, one run would finish too, with the same verdicts.
+// have (cost_upper_bound.go). If even that is within the allowance, one run would finish too, with the same verdicts.
 // Otherwise one run decides. See journal/prepared-directory.md.
 
-// A count is what the ceiling needs to know of the tables that gave a result.
+// A count is what the upper bound needs to know of the tables that gave a result.
 type count struct {
 	// from is the job's CountFrom.
 	from uint64
@@ -34,7 +34,7 @@ func extendCounted(ctx context.Context, job job, earlier *Result) (*Result, erro
 	if err != nil || r.From == nil || !r.standsIn(earlier) || earlier.count == nil || earlier.count.from != r.countFrom {
 		return nil, err
 	}
-	if _, adopts := r.nextAdoption(earlier); adopts { // the ceiling has no bound for the state that is built there
+	if _, adopts := r.nextAdoption(earlier); adopts { // the upper bound knows no cost for the state that is built there
 		return nil, nil
 	}
 	// On the trie an entry takes about this many times as long as in the tables, which must also be loaded.
@@ -45,7 +45,7 @@ func extendCounted(ctx context.Context, job job, earlier *Result) (*Result, erro
 	if r.Size == earlier.Size && earlier.Opened == len(r.Epochs) {
 		return earlier, nil
 	}
-	r.ceiling = newCeiling(earlier, *r.allowance)
+	r.costUpperBound = newCostUpperBound(earlier, *r.allowance)
 	result, err := r.extend(ctx, earlier, r.Size)
 	if errors.Is(err, ErrTooWide) {
 		return nil, nil
@@ -53,7 +53,7 @@ func extendCounted(ctx context.Context, job job, earlier *Result) (*Result, erro
 	if err != nil {
 		return nil, err
 	}
-	result.judgingCost, result.count = r.ceiling.total(r.countFrom)
+	result.judgingCost, result.count = r.costUpperBound.total(r.countFrom)
 	return result, nil
 }
 

@@ -58,13 +58,13 @@ func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, e
 	if p.onlyAuthority {
 		return result, nil
 	}
-	result.judgingCost = p.plan.Brake.Spent()
+	result.judgingCost = p.plan.CostLimit.Spent()
 	if p.allowance != nil {
 		result.count = &count{from: p.countFrom, titleStarts: p.shards.Shard(0).TitleStarts()}
 	}
 	err = p.putState(ctx, result, p.Building)
-	if result.cost = p.plan.Brake.Spent(); p.allowance != nil {
-		result.count.largestUncut = p.plan.Brake.LargestCut()
+	if result.cost = p.plan.CostLimit.Spent(); p.allowance != nil {
+		result.count.largestUncut = p.plan.CostLimit.LargestCut()
 	}
 	if errors.Is(err, ErrTooWide) { // the verdicts are complete
 		return result, nil
@@ -74,11 +74,11 @@ func (p *pipeline) completeTables(ctx context.Context, played error) (*Result, e
 
 // putState gives a result the state as it is now. show is as Observers.Building.
 func (p *pipeline) putState(ctx context.Context, result *Result, show func(*state.Preview)) error {
-	p.plan.Brake.Done = ctx.Done() // that of the play is closed
+	p.plan.CostLimit.Done = ctx.Done() // that of the play is closed
 	p.shards.EachOrder(p.tables.PutOrdered)
 	err := p.buildState(result, p.end-p.start, p.tables, p.shards.Final(p.lastChange), show)
-	// Once the brake has stopped, the shards leave records out.
-	if err = cmp.Or(context.Cause(ctx), p.plan.Brake.Err(), err); err != nil {
+	// Once the cost limit has stopped, the shards leave records out.
+	if err = cmp.Or(context.Cause(ctx), p.plan.CostLimit.Err(), err); err != nil {
 		result.State = nil
 	}
 	return err

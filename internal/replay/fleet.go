@@ -176,18 +176,18 @@ func (r *run) startFleet(ctx context.Context, base *Result, task Task, stretches
 func (p *pipeline) completeRemotely(ctx context.Context, played error, final *stage.Final) (*Result, error) {
 	p.sealCheck.end()
 	result, err := p.complete(ctx, played)
-	brake := p.plan.Brake
-	if result.judgingCost = brake.Spent(); err == nil {
+	costLimit := p.plan.CostLimit
+	if result.judgingCost = costLimit.Spent(); err == nil {
 		err = p.coordinator.Finish(ctx)
 	}
 	p.coordinator.Close()
 	if err != nil {
 		return nil, err
 	}
-	if result.cost = brake.Spent(); p.allowance != nil {
-		result.count = &count{from: p.countFrom, titleStarts: final.TitleStarts, largestUncut: brake.LargestCut()}
+	if result.cost = costLimit.Spent(); p.allowance != nil {
+		result.count = &count{from: p.countFrom, titleStarts: final.TitleStarts, largestUncut: costLimit.LargestCut()}
 	}
-	if errors.Is(brake.Err(), ErrTooWide) { // the verdicts are complete
+	if errors.Is(costLimit.Err(), ErrTooWide) { // the verdicts are complete
 		return result, nil
 	}
 	final.EachOrder(p.tables.PutOrdered)

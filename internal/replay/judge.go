@@ -56,7 +56,7 @@ func newJudge(r *run, base Result) *judge {
 }
 
 // take judges the skips that each stage made of the next chunk, which may then be reused.
-func (c *judge) take(lists [][]stage.Skip, brake *stage.Brake) {
+func (c *judge) take(lists [][]stage.Skip, costLimit *stage.CostLimit) {
 	c.sorted = c.sorted[:0]
 	for _, list := range lists {
 		for i := range list {
@@ -68,7 +68,7 @@ func (c *judge) take(lists [][]stage.Skip, brake *stage.Brake) {
 	// A change that is partly skipped is judged before it counts as a repair.
 	slices.SortStableFunc(c.sorted, func(a, b *stage.Skip) int { return cmp.Compare(a.Act.Index, b.Act.Index) })
 	for _, s := range c.sorted {
-		if brake.Stopped() {
+		if costLimit.Stopped() {
 			break
 		}
 		switch {

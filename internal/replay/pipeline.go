@@ -46,7 +46,7 @@ func (r *run) newPlan(shards int) *stage.Plan {
 	plan := &stage.Plan{Size: r.Size, Ruled: r.ruled, Earlier: r.earlier, EarlierFor: r.earlierFor, Shards: shards, Seals: r.CheckSeals, SeenBy: r.SeenBy, IgnoreExpiries: r.IgnoreExpiries}
 	plan.IgnoreIrregular = r.onlySeals != nil || r.onlyAuthority || r.allowance != nil && !r.loadsAtCount // the last is a state for a check of seals
 	plan.OnlyAuthority = r.onlyAuthority
-	plan.Brake = &stage.Brake{Allowance: r.allowance, From: r.countFrom}
+	plan.CostLimit = &stage.CostLimit{Allowance: r.allowance, From: r.countFrom}
 	return plan.Prepare()
 }
 
@@ -78,7 +78,7 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	defer context.AfterFunc(ctx, q.stop)()
-	p.plan.Brake.Done = ctx.Done()
+	p.plan.CostLimit.Done = ctx.Done()
 	var filling, shards sync.WaitGroup
 	for _, fill := range fillers {
 		filling.Go(func() {
@@ -119,12 +119,12 @@ func (p *pipeline) drive(ctx context.Context, q *chunkQueue, depth int, fillers 
 		close(applied)
 	}()
 	for c := range applied {
-		if err := p.plan.Brake.Err(); err != nil {
+		if err := p.plan.CostLimit.Err(); err != nil {
 			fail(err)
 		}
 		skips := append(c.shardSkips, c.Skips)
 		p.second.weighFallen(skips)
-		p.judge.take(skips, p.plan.Brake)
+		p.judge.take(skips, p.plan.CostLimit)
 		p.keepNotes(skips)
 		p.judge.keepForReview(c.Review)
 		if p.sealCheck != nil {

@@ -224,8 +224,8 @@ type run struct {
 	recalled bool
 	// given is the root of the job's earlier quarantine, or zero if that is empty.
 	given entry.Hash
-	// ceiling is set if the run extends Counted.
-	ceiling *ceiling
+	// costUpperBound is set if the run extends Counted.
+	costUpperBound *costUpperBound
 }
 
 // isShortTail reports whether the entries after base are quicker added to its trie, on one

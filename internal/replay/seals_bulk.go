@@ -56,7 +56,7 @@ func (r *run) checkSealsOnFleet(ctx context.Context, base *Result, stretches []r
 	if _, err = p.complete(ctx, p.playRemotely(ctx)); err == nil {
 		err = p.coordinator.Finish(ctx)
 	}
-	return p.onlySealed(base, cmp.Or(err, p.plan.Brake.Err()))
+	return p.onlySealed(base, cmp.Or(err, p.plan.CostLimit.Err()))
 }
 
 // onlySealed is the result of checkSealsInBulk, given how its replay ended.
@@ -137,10 +137,10 @@ func (p *pipeline) withSealed(result *Result, err error) (*Result, error) {
 
 // checkSealsOf gives the check the next chunk, unless a stage has left out some of its writes.
 func (p *pipeline) checkSealsOf(c *pendingChunk) error {
-	if !p.plan.SealLimit().PassedBy(c.End) && !p.plan.Brake.Stopped() {
+	if !p.plan.SealLimit().PassedBy(c.End) && !p.plan.CostLimit.Stopped() {
 		return p.sealCheck.take(c.End, c.Seals, append(slices.Clip(c.writes), c.upperWrites)...)
 	}
-	if p.sealCheck.end(); p.onlySeals != nil && !p.plan.Brake.Stopped() {
+	if p.sealCheck.end(); p.onlySeals != nil && !p.plan.CostLimit.Stopped() {
 		return errCostlySeals
 	}
 	return nil

@@ -182,12 +182,12 @@ func (s *secondReplay) weighFallen(lists [][]stage.Skip) {
 	if s == nil {
 		return
 	}
-	left := s.plan.Brake.Allowance.Bytes - s.plan.Brake.Spent().Bytes
+	left := s.plan.CostLimit.Allowance.Bytes - s.plan.CostLimit.Spent().Bytes
 	for _, skips := range lists {
 		for i := 0; i < len(skips) && s.fallen <= left; i++ {
 			skip := &skips[i]
 			fell := skip.Remark == nil && !skip.Repair && skip.Act.Op != nil && !failsUnderAnyRuling(skip.Outcome.Fault)
-			if fell && s.plan.Brake.Counts(skip.Act.Index) {
+			if fell && s.plan.CostLimit.Counts(skip.Act.Index) {
 				s.body = (&entry.Change{Op: skip.Act.Op}).AppendBody(s.body[:0])
 				s.fallen += fallenSize(len(s.body), furtherContacts(skip.Act.Op), tableContactBytes)
 			}

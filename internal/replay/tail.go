@@ -21,11 +21,11 @@ func (r *run) extend(ctx context.Context, base *Result, checked uint64) (*Result
 	plan := r.newPlan(0)
 	p := r.newPipeline(base, plan, holdings.NewSequence(plan, t, base.Tally))
 	if r.allowance != nil {
-		p.plan.Brake.From = math.MaxUint64 // the stages can count only in tables
-		t.meter = &meter{Store: t, brake: p.plan.Brake}
+		p.plan.CostLimit.From = math.MaxUint64 // the stages can count only in tables
+		t.meter = &meter{Store: t, costLimit: p.plan.CostLimit}
 	}
-	if t.ceiling = r.ceiling; t.ceiling != nil {
-		t.ceiling.Store, t.meter.Store = t, t.ceiling
+	if t.costUpperBound = r.costUpperBound; t.costUpperBound != nil {
+		t.costUpperBound.Store, t.meter.Store = t, t.costUpperBound
 	}
 	result, err := p.complete(ctx, p.play(ctx))
 	if t.leftAt != 0 && (err == nil || errors.Is(err, errCostlySeals)) {
@@ -69,8 +69,8 @@ type tail struct {
 	// meter, unless nil, applies each change. last is the index of the one that it was last given.
 	meter *meter
 	last  uint64
-	// ceiling, unless nil, stands between the meter and the state.
-	ceiling *ceiling
+	// costUpperBound, unless nil, stands between the meter and the state.
+	costUpperBound *costUpperBound
 
 	run  *run
 	room trieRoom
@@ -115,21 +115,21 @@ func (t *tail) Apply(a *rules.Act) rules.Outcome {
 		return rules.Apply(t, a)
 	}
 	t.last = a.Index
-	if t.ceiling != nil {
-		return t.ceiling.apply(a, t.meter)
+	if t.costUpperBound != nil {
+		return t.costUpperBound.apply(a, t.meter)
 	}
 	return t.meter.apply(a)
 }
 
 func (t *tail) Other(index uint64, b []byte, _ *rules.UpperImport) rules.Fault {
-	if t.reach(index); t.leftAt != 0 || t.meter != nil && t.meter.brake.Stopped() {
+	if t.reach(index); t.leftAt != 0 || t.meter != nil && t.meter.costLimit.Stopped() {
 		return rules.None
 	}
 	root, seal := entry.ParseSeal(b)
 	if !seal {
 		fault := rules.Import(t, index, b)
-		if fault == rules.None && t.ceiling != nil {
-			t.meter.stop() // the ceiling has no bound for the cuts that an import makes
+		if fault == rules.None && t.costUpperBound != nil {
+			t.meter.stop() // the upper bound knows no cost for the cuts that an import makes
 		}
 		return fault
 	}

@@ -19,9 +19,9 @@ import (
 // The state is then wrong, and no seal may be compared with it.
 type meter struct {
 	rules.Store
-	brake *stage.Brake
-	cost  stage.Cost
-	op    entry.Op
+	costLimit *stage.CostLimit
+	cost      stage.Cost
+	op        entry.Op
 	// copied is the part of cost.Bytes by which records that existed have grown.
 	copied int64
 	// fields is the size of the change's own, if it is to a record.
@@ -40,25 +40,25 @@ const documentBytes, contactBytes = 40, 256
 const stepCopies = 4
 
 func (m *meter) apply(a *rules.Act) rules.Outcome {
-	*m = meter{Store: m.Store, brake: m.brake, op: a.Op, runs: m.runs[:0]}
+	*m = meter{Store: m.Store, costLimit: m.costLimit, op: a.Op, runs: m.runs[:0]}
 	if op, ok := a.Op.(*entry.RecordOp); ok {
 		m.fields = int64(len(op.Fields))
 	}
 	out := rules.Apply(m, a)
 	m.cost.Bytes += stage.BytesPerRange * int64(len(out.Misses)+len(out.Moved))
-	m.brake.SpendWithCopies(m.cost, m.copied)
+	m.costLimit.SpendWithCopies(m.cost, m.copied)
 	return out
 }
 
 // stop spends all of the allowance.
-func (m *meter) stop() { m.brake.Allows(math.MaxInt64) }
+func (m *meter) stop() { m.costLimit.Allows(math.MaxInt64) }
 
 // mayTake reports whether so many more bytes are allowed. If not, it spends them.
 func (m *meter) mayTake(bytes int64) bool {
-	if bytes > m.brake.Allowance.Bytes-m.brake.Spent().Bytes {
-		m.brake.Spend(stage.Cost{Bytes: bytes})
+	if bytes > m.costLimit.Allowance.Bytes-m.costLimit.Spent().Bytes {
+		m.costLimit.Spend(stage.Cost{Bytes: bytes})
 	}
-	return !m.brake.Stopped()
+	return !m.costLimit.Stopped()
 }
 
 // mayGrow reports whether the record in hand may be cut, or written, at each of the runs. It asks
@@ -99,7 +99,7 @@ func (m *meter) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 		}
 		m.mayGrow(created)
 	}
-	if m.brake.Stopped() {
+	if m.costLimit.Stopped() {
 		return dst
 	}
 	return all
@@ -109,7 +109,7 @@ func (m *meter) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 func (m *meter) Record(name entry.Name) rules.Record {
 	m.name, m.rec = name, m.Store.Record(name)
 	m.cost.Reads += piecesOf(name, m.rec) + readsOfLarge(len(m.rec))
-	if m.brake.Stopped() || len(m.runs) > 0 && !m.mayGrow(0) {
+	if m.costLimit.Stopped() || len(m.runs) > 0 && !m.mayGrow(0) {
 		return nil
 	}
 	return m.rec
@@ -153,7 +153,7 @@ func (m *meter) spendOnCrowd(name entry.Name) {
 		}
 	}
 	m.cost.Reads += readsOfLarge(size)
-	m.brake.Spend(stage.Cost{Reads: m.cost.Reads})
+	m.costLimit.Spend(stage.Cost{Reads: m.cost.Reads})
 	m.cost.Reads = 0
 }
 

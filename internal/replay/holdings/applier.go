@@ -41,7 +41,7 @@ type result struct {
 
 // apply has the rules apply a change.
 func (ap *applier) apply(at ref, a *rules.Act) result {
-	if ap.plan.Brake.Stopped() {
+	if ap.plan.CostLimit.Stopped() {
 		return result{ref: at, act: a}
 	}
 	signers := a.Signers
@@ -92,8 +92,8 @@ func (ap *applier) judge(a *rules.Act) (why stage.Reasons, out rules.Outcome) {
 		why.NoteStated(stated, &out)
 		why.NoteRecordWrite(a, ap.state.Meta(), displaced, &out)
 	}
-	if ap.plan.Brake.Counts(a.Index) && !ap.plan.OnlyAuthority {
-		ap.plan.Brake.Spend(ap.view.costOf(a, out))
+	if ap.plan.CostLimit.Counts(a.Index) && !ap.plan.OnlyAuthority {
+		ap.plan.CostLimit.Spend(ap.view.costOf(a, out))
 	}
 	return why, out
 }

@@ -31,7 +31,7 @@ func (ap *applier) quickContact(c *stage.Chunk, r *stage.Routine) bool {
 
 // quickTransfer applies the transfer of one whole holding, if it is sure to succeed and gets no remark.
 func (ap *applier) quickTransfer(c *stage.Chunk, r *stage.Routine, seller, buyer *consent) bool {
-	if ap.plan.OnlyAuthority || ap.plan.Brake.Stopped() { // even trying reads every holding that it names
+	if ap.plan.OnlyAuthority || ap.plan.CostLimit.Stopped() { // even trying reads every holding that it names
 		return false
 	}
 	v := ap.view

@@ -62,7 +62,7 @@ func (s *Shard) costOf(name *entry.Name, r *record, is rules.Record, out *rules.
 // mayTidy reports whether a full table may bring r up to date. When that happens depends on the shard,
 // so under an allowance it drops no live piece: what such a piece costs later depends on the titles then.
 func (s *Shard) mayTidy(name *entry.Name, r *record) bool {
-	return !s.plan.Brake.HasAllowance() || r.isDead(name, s.packedOf(r))
+	return !s.plan.CostLimit.HasAllowance() || r.isDead(name, s.packedOf(r))
 }
 
 // isDead reports whether r has only tombstones.

@@ -52,7 +52,7 @@ func (d *reader) current(r *record, value rules.Record, name *entry.Name, addres
 		}
 	}
 	// Each stretch that is dropped may cut a piece in two.
-	if len(d.moved) == 0 || !s.plan.Brake.AllowsCuts(runsIn(d.moved), bulkOf(name, value).largest) {
+	if len(d.moved) == 0 || !s.plan.CostLimit.AllowsCuts(runsIn(d.moved), bulkOf(name, value).largest) {
 		return value
 	}
 	return d.keep(d.editor.Drop(*name, value, d.moved, latest))
@@ -86,7 +86,7 @@ func (d *reader) final(r *record, packed rules.Record, name *entry.Name, index u
 		return packed
 	}
 	var value rules.Record
-	if d.shard.plan.Brake.HasAllowance() && len(packed) > 0 && r.isDead(name, packed) {
+	if d.shard.plan.CostLimit.HasAllowance() && len(packed) > 0 && r.isDead(name, packed) {
 		// Its titles are not read, and so not counted: in another shard it would be gone by now.
 		value, d.near = packed, d.near[:0]
 	} else {
@@ -99,15 +99,15 @@ func (d *reader) final(r *record, packed rules.Record, name *entry.Name, index u
 }
 
 // charged is final for a record that goes into a state, and spends what that costs. It
-// gives nothing once the brake has stopped, since the cuts that were put off can fill any memory.
+// gives nothing once the cost limit has stopped, since the cuts that were put off can fill any memory.
 func (d *reader) charged(r *record, packed rules.Record, name *entry.Name, index uint64) rules.Record {
-	brake := d.shard.plan.Brake
-	if brake.Stopped() {
+	costLimit := d.shard.plan.CostLimit
+	if costLimit.Stopped() {
 		return nil
 	}
 	value := d.final(r, packed, name, index)
-	if brake.HasAllowance() {
-		brake.Spend(stage.Cost{Reads: int64(len(d.near)), Bytes: growth(name, packed, value)})
+	if costLimit.HasAllowance() {
+		costLimit.Spend(stage.Cost{Reads: int64(len(d.near)), Bytes: growth(name, packed, value)})
 	}
 	return value
 }

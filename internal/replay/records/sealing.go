@@ -118,7 +118,7 @@ func (z *sealer) spend(bytes int) {
 func (z *sealer) isSpent() bool { return z.work > z.shard.plan.SealLimit().Work }
 
 // hasGivenUp reports whether no seal of the chunk in hand will be compared. What it then leaves uncut is cut when it is next read.
-func (z *sealer) hasGivenUp() bool { return z.isSpent() || z.shard.plan.Brake.Stopped() }
+func (z *sealer) hasGivenUp() bool { return z.isSpent() || z.shard.plan.CostLimit.Stopped() }
 
 // reach does all that comes before the entry at index, and before any epoch that begins there.
 func (z *sealer) reach(index uint64) {

@@ -102,8 +102,8 @@ func (z *sealer) cutSold(index uint64) {
 				return
 			}
 			is := s.reader.current(r, was, &name, &part)
-			if s.plan.Brake.Counts(sale.index) {
-				s.plan.Brake.SpendWithCopies(stage.Cost{Reads: int64(len(is)) / stage.BytesPerRead}, growth(&name, was, is))
+			if s.plan.CostLimit.Counts(sale.index) {
+				s.plan.CostLimit.SpendWithCopies(stage.Cost{Reads: int64(len(is)) / stage.BytesPerRead}, growth(&name, was, is))
 			}
 			s.storeIfChanged(r, is)
 		}

@@ -11,8 +11,8 @@ import (
 	"meridian.example/cadastre/state"
 )
 
-func newSealingShard(brake *stage.Brake) *Shard {
-	plan := &stage.Plan{Size: 10, Shards: 1, Seals: true, Brake: brake, Ruled: []rules.Epoch{{}}}
+func newSealingShard(costLimit *stage.CostLimit) *Shard {
+	plan := &stage.Plan{Size: 10, Shards: 1, Seals: true, CostLimit: costLimit, Ruled: []rules.Epoch{{}}}
 	s := NewSet(plan.Prepare(), state.Empty(), nil, 1<<30, nil).Shard(0)
 	plan.SealLimit().Work, s.chunk = 1<<30, new(stage.Chunk)
 	s.beginSealing(s.chunk)
@@ -49,7 +49,7 @@ func TestACrowdedBucketIsNotSortedForEachSeal(t *testing.T) {
 
 func TestACheckThatIsCalledOffHashesNoMoreCrowds(t *testing.T) {
 	done := make(chan struct{})
-	s := newSealingShard(&stage.Brake{Done: done})
+	s := newSealingShard(&stage.CostLimit{Done: done})
 	for n := range 100 {
 		if n == 10 {
 			close(done)

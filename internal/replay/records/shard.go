@@ -143,7 +143,7 @@ func (s *Shard) followUpTo(index uint64) {
 }
 
 func (s *Shard) followMove(e *effect) {
-	if s.plan.Brake.Stopped() { // one holding can have any number of titles
+	if s.plan.CostLimit.Stopped() { // one holding can have any number of titles
 		return
 	}
 	if s.sealer != nil {
@@ -151,8 +151,8 @@ func (s *Shard) followMove(e *effect) {
 	}
 	s.upper.follow(e)
 	s.followInSets(&e.Effect)
-	if s.number == 0 && s.plan.Brake.Counts(e.Index) { // every shard does the same work
-		s.plan.Brake.Spend(stage.Cost{Reads: int64(len(s.upper.near))})
+	if s.number == 0 && s.plan.CostLimit.Counts(e.Index) { // every shard does the same work
+		s.plan.CostLimit.Spend(stage.Cost{Reads: int64(len(s.upper.near))})
 	}
 }
 

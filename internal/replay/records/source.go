@@ -65,7 +65,7 @@ func (all source) Divide(cuts state.Cuts) func(int, func(entry.Name, rules.Recor
 	}
 	_ = sorting.Wait() // none fails
 	return func(n int, put func(entry.Name, rules.Record)) error {
-		if all.plan.Brake.Stopped() { // the replay fails, so what is missing is never seen
+		if all.plan.CostLimit.Stopped() { // the replay fails, so what is missing is never seen
 			return nil
 		}
 		in := interval{source: all, put: put}

@@ -43,7 +43,7 @@ func (s *Shard) writeWhole(index uint64) {
 }
 
 func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
-	if s.plan.Brake.Stopped() {
+	if s.plan.CostLimit.Stopped() {
 		return
 	}
 	if op.Name.Range.Family == number.ASN && rules.IsSetChange(&s.upper.meta, op) {
@@ -57,21 +57,21 @@ func (s *Shard) write(op *entry.RecordOp, r *record, k key) {
 	if byNumber && s.plan.OnlyAuthority {
 		return
 	}
-	counts := byNumber && s.plan.Brake.Counts(a.Index)
+	counts := byNumber && s.plan.CostLimit.Counts(a.Index)
 	if byNumber { // junk may name every holding
 		at := &op.Addresses
 		if counts || r.size > 0 && s.upper.meta.ReadsWholeRecord() {
 			at = &op.Name.Range
 		}
 		was = s.read(&op.Name, at, r)
-		if counts && !s.plan.Brake.Allows(s.mostAdded(op, was)) {
+		if counts && !s.plan.CostLimit.Allows(s.mostAdded(op, was)) {
 			return
 		}
 	}
 	is, out := s.editor.Write(&s.upper, a, op, was)
 	s.outcome = out // so that out stays off the heap
 	if counts {
-		s.plan.Brake.Spend(s.costOf(&op.Name, r, is, &s.outcome))
+		s.plan.CostLimit.Spend(s.costOf(&op.Name, r, is, &s.outcome))
 	}
 	var why stage.Reasons
 	write := rules.RecordWrite{Act: a, Op: op, Was: was, Is: is, Outcome: &s.outcome, Meta: &s.upper.meta, Keys: &s.upper}

@@ -43,8 +43,8 @@ type Plan struct {
 	IgnoreIrregular bool
 	// OnlyAuthority has no change judged or applied at any number. Workers are never told of it.
 	OnlyAuthority bool
-	// Brake may be nil.
-	Brake *Brake
+	// CostLimit may be nil.
+	CostLimit *CostLimit
 	// Seed is secret, so that no history can be shaped to crowd one shard.
 	Seed [2]uint64
 

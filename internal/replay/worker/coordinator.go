@@ -248,7 +248,7 @@ func (c *coordinator) Follow(chunk *stage.Chunk, effects stage.Effects) {
 	close(s.followed)
 	c.followed.Add(1)
 	// The quick shards deliver while the slow ones go on, unless what that costs must be counted apart.
-	if s.end == c.Plan.Size && !c.Plan.Brake.HasAllowance() {
+	if s.end == c.Plan.Size && !c.Plan.CostLimit.HasAllowance() {
 		close(c.finishing)
 	}
 }
@@ -280,7 +280,7 @@ func (c *coordinator) Skips(ctx context.Context, chunk *stage.Chunk) (skips []st
 
 // Finish implements replay.Coordinator.
 func (c *coordinator) Finish(ctx context.Context) error {
-	if c.Plan.Brake.HasAllowance() {
+	if c.Plan.CostLimit.HasAllowance() {
 		close(c.finishing)
 	}
 	if c.Final != nil {

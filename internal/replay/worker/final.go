@@ -29,7 +29,7 @@ func (s *session) finish(w http.ResponseWriter, r *http.Request) error {
 	if err := errors.Join(badShard, badLast); err != nil {
 		return err
 	}
-	if shard.finished.Swap(true) && shard.brake != nil {
+	if shard.finished.Swap(true) && shard.costLimit != nil {
 		return errors.New("its final records have been counted already")
 	}
 	var sending sync.Mutex

@@ -22,9 +22,9 @@ type hostedShard struct {
 	*session
 	number  int
 	records *records.Shard
-	// brake is nil unless the replay has an allowance. It would count a second reading of the final records too.
-	brake    *stage.Brake
-	finished atomic.Bool
+	// costLimit is nil unless the replay has an allowance. It would count a second reading of the final records too.
+	costLimit *stage.CostLimit
+	finished  atomic.Bool
 	// sealLimit is shared by the session's shards.
 	sealLimit *stage.SealLimit
 	// ahead are the fetches of the next spans, in order.
@@ -50,8 +50,8 @@ func (s *session) apply(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	own := *plan
-	own.Brake = s.Plan.newBrake()
-	h := &hostedShard{session: s, number: n, records: records.NewHosted(&own, n), brake: own.Brake, sealLimit: own.SealLimit()}
+	own.CostLimit = s.Plan.newCostLimit()
+	h := &hostedShard{session: s, number: n, records: records.NewHosted(&own, n), costLimit: own.CostLimit, sealLimit: own.SealLimit()}
 	// The frames of a few spans may wait for the network, while the shard goes on.
 	const mostWaiting = 16
 	frames := make(chan []byte, mostWaiting)

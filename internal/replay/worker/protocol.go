@@ -89,7 +89,7 @@ type plan struct {
 	// SealWork is the Work of its SealLimit.
 	Seals    bool
 	SealWork int64
-	// Counts says that its Brake has this Allowance, from CountFrom on.
+	// Counts says that its CostLimit has this Allowance, from CountFrom on.
 	Counts    bool
 	Allowance stage.Cost
 	CountFrom uint64
@@ -100,8 +100,8 @@ func planOf(p *stage.Plan) plan {
 		Size: p.Size, IgnoreExpiries: p.IgnoreExpiries, IgnoreIrregular: p.IgnoreIrregular,
 		Ruled: p.Ruled, EarlierFor: p.EarlierFor, Shards: p.Shards, Seed: p.Seed, Seals: p.Seals, SealWork: p.SealLimit().Work,
 	}
-	if p.Brake.HasAllowance() {
-		plain.Counts, plain.Allowance, plain.CountFrom = true, *p.Brake.Allowance, p.Brake.From
+	if p.CostLimit.HasAllowance() {
+		plain.Counts, plain.Allowance, plain.CountFrom = true, *p.CostLimit.Allowance, p.CostLimit.From
 	}
 	return plain
 }

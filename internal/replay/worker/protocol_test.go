@@ -10,9 +10,9 @@ import (
 )
 
 func TestEveryFieldOfAPlanReachesTheWorkers(t *testing.T) {
-	// Earlier is fetched apart, only the holdings read SeenBy, and each shard has a Brake of its own.
+	// Earlier is fetched apart, only the holdings read SeenBy, and each shard has a CostLimit of its own.
 	// A replay with OnlyAuthority is never spread.
-	apart := []string{"Earlier", "SeenBy", "OnlyAuthority", "Brake"}
+	apart := []string{"Earlier", "SeenBy", "OnlyAuthority", "CostLimit"}
 	for field := range reflect.TypeFor[stage.Plan]().Fields() {
 		_, sent := reflect.TypeFor[plan]().FieldByName(field.Name)
 		if field.IsExported() && !sent && !slices.Contains(apart, field.Name) {

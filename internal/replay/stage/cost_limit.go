@@ -38,9 +38,9 @@ const (
 // usual is what any change may take uncounted.
 var usual = Cost{Reads: 16, Bytes: 1 << 10}
 
-// A Brake stops a replay between two changes. Stopping between chunks would not do: one chunk
-// of wide changes can take minutes and gigabytes. A nil Brake never stops.
-type Brake struct {
+// A CostLimit stops a replay between two changes. Stopping between chunks would not do: one chunk
+// of wide changes can take minutes and gigabytes. A nil CostLimit never stops.
+type CostLimit struct {
 	// Allowance, unless nil, is the most that the changes from the index From on may cost in all.
 	Allowance *Cost
 	From      uint64
@@ -53,51 +53,51 @@ type Brake struct {
 }
 
 // HasAllowance reports whether anything is counted.
-func (b *Brake) HasAllowance() bool { return b != nil && b.Allowance != nil }
+func (l *CostLimit) HasAllowance() bool { return l != nil && l.Allowance != nil }
 
 // Counts reports whether the cost of the change at index is.
-func (b *Brake) Counts(index uint64) bool { return b.HasAllowance() && index >= b.From }
+func (l *CostLimit) Counts(index uint64) bool { return l.HasAllowance() && index >= l.From }
 
 // Stopped reports whether the stages are to pass over their further changes. The replay must then fail.
-func (b *Brake) Stopped() bool {
-	if b == nil {
+func (l *CostLimit) Stopped() bool {
+	if l == nil {
 		return false
 	}
 	select {
-	case <-b.Done:
+	case <-l.Done:
 		return true
 	default:
-		return b.spent.Load()
+		return l.spent.Load()
 	}
 }
 
 // Spend counts what one change took, against an allowance that there must be.
-func (b *Brake) Spend(c Cost) { b.SpendWithCopies(c, 0) }
+func (l *CostLimit) Spend(c Cost) { l.SpendWithCopies(c, 0) }
 
 // SpendWithCopies is Spend for a change that copied so many of its bytes within records. Those count however
 // few they are: they outlast the change, and a flood of small cuts would otherwise fill any memory.
-func (b *Brake) SpendWithCopies(c Cost, copied int64) {
+func (l *CostLimit) SpendWithCopies(c Cost, copied int64) {
 	if c.Bytes <= usual.Bytes {
 		c.Bytes = copied
 	}
 	if c.Reads <= usual.Reads {
 		c.Reads = 0
 	}
-	b.add(c)
+	l.add(c)
 }
 
-// AddCounted takes over what a brake on another machine has counted, and its LargestCut.
-func (b *Brake) AddCounted(c Cost, largestCut int64) {
-	b.add(c)
-	b.AllowsCuts(0, largestCut)
+// AddCounted takes over what a cost limit on another machine has counted, and its LargestCut.
+func (l *CostLimit) AddCounted(c Cost, largestCut int64) {
+	l.add(c)
+	l.AllowsCuts(0, largestCut)
 }
 
-func (b *Brake) add(c Cost) {
-	if c.Reads > 0 && b.reads.Add(c.Reads) > b.Allowance.Reads {
-		b.spent.Store(true)
+func (l *CostLimit) add(c Cost) {
+	if c.Reads > 0 && l.reads.Add(c.Reads) > l.Allowance.Reads {
+		l.spent.Store(true)
 	}
-	if c.Bytes > 0 && b.bytes.Add(c.Bytes) > b.Allowance.Bytes {
-		b.spent.Store(true)
+	if c.Bytes > 0 && l.bytes.Add(c.Bytes) > l.Allowance.Bytes {
+		l.spent.Store(true)
 	}
 }
 
@@ -106,33 +106,33 @@ func (b *Brake) add(c Cost) {
 const mostRecordBytes = 32 << 20
 
 // Allows reports whether a record may grow by so much. If not, the allowance is spent.
-func (b *Brake) Allows(bytes int64) bool {
-	if !b.HasAllowance() || bytes <= mostRecordBytes {
+func (l *CostLimit) Allows(bytes int64) bool {
+	if !l.HasAllowance() || bytes <= mostRecordBytes {
 		return true
 	}
-	b.spent.Store(true)
+	l.spent.Store(true)
 	return false
 }
 
 // AllowsCuts is Allows for so many cuts in a record, each of which may copy its largest piece.
-func (b *Brake) AllowsCuts(cuts, largest int64) bool {
-	for b.HasAllowance() {
-		if known := b.largestCut.Load(); largest <= known || b.largestCut.CompareAndSwap(known, largest) {
+func (l *CostLimit) AllowsCuts(cuts, largest int64) bool {
+	for l.HasAllowance() {
+		if known := l.largestCut.Load(); largest <= known || l.largestCut.CompareAndSwap(known, largest) {
 			break
 		}
 	}
-	return b.Allows(cuts * largest)
+	return l.Allows(cuts * largest)
 }
 
 // LargestCut is the largest piece that AllowsCuts has been asked about.
-func (b *Brake) LargestCut() int64 { return b.largestCut.Load() }
+func (l *CostLimit) LargestCut() int64 { return l.largestCut.Load() }
 
 // Spent is what has been counted.
-func (b *Brake) Spent() Cost { return Cost{b.reads.Load(), b.bytes.Load()} }
+func (l *CostLimit) Spent() Cost { return Cost{l.reads.Load(), l.bytes.Load()} }
 
 // Err is ErrTooWide once the allowance is spent.
-func (b *Brake) Err() error {
-	if b.spent.Load() {
+func (l *CostLimit) Err() error {
+	if l.spent.Load() {
 		return ErrTooWide
 	}
 	return nil

@@ -11,35 +11,36 @@ import (
 	"meridian.example/cadastre/rules"
 )
 
-// A ceiling is a Store that charges each change at least what the tables would count for it
-// (holdings/cost.go, records/cost.go). A usual change still costs nothing.
-type ceiling struct {
+// A costUpperBound is a Store that charges each change at least what the tables would count for it
+// (holdings/cost.go, records/cost.go). If even that fits the allowance, a replay from the ruling's start
+// fits too, so resumed and fresh audits agree. A usual change still costs nothing.
+type costUpperBound struct {
 	rules.Store
-	// earlier is what the entries before cost, and brake has the rest of the allowance.
-	earlier Cost
-	brake   stage.Brake
-	titles  titleBound
+	// earlier is what the entries before cost, and costLimit has the rest of the allowance.
+	earlier   Cost
+	costLimit stage.CostLimit
+	titles    titleBound
 	// largestUncut is as in count.
 	largestUncut int64
 	// cost is that of the change in hand.
 	cost Cost
 }
 
-func newCeiling(earlier *Result, allowance Cost) *ceiling {
+func newCostUpperBound(earlier *Result, allowance Cost) *costUpperBound {
 	spent := earlier.judgingCost
-	return &ceiling{
-		earlier: spent, brake: stage.Brake{Allowance: new(allowance.Minus(spent))},
+	return &costUpperBound{
+		earlier: spent, costLimit: stage.CostLimit{Allowance: new(allowance.Minus(spent))},
 		titles: titleBound{starts: earlier.count.titleStarts}, largestUncut: earlier.count.largestUncut,
 	}
 }
 
-// total bounds the cost of all the entries so far, and gives what the next ceiling starts from.
-func (c *ceiling) total(from uint64) (Cost, *count) {
-	return c.earlier.Plus(c.brake.Spent()), &count{from: from, titleStarts: c.titles.all(), largestUncut: c.largestUncut}
+// total bounds the cost of all the entries so far, and gives what the next upper bound starts from.
+func (c *costUpperBound) total(from uint64) (Cost, *count) {
+	return c.earlier.Plus(c.costLimit.Spent()), &count{from: from, titleStarts: c.titles.all(), largestUncut: c.largestUncut}
 }
 
 // apply has m apply a change, and stops m if the tables might have given up.
-func (c *ceiling) apply(a *rules.Act, m *meter) rules.Outcome {
+func (c *costUpperBound) apply(a *rules.Act, m *meter) rules.Outcome {
 	c.cost = Cost{}
 	out := m.apply(a)
 	// The rules read its record last, and only if they judge it by number.
@@ -55,17 +56,17 @@ func (c *ceiling) apply(a *rules.Act, m *meter) rules.Outcome {
 		c.titles.cutAround(moved)
 	}
 	c.cost.Bytes += stage.BytesPerRange * int64(len(out.Misses)+len(out.Moved))
-	if c.brake.Spend(c.cost); c.brake.Stopped() {
+	if c.costLimit.Spend(c.cost); c.costLimit.Stopped() {
 		m.stop()
 	}
 	return out
 }
 
 // chargeRecord takes all of a record in pieces for new, since a shard may have put off every cut until this write.
-func (c *ceiling) chargeRecord(op *entry.RecordOp, was rules.Record) {
+func (c *costUpperBound) chargeRecord(op *entry.RecordOp, was rules.Record) {
 	const timesHeld = 2
 	titles, rec := c.titles.over(op.Name.Range), c.Record(op.Name)
-	c.brake.Allows((titles + piecesOf(op.Name, was)) * (c.largestUncut + int64(len(op.Fields))))
+	c.costLimit.Allows((titles + piecesOf(op.Name, was)) * (c.largestUncut + int64(len(op.Fields))))
 	pieces := piecesOf(op.Name, rec)
 	c.cost.Reads += titles + pieces + readsOfLarge(len(rec))
 	if pieces > 1 {
@@ -74,13 +75,13 @@ func (c *ceiling) chargeRecord(op *entry.RecordOp, was rules.Record) {
 }
 
 // Record notes the size of each, since the rules read a record before a sale cuts it.
-func (c *ceiling) Record(name entry.Name) rules.Record {
+func (c *costUpperBound) Record(name entry.Name) rules.Record {
 	rec := c.Store.Record(name)
 	c.largestUncut = max(c.largestUncut, int64(len(rec)))
 	return rec
 }
 
-func (c *ceiling) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
+func (c *costUpperBound) Holdings(r number.Range, dst []rules.Holding) []rules.Holding {
 	all := c.Store.Holdings(r, dst)
 	for _, h := range all[len(dst):] {
 		c.cost.Reads += 1 + documentBytes*int64(len(h.Evidence))/stage.BytesPerRead
@@ -88,7 +89,7 @@ func (c *ceiling) Holdings(r number.Range, dst []rules.Holding) []rules.Holding 
 	return all
 }
 
-func (c *ceiling) PutHolding(h rules.Holding) {
+func (c *costUpperBound) PutHolding(h rules.Holding) {
 	c.cost.Bytes += holdings.BytesOf(len(h.Evidence))
 	c.Store.PutHolding(h)
 }
