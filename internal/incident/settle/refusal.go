@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/crypto/merkle"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
@@ -191,6 +192,12 @@ func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.G
 			break
 		}
 	}
+	if hole, isImport := q.holeInImport(s.Head.Tree, missing); isImport {
+		refusal.GiveUp = nil
+		refusal.WayOn = fmt.Sprintf("Give nothing up: %s are part of the import, and without them the rest of the import is quarantined too, with every change that needs it. "+
+			"Give the seed that `cadastre init` wrote as a --source. If it is gone, the release that founded the registry writes it again in a new --dir, "+
+			"from the same roster and --import, with the founding file as --signed. Only if those are lost too, name the missing entries under \"give_up\" in the ruling.", hole)
+	}
 	if len(givenUp.Entries) > 0 {
 		refusal.WayOn += " The ruling that was given does not name them all."
 	}
@@ -202,6 +209,20 @@ func (q *Search) refuseHoles(s *Standing, holes merkle.Holes, givenUp findings.G
 		refusal.WayOn += fmt.Sprintf(" To keep this head and give up its missing entries, cut at %s.", CutName(s.Tree()))
 	}
 	return refusal
+}
+
+// holeInImport returns a missing span that is next to a chunk of the import. Each chunk is valid only after the one before.
+func (q *Search) holeInImport(tree *stitch.Tree, missing []stitch.Span) (_ stitch.Span, found bool) {
+	reader := tree.NewReader()
+	isImport := func(index uint64) bool {
+		return index < tree.Size() && entry.TypeOf(reader.Entry(index)) == entry.TypeImport
+	}
+	// The import comes first in the log. If it has a hole, that is the first one.
+	if len(missing) == 0 || q.Chain.Epoch(1).Record.Import.IsZero() {
+		return stitch.Span{}, false
+	}
+	hole := missing[0]
+	return hole, hole.First == 0 || isImport(hole.First-1) || isImport(hole.End)
 }
 
 // withholdGiveUp takes the offer of a ruling or a cut out of a refusal while a source is unread.
