@@ -34,7 +34,8 @@ in DIR: a later audit, or a recovery with the same --dir and ruling, pays only f
 new entries. The exit status is 2 if a recovery would be refused for more than undecided changes, and otherwise 4 if
 it found a forgery, an irregular change or a false seal that no recovery has dealt with, or a damaged source.
 It is 1 if it found nothing in an epoch that is fenced, since a later one may have opened.
-It is 6 if it found nothing, and left some seals unchecked, which --scan checks, or only tried a changed ruling.`,
+It is 6 if it found nothing, and left some seals unchecked, which --scan checks, only tried a changed ruling,
+or read only sources that keep no documents.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if pastAlarms && !follow {
 				return errors.New("--past-alarms is for the monitor: add --follow")
@@ -77,6 +78,13 @@ It is 6 if it found nothing, and left some seals unchecked, which --scan checks,
 
 // unfinished keeps an audit that has checks left from passing for clean. One false seal proves any lookup.
 func unfinished(f *findings.Findings) error {
+	// A source that should hold such a document would have been blamed for it.
+	for _, doc := range f.Documents.Missing {
+		if fallen := f.Skipped(doc.Index); fallen == nil || len(fallen.Skipped) > 0 {
+			return command.Unfinished(fmt.Sprintf("it found nothing wrong, but no source has the document of entry %d, and none that should have it was read: "+
+				"give a mirror, a replica or a backup as a --source", doc.Index))
+		}
+	}
 	count := f.UncheckedSeals()
 	if count == 0 && f.Trial {
 		return command.Unfinished("it found nothing wrong, but only tried the changed ruling: run it again to check that the sources still hold the older entries")
