@@ -17,7 +17,7 @@
 
 **What is reported is the true margin.** `status` showed only the margin for writes, and a monitor whose audit was refused for want of a quorum said "all is well". `status` and `trust show` now give both margins, as does a trustee's review of a roster, and the monitor warns at each audit.
 
-**Test.** `TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing`, `TestStockWitnessesCannotKeepAnIntruderFromBeingFenced` and `TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum` in `internal/recovery`, and `TestStockWitnessesAreNoMarginForARecovery` in `client`. `TestKnownIssueStockWitnessesShrinkTheMarginForARecovery` is expected to fail.
+**Test.** `TestRecoveryDoesNotStopWritesThatOnlyStockWitnessesKeepGoing`, `TestStockWitnessesCannotKeepAnIntruderFromBeingFenced` and `TestTheMonitorSaysWhenOnlyStockWitnessesMakeTheQuorum` in `internal/recovery`, and `TestStockWitnessesAreNoMarginForARecovery` in `client`. The smaller margin is an accepted limit, which the first of those keeps.
 
 ## Why no fix exists
 

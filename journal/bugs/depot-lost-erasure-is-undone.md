@@ -12,7 +12,7 @@
 
 A model that tested this proof found a case that it does not cover. The mirrors keep the trustees' signed statement, which names the lost entry and the document. A recovery still restores the document from a backup, or from a mirror that was down, and it is served. 0.13.0 does the same.
 
-A fix exists there, and is untried: `recover` could fetch those statements, and draft an order to erase each document whose erasure it gives up. The trustees would have to judge those of a holder whose key is ruled stolen. The test is `TestKnownIssueABackupUndoesALostErasureThatWasPassedOn`.
+That case is [fixed](recovery-backup-undoes-a-passed-on-erasure.md).
 A directory that audited before the loss has also seen the erasure, and a recovery there makes no use of that.
 
 ## Why no fix exists

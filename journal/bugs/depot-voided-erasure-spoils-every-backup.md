@@ -25,4 +25,4 @@ Every node holds the same log and the same statement of the trustees in both. In
 
 Only a person can tell the two apart, and the order to erase again is that person's word. To let the trustees' statement excuse the document would choose the second history for all.
 
-It stays open, as `TestKnownIssueAVoidedErasureSpoilsEveryBackup`.
+It is an accepted limit, which `TestNoBackupPassesForWholeWhileAVoidedErasureHasCostADocument` keeps.

@@ -56,7 +56,8 @@ nothing, and makes this quick.
 At each stop it says what is done, who must act and the next command.
 Run it again, with the same --dir, to resume after any interruption. The exit status
 is 0 when complete, 2 for a refusal, 3 while trustees' signatures are awaited, and 6
-if the epoch is open but a replica did not take its seed, or documents are unread.`,
+if the epoch is open but a replica did not take its seed, or documents are unread
+or are to be erased again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			start := time.Now()
 			options, err := f.options(cmd)

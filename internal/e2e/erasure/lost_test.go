@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/cluster"
@@ -15,15 +15,51 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/settle"
+	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/internal/store/archive/erasure"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/sig"
 )
 
 // Only a hash is left of that entry, and an intruder could fake a replica's list of erasures.
-func TestANoticeSaysToRepeatAnErasureThatMayBeLostWithItsEntry(t *testing.T) { loseErasure(t, false) }
+func TestANoticeSaysToRepeatAnErasureThatMayBeLostWithItsEntry(t *testing.T) {
+	s, erase, key, flags := loseErasure(t, false)
+	recoverGivingUp(s, flags, 0)
+	s.Serve()
+	reader, out := s.Client(), t.TempDir()
+	s.JSON(0, "notices", "--dir", s.AuditDir, "--out", out)
+	told, _ := s.Text("verify", "--trust", s.Trust, site.Must(filepath.Glob(filepath.Join(out, "*"+erase.Holder.String()[:32]+".notice")))[0])
+	s.Expect(told, "served again: repeat your erasures")
+	site.Must(reader.Do(t.Context(), erase, site.Keys{key}))
+	if _, err := reader.Document(t.Context(), erase.Index, erase.Document, key); err == nil {
+		t.Error("the document outlasts a second erasure")
+	}
+}
 
-func TestKnownIssueABackupUndoesALostErasureThatWasPassedOn(t *testing.T) { loseErasure(t, true) }
+func TestARecoveryIsUnfinishedUntilALostErasureThatWasPassedOnIsOrderedAgain(t *testing.T) {
+	s, erase, key, flags := loseErasure(t, true)
+	again := recoverGivingUp(s, flags, 6)
+	if _, err := document.NewDir(archive.DocumentDir(filepath.Join(s.AuditDir, "seed"))).Get(erasure.Named(erase)); err == nil {
+		t.Error("the seed has the erased document")
+	}
+	s.Serve()
+	order := filepath.Join(s.AuditDir, "erasures.change")
+	if text, status := s.Text(again...); status != 6 || !strings.Contains(text, order) {
+		t.Fatalf("before the order is saved, status %d: %s", status, text)
+	}
+	for _, trustee := range s.Keys.Trustees[:3] {
+		s.JSON(0, "change", "sign", order, "--key", trustee, "--trust", s.Trust, "--yes")
+	}
+	s.JSON(0, "change", "submit", order, "--trust", s.Trust)
+	if _, err := s.Client().Document(t.Context(), erase.Index, erase.Document, key); err == nil {
+		t.Error("the document is still served")
+	}
+	within(t, "the recovery ends, once the mirrors have the order", func() bool { _, status := s.Text(again...); return status == 0 })
+}
 
-func loseErasure(t *testing.T, isPassedOn bool) {
+// loseErasure returns a registry in which no copy has an erasure's entry, and the flags for its recovery.
+func loseErasure(t *testing.T, isPassedOn bool) (*site.Site, *entry.Erase, *sig.PrivateKey, []string) {
 	testenv.Slow(t)
 	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
 	member := s.Client()
@@ -45,37 +81,17 @@ func loseErasure(t *testing.T, isPassedOn bool) {
 	if isPassedOn {
 		passOn(t, s)
 	}
-	recoverGivingUp(s, append(flags, s.LoseEntry(erased.Entry)...))
-	s.Serve()
-
-	reader := s.Client()
-	if !isPassedOn {
-		out := t.TempDir()
-		s.JSON(0, "notices", "--dir", s.AuditDir, "--out", out)
-		told, _ := s.Text("verify", "--trust", s.Trust, site.Must(filepath.Glob(filepath.Join(out, "*"+holder.String()[:32]+".notice")))[0])
-		s.Expect(told, "served again: repeat your erasures")
-		site.Must(reader.Do(t.Context(), erase, site.Keys{key}))
-		if _, err := reader.Document(t.Context(), doc.Index, doc.Hash, key); err == nil {
-			t.Error("the document outlasts a second erasure")
-		}
-		return
-	}
-	for range 100 { // the replica fetches documents after it begins to serve
-		if _, err := reader.Document(t.Context(), doc.Index, doc.Hash, key); err == nil {
-			site.Must(reader.Do(t.Context(), erase, site.Keys{key}))
-			t.Skip("known issue: the erasure is given up with its entry, so the member must erase again")
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
+	return s, erase, key, append(flags, s.LoseEntry(erased.Entry)...)
 }
 
-// recoverGivingUp takes each loss that a refusal offers.
-func recoverGivingUp(s *site.Site, flags []string) {
+// recoverGivingUp takes each loss that a refusal offers, until the command ends with the wanted status. It returns that command.
+func recoverGivingUp(s *site.Site, flags []string, want int) []string {
 	ruling := map[string]any{}
 	for range 5 {
-		text, status := s.Text(append(s.RecoverArgs(flags...), "--ruling", s.Ruling(string(site.Must(json.Marshal(ruling)))))...)
-		if status == 0 {
-			return
+		args := append(s.RecoverArgs(flags...), "--ruling", s.Ruling(string(site.Must(json.Marshal(ruling)))))
+		text, status := s.Text(args...)
+		if status == want {
+			return args
 		}
 		switch refusal := site.Must(findings.Read(s.AuditDir)).Refusal; {
 		case status != 2:
@@ -90,4 +106,5 @@ func recoverGivingUp(s *site.Site, flags []string) {
 		}
 	}
 	s.Fatal("the recovery is still refused")
+	return nil
 }

@@ -60,6 +60,19 @@ func TestAnOrderEndsTheAlarmsOverAnErasureThatWasPassedOnAndThenVoided(t *testin
 	})
 }
 
+// This is an accepted limit. Only a person knows whether an older backup still has the document, and none may be thrown away on this one's word.
+func TestNoBackupPassesForWholeWhileAVoidedErasureHasCostADocument(t *testing.T) {
+	s, _ := voidPassedErasure(t)
+	var status int
+	within(t, "a backup is made", func() bool {
+		_, status = s.Text("backup", "--trust", s.Trust, "--key", s.NewPoolKey, "--from", s.Replicas[0].Dir, "--to", filepath.Join(t.TempDir(), "backup"))
+		return status == 0 || status == 4
+	})
+	if status != 4 {
+		t.Error("the backup lacks a document that stands, and exits 0")
+	}
+}
+
 func TestAnAuditNamesAVoidedErasureAndBlamesNoMirrorThatHadToObeyIt(t *testing.T) {
 	s, _ := voidPassedErasure(t)
 	if text, status := auditDocuments(s); status != 4 || strings.Contains(text, "lost or altered") || !strings.Contains(text, "erase it again") {

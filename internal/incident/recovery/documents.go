@@ -51,6 +51,9 @@ type documentsLeft struct {
 	outcome *Outcome
 	opened  *opened
 	nodes   *newNodes
+
+	// lost are not to be restored.
+	lost lostErasures
 }
 
 // examined is this run's audit, or nil.
@@ -87,7 +90,7 @@ func (d *documentsLeft) finish(ctx context.Context) error {
 		return err
 	}
 	restored := result.Documents.FetchRestored(ctx, f, maxSeedDocuments, false)
-	if err := errors.Join(ctx.Err(), d.addRestored(ctx, result, restored)); err != nil {
+	if err := errors.Join(ctx.Err(), d.addRestored(ctx, result, d.lost.without(restored))); err != nil {
 		return err
 	}
 	if err := d.dir.past().keepFinalFindings(d.opened.certificate); err != nil {
@@ -96,10 +99,14 @@ func (d *documentsLeft) finish(ctx context.Context) error {
 	if err := d.deliverLate(ctx); err != nil {
 		return err
 	}
+	unerased := d.awaitErasures(ctx, result)
+	if unerased != nil && (f.DocumentsUnread == 0 || !errors.As(unerased, new(*Unfinished))) {
+		return unerased
+	}
 	if f.DocumentsUnread > 0 {
-		return &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start from %s, but %d documents are in no source that could be read, so keep every old disk. The findings say which sources failed. "+
+		return errors.Join(unerased, &Unfinished{fmt.Sprintf("epoch %d is open and replicas can start from %s, but %d documents are in no source that could be read, so keep every old disk. The findings say which sources failed. "+
 			"Run the same command again once those answer, or with a directory that has the documents as a --source. Name a mirror that is gone for good with --skip-mirror. To do without them, delete %s",
-			d.opened.record.Epoch, d.dir.path(workdir.SeedDir), f.DocumentsUnread, d.dir.path(documentsOwed))}
+			d.opened.record.Epoch, d.dir.path(workdir.SeedDir), f.DocumentsUnread, d.dir.path(documentsOwed))})
 	}
 	d.log.Printf("the report on documents is final: %d restored, %d missing", f.DocumentsRestored, f.DocumentsMissing)
 	return durable.Remove(d.dir.path(documentsOwed))
@@ -112,6 +119,9 @@ func (d *documentsLeft) seekDocuments(ctx context.Context, f *findings.Findings)
 		return nil, err
 	}
 	result, err := d.documentsToFinish(ctx, f, in)
+	if err == nil {
+		d.lost, err = d.findLostErasures(ctx, result)
+	}
 	if err != nil || !f.DocumentsPending && f.DocumentsUnread == 0 {
 		return result, err
 	}

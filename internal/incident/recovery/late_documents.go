@@ -29,7 +29,7 @@ func (d *documentsLeft) handOnDocuments(ctx context.Context, result *audit.Resul
 	}
 	late, erasures := &lateDocuments{dir: d.dir}, result.LaterErasures(ctx, d.nodes.chain())
 	left, err = result.Documents.HandOn(ctx, result.Findings, result.Log.Again(), documents.Handover{Reachable: in.has, Put: func(docs []document.Document) error {
-		return late.put(erasures.Without(docs)) // An old replica or a dropped mirror has not heard of those.
+		return late.put(d.lost.without(erasures.Without(docs))) // An old replica or a dropped mirror has not heard of those.
 	}})
 	if late.added > 0 && !d.nodes.wasDelivered() {
 		d.log.Printf("WARNING: no mirror gave %d documents, so they are added to %s. If the seed was copied already, copy those into one replica's --seed",

@@ -26,7 +26,7 @@ const keptPrefix = "epoch-"
 var (
 	findingsFiles = []string{report.File, workdir.VerdictsFile, workdir.ReviewFile, workdir.FindingsFile}
 	recoveryFiles = []string{
-		documentsOwed, documentsUnsent, seedSent, copyOwed, onlyKeptFile, blindFile,
+		documentsOwed, documentsUnsent, lostErasuresFile, seedSent, copyOwed, onlyKeptFile, blindFile,
 		TrustFile, FenceFile, answersFile, RecordFile, finalFile, rulingFile, intentFile, sumsFile,
 		CertificateFile + certificate.VerdictsSuffix, CertificateFile,
 	}

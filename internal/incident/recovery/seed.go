@@ -78,7 +78,7 @@ func (w *seedWriter) begin(ctx context.Context, fenced *trust.Chain, record *tru
 		seed, err = w.seedLog(ctx, fenced, result, lost, dir)
 		if err == nil {
 			err = errors.Join(w.dir.noteCopyOwed(result), w.keepAllDocuments(ctx, fenced, result, dir, seed.Copies))
-			addDocuments(ctx, seed, result)
+			addDocuments(ctx, seed, record, result)
 			seed.Documents = append(seed.Documents, w.unsavedDocuments(ctx, fenced, result, seed.Erased)...)
 		}
 		return seed, errors.Join(err, verdicts(), ctx.Err())

@@ -14,11 +14,12 @@ import (
 )
 
 // addDocuments gives a new seed the erasures, and the restored documents that are at hand.
-func addDocuments(ctx context.Context, seed *archive.Seed, result *audit.Result) {
+func addDocuments(ctx context.Context, seed *archive.Seed, record *trust.Record, result *audit.Result) {
 	for _, doc := range result.Findings.Documents.Erased {
 		seed.Erased = append(seed.Erased, doc.Key())
 	}
-	if len(result.Findings.Documents.Restored) > seedDocumentCount {
+	// If entries are given up, only the Finish step knows which documents those had erased.
+	if len(result.Findings.Documents.Restored) > seedDocumentCount || record.GivesUp() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, seedDocumentTime)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/base/fetch"
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/store/archive"
@@ -36,6 +38,35 @@ func AskErasures(ctx context.Context, url string, signed *trust.Erasures) (*trus
 		return nil, &fetch.StatusError{URL: url, Code: resp.StatusCode, Body: reply}
 	}
 	return trust.ParseErasures(reply)
+}
+
+// EachStatement visits, once each, the statements of erasures that the mirror at url keeps. Each has been
+// signed by the trustees of its own epoch, who may since have retired.
+func EachStatement(ctx context.Context, url string, chain *trust.Chain, visit func(*trust.Erasures)) error {
+	remote := archive.NewRemote(url, nil, nil)
+	list, err := remote.Get(ctx, statementsPath, maxStatementList)
+	if err != nil {
+		return err
+	}
+	var unusable error
+	seen := map[trust.Hash]bool{}
+	for text := range strings.FieldsSeq(string(list)) {
+		digest, err := entry.ParseHash(text)
+		if err != nil || seen[digest] {
+			continue
+		}
+		seen[digest] = true
+		body, err := remote.Get(ctx, statementsPath+"/"+digest.String(), maxErasuresBytes)
+		if err != nil {
+			return err
+		}
+		if s, err := trust.ParseErasures(body); err == nil && s.Digest() == digest && checkErasures(chain, s) == nil {
+			visit(s)
+		} else {
+			unusable = fmt.Errorf("its statement %s is damaged, or not the trustees'", digest)
+		}
+	}
+	return unusable
 }
 
 // catchUpPatience is many times the round by which a healthy mirror trails another.
