@@ -315,16 +315,15 @@ func TestOnlyTheNewLogKeyDeliversASeed(t *testing.T) {
 
 func TestAnAbandonedPartialSeedIsNotTakenForTheOneThatAppears(t *testing.T) {
 	l, key, _ := listen(t)
-	seed, s, started := filepath.Join(t.TempDir(), "seed"), someState(t, 1), make(chan bool, 2)
+	seed, s := filepath.Join(t.TempDir(), "seed"), someState(t, 1)
 	complete := writeSeed(t, s)
 	check(t, os.Rename(writeSeed(t, state.Empty()), seed+".partial"))
 	go func() {
-		<-started
 		if err := os.Rename(complete, seed); err != nil {
 			t.Error(err)
 		}
 	}()
-	r := Receiver{Seed: seed, Key: key, LogKey: logKey, Logger: quiet, Arriving: func() { started <- true }}
+	r := Receiver{Seed: seed, Key: key, LogKey: logKey, Logger: quiet}
 	loaded, err := r.Await(t.Context(), l)
 	check(t, err)
 	if got := <-loaded; got == nil || got.Root() != s.Root() {

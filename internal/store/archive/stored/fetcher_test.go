@@ -172,7 +172,7 @@ func TestManyDamagedCopiesCostOneProofAndFewReads(t *testing.T) {
 	}
 }
 
-func TestDamageThatTheHelpersShareCostsOneProofInVain(t *testing.T) {
+func TestDamageThatTheHelpersShareCostsNoProofInVain(t *testing.T) {
 	t.Parallel()
 	s := load(t)
 	shared := s.damaged(t, 0.5)
@@ -191,7 +191,7 @@ func TestDamageThatTheHelpersShareCostsOneProofInVain(t *testing.T) {
 			t.Fatalf("chunk %d was not found", n)
 		}
 	}
-	if proofs != chunks+1 {
+	if proofs != chunks {
 		t.Errorf("%d chunks took %d proofs", chunks, proofs)
 	}
 }
