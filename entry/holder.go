@@ -210,7 +210,11 @@ func (o *AddContact) read(r *codec.Reader) {
 }
 
 func (o *AddContact) String() string {
-	return fmt.Sprintf("add contact %s (%s) to %s", o.Contact.Key, o.Contact.Roles.Within(o.Range), o.Holder.Short())
+	s := fmt.Sprintf("add contact %s (%s) to %s", o.Contact.Key, o.Contact.Roles.Within(o.Range), o.Holder.Short())
+	if o.NamedRoles() != AllRoles {
+		s += " (keeps any other role, unless it is an order)"
+	}
+	return s
 }
 
 // Code implements Op.

@@ -239,7 +239,8 @@ func TestAListDependsOnItsSkippedPages(t *testing.T) {
 		return judge.Next(&verdict.Skip{Index: a.Index, ID: a.ID, Op: a.Op, Outcome: out}, nil)
 	}
 	list, pages := l.paged(rules.SetAdd, editedSet, []string{"AS1", "AS2"}, alice)
-	for i, want := range []verdict.Class{verdict.Unauthorized, verdict.Unauthorized, verdict.Dependent} {
+	unexplained := verdict.Unexplained(rules.NoRecord, rules.Version)
+	for i, want := range []verdict.Class{unexplained, unexplained, verdict.Dependent} {
 		if v := judged(list); v.Class != want || v.Fault != rules.NoRecord {
 			t.Errorf("with %d forged pages the list has the verdict %+v", i, v)
 		}

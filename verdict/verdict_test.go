@@ -47,7 +47,7 @@ func TestAWideChangeOverManyForgeriesHasFewLinksAndIsStillJudgedOnAll(t *testing
 	if v := sell(addresses(1, forged)); v.Class != verdict.Dependent || !slices.Equal(v.ReliedOn, want[:64]) || cap(v.ReliedOn) > 128 {
 		t.Errorf("%s, with %d links in room for %d", v.Class, len(v.ReliedOn), cap(v.ReliedOn))
 	}
-	if v := sell(addresses(0, forged)); v.Class != verdict.Unauthorized {
+	if v := sell(addresses(0, forged)); v.Class != verdict.Unexplained(rules.NotHeld, rules.Version) {
 		t.Errorf("a sale of one address more is %s", v.Class)
 	}
 }

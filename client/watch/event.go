@@ -28,7 +28,7 @@ type Event struct {
 	// Foreign means that the change is not shown to be the holder's own, and Reason says why:
 	//
 	//	unknown-key     no key that counts signed it
-	//	too-few-keys    too few did, of those with the role that it needs, or for the holder's routing-threshold
+	//	too-few-keys    too few did, of those with the role and range that it needs, or for the holder's routing-threshold
 	//	stale-change    it was signed before a recovery, or is dated ahead of the log
 	//	another-holder  it is another holder's change to the watched numbers
 	//	sold-numbers    the same, at numbers that the holder's keys or the trustees signed away
@@ -93,7 +93,7 @@ func (e Event) String() string {
 	case doubt == filter.UnknownKey:
 		line("NOT signed by any contact that the holder or the trustees had added")
 	case doubt == filter.TooFewKeys:
-		line("NOT signed by enough of the holder's contacts with the role that it needs, or by as many as the holder demands")
+		line("NOT signed by enough of the holder's contacts with the role that it needs, inside any range that they have, or by as many as the holder demands")
 	case doubt == filter.StaleChange:
 		line("NOT a change that the holder could still make: it was signed before a recovery, or is dated ahead of the log")
 	case doubt == filter.AnotherHolder:

@@ -12,7 +12,7 @@
 
 **Cost.** Such a draft can no longer be made to drop at submission. An assignment that is saved while it is on its way [stops it](signing-sale-takes-a-late-assignment-along.md).
 
-**Not fixed in the recovery: the contact** (`TestKnownIssueAddingAContactWipesRolesThatAForgeryHid`). No operation adds a contact and keeps what it has, so that needs new rules. Demanding `--replace` for every key that was ever removed would only move the loss behind a flag.
+**The contact needed new rules,** since no operation added a contact and kept what it had. Under [version 8](../rules-8.md#put-contact), `contact add` does: `TestAddingAContactKeepsRolesThatAForgeryHid`. Demanding `--replace` for every key that was ever removed would only move the loss behind a flag.
 
 ## Why no fix exists
 

@@ -13,3 +13,5 @@
 **Cost.** One entry for each enrolled holder. Past 20,000 orders, `custodian bind` must be run twice.
 
 **Left.** Orders that are logged already still fall whole. That needs rules which judge a bind-keys holder by holder.
+
+**Later,** [version 8](../rules-8.md) made such an order invalid, whichever program drafts it: `TestNoOrderTiesAHolderToAnothersEnrolment`. One that is logged already keeps its verdict.

@@ -11,3 +11,5 @@
 **Test.** `TestAProperlySignedChangeIsNotJustCalledUnauthorized`.
 
 **Cost.** None.
+
+**Later,** [version 8](../rules-8.md#inapplicable) gave such a change a class of its own: `TestAChangeThatAFalseSealMisledIsNotCalledUnauthorized`. Verdicts that are certified already stay, with their caveat.

@@ -141,7 +141,11 @@ func (c Case) spanOf(selection Selection) (stitch.Span, error) {
 
 // match returns the change in b if it is selected, and has some signature in the key's name.
 func (s *Selection) match(b []byte) *entry.Change {
-	if len(s.Ops) > 0 && !slices.Contains(s.Ops, entry.CodeOf(b)) || !bytes.Contains(b, s.Key[:]) {
+	// Whoever asks for the contacts that a key added must not miss those that it added in the other form.
+	isWanted := func(op entry.Code) bool {
+		return op == entry.CodeOf(b) || op.AddsContact() && entry.CodeOf(b).AddsContact()
+	}
+	if len(s.Ops) > 0 && !slices.ContainsFunc(s.Ops, isWanted) || !bytes.Contains(b, s.Key[:]) {
 		return nil
 	}
 	change, err := entry.ParseChange(b)
