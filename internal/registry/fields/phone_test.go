@@ -1,6 +1,11 @@
 package fields
 
-import "testing"
+import (
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+)
 
 func TestAPhoneNumberInFreeTextNeedsConsent(t *testing.T) {
 	for _, text := range []string{
@@ -28,5 +33,38 @@ func TestOtherNumbersInFreeTextNeedNoConsent(t *testing.T) {
 		if !Numbers.Public("descr", text) {
 			t.Errorf("%q needs consent", text)
 		}
+	}
+}
+
+// phoneInText is the plain and slow statement of the forms that count.
+var phoneInText = func() *regexp.Regexp {
+	const gap, start = `[\pZ()./-]{0,2}`, `(?:^|[^\pL\pN.:/-])`
+	return regexp.MustCompile(strings.Join([]string{
+		`(?:^|[^\pL\pN_])(?i:(?:tel|telephone|telefon[eo]?|teléfono|phone|fax|mob|mobile|cell|whatsapp|call)\.?(?: (?:no|nr|number))?)[\pZ:.=+(-]*(?:\d` + gap + `){7}`,
+		`(?:^|[^\pL\pN])\+\pZ?(?:\d` + gap + `){8}`,
+		start + `0(?:\d[\pZ()/-]{0,2}){8}`,
+		start + `0\d(?:\.\d\d){4}`,
+		start + `\d{3}(?:\)\pZ?|[\pZ.-])\d{3}[.-]\d{4}\b`,
+	}, "|"))
+}()
+
+func TestTheQuickSearchFindsThePhoneNumbersThatThePlainOneDoes(t *testing.T) {
+	pieces := append(strings.Split("0|0|01|.01|202|555|0100|1234567|01-02-2024| | | |\u00a0|\u2003|\n|.|.|-|-|(|)|/|:|+|=|_|a|é|\xff| no| NR| number|TEL|TELÉFONO", "|"), phoneWords...)
+	random, found := rand.New(rand.NewPCG(1, 2)), 0
+	for range 50_000 {
+		var text string
+		for range random.IntN(12) {
+			text += pieces[min(random.IntN(len(pieces)), random.IntN(len(pieces)))]
+		}
+		want := phoneInText.MatchString(dayFirst.ReplaceAllLiteralString(text, "date"))
+		if hasPhoneNumber("descr", text) != want {
+			t.Fatalf("%q has a phone number: got %v, want %v", text, !want, want)
+		}
+		if want {
+			found++
+		}
+	}
+	if found < 1000 {
+		t.Fatalf("only %d texts had a phone number", found)
 	}
 }
