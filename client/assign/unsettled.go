@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/receipt"
 	"meridian.example/cadastre/state"
@@ -19,7 +21,7 @@ import (
 type UnsettledError struct {
 	// Changes are in the order of their stamps.
 	Changes []*client.Change
-	// Lasting are those of them that would also remove or publish a field which the file leaves alone.
+	// Lasting are those of them that would remove or publish something which this file, with these options, could not put right.
 	Lasting []*client.Change
 
 	batches []*client.Batch
@@ -29,7 +31,7 @@ type UnsettledError struct {
 
 func (u *UnsettledError) Error() string {
 	if len(u.Lasting) > 0 {
-		return fmt.Sprintf("%d earlier change(s) of unknown outcome would alter fields that this file cannot put right, such as: %s", len(u.Lasting), u.Lasting[0].Op)
+		return fmt.Sprintf("%d earlier change(s) of unknown outcome would alter what this file cannot put right, such as: %s", len(u.Lasting), u.Lasting[0].Op)
 	}
 	return fmt.Sprintf("the outcome of %d earlier change(s) is unknown, such as: %s", len(u.Changes), u.Changes[0].Op)
 }
@@ -48,19 +50,20 @@ func readNotes(c *client.Client) (notes, error) {
 }
 
 // unsettled returns the noted changes to a holder's assignments, but for those that alter only what the file leaves alone.
+// A sync's step counts even then, if it is a deletion or its record is listed: this run would say that it keeps what that step takes.
 func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, options Options) *UnsettledError {
 	u := new(UnsettledError)
 	if len(n.batches)+len(n.singles) == 0 {
 		return u
 	}
 	file := newSay(found, rows, options)
-	add := func(change *client.Change) bool {
+	add := func(change *client.Change, ofSync bool) bool {
 		op, ok := change.Op.(*entry.RecordOp)
 		if !ok || op.Holder != holder || op.Name.Kind != entry.KindAssignment {
 			return false
 		}
 		stated, leftAlone := file.over(op)
-		if leftAlone && !stated {
+		if leftAlone && !stated && !(ofSync && (op.Action == entry.CodeDeleteRecord || file.lists(op))) {
 			return false
 		}
 		if u.Changes = append(u.Changes, change); leftAlone {
@@ -71,14 +74,14 @@ func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, opti
 	for _, batch := range n.batches {
 		before := len(u.Changes)
 		for _, change := range batch.Changes {
-			add(&client.Change{Change: change, InDoubt: true})
+			add(&client.Change{Change: change, InDoubt: true}, true)
 		}
 		if len(u.Changes) > before {
 			u.batches = append(u.batches, batch)
 		}
 	}
 	for _, change := range n.singles {
-		if add(change) {
+		if add(change, false) {
 			u.singles = append(u.singles, change)
 		}
 	}
@@ -89,8 +92,8 @@ func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, opti
 // A say is what a file states of each record.
 type say struct {
 	// pieces are those that stay, and those that rows would create, which have no fields.
-	pieces map[entry.Name][]statedPiece
-	prunes bool
+	pieces  map[entry.Name][]statedPiece
+	options Options
 }
 
 type statedPiece struct {
@@ -100,7 +103,7 @@ type statedPiece struct {
 }
 
 func newSay(found matching, rows []Row, options Options) say {
-	s := say{map[entry.Name][]statedPiece{}, options.Prune}
+	s := say{map[entry.Name][]statedPiece{}, options}
 	for _, row := range rows {
 		want := options.selectFields(row)
 		for _, piece := range found.pieces[row.Range] {
@@ -116,11 +119,24 @@ func newSay(found matching, rows []Row, options Options) say {
 	return s
 }
 
-// over reports whether op would alter anything that the file states, and anything that it leaves alone.
+func (s say) lists(op *entry.RecordOp) bool {
+	return slices.ContainsFunc(s.pieces[op.Name], func(piece statedPiece) bool { return piece.isListed && piece.Range.Overlaps(op.Addresses) })
+}
+
+// canWrite reports whether a run could give a piece one of its row's values anew. A row may repeat
+// what the registry has although it is not usable, or needs consent or the registrar's signature.
+func (s say) canWrite(piece statedPiece, name string) bool {
+	field := map[string]string{name: piece.want[name]}
+	status := func() []byte { return []byte(cmp.Or(piece.want["status"], piece.Fields["status"])) }
+	_, err := checkEdits([]Row{{Fields: field}}, s.options)
+	return err == nil && !fields.MayClaim(piece.Range.Family, entry.NewFields(field), status)
+}
+
+// over reports whether op would alter anything that the file states, and anything that it leaves alone or could not write again.
 func (s say) over(op *entry.RecordOp) (stated, leftAlone bool) {
 	pieces := s.pieces[op.Name]
 	if len(pieces) == 0 && op.Action == entry.CodeCreateRecord {
-		return s.prunes, !s.prunes
+		return s.options.Prune, !s.options.Prune
 	}
 	for _, piece := range pieces {
 		if !piece.Range.Overlaps(op.Addresses) {
@@ -136,8 +152,9 @@ func (s say) over(op *entry.RecordOp) (stated, leftAlone bool) {
 			stated, leftAlone = stated || piece.isListed, leftAlone || !piece.isListed
 		}
 		for name := range differences(piece.Fields, written) {
-			_, isStated := piece.want[name]
-			stated, leftAlone = stated || isStated, leftAlone || !isStated
+			wanted, isStated := piece.want[name]
+			stated = stated || isStated
+			leftAlone = leftAlone || !isStated || written[name] != wanted && !s.canWrite(piece, name)
 		}
 	}
 	return stated, leftAlone

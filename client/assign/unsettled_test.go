@@ -165,8 +165,9 @@ func TestASyncSendsNoEarlierStepThatItsFileCannotPutRight(t *testing.T) {
 		"a deletion that loses a field with no column": {rowB, rowA + rowB, prune, omit, true},
 		"an edit that also publishes such a field":     {"10.1.0.0/28,NEW,private\n", rowA, Options{}, omit, true},
 		"a creation that publishes one":                {"10.1.2.0/28,C,private\n", "10.1.2.0/28,C,private\n", Options{}, omit, true},
-		"an edit of only such a field":                 {emptied, emptied, Options{EmptyCells: RemoveFields}, Options{EmptyCells: KeepFields}, false},
-		"a deletion of an unlisted record":             {rowB, rowB, prune, Options{}, false},
+		"a removal of a field that the file keeps":     {emptied, emptied, Options{EmptyCells: RemoveFields}, Options{EmptyCells: KeepFields}, true},
+		"a deletion of a record that it keeps":         {rowB, rowB, prune, Options{}, true},
+		"an edit of an unlisted record":                {"10.1.0.0/28,NEW,a\n", rowB, Options{}, Options{}, false},
 		"a creation of one":                            {"10.1.2.0/28,C,c\n", rowB, Options{}, Options{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -182,6 +183,39 @@ func TestASyncSendsNoEarlierStepThatItsFileCannotPutRight(t *testing.T) {
 				t.Error("the earlier file does not settle its own step")
 			}
 		})
+	}
+}
+
+// A file may repeat a value that it could not write: one that was imported, or published with consent.
+func TestASyncSendsNoEarlierStepThatTakesAValueWhichItCannotWriteAgain(t *testing.T) {
+	const personal = "10.1.0.0/28,A,jo@example.net\n"
+	for name, mistake := range map[string]string{"a deletion": rowB, "an edit": rowA + rowB} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, consent := newSyncer(t), Options{Publish: []string{"descr"}}
+			s.apply(s.plan(personal+rowB, consent))
+			good := s.cells()
+			s.delay(s.plan(mistake, Options{Prune: true}))
+			if _, err := s.compare(personal+rowB, Options{}); err == nil || !maps.Equal(s.cells(), good) {
+				t.Errorf("the run ends with %v, and the registry has %q", err, s.cells())
+			}
+			s.apply(s.plan(personal+rowB, consent))
+			if s.expectNoLateEffect(); !maps.Equal(s.cells(), good) {
+				t.Errorf("with consent, the registry has %q", s.cells())
+			}
+		})
+	}
+}
+
+func TestASyncSendsNoEarlierDeletionOfARecordThatOnlyTheRegistrarCanMakeAgain(t *testing.T) {
+	t.Parallel()
+	s := newSyncer(t)
+	name := assignment(servertest.Range(whole))
+	s.r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: s.holder, Name: name, Addresses: name.Range, Fields: entry.Fields{}.With("status", "ASSIGNED PI")}, "ALICE", "registrar")
+	s.delay(s.plan(rowB, Options{Prune: true}))
+	_, err := Compare(t.Context(), s.c, "ALICE", must(Parse([]byte("range,status\n"+whole+",ASSIGNED PI\n"))), Options{})
+	if earlier, found := errors.AsType[*UnsettledError](err); !found || len(earlier.Lasting) != 1 {
+		t.Errorf("the deletion would be sent again: %v", err)
 	}
 }
 
