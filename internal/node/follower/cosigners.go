@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"meridian.example/cadastre/checkpoint"
@@ -44,7 +45,7 @@ func (u *upstreams) survey(ctx context.Context) {
 	asked := time.Now()
 	found, err := u.askWitnesses(ctx, chain, heard)
 	if err == nil {
-		u.noteWitnessed(checkpoint.Number{Epoch: found.Chain.Current().Number, Size: found.Newest.Size}, asked)
+		u.noteWitnessed(lastPossible(found.Chain.Current(), heard), asked)
 	}
 	askingMirrors, cancel := context.WithTimeout(ctx, mirrorsPatience)
 	defer cancel()
@@ -135,6 +136,22 @@ func (u *upstreams) seemCurrent() bool {
 	checked := u.surveyed || u.best.isFresh()
 	u.mu.Unlock()
 	return checked && !u.areBehind()
+}
+
+// lastPossible returns a checkpoint that no saved one passes, by a complete survey. It leaves out the witnesses that are furthest
+// on, for as long as the survey stays complete without them. A leader that dies leaves its last round with a few.
+func lastPossible(e *trust.Epoch, heard gate.Survey) checkpoint.Number {
+	witnesses := e.Config.Witnesses
+	sizes := slices.Repeat([]uint64{e.Record.Head.Size}, len(witnesses.Members))
+	for i, w := range witnesses.Members {
+		status := heard[w.Key]
+		if last, err := status.Last(e); err == nil {
+			sizes[i] = last.Size
+		}
+	}
+	slices.Sort(sizes)
+	spare := len(witnesses.Members) - witnesses.Quorum - len(heard.Missing(e))
+	return checkpoint.Number{Epoch: e.Number, Size: sizes[len(sizes)-1-max(0, spare)]}
 }
 
 func (u *upstreams) noteWitnessed(newest checkpoint.Number, asked time.Time) {

@@ -34,6 +34,8 @@ type outage struct {
 	witnesses, other time.Duration
 	// cosigned are the sizes that the witnesses list.
 	cosigned []uint64
+	// ahead is how many witnesses also list a round that was never saved.
+	ahead int
 }
 
 func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
@@ -57,7 +59,11 @@ func (o outage) RoundTrip(q *http.Request) (*http.Response, error) {
 		body = trusttest.Cosign(trusttest.Sign(epoch, checkpoint.Tree{Size: 10}), time.Now().Add(-time.Hour), epoch.Config.Cosigners()...).Bytes()
 	case "/status":
 		status := gate.Status{Epoch: 1, Ready: true}
-		for _, size := range o.cosigned {
+		sizes := o.cosigned
+		if slices.ContainsFunc(epoch.Config.Witnesses.Members[:o.ahead], func(w trust.Cosigner) bool { return w.Name == host }) {
+			sizes = append(slices.Clone(sizes), 11)
+		}
+		for _, size := range sizes {
 			status.Recent = append(status.Recent, checkpoint.Tree{Size: size})
 			status.LogSignature, _ = epoch.CheckLog(trusttest.Sign(epoch, checkpoint.Tree{Size: size}))
 		}
@@ -142,6 +148,8 @@ func TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt(t *testi
 		gives  bool
 	}{
 		"writes have only stopped":      {func(*outage) {}, true},
+		"one witness has a later round": {func(o *outage) { o.ahead = 1 }, true},
+		"too many have it for a quorum": {func(o *outage) { o.ahead = 2 }, false},
 		"the witnesses refuse":          {func(o *outage) { o.witnesses = refuses }, false},
 		"the witnesses hang":            {func(o *outage) { o.witnesses = hangs }, false},
 		"one round reaches no upstream": {func(o *outage) { o.cosigned = []uint64{10, 11} }, false},
