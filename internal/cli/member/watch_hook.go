@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// hookLimit ends a program that hangs, since every later event waits for it.
 	hookLimit        = time.Minute
 	longestHookPause = time.Minute
+	// childPatience is the wait for a child that the program left running with its streams.
+	childPatience = time.Second
 )
 
 // A watchHook is the program that is told of flagged events. Their text is other people's,
@@ -74,11 +77,39 @@ func (h *watchHook) deliver(ctx context.Context, e watch.Event, afterTry func())
 func (h *watchHook) runOnce(ctx context.Context, input []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, hookLimit)
 	defer cancel()
+	output, drain, err := shield(h.output)
+	if err != nil {
+		return err
+	}
+	defer drain()
 	program := exec.CommandContext(ctx, h.command, h.args...)
-	program.Stdin, program.Stdout, program.Stderr = bytes.NewReader(input), h.output, h.output
-	program.WaitDelay = time.Second // for a child that it left running
+	program.Stdin, program.Stdout, program.Stderr = bytes.NewReader(input), output, output
+	program.WaitDelay = childPatience
 	if err := program.Run(); !errors.Is(err, exec.ErrWaitDelay) {
 		return err
 	}
 	return nil
+}
+
+// shield returns a pipe to w that takes everything even if w is full or closed. A program would fail on
+// such an output, and so be given the same event for ever. Drain closes the pipe, and waits for what it holds.
+func shield(w io.Writer) (pipe *os.File, drain func(), _ error) {
+	printed, pipe, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		defer printed.Close()
+		_, _ = io.Copy(w, printed)
+		_, _ = io.Copy(io.Discard, printed)
+	}()
+	return pipe, func() {
+		pipe.Close()
+		select {
+		case <-ended:
+		case <-time.After(childPatience):
+		}
+	}, nil
 }

@@ -46,3 +46,16 @@ func TestAWatchThatIsStoppedWhileItsHookFailsDoesNotPassTheEvent(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAHookThatPrintsTakesItsEventAlthoughTheOutputIsBroken(t *testing.T) {
+	unread, broken, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer broken.Close()
+	unread.Close()
+	hook := &watchHook{command: "sh", args: []string{"-c", "cat && head -c 200000 /dev/zero"}, output: broken}
+	if err := hook.deliver(t.Context(), watch.Event{}, func() {}); err != nil {
+		t.Error(err)
+	}
+}
