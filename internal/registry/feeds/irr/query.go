@@ -22,17 +22,27 @@ const (
 	noSetName = "F Missing required set name for A query\n"
 )
 
+// A session is one connection's choice of sources.
+type session struct {
+	source string
+	// alone says that the client has asked for this source alone, and so, as at IRRd, does without other registries'
+	// sets. Listed says that it has asked which there are: bgpq4 without -S then selects them all, which is no choice.
+	alone, listed bool
+}
+
 // answer returns the reply to a query. It never repeats the query's text. An error means that what was
 // asked cannot be given whole. No reply can say so: after "D" or "F", bgpq4 prints a filter, and exits with status 0.
-func answer(x *feeds.Index, source, query string) (reply string, err error) {
+func (s *session) answer(x *feeds.Index, query string) (reply string, err error) {
 	if name, found := strings.CutPrefix(query, "!a"); found {
-		reply, err = setPrefixes(x, name)
+		reply, err = s.setPrefixes(x, name)
 	} else if name, found := strings.CutPrefix(query, "!i"); found {
-		reply, err = setMembers(x, name)
+		reply, err = s.setMembers(x, name)
 	} else if names, found := strings.CutPrefix(query, "!s"); found && names != "-lc" {
-		reply, err = success, checkSources(source, names)
+		reply, err = success, checkSources(s.source, names)
+		s.alone = !s.listed
 	} else {
-		reply = answerWithoutSets(x, source, query)
+		reply = answerWithoutSets(x, s.source, query)
+		s.listed = s.listed || query == "!s-lc"
 	}
 	if errors.Is(err, state.ErrNoSet) {
 		return notFound, nil
@@ -98,23 +108,23 @@ func texts[T fmt.Stringer](values []T) []string {
 	return words
 }
 
-func setPrefixes(x *feeds.Index, argument string) (string, error) {
+func (s *session) setPrefixes(x *feeds.Index, argument string) (string, error) {
 	argument, only4 := strings.CutPrefix(argument, "4")
 	argument, only6 := strings.CutPrefix(argument, "6")
 	if argument == "" {
 		return noSetName, nil
 	}
-	origins, err := expand(membersIn(x), setName(argument))
+	origins, err := s.expand(x, setName(argument))
 	return prefixes(x, origins, !only6, !only4), err
 }
 
-func setMembers(x *feeds.Index, argument string) (string, error) {
+func (s *session) setMembers(x *feeds.Index, argument string) (string, error) {
 	argument, deep := strings.CutSuffix(argument, ",1")
 	if deep {
-		origins, err := expand(membersIn(x), setName(argument))
+		origins, err := s.expand(x, setName(argument))
 		return data(texts(origins)), err
 	}
-	members, err := membersIn(x)(setName(argument))
+	members, err := s.membersIn(x)(setName(argument))
 	return data(members), err
 }
 
@@ -133,12 +143,15 @@ type foreignSets []string
 const mostNamed = 100
 
 func (names foreignSets) Error() string {
-	return fmt.Sprintf("sets that this registry does not have (%d) would leave the filter short: to accept that, give bgpq4 EXCEPT %s",
+	return fmt.Sprintf("sets that this registry does not have (%d) would leave the filter short: to accept that, give bgpq4 -S with this registry's name, or EXCEPT %s",
 		len(names), strings.Join(names[:min(len(names), mostNamed)], " "))
 }
 
-// membersIn returns x.Members, but with state.ErrNoSet only for a set that no other registry can have.
-func membersIn(x *feeds.Index) func(string) ([]string, error) {
+// membersIn returns x.Members. Unless this source stands alone, it gives state.ErrNoSet only for a set that no other registry can have.
+func (s *session) membersIn(x *feeds.Index) func(string) ([]string, error) {
+	if s.alone {
+		return x.Members
+	}
 	return func(name string) ([]string, error) {
 		members, err := x.Members(name)
 		if errors.Is(err, state.ErrNoSet) && !x.CouldHaveSet(name) {
@@ -146,6 +159,15 @@ func membersIn(x *feeds.Index) func(string) ([]string, error) {
 		}
 		return members, err
 	}
+}
+
+// expand refuses a foreign set that is itself asked for even if this source stands alone, since its filter would be empty.
+func (s *session) expand(x *feeds.Index, name string) ([]routes.ASN, error) {
+	origins, err := expand(s.membersIn(x), name)
+	if errors.Is(err, state.ErrNoSet) && !x.CouldHaveSet(name) {
+		return nil, fmt.Errorf("this registry has no set %s", name)
+	}
+	return origins, err
 }
 
 // mostExpanded bounds the members that one query reads, repeats included. The Internet has under 200,000 AS numbers.

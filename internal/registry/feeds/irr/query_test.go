@@ -31,7 +31,7 @@ func FuzzAnswer(f *testing.F) {
 	}
 	framed := regexp.MustCompile(`^(?:A(\d+)\n(.*\n)C|C|D|F .*)\n$`)
 	f.Fuzz(func(t *testing.T, query string) {
-		reply, err := answer(index, "T", query)
+		reply, err := (&session{source: "T"}).answer(index, query)
 		if want, isKnown := known[query]; err != nil && (!isKnown || want == withheld) {
 			return
 		} else if err != nil {

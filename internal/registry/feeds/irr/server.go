@@ -27,12 +27,12 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 	cores := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	// The address's own turn comes first, so that its flood waits for itself and not ahead of others.
 	// A query waits for as long as its client does, since bgpq4 never asks again.
-	inTurn := func(c net.Conn, in *bufio.Reader, query string) (reply string, answered bool) {
+	inTurn := func(c net.Conn, in *bufio.Reader, s *session, query string) (reply string, answered bool) {
 		hadTurn := false
 		work := func() (err error) {
 			hadTurn = true
 			if feed := current(); feed != nil {
-				reply, err = answer(feed.Index, source, query)
+				reply, err = s.answer(feed.Index, query)
 				answered = err == nil
 			}
 			return err
@@ -48,6 +48,7 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 		}
 	}
 	return func(c net.Conn, in *bufio.Reader, limits server.Limits) {
+		s := &session{source: source}
 		for stays := false; ; {
 			_ = c.SetReadDeadline(time.Now().Add(limits.Idle)) // if the connection is closed, the read says so
 			line, err := in.ReadSlice('\n')
@@ -64,7 +65,7 @@ func Dialect(registry string, current func() *feeds.Feed, withheld func(error)) 
 				stays = true
 			case query == "":
 			default:
-				reply, answered := inTurn(c, in, query)
+				reply, answered := inTurn(c, in, s, query)
 				if !answered || !send(c, reply, limits) || !stays {
 					return
 				}

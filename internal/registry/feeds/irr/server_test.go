@@ -148,3 +148,11 @@ func TestNoFilterIsShortOfAnotherRegistrysSetUnlessThatIsExcepted(t *testing.T) 
 		t.Errorf("got %q, and the log has %q", reply, logged)
 	}
 }
+
+// Any customer can add such a set, and a large operator's lead to thousands, so a list of exceptions cannot keep up.
+func TestACustomersForeignSetStopsNoFilterThatAsksForThisSourceAlone(t *testing.T) {
+	wantFilters(t, withTwoSets(t), map[string]bool{
+		"-S T AS64496:AS-ALL": true, "-S T -L 5 AS64496:AS-ALL": true, "-S T -T AS64496:AS-ALL EXCEPT AS9": true,
+		"-L 5 AS64496:AS-ALL": false, "T::AS64496:AS-ALL": false, "-S T AS-ELSEWHERE": false, "-S T RS-ROUTES": false,
+	})
+}
