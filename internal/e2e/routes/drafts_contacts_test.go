@@ -9,11 +9,12 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
 func TestANoticeDraftsTheRolesThatAddingAHiddenContactWiped(t *testing.T) {
-	s := newScene(t)
+	s := newSceneUnder(t, rules.SetsVersion) // from version 8, the command wipes nothing
 	keyOf := func(name string) sig.PublicKey { return site.Must(sig.ReadKeyFile(s.path(name + ".key"))).Public() }
 	s.run("key new manager.key")
 	s.run("contact add VICTIM manager.key --roles manage --key victim.key")
