@@ -101,12 +101,16 @@ func (l *load) backUp() *backup {
 	text, _ := os.ReadFile(filepath.Join(to, "checkpoint"))
 	add(l.record, &l.Notes, &note{"a backup of " + n.name, now(), string(text)})
 	checked := l.job("backup check", n.name, time.Minute, "backup", "check", "--json", "--signer", c.trustees[4].Public().String(), to)
-	if checked.Status == 1 || made.Status == 0 && checked.Status != 0 {
+	var summary struct {
+		Checkpoint     checkpoint.Number
+		BeforeRecovery bool `json:"before_recovery"` // a recovery may have ended between the two commands
+	}
+	_ = json.NewDecoder(strings.NewReader(checked.Out[max(0, strings.Index(checked.Out, "{")):])).Decode(&summary)
+	if checked.Status == 1 || made.Status == 0 && checked.Status != 0 && (checked.Status != 4 || !summary.BeforeRecovery) {
 		l.found("O7 O8", "backup-fails-its-check", "%s of %s: %d %s, and then %d %s", to, from, made.Status, tail(made.Out, 400), checked.Status, tail(checked.Out, 500))
 		return nil
 	}
-	var summary struct{ Checkpoint checkpoint.Number }
-	if _ = json.NewDecoder(strings.NewReader(checked.Out[max(0, strings.Index(checked.Out, "{")):])).Decode(&summary); made.Status != 0 {
+	if made.Status != 0 {
 		os.RemoveAll(to)
 		return nil
 	}

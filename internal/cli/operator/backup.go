@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/history"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/input"
@@ -35,15 +38,7 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = printBackup(cmd, "Wrote", to, summary)
-			// Only a new backup can do better on these two, so the check of an old one just warns.
-			switch {
-			case err == nil && summary.BeforeRecovery:
-				return lackingBackup{"ends before the latest recovery; make another from a node that has served since"}
-			case err == nil && summary.MissingVerdicts:
-				return lackingBackup{"lacks a recovery's verdicts; make another from a node that has them"}
-			}
-			return err
+			return printBackup(cmd, "Wrote", to, summary)
 		},
 	}
 	f := cmd.Flags()
@@ -73,8 +68,8 @@ func backupCheckCommand() *cobra.Command {
 				return err
 			}
 			summary, err := backup.Check(cmd.Context(), args[0], chain, keys)
-			if err == nil && len(keys) == 0 {
-				err = confirmSigner(cmd, &registry, summary)
+			if err == nil {
+				err = askRegistry(cmd, &registry, summary, len(keys) > 0)
 			}
 			if err != nil {
 				return err
@@ -87,17 +82,24 @@ func backupCheckCommand() *cobra.Command {
 	return cmd
 }
 
-// confirmSigner refuses a signer that is a registrar no longer. It chose where the backup ends, so only the registry can tell.
-// A backup is needed most when the registry is down, so then it only warns.
-func confirmSigner(cmd *cobra.Command, registry *flagset.Client, s *backup.Summary) error {
-	pool, err := poolSince(cmd, registry, s.Checkpoint)
+// askRegistry finds out what neither a backup nor an old trust file can show: a later recovery, and that the signer,
+// unless it was named, is a registrar no longer. A backup is needed most when the registry is down, so then it only warns.
+func askRegistry(cmd *cobra.Command, registry *flagset.Client, s *backup.Summary, signerNamed bool) error {
+	var pool *state.Holder
+	c, err := registry.Open(cmd)
+	if err == nil {
+		defer c.Close()
+		pool, err = poolSince(cmd.Context(), c, s.Checkpoint)
+		latest := history.LatestRecovery(c.Chain(), c.Chain().Current().Number)
+		s.BeforeRecovery = s.BeforeRecovery || latest != nil && latest.Epoch > s.Checkpoint.Epoch
+	}
 	switch {
-	case pool != nil && !backup.IsRegistrar(pool.Contacts, s.Signer):
+	case !signerNamed && pool != nil && !backup.IsRegistrar(pool.Contacts, s.Signer):
 		return fmt.Errorf("the backup is signed by %s, which has since been removed as a registrar key; "+
 			"if you know that the backup is from before that, name the key with --signer", s.Signer)
 	case err != nil:
-		s.SignerUnconfirmed = true
-		fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the registry did not say whether the signer was removed after checkpoint %v: %v\n", s.Checkpoint, err)
+		s.SignerUnconfirmed = !signerNamed
+		fmt.Fprintf(cmd.ErrOrStderr(), "WARNING: the registry did not say whether a recovery, or the signer's removal, came after checkpoint %v: %v\n", s.Checkpoint, err)
 	}
 	return cmd.Context().Err()
 }
@@ -107,13 +109,8 @@ const oldestAnswer = 15 * time.Second
 
 // poolSince returns the pool as it is now, which must be no earlier than a checkpoint.
 // An old answer can still show a removal, so it comes with the error.
-func poolSince(cmd *cobra.Command, registry *flagset.Client, since checkpoint.Number) (*state.Holder, error) {
-	c, err := registry.Open(cmd)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	pool, err := c.Holder(cmd.Context(), entry.Pool.String())
+func poolSince(ctx context.Context, c *client.Client, since checkpoint.Number) (*state.Holder, error) {
+	pool, err := c.Holder(ctx, entry.Pool.String())
 	if err != nil {
 		return nil, err
 	}
@@ -141,10 +138,17 @@ func printBackup(cmd *cobra.Command, verb, dir string, s *backup.Summary) error 
 			fmt.Fprintln(w, "WARNING: a recovery has since closed its epoch. It is a source for an audit, but starts no replica.")
 		}
 	})
-	if err == nil && s.MissingDocuments > 0 {
+	switch {
+	case err != nil:
+		return err
+	case s.BeforeRecovery:
+		return lackingBackup{"ends before the latest recovery; make another from a node that has served since"}
+	case s.MissingDocuments > 0:
 		return lackingBackup{"lacks documents; make another from a node that has them"}
+	case s.MissingVerdicts:
+		return lackingBackup{"lacks a recovery's verdicts; make another from a node that has them"}
 	}
-	return err
+	return nil
 }
 
 // A lackingBackup is sound and is kept, but must not pass for all that a restore needs.

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"io/fs"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,6 +66,7 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 			t.Chdir(dir)
 			founded := must(trust.Parse(must(os.ReadFile("trust"))))
 			chain := must(founded.Extend(must(trust.ParseRecord(must(os.ReadFile("audit/record"))))))
+			t.Run("backup check", func(t *testing.T) { checkBackup(t, binary, set) })
 			t.Run("commands", func(t *testing.T) { openByCommand(t, binary) })
 			t.Run("archive", func(t *testing.T) { openArchive(t, chain) })
 			t.Run("progress", func(t *testing.T) { openProgress(t, chain) })
@@ -83,13 +86,26 @@ func TestEveryFormatOfEveryReleaseStillOpens(t *testing.T) {
 	}
 }
 
+func checkBackup(t *testing.T, binary, set string) {
+	down := httptest.NewServer(http.NotFoundHandler()) // in place of the registry, which the check asks
+	defer down.Close()
+	cmd := exec.CommandContext(t.Context(), binary, "backup", "check", "backup", "--trust", "trust", "--replica", down.URL, "--timeout", "1s")
+	out, _ := cmd.CombinedOutput()
+	status, want := 0, "Every entry is in checkpoint 2:"
+	if set == "v0.1.0" { // which put no verdicts in a backup
+		status = 4
+	}
+	if cmd.ProcessState.ExitCode() != status || !strings.Contains(string(out), want) {
+		t.Errorf("%v, and wanted status %d and %q in\n%s", cmd.ProcessState, status, want, out)
+	}
+}
+
 func openByCommand(t *testing.T, binary string) {
 	for line, want := range map[string]string{
 		"verify receipt":                         "transfer 198.51.100.0/25",
 		"verify answer":                          "198.51.100.1",
 		"verify history":                         "198.51.100.128/25",
 		"verify audit/certificate --log replica": "Recomputed",
-		"backup check backup":                    "Every entry is in checkpoint 2:",
 		"trustee show audit/fence --trust trust": "FENCE ORDER",
 	} {
 		cmd := exec.CommandContext(t.Context(), binary, strings.Fields(line)...)

@@ -39,7 +39,7 @@ func TestEveryKindOfBackupRestoresARecoveredRegistry(t *testing.T) {
 	c := s.Client()
 	acme, key, doc := s.Person(c)
 	rival, rivalKey := s.Enrol(c, "RIVAL")
-	s.Allocate(c, acme, key, "10.200.0.0/24")
+	earlier := backUp(s, s.Disk, s.Allocate(c, acme, key, "10.200.0.0/24").Index)
 	s.StopReplicas()
 	// The log keeps this theft for good, so a restore must leave it out as the recovery did.
 	s.Forge(s.Disk, true, func(in *intruder.Intruder) {
@@ -49,6 +49,11 @@ func TestEveryKindOfBackupRestoresARecoveredRegistry(t *testing.T) {
 		t.Fatal("the recovery quarantined nothing")
 	}
 	s.Serve()
+	// That backup starts no replica now, so its check must not pass it.
+	signer := site.Must(sig.ReadKeyFile(s.Keys.Trustees[0])).Public()
+	if text, status := s.Text("backup", "check", earlier, "--trust", s.Trust, "--signer", signer.String()); status != 4 {
+		t.Errorf("the check of a backup from before the recovery exits %d:\n%s", status, text)
+	}
 	transfer := &entry.Transfer{From: entry.Pool, To: acme, Range: site.Block("10.201.0.0/24")}
 	last := site.Must(s.Client().Do(t.Context(), transfer, site.Keys{key, site.Must(sig.ReadKeyFile(s.NewPoolKey))}))
 	restoreEach(s, last, doc, s.NewPoolKey)
