@@ -62,6 +62,35 @@ func TestHoldThatANewLeaderWithASlowClockConfirmsIsInForce(t *testing.T) {
 	g.wantRefused(sale, "a theft")
 }
 
+func TestALeaderThatWasSuspendedDatesNoHoldEarly(t *testing.T) {
+	const slept = 3 * time.Hour
+	g := newRegistry(t, 1)
+	sale := g.sale("AS7")
+	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !shows(r) }))
+	l := g.at(0).leader.Load()
+	g.eventually("the leader gets no quorum", func() bool { _, problem := l.standing(); return problem != nil })
+	// Every clock has moved on, but for the leader's monotonic one.
+	g.setWitnessesAhead(slept)
+	reading := *l.clocks.Load()
+	reading.wall = reading.wall.Add(-slept)
+	l.clocks.Store(&reading)
+	g.placeHold("AS7", 2*time.Hour)
+	g.silence()
+	g.wantRefused(sale, "a theft")
+}
+
+// The dates on the witnesses' replies are not signed, and may come from proxies that share the leader's slow clock.
+func TestUnsignedDatesPutNoHoldBeforeTheLastCosignedTime(t *testing.T) {
+	const ahead = 3 * time.Hour
+	g := newRegistry(t, 1)
+	g.setWitnessesAhead(ahead)
+	g.hold(g.save(0, g.fresh()))
+	g.restartWithoutQuorum(func() { g.setWitnessesAhead(0) })
+	if early := time.Now().Add(ahead + 2*time.Hour).Sub(g.placeHold("AS7", 2*time.Hour).Until); early > time.Hour {
+		t.Errorf("the hold ends %v early", early)
+	}
+}
+
 func TestFollowersFastClockHidesNoHold(t *testing.T) {
 	g := newRegistry(t, 3)
 	g.setWitnessesAhead(-3 * time.Hour)

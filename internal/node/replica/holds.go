@@ -158,7 +158,7 @@ func (l *leader) hold(ctx context.Context, request operator.Holding) (*operator.
 			return list, err
 		})
 	}
-	guessed := l.clocks.Load() == nil
+	guessed := !l.clocks.Load().holds()
 	reply, err := place(l.witnessedNow(), guessed)
 	// The hold is in force at once, even with the witnesses away, but a guess shortens none, and is not confirmed.
 	if guessed && err == nil {
