@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -104,6 +106,7 @@ type testGroup struct {
 	witnessesDown atomic.Bool
 	compactEvery  time.Duration
 	blanker       Blanker
+	logged        logText
 	// beforeSnapshot, if set, can hold a snapshot up or fail it.
 	beforeSnapshot atomic.Pointer[func(*list) error]
 }
@@ -165,11 +168,11 @@ func (g *testGroup) wal(i int) string { return filepath.Join(g.dir, fmt.Sprint(i
 func (g *testGroup) start(i int) {
 	group, err := peer.NewGroup(g.keys[i], g.members, nil)
 	check(g.t, err)
-	log := slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", i+1)
+	log := slog.New(slog.NewTextHandler(io.MultiWriter(g.t.Output(), &g.logged), nil)).With("node", i+1)
 	n := &testNode{list: &list{group: g}, done: make(chan error, 1)}
 	n.Node = New(Config{Dir: filepath.Dir(g.wal(i)), Group: group, Machine: n.list, Logger: log, CompactAfter: 20, CompactEvery: g.compactEvery,
 		Blanker: g.blanker})
-	l, err := net.Listen("tcp", g.members[i].Addr)
+	l, err := net.Listen("tcp", group.Client(group.Self()).Addr)
 	check(g.t, err)
 	mux := http.NewServeMux()
 	n.Mount(mux)
@@ -258,4 +261,23 @@ func (g *testGroup) staysLeaderless() {
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// A logText has all that the nodes have logged.
+type logText struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (l *logText) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.text = append(l.text, b...)
+	return len(b), nil
+}
+
+func (l *logText) has(words string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Contains(string(l.text), words)
 }

@@ -26,6 +26,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/node/peer"
@@ -85,6 +87,8 @@ type Node struct {
 	starts  atomic.Uint64
 	disk    DiskTimer
 	vain    vainWaits
+	// misplaced paces the complaint about a peer whose list differs.
+	misplaced rate.Sometimes
 
 	// endedFull is set if the last incarnation ended for lack of room.
 	endedFull atomic.Bool
@@ -101,7 +105,7 @@ type Node struct {
 func New(cfg Config) *Node {
 	cfg.CompactAfter = cmp.Or(cfg.CompactAfter, 1000)
 	cfg.CompactEvery = cmp.Or(cfg.CompactEvery, 30*time.Second)
-	n := &Node{cfg: cfg, status: Status{Role: roleJoining, Since: time.Now()}}
+	n := &Node{cfg: cfg, status: Status{Role: roleJoining, Since: time.Now()}, misplaced: rate.Sometimes{Interval: 10 * time.Second}}
 	n.status.Reign, n.endReign = context.WithCancel(context.Background())
 	cfg.Group.AdmitIntroduced(func(key sig.PublicKey, introduction []byte) bool {
 		_, placed := n.proven(key, introduction)

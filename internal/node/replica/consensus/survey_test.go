@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meridian.example/cadastre/internal/node/replica/lead"
@@ -21,5 +22,19 @@ func TestTwoLeapsFromOneOldTermDoNotLookLikeOne(t *testing.T) {
 	}
 	if alike > 0 {
 		t.Errorf("%d of 1000 pairs of leaps look like one", alike)
+	}
+}
+
+func TestAPeerListInAnotherOrderIsNamed(t *testing.T) {
+	for name, other := range map[string]int{"its own place differs": 2, "only the others' places differ": 1} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t, 3)
+			g.stop(2)
+			group := g.members
+			g.members = slices.Clone(group)
+			g.members[0], g.members[other] = group[other], group[0]
+			g.start(2)
+			g.eventually("a log names the list", func() bool { return g.logged.has("--peer flags in the same order") })
+		})
 	}
 }

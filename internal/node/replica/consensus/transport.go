@@ -89,6 +89,12 @@ func (n *Node) greeted(serve func(s *session, w http.ResponseWriter, r *http.Req
 		body, _ := io.ReadAll(io.LimitReader(r.Body, 256))
 		name, ok := bytes.CutPrefix(body, s.greetingPrefix(from))
 		if !ok || len(name) != 8 {
+			if bytes.HasPrefix(body, fmt.Appendf(nil, "v1 %x ", s.Cluster)) {
+				n.misplaced.Do(func() {
+					s.Logger.Error("a replica has another place in its own list than here, and is refused: give every replica the same --peer flags in the same order",
+						"its_key", peer.CallerKey(r), "its_place_here", from, "replicas_here", s.Group.Size())
+				})
+			}
 			http.Error(w, "replicas differ in their registry, latest recovery or order of --peer flags", http.StatusConflict)
 			return
 		}
