@@ -118,6 +118,17 @@ func removeMatches(dir, pattern string) error {
 	return nil
 }
 
+// DropCachedIn has the next reads of the files in dir go to the disk, where it can.
+func DropCachedIn(dir string) {
+	files, _ := os.ReadDir(dir) // Whoever reads them next reports any fault.
+	for _, file := range files {
+		if f, _, err := OpenRegular(filepath.Join(dir, file.Name())); err == nil {
+			dropCached(f)
+			_ = f.Close()
+		}
+	}
+}
+
 // OpenRegular opens a file on a suspect disk for reading. It refuses pipes
 // and devices, which could block or never end.
 func OpenRegular(path string) (*os.File, fs.FileInfo, error) {

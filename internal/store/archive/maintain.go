@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/retry"
 	"meridian.example/cadastre/internal/store/archive/document"
 	"meridian.example/cadastre/internal/store/archive/segment"
@@ -56,6 +57,9 @@ func (a *Archive) Maintain(ctx context.Context) {
 			if err := a.mendRecords(); err != nil {
 				a.opts.Logger.Warn("an epoch record is damaged, and cannot be stored again", "dir", a.Dir, "error", err)
 			}
+			// A sound page in the cache would hide a rotten one on the disk, until a restart needed it.
+			durable.DropCachedIn(LogDir(a.Dir))
+			durable.DropCachedIn(DocumentDir(a.Dir))
 			m.startOver() // Nothing is known to be amiss, so the archive stays complete.
 		case <-a.wake:
 			all, some := a.progress.take()
