@@ -78,8 +78,8 @@ func (s *script) sealWork() int64 {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/wide-changes.md.
-func TestKnownIssueTrueSealsOverOneBucketCostAsTheSquare(t *testing.T) {
+// It is an accepted limit, in docs/limits.md, that these cost as the square. See journal/wide-changes.md.
+func TestTrueSealsOverOneBucketAreLeftUncheckedAndNotCalledFalse(t *testing.T) {
 	shapes := map[string]func(n int) string{
 		"records in one bucket": func(n int) (lines string) {
 			for i := range n {
@@ -91,17 +91,19 @@ func TestKnownIssueTrueSealsOverOneBucketCostAsTheSquare(t *testing.T) {
 			return "a create alpha 10.0.0.0/16 descr=x\n" + eachAddress("a+b transfer alpha beta", n-1, 2)
 		},
 	}
-	var found []string
 	for shape, lines := range shapes {
-		work := func(n int) int64 {
-			s, _ := sealEach(t, twoHolders+wholeBlock, lines(n))
-			return s.sealWork()
+		small, _ := sealEach(t, twoHolders+wholeBlock, lines(40))
+		large, _ := sealEach(t, twoHolders+wholeBlock, lines(160))
+		check := func(leaves bool) CheckedSeals {
+			job := WithChunkWork(large.job(large.size()), 4*small.sealWork())
+			job.LeavesCostlySeals = leaves
+			return must(job.CheckSealsFrom(t.Context(), 0))
 		}
-		if small, large := work(40), work(160); large > 8*small {
-			found = append(found, fmt.Sprintf("four times the %s take %d bytes, and not four times %d", shape, large, small))
+		if got := check(true); got.End >= large.size() || got.False.Count > 0 {
+			t.Errorf("of four times the %s, four times the work gives %+v", shape, got)
 		}
-	}
-	if len(found) > 0 {
-		t.Skipf("known issue: %s", strings.Join(found, "; "))
+		if got := check(false); got.End != large.size() || got.False.Count > 0 {
+			t.Errorf("of the %s, a scan gives %+v", shape, got)
+		}
 	}
 }

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/replica/operator"
+	"meridian.example/cadastre/internal/registry/found"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/sig"
 )
 
 func TestReplacedKeyStaysOutThoughEveryDiskIsLost(t *testing.T) {
@@ -63,37 +66,43 @@ func TestReplacementOutlastsTheThreeReplicasThatHeldIt(t *testing.T) {
 	}
 }
 
-// See journal/bugs/cluster-replaced-key-in-an-old-peer-list.md.
-func TestKnownIssueAnOldPeerListRevivesAReplacedKey(t *testing.T) {
+// It is an accepted limit, in docs/limits.md. See journal/bugs/cluster-replaced-key-in-an-old-peer-list.md.
+func TestOnlyThePeerListDecidesWhereNoReplacementCanBeKnown(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	for name, restart := range map[string]func(*registry){
-		"after a recovery": func(g *registry) {
-			seed := g.recoverWithout()
-			g.startFrom(0, seed)
-			g.startFrom(1, seed)
-			g.eventually("a leader has heard the witnesses", func() bool {
-				l := g.at(g.leading()).leader.Load()
-				return l != nil && l.proven.Load()
-			})
-		},
-		"on a new disk, with nobody to ask": func(g *registry) {
+	for name, forget := range map[string]func(*registry) (seed string){
+		"after a recovery": func(g *registry) string { return g.recoverWithout() },
+		"on a new disk, with nobody to ask": func(g *registry) string {
 			g.stop(0)
 			g.stop(1)
 			g.wipe(0)
 			g.silence("w1", "w2", "w3", "w4")
-			g.start(0)
+			return filepath.Join(g.dir, found.SeedDir)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRegistry(t, 3)
 			g.hold(g.save(0, g.fresh()))
 			g.stop(2)
-			swap := operator.Replacement{Old: g.keys[2].Public(), New: peer.Member{Key: testKey("newcomer").Public(), Addr: freeAddr(t)}}
+			old, next := g.keys[2], testKey("newcomer")
+			swap := operator.Replacement{Old: old.Public(), New: peer.Member{Key: next.Public(), Addr: freeAddr(t)}}
 			g.eventually("the replacement is confirmed", func() bool { return g.operator(0, operatorKey).Replace(t.Context(), swap) == nil })
-			restart(g)
-			if _, err := g.operator(0, g.keys[2]).Report(t.Context()); err == nil {
-				t.Skip("known issue: the replaced key is let in")
+			seed := forget(g)
+			isLetIn := func(key *sig.PrivateKey) bool {
+				_, err := g.operator(0, key).Report(t.Context())
+				return err == nil
+			}
+			// The intruder may have made the replacement, so the list must be able to undo it as well as to keep it.
+			for _, c := range []struct {
+				third   peer.Member
+				in, out *sig.PrivateKey
+			}{{swap.New, next, old}, {g.peers[2], old, next}} {
+				g.startAmong(0, seed, []peer.Member{g.peers[0], g.peers[1], c.third})
+				g.eventually("the listed key is let in", func() bool { return isLetIn(c.in) })
+				if isLetIn(c.out) {
+					t.Error("the key that the list leaves out is let in")
+				}
+				g.stop(0)
 			}
 		})
 	}

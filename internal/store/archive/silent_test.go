@@ -3,6 +3,7 @@ package archive
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -40,14 +41,20 @@ func TestFrozenPeerIsNotWaitedOutNorAskedAgain(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped when it does. See journal/bugs/client-returning-reader-needs-a-mirror.md.
-func TestKnownIssueSeedAloneCannotLinkAnOldCheckpoint(t *testing.T) {
+// It is an accepted limit, in docs/limits.md. See journal/bugs/client-returning-reader-needs-a-mirror.md.
+func TestASeedLinksAnOldCheckpointOnlyOnceACopyIsInReach(t *testing.T) {
 	t.Parallel()
 	old, _ := history(t)
 	seed := t.TempDir()
 	must(t, WriteSeed(seed, inEpoch(t, 2, Seed{Skeleton: skeleton(t, old, old.Log.Size())})))
 	a := open(t, t.TempDir(), Options{Seed: seed})
-	if _, err := a.Log.ProveConsistency(5, a.Log.Size()); err != nil {
-		t.Skipf("known issue: %v", err)
+	if proof, err := a.Log.ProveConsistency(5, a.Log.Size()); err == nil {
+		t.Fatalf("it gives a proof from hashes that it lacks: %x", proof)
+	}
+	a.SetPeers([]string{serve(t, old)}, operator)
+	got, err := a.Log.ProveConsistency(5, a.Log.Size())
+	must(t, err)
+	if want, _ := old.Log.ProveConsistency(5, old.Log.Size()); !slices.Equal(got, want) {
+		t.Errorf("its proof is %x, and the true one is %x", got, want)
 	}
 }

@@ -92,3 +92,21 @@ func TestBurstsAndPausesRefuseNothing(t *testing.T) {
 		t.Errorf("%d, %d and %d were refused", steady.refused, bursts.refused, rare.refused)
 	}
 }
+
+// It is an accepted limit, in docs/limits.md.
+func TestALightAddressIsRefusedOnlyOnceTurnsComeTooSlowly(t *testing.T) {
+	var q Queue[int]
+	now := time.Unix(1<<30, 0)
+	q.Push(netip.MustParsePrefix("192.0.2.1/32"), 0, leastBacklog, now)
+	q.Push(netip.MustParsePrefix("192.0.2.2/32"), 0, leastBacklog, now)
+	light := netip.MustParsePrefix("192.0.2.3/32")
+	if q.Refuses(light, now.Add(longestTurnWait-time.Millisecond)) || !q.Refuses(light, now.Add(longestTurnWait)) {
+		t.Errorf("its refusal does not begin when a turn takes %v", longestTurnWait)
+	}
+	for !q.IsEmpty() {
+		q.PopIf(func(int) bool { return true }, now.Add(longestTurnWait))
+	}
+	if q.Refuses(light, now.Add(longestTurnWait)) {
+		t.Error("it is still refused once the others were served")
+	}
+}

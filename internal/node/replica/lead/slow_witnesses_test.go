@@ -7,13 +7,16 @@ import (
 	"meridian.example/cadastre/internal/node/replica/lead"
 )
 
-func TestKnownIssueASecondSlowRoundStillRefusesWrites(t *testing.T) {
+// It is an accepted limit, in docs/limits.md: one slow round cannot be told from the end of an outage.
+func TestWitnessesThatTurnSlowGetWritesRefusedForTwoRoundsOnly(t *testing.T) {
 	const round = 12 * time.Second // two steps, among witnesses that take 6 s
 	watch := lead.NewWatch(0)
-	watch.Ask(0, false)
-	watch.Saved(round, round)
-	watch.Ask(round, false)
-	if watch.Waiting(2*round-time.Second, lead.Wait{}).Refuse {
-		t.Skip("known issue: writes are refused in a round that is no slower than the last")
+	for i, want := range []bool{true, true, false, false} {
+		began := time.Duration(i) * round
+		watch.Ask(began, false)
+		if refuses := watch.Waiting(began+round-time.Second, lead.Wait{}).Refuse; refuses != want {
+			t.Errorf("late in round %d, it refuses writes: %t", i+1, refuses)
+		}
+		watch.Saved(began+round, round)
 	}
 }

@@ -26,7 +26,8 @@ func (l unfetched) Read(first uint64, count int, buf *segment.Buffer) ([][]byte,
 	return l.Log.Read(first, count, buf)
 }
 
-func TestKnownIssueHistoryOfAffectedNumbersNeedsTheWholeArchive(t *testing.T) {
+// It is an accepted limit, in docs/limits.md: the blocks that it lacks may name those numbers too.
+func TestAHistoryIsRefusedAndNotCutShortWhileBlocksAreUnfetched(t *testing.T) {
 	log := append([][]byte{edit(0)}, slices.Repeat([][]byte{entry.Seal([32]byte{})}, segment.BlockSize)...)
 	forged, err := entry.ParseChange(log[0])
 	logtest.Must(t, err)
@@ -40,11 +41,11 @@ func TestKnownIssueHistoryOfAffectedNumbersNeedsTheWholeArchive(t *testing.T) {
 	record.QuarantineRoot = verdicts.Root()
 
 	q := Request{Subject: history.Subject{Range: forged.Op.(*entry.RecordOp).Addresses}, Before: history.Newest, Limit: 1}
-	page, _, err := x.Search(trusttest.Extend(t, chain, record), checkpoint.Number{Epoch: 2, Size: a.Log.Size()}, q)
-	if errors.Is(err, segment.ErrAbsent) {
-		t.Skip("known issue: it needs a block that does not name those numbers")
+	chain, at := trusttest.Extend(t, chain, record), checkpoint.Number{Epoch: 2, Size: a.Log.Size()}
+	if page, _, err := x.Search(chain, at, q); !errors.Is(err, segment.ErrAbsent) {
+		t.Errorf("without the newest block it finds %+v (%v)", page, err)
 	}
-	if err != nil || len(page.Entries) != 1 {
-		t.Errorf("it finds %+v (%v)", page, err)
+	if page, _, err := New(a.Dir, a.Log).Search(chain, at, q); err != nil || len(page.Entries) != 1 {
+		t.Errorf("with the whole log it finds %+v (%v)", page, err)
 	}
 }
