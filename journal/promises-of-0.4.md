@@ -9,7 +9,7 @@ private metrics, idle connections, the 32 KiB of a cosigner's reply in a round, 
 | 0.4.0 promised | What holds now | Shown by | Judgement |
 |---|---|---|---|
 | `cadastre` keeps within its memory | The collector aims at nine tenths of it. An audit or `export --since` can pass it. | `memory.Confine`, `TestKnownIssueACostHasNoBound` | Bug, known |
-| `operator replace` locks out the old key | Also if every disk is lost, but not always while `--peer` names the key | `TestReplacedKeyStaysOutThoughEveryDiskIsLost`*, `TestKnownIssueAnOldPeerListRevivesAReplacedKey` | Bug, known |
+| `operator replace` locks out the old key | Also if every disk is lost, but not always while `--peer` names the key | `TestReplacedKeyStaysOutThoughEveryDiskIsLost`*, `TestOnlyThePeerListDecidesWhereNoReplacementCanBeKnown` | Bug, known |
 | The JavaScript example makes all five checks | It forgot its checkpoint at a restart. | `TestJavaScriptDoesNotGoBackAfterARestart` | Bug, fixed |
 | Processes may share a memory; a bad replica costs 2 s a read | A stopped process with the lock times out the others' calls. A refusal waits for open requests. | `TestStoppedProcessOnTheSameMemoryHoldsNoCallPastItsTimeout`*; api.md | Trade: passing the lock could show an older checkpoint |
 | A round holds at most 16 MiB | About that: the change that crosses it still fits. consensus.md gives the limit. | `maxRoundBytes` | Trade, which costs users nothing |

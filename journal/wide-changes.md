@@ -61,7 +61,7 @@ This is the least allowance of bytes for a chunk, to within a tenth, with which 
 A tree inside each bucket would change every root and proof. [An earlier bound](bugs/honest-sales-hide-a-false-seal.md) hid a false seal, so a plain audit stops and exits 6, and a scan goes on while the seals are true.
 
 **With no seal between them, the cuts could be put off** until the next one, as the shards of a plain replay do. That was not built. The last column shows why: the same keys can edit the record between the sales, and then every replay takes n × n.
-An honest leader seals each batch and keeps a record's parts within 128 KiB, so it would gain nothing. `TestKnownIssueTrueSealsOverOneBucketCostAsTheSquare` counts the bytes.
+An honest leader seals each batch and keeps a record's parts within 128 KiB, so it would gain nothing. It is an accepted limit: `TestTrueSealsOverOneBucketAreLeftUncheckedAndNotCalledFalse`.
 
 ## A trustee who needs `--revive-untried` where the recovery did not
 

@@ -1,4 +1,4 @@
-# A replaced replica's key counts again if `--peer` still names it (open)
+# A replaced replica's key counts again if `--peer` still names it (an accepted limit)
 
 **Found by** the model that [gave replacements to the witnesses](suspect-q06-replaced-key-comes-back.md), by reading. Another reproduced it in a test.
 
@@ -17,4 +17,9 @@ The disks and witnesses hold the same bytes in both. Shutting both keys out fail
 
 A new disk that hears nobody has the same input whether or not K was replaced. It could refuse every peer until the witnesses answer, but then it could not be filled by K during their outage, when reads must go on. It saves nothing meanwhile, and drops K once they answer.
 
-**Test.** `TestKnownIssueAnOldPeerListRevivesAReplacedKey`, which is skipped while it fails.
+Two more ways were weighed for 0.15.0:
+
+- The record could name the replicas' keys. A replacement would then need the trustees, and a stolen replica's key would stay in until they had met.
+- A replica could refuse to start on a key that was replaced before the recovery, and so ask. It would know of that only from the disks and the list that the intruder controlled. So it misses the third history, and lets the intruder stop the recovered replicas in the second.
+
+**Test.** `TestOnlyThePeerListDecidesWhereNoReplacementCanBeKnown`.

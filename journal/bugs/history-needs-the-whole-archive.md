@@ -1,10 +1,10 @@
-# A node that lacks the log, and has nobody to search for it, refuses `history` (open)
+# A node that lacks the log, and has nobody to search for it, refuses `history` (an accepted limit)
 
 **Found by** the models that built the seed. [History on a new replica](../history-from-mirrors.md) has the options, and the one that was built.
 
 **How it shows.** The whole request is refused, with its cause, until the log is fetched. No history is cut short or wrong.
 
-**Test.** `TestKnownIssueHistoryOfAffectedNumbersNeedsTheWholeArchive`.
+**Test.** `TestAHistoryIsRefusedAndNotCutShortWhileBlocksAreUnfetched`.
 
 ## Why no fix exists
 

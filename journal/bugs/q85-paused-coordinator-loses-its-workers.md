@@ -12,7 +12,7 @@
 
 **Test.** `TestWorkersThatAllLostTheirSessionsGetNewOnes`, seen failing at each of its three moments.
 
-**Left.** The same row has a busy worker that is taken for cut off, which cost 10 to 24 s of 73 [on separate machines](../shuffle.md). `TestKnownIssueABusyWorkerIsTakenForCutOff` shows it. No fix was tried.
+**Left.** The same row has a busy worker that is taken for cut off, which cost 10 to 24 s of 73 [on separate machines](../shuffle.md). `TestAWorkerTooBusyToTakeBatchesCostsOnlyTime` shows that accepted limit. No fix was tried.
 
 ## Why no timeout is always right
 

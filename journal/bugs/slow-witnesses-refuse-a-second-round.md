@@ -1,4 +1,4 @@
-# Witnesses that turn slow get writes refused for two rounds (open)
+# Witnesses that turn slow get writes refused for two rounds (an accepted limit)
 
 **Found** by the `slow-witnesses` drill, which allows it. See [fault-drills.md](../fault-drills.md).
 
@@ -11,4 +11,4 @@ internal/replica/lead, then takes one long wait for an outage, and only two for 
 
 Going by one wait would leave changes without their prompt refusal in an outage that follows another. Not tried: a probe that starts late in the first wait, which returns with the others after an outage, and later among slow witnesses.
 
-**Test.** `TestKnownIssueASecondSlowRoundStillRefusesWrites`.
+**Test.** `TestWitnessesThatTurnSlowGetWritesRefusedForTwoRoundsOnly`.

@@ -1,4 +1,4 @@
-# Two gaps in sharing out an overload (open)
+# Two gaps in sharing out an overload
 
 **Found by** a model acting as tester of stress and overload in 0.11.0, as two leads. Tests showed both before 0.14.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `extraCost` spares every saved change. `Queue.Refuses` takes the oldest turn's wait for the newcomer's.
 
-**Untried.** A resend could pay as a refusal does, and a newcomer could always queue one small request.
+**Fix of the first.** Since 0.15.0, signatures are free only if they reach the log.
 
-**Test.** `TestKnownIssueAPaddedResendPaysForNoSignature`, `TestKnownIssueALightAddressIsRefusedBesideHeavyOnes`.
+**The second is an accepted limit.** The refusal asks for a retry. A newcomer could always queue one small request, but then a flood from many addresses would not be refused at all.
+
+**Test.** `TestAResendPaysForTheSignaturesThatItAdds`, `TestALightAddressIsRefusedOnlyOnceTurnsComeTooSlowly`.

@@ -1,4 +1,4 @@
-# Two oversized requests are refused badly (open)
+# Two oversized requests are refused badly
 
 **Found by** a model acting as tester of stress and overload in 0.11.0, as two leads. Tests showed both before 0.14.0.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Nothing checks the length before the HTTP server invites the body. The IRR dialect ends at any error in reading.
 
-**Untried.** The first needs a check of the headers.
+**Fix of the first.** Since 0.15.0, a length past the largest request gets `413` in place of the invitation.
 
 **Fix of the second.** The follower logs the query's start and the limit, at most once in 10 s. It still sends no reply, since `bgpq4` prints an empty filter after an error reply.
 
-**Test.** `TestKnownIssueAnOversizedBodyIsInvitedBeforeItIsRefused`, `TestALongQueryIsLoggedAndNotAnswered`.
+**Test.** `TestAnOversizedBodyIsRefusedBeforeItIsInvited`, `TestALongQueryIsLoggedAndNotAnswered`.

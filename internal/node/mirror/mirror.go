@@ -103,7 +103,7 @@ type Mirror struct {
 func Open(config Config) (*Mirror, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Mirror{config: config, complain: rate.Sometimes{Interval: 10 * time.Second}, unnamed: unnamed{room: unnamedRoom}}
-	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Dial: config.Dial, Logger: config.Logger}
+	opts := archive.Options{Trust: config.Chain, Saved: m.savedLog, Lacks: func() bool { return m.verdicts.lacksAny() }, Dial: config.Dial, Logger: config.Logger}
 	fetching := filepath.Join(config.Dir, fetchingFile)
 	if config.Seed != "" && archive.IsNew(config.Dir) {
 		opts.Seed = config.Seed

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,6 +70,10 @@ func (k *verdictKeeper) has(r *trust.Record) bool {
 	}
 	_, err := os.Stat(archive.KeptQuarantinePath(k.dir, r.QuarantineRoot))
 	return err == nil
+}
+
+func (k *verdictKeeper) lacksAny() bool {
+	return slices.ContainsFunc(k.chain().Records(0), func(r *trust.Record) bool { return !k.has(r) })
 }
 
 // serveAdd takes the next part of the epoch's list, and answers how many

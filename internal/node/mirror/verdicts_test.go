@@ -141,6 +141,32 @@ func TestMirrorThatLacksWhatItCosignedIsNotComplete(t *testing.T) {
 	})
 }
 
+func TestMirrorThatLacksARecoverysVerdictsIsNotComplete(t *testing.T) {
+	t.Parallel()
+	f := setUp(t)
+	list := f.quarantine(func(*trust.Record) {})
+	f.save(logtest.Tiny(1, 0, 1)...)
+	f.stop()
+	f.stop = func() {}
+	synctest.Test(t, func(t *testing.T) {
+		m, err := Open(f.config)
+		must(t, err)
+		defer m.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		defer cancel()
+		wg.Go(func() { m.archive.Maintain(ctx) })
+		if time.Sleep(time.Minute); m.archive.Complete() {
+			t.Error("it is complete without the verdicts")
+		}
+		must(t, archive.KeepQuarantine(f.config.Dir, list.Store()))
+		if time.Sleep(time.Minute); !m.archive.Complete() {
+			t.Error("it is not complete with them")
+		}
+	})
+}
+
 // It is not parallel, since it counts what the process allocates.
 func TestAFalseVerdictThatIsUploadedIsNeverHeld(t *testing.T) {
 	f := setUp(t)

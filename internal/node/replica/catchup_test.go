@@ -135,7 +135,7 @@ func TestArchiveIsNotCompleteAfterAFailedCatchUp(t *testing.T) {
 	g.silence("mirror")
 	g.start(0)
 	r := g.at(0)
-	g.eventually("it has checked what it holds", r.archive.Complete)
+	g.eventually("it has checked what it holds", r.archive.Filled)
 	if r.advancer.take(t.Context(), newer) == nil {
 		t.Fatal("it caught up from nowhere")
 	}
@@ -143,7 +143,7 @@ func TestArchiveIsNotCompleteAfterAFailedCatchUp(t *testing.T) {
 	for range 2 {
 		g.eventually("it says why it does not serve", g.logs(notServing).Load)
 	}
-	if r.archive.Complete() {
+	if r.archive.Filled() {
 		t.Error("it is complete without entries that it knows to be saved")
 	}
 	g.silence()

@@ -33,6 +33,7 @@ type readiness struct {
 
 	serving    atomic.Bool
 	unsure     atomic.Bool // no quorum of witnesses has said yet that it is current
+	heard      atomic.Bool // it has what a peer, a mirror or a quorum of witnesses has shown since its start
 	superseded atomic.Bool // it never serves, since its log is from before a recovery
 }
 
@@ -59,6 +60,12 @@ func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 			r.log.Error(errSuperseded.Error())
 			return
 		}
+		if r.isAlone() {
+			if newest == nil {
+				newest = r.surveyor.newest(ctx, nil)
+			}
+			r.heard.Store(newest != nil && r.savedSize() >= newest.note.Size)
+		}
 		r.beginServing()
 		if !r.unsure.Load() || !sleep.For(ctx, time.Second) {
 			return
@@ -66,6 +73,9 @@ func (r *readiness) serveOnceCurrent(ctx context.Context, newest *offer) {
 		r.awaitWitnessed(ctx)
 	}
 }
+
+// isAlone reports whether the replica's disk may be of any age.
+func (r *readiness) isAlone() bool { return !r.heard.Load() }
 
 func (r *readiness) beginServing() {
 	if !r.serving.Swap(true) {
@@ -119,6 +129,11 @@ func (r *readiness) awaitWitnessed(ctx context.Context) {
 		r.stopServing()
 	}
 	known := hindsight{shown: s}
+	defer func() {
+		if quorum || known.atMirrors > 0 {
+			r.heard.Store(true)
+		}
+	}()
 	seen := max(s.floor, s.chain.Current().Record.Head.Size+1)
 	if !quorum {
 		r.askMirrors(ctx, &known, s.chain, r.line.Load().base().size()+1)

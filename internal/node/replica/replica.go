@@ -155,6 +155,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 		Metrics:     r.metrics.registry,
 		Index:       r.index,
 		Holds:       r.holdsShown,
+		Alone:       r.readiness.isAlone,
 		BriefStatus: r.briefStatus,
 		SubmitSlack: r.submitSlack,
 	})
@@ -166,7 +167,7 @@ func (r *Replica) run(ctx context.Context) (err error) {
 		tasks.Go(func() error { return frontend(listening, srv) })
 	}
 	tasks.Go(func() error { r.group.Measure(listening); return nil })
-	tasks.Go(func() error { srv.KeepIndex(ctx, r.archive.Complete); return nil })
+	tasks.Go(func() error { srv.KeepIndex(ctx, r.archive.Filled); return nil })
 	tasks.Go(func() error {
 		defer stopListening()
 		defer r.ended.Store(true)
@@ -210,6 +211,7 @@ func (r *Replica) openArchive() (err error) {
 		Dial:        r.cfg.Dial,
 		StateLoaded: r.cfg.SeedState != nil,
 		Saved:       r.savedLog,
+		Lacks:       r.mayLackHistory,
 		Logger:      r.log,
 	})
 	if err != nil {
@@ -344,6 +346,11 @@ func (r *Replica) close() error {
 	r.web.CloseIdleConnections()
 	r.cosigners.Close()
 	return r.archive.Close()
+}
+
+// mayLackHistory reports whether the archive may end early, as one from an old seed does, or lacks the latest recovery's verdicts.
+func (r *Replica) mayLackHistory() bool {
+	return !r.readiness.serving.Load() || r.readiness.unsure.Load() || !r.verdicts.held.Load()
 }
 
 func (r *Replica) raftStatus() consensus.Status {

@@ -8,6 +8,7 @@ import (
 
 	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/incident/upkeep"
+	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/sig"
@@ -149,4 +150,54 @@ func TestHungWitnessesDoNotHoldUpADiskThatHasTheOpenRound(t *testing.T) {
 		t.Error("it waited out the witnesses, though the mirror has nothing that its disk lacks")
 	}
 	g.silence()
+}
+
+func TestOldDiskThatCannotTellIsNotCompleteAndAnswersNoRDAPOrWHOIS(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 1)
+	saved := g.rollBackTwoRounds()
+	g.silence("w1", "w2", "w3", "w4", "mirror")
+	g.start(0)
+	r := g.at(0)
+	g.eventually("it serves proven answers, and has checked its archive", func() bool { return r.View() != nil && r.archive.Filled() })
+	if r.archive.Complete() {
+		t.Error("it calls an old archive complete")
+	}
+	if !r.readiness.isAlone() {
+		t.Error("it would show its old state to readers who cannot tell")
+	}
+	g.silence("w1", "w2", "w3", "w4")
+	g.hold(saved)
+	g.eventually("the mirror's word is enough for reads", func() bool { return !r.readiness.isAlone() })
+	g.silence()
+	g.eventually("it is complete", r.archive.Complete)
+}
+
+// It is an accepted limit, in docs/limits.md. See journal/bugs/last-replica-two-rounds-behind-refuses-reads.md.
+func TestTheLastReplicaTwoRoundsBehindAnswersOnlyOnceAMirrorIsBack(t *testing.T) {
+	testenv.Slow(t)
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	missed := g.follower()
+	changes := []server.Submission{g.fresh(), g.fresh()}
+	g.stop(missed)
+	var saved []savedChange
+	for _, change := range changes {
+		saved = append(saved, g.save(g.leading(), change))
+		g.awaitWitnesses()
+	}
+	g.kill((missed + 1) % 3)
+	g.kill((missed + 2) % 3)
+	g.silence("mirror")
+	warned := g.logs(notServing)
+	g.start(missed)
+	g.eventually("it serves, or says why not", func() bool { return warned.Load() || g.at(missed).View() != nil })
+	if g.at(missed).View() != nil {
+		t.Fatal("it answers, though the witnesses show that it lacks a saved round")
+	}
+	g.silence()
+	g.eventually("it answers with that round", func() bool {
+		v := g.at(missed).View()
+		return v != nil && v.Tree.N > saved[0].index
+	})
 }

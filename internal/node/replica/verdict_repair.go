@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"meridian.example/cadastre/history"
@@ -27,6 +28,8 @@ type verdictRepair struct {
 	group      *peer.Group
 	mirrorURLs func(*trust.Chain) []string
 	log        *slog.Logger
+
+	held atomic.Bool // the archive has them, or there was no recovery
 }
 
 func (v *verdictRepair) serve(w http.ResponseWriter, _ *http.Request) {
@@ -39,6 +42,7 @@ func (v *verdictRepair) serve(w http.ResponseWriter, _ *http.Request) {
 // run returns once the archive has the latest recovery's verdicts.
 // They come with the seed, which a replica that was filled from its peers never saw.
 func (v *verdictRepair) run(ctx context.Context) {
+	defer func() { v.held.Store(ctx.Err() == nil) }()
 	chain := v.line.Load().tip().chain
 	recovery := history.LatestRecovery(chain, chain.Current().Number)
 	if recovery == nil || v.index.Verdicts(recovery) != nil {

@@ -44,3 +44,30 @@ func TestASenderPaysForWhatItsRefusedChangeCost(t *testing.T) {
 		}
 	}
 }
+
+func TestAResendPaysForTheSignaturesThatItAdds(t *testing.T) {
+	for name, c := range map[string]struct {
+		signatures int
+		isRecent   bool // so that the replica has the entry at hand
+		want       int
+	}{
+		"as it was":           {1, false, http.StatusOK},
+		"padded":              {64, false, http.StatusTooManyRequests},
+		"padded, and at once": {64, true, http.StatusTooManyRequests},
+	} {
+		r := servertest.New(t)
+		change := r.Change(&entry.AddNumbers{Range: servertest.Range("198.18.0.0/24")}, "registrar")
+		saved := r.Submit(t.Context(), []server.Submission{{Change: change}})[0]
+		if saved.Entry = nil; c.isRecent {
+			saved.Entry = change.Bytes()
+		}
+		url := servertest.Serve(t, refuser{r, saved}, server.Config{Limits: server.Limits{Rate: 500}})
+		change.Signatures = slices.Repeat(change.Signatures, c.signatures)
+		request := post(api.PathSubmit, string(must(json.Marshal(api.SubmitRequest{Changes: []api.Submission{{Entry: change.Bytes()}}}))))
+		sender := dialFrom(t, 2, url)
+		first, _ := exchange(sender, request)
+		if second, _ := exchange(sender, request); saved.Outcome != api.Saved || first != http.StatusOK || second != c.want {
+			t.Errorf("%s: it was %s, and its sender got %d and then %d", name, saved.Outcome, first, second)
+		}
+	}
+}

@@ -100,7 +100,7 @@ func withBody(ctx *fasthttp.RequestCtx, limit int, use func([]byte) error) error
 		return failure(api.CodeBadRequest, "the request needs a body and a Content-Length")
 	}
 	if length > limit {
-		return failure(api.CodeTooLarge, "the body has %d bytes, and the limit is %d; send it in parts", length, limit)
+		return tooLarge(length, limit)
 	}
 	c := connOf(ctx.Conn())
 	if !c.reserve(length) {
@@ -113,6 +113,19 @@ func withBody(ctx *fasthttp.RequestCtx, limit int, use func([]byte) error) error
 	}
 	ctx.SetUserValue(bodyRead{}, true)
 	return use(body)
+}
+
+func tooLarge(length, limit int) error {
+	return failure(api.CodeTooLarge, "the body has %d bytes, and the limit is %d; send it in parts", length, limit)
+}
+
+// invite answers "Expect: 100-continue", so that a client need not begin a body that no call takes.
+func (s *Server) invite(ctx *fasthttp.RequestCtx) (status int) {
+	if length := ctx.Request.Header.ContentLength(); length > api.MaxRequest {
+		s.fail(ctx, tooLarge(length, api.MaxRequest))
+		return ctx.Response.StatusCode()
+	}
+	return fasthttp.StatusContinue
 }
 
 // holdLargeReply counts a large reply against its address until it is sent,

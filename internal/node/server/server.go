@@ -41,6 +41,9 @@ type Config struct {
 	Index *logindex.Index
 	// Holds, if set, returns the operators' holds that are in force. It runs once per lookup.
 	Holds func() []api.Hold
+	// Alone, if set, reports whether nobody has told the node that its view is current. Readers of
+	// RDAP and WHOIS keep no checkpoint by which to tell an old answer, so they then get none.
+	Alone func() bool
 	// BriefStatus, if set, is the backend's Status without the cosigners.
 	BriefStatus func() api.Status
 	// SubmitSlack, if set, returns how much longer than the default of Limits.Submit a write may take just now.
@@ -62,6 +65,7 @@ type Server struct {
 	writer      Backend // nil on a follower
 	index       *logindex.Index
 	holds       func() []api.Hold
+	alone       func() bool // or nil
 	submitLimit func() time.Duration
 	brief       func() api.Status
 	limits      Limits
@@ -97,6 +101,7 @@ func New(backend Backend, config Config) *Server {
 		writer:      backend,
 		index:       config.Index,
 		holds:       config.Holds,
+		alone:       config.Alone,
 		brief:       config.BriefStatus,
 		submitLimit: config.submitLimit,
 		limits:      limits,
@@ -135,11 +140,12 @@ func New(backend Backend, config Config) *Server {
 func (s *Server) newHTTP(handler fasthttp.RequestHandler) *fasthttp.Server {
 	limits := s.limits
 	return &fasthttp.Server{
-		Handler:      handler,
-		Logger:       debugLogger{s.log},
-		ReadTimeout:  limits.Transfer,
-		WriteTimeout: limits.Transfer,
-		IdleTimeout:  limits.Idle,
+		Handler:       handler,
+		ExpectHandler: s.invite,
+		Logger:        debugLogger{s.log},
+		ReadTimeout:   limits.Transfer,
+		WriteTimeout:  limits.Transfer,
+		IdleTimeout:   limits.Idle,
 		// Replies to pipelined lookups leave together.
 		WriteBufferSize: smallReply,
 		// Streaming leaves a body unread until withBody has found room for it.

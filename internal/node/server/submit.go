@@ -203,8 +203,10 @@ const batchVerdictBytes = 4 << 20
 func extraCost(batch []Submission, results []Result) (cost int) {
 	for i, r := range results {
 		cost += costRead * max(0, r.Reads-includedReads)
-		if r.Outcome != api.Saved && !r.Retry {
-			cost += costSignature * max(0, len(batch[i].Change.Signatures)-includedSignatures)
+		// Signatures are free only where they reach the log. Anyone can add others to a saved change, and send it again.
+		extra := len(batch[i].Change.Signatures) - includedSignatures
+		if extra > 0 && !r.Retry && (r.Outcome != api.Saved || !bytes.Equal(r.Entry, batch[i].Change.Bytes())) {
+			cost += costSignature * extra
 		}
 	}
 	return cost

@@ -45,6 +45,8 @@ type Options struct {
 	// Saved says how much of the log is saved, which decides what is erased. With
 	// none, as in a tool, the archive erases nothing and keeps its list as it is.
 	Saved func() erasure.Saved
+	// Lacks, if set, reports whether the node may lack history that the archive cannot miss by itself, such as verdicts. It is then not Complete.
+	Lacks func() bool
 	// WithoutDocuments is for a follower, which must hold none. Maintain then fetches and misses none.
 	WithoutDocuments bool
 	// Unread, if set, is told each time that a copy's documents could not be read to the end.

@@ -14,8 +14,10 @@ type progress struct {
 	// expected counts the callers that are adding entries without their documents.
 	expected int
 	// checked says that Maintain has nothing due, and nothing that failed.
-	checked  bool
-	complete bool
+	checked bool
+	filled  bool
+	// announced says that the log has called the archive complete, and nothing has stood against that since.
+	announced bool
 }
 
 // take hands Maintain the requests.
@@ -32,7 +34,7 @@ func (p *progress) setChecked(checked bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.checked = checked
-	p.complete = p.complete && checked
+	p.filled, p.announced = p.filled && checked, p.announced && checked
 }
 
 // request changes what is asked of Maintain.
@@ -41,7 +43,7 @@ func (a *Archive) request(change func(*progress)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change(p)
-	p.complete = false
+	p.filled, p.announced = false, false
 	select {
 	case a.wake <- struct{}{}:
 	default:
@@ -86,23 +88,32 @@ func (a *Archive) ExpectEntriesFrom(first uint64) (done func()) {
 	}
 }
 
-// Complete reports whether Maintain has checked every segment since the start, and since
+// Filled reports whether Maintain has checked every segment since the start, and since
 // any catch-up or sign of damage, and found or fetched all their entries and documents.
-func (a *Archive) Complete() bool {
+func (a *Archive) Filled() bool {
 	a.progress.mu.Lock()
 	defer a.progress.mu.Unlock()
-	return a.progress.complete && len(a.Log.Damaged()) == 0
+	return a.progress.filled && len(a.Log.Damaged()) == 0
 }
+
+// Complete reports whether the archive is Filled, and its node lacks nothing else.
+func (a *Archive) Complete() bool { return a.Filled() && !a.nodeLacks() }
+
+func (a *Archive) nodeLacks() bool { return a.opts.Lacks != nil && a.opts.Lacks() }
 
 // reviewProgress calls the archive complete if nothing stands against that.
 func (a *Archive) reviewProgress() {
 	inDoubt := a.erasures != nil && a.erasures.InDoubt()
-	p := &a.progress
+	lacks, p := a.nodeLacks(), &a.progress
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.checked && !p.all && len(p.some) == 0 && p.expected == 0 && !inDoubt && !p.complete {
-		p.complete = true
+	if p.checked && !p.all && len(p.some) == 0 && p.expected == 0 && !inDoubt && !p.filled {
+		p.filled = true
 		a.endFilling()
+	}
+	complete := p.filled && !lacks
+	if complete && !p.announced {
 		a.opts.Logger.Info("the archive is complete", "dir", a.Dir)
 	}
+	p.announced = complete
 }
