@@ -305,7 +305,7 @@ func (m *admitter) admitRest(ctx context.Context, b *pendingBatch, admitted func
 			continue
 		}
 		admitted()
-		if m.wide.take(ctx, actingHolder(b.changes[b.next]), giveUp) {
+		if m.wide.take(ctx, actingHolder(b.awaitingTurn()), giveUp) {
 			m.wide.end(admitUpTo(b.next+1, unlimitedReads))
 		} else {
 			b.denied, b.admissions[b.next].refusal = errWideBusy, nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"maps"
 
 	"meridian.example/cadastre/api"
@@ -23,30 +24,54 @@ var (
 // A group is a run of one batch's changes with the same api.Submission.Group.
 type group struct {
 	first, end int // its places in the batch
+	culprit    int // the place of the change that stopped its admission, or -1
 	// undo takes back what has been admitted of it. It is nil until something is.
 	undo func()
 }
 
+// groupsIn yields where each of a batch's groups begins and ends. A change in no group is yielded alone.
+func groupsIn(batch []server.Submission) iter.Seq2[int, int] {
+	return func(yield func(first, end int) bool) {
+		for first, end := 0, 1; first < len(batch); first, end = end, end+1 {
+			for end < len(batch) && batch[end].Continues(batch[end-1]) {
+				end++
+			}
+			if !yield(first, end) {
+				return
+			}
+		}
+	}
+}
+
 // formGroups gives each of a batch's grouped submissions its group.
 func (b *pendingBatch) formGroups(batch []server.Submission) {
-	for i := 1; i < len(batch); i++ {
-		if !batch[i].Continues(batch[i-1]) {
+	for first, end := range groupsIn(batch) {
+		if end-first == 1 {
 			continue
 		}
-		if b.prepared[i-1].group == nil {
-			b.prepared[i-1].group = &group{first: i - 1}
-			b.groups = append(b.groups, b.prepared[i-1].group)
+		g := &group{first: first, end: end}
+		for i := first; i < end; i++ {
+			b.prepared[i].group = g
 		}
-		b.prepared[i].group = b.prepared[i-1].group
-		b.prepared[i].group.end = i + 1
+		b.groups = append(b.groups, g)
 	}
+}
+
+// awaitingTurn returns the change for which the batch needs a wide change's turn.
+// The first of a group would not do, since anyone can put another holder's saved change there.
+func (b *pendingBatch) awaitingTurn() logged {
+	if g := b.prepared[b.next].group; g != nil {
+		return b.changes[g.culprit]
+	}
+	return b.changes[b.next]
 }
 
 // admitGroup admits all of g, or else none that has no place yet. It returns the cause of a
 // refusal, which is rules.ErrTooWide if the group needs a wide change's turn. Stands is false if a later attempt has voided this one. The caller holds m.mu.
 func (m *admitter) admitGroup(b *pendingBatch, g *group, limit int, stands bool) error {
 	start := m.sealed.size() + uint64(len(m.next.entries))
-	culprit, why := -1, m.obstacleTo(b, g)
+	why := m.obstacleTo(b, g)
+	g.culprit = -1
 	if !stands {
 		why = errNotLeading
 	}
@@ -59,7 +84,7 @@ func (m *admitter) admitGroup(b *pendingBatch, g *group, limit int, stands bool)
 			result.limit = rules.FewReads
 		}
 		result.place, result.refusal = m.admit(b.changes[i], b.prepared[i], &result.allowance)
-		culprit, why, reads = i, result.refusal, reads+result.reads
+		g.culprit, why, reads = i, result.refusal, reads+result.reads
 	}
 	if why == nil {
 		return nil
@@ -83,7 +108,7 @@ func (m *admitter) admitGroup(b *pendingBatch, g *group, limit int, stands bool)
 		switch result.place, result.refusal = at, others; {
 		case placed && !errors.Is(why, rules.ErrTooWide):
 			result.refusal = nil
-		case i == culprit:
+		case i == g.culprit:
 			result.refusal = why
 		}
 	}
@@ -129,6 +154,9 @@ func (m *admitter) savepoint() (undo func()) {
 // keepTogether has every unsaved change of a group sent again, if its decisions differ in that. A sender
 // repeats only the changes that have no lasting outcome, and the leader would take those for the whole group.
 func keepTogether(decisions []decision) {
+	if len(decisions) < 2 {
+		return
+	}
 	type advice struct{ lasts, busy, again bool }
 	given := map[advice]bool{}
 	for _, d := range decisions {

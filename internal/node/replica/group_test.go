@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/server"
 	"meridian.example/cadastre/internal/node/server/servertest"
 	"meridian.example/cadastre/rules"
@@ -54,24 +56,29 @@ func (l *leader) pendingOf(batch []server.Submission) *pendingBatch {
 	return l.newPendingBatch(attempt{}, batch, changes, make([]bool, len(batch)))
 }
 
-// Otherwise a round could be sealed, or a hold begin, while the wide change awaits its turn.
-func TestNoPartOfAGroupIsAdmittedBeforeItsWideChange(t *testing.T) {
-	g := newRegistry(t, 1)
+func (g *registry) saveAll(batch []server.Submission) {
+	g.t.Helper()
+	g.eventually("all are saved", func() bool {
+		return !slices.ContainsFunc(g.at(0).Submit(g.t.Context(), batch), func(r server.Result) bool { return r.Outcome != api.Saved })
+	})
+}
+
+// wideChange returns a change of the pool that needs a turn.
+func (g *registry) wideChange() server.Submission {
 	var blocks []server.Submission
 	for i := range 2 * rules.FewReads {
 		blocks = append(blocks, g.sign(&entry.AddNumbers{Range: servertest.Range(fmt.Sprintf("20.0.%d.0/24", i))}))
 	}
-	isSaved := func(batch []server.Submission) func() bool {
-		return func() bool {
-			return !slices.ContainsFunc(g.at(0).Submit(t.Context(), batch), func(r server.Result) bool { return r.Outcome != api.Saved })
-		}
-	}
-	g.eventually("the blocks are saved", isSaved(blocks))
-	numbers := servertest.Range("20.0.0.0/17")
-	describe := func(kind entry.Kind) server.Submission {
-		return g.sign(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: entry.Pool, Name: entry.Name{Kind: kind, Range: numbers}, Addresses: numbers})
-	}
-	batch := inGroup(1, g.sign(&entry.AddNumbers{Range: servertest.Range("21.0.0.0/24")}), describe(entry.KindAssignment))
+	g.saveAll(blocks)
+	name := entry.Name{Kind: entry.KindAssignment, Range: servertest.Range("20.0.0.0/17")}
+	return g.sign(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: entry.Pool, Name: name, Addresses: name.Range})
+}
+
+// Otherwise a round could be sealed, or a hold begin, while the wide change awaits its turn.
+func TestNoPartOfAGroupIsAdmittedBeforeItsWideChange(t *testing.T) {
+	g := newRegistry(t, 1)
+	wide := g.wideChange()
+	batch := inGroup(1, g.sign(&entry.AddNumbers{Range: servertest.Range("21.0.0.0/24")}), wide)
 	l := g.at(0).leader.Load()
 	b := l.pendingOf(batch)
 	l.mu.Lock()
@@ -81,7 +88,7 @@ func TestNoPartOfAGroupIsAdmittedBeforeItsWideChange(t *testing.T) {
 		t.Errorf("the draft has %d of the group's changes before its turn", len(l.next.entries))
 	}
 	l.mu.Unlock()
-	g.eventually("the group has a turn", isSaved(batch))
+	g.saveAll(batch)
 }
 
 func TestNoChangeOfAGroupIsRefusedForGoodWhileAnotherIsInDoubt(t *testing.T) {
@@ -177,4 +184,52 @@ func TestARoundThatIsNearlyFullTakesAGroupWholeOrNotAtAll(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Any replica can refuse such a change without the leader, which would then take the rest for the whole group.
+func TestAChangeThatIsTooLateRefusesItsWholeGroup(t *testing.T) {
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	late := g.fresh()
+	g.startFrom(0, g.recoverWithout())
+	timely := g.fresh()
+	timely.Change.Signatures = nil
+	timely.Change.Sign(testKey("next registrar"))
+	batch := inGroup(1, timely, late)
+	var results []server.Result
+	g.eventually("the outcomes stand", func() bool {
+		results = g.at(0).Submit(t.Context(), batch)
+		return !slices.ContainsFunc(results, func(r server.Result) bool { return r.Outcome == api.Unknown || r.Retry })
+	})
+	for i, r := range results {
+		if r.Outcome != api.Refused {
+			t.Errorf("change %d is %s", i, r.Outcome)
+		}
+	}
+	for i, r := range g.at(0).Submit(t.Context(), inGroup(1, late, late)) {
+		if !r.Final {
+			t.Errorf("in a group that is all too late, change %d got %+v", i, r)
+		}
+	}
+	g.save(0, timely)
+}
+
+// After a lost leader, each change's doubt ends or stays by itself.
+func TestAReplicaNeverLeavesOnlyAPartOfAGroupToBeSentAgain(t *testing.T) {
+	g := newRegistry(t, 1)
+	batch := append(inGroup(1, g.fresh(), g.fresh()), g.fresh())
+	decisions := []decision{inDoubt(errLeaderLost), undone(errWithGroup), undone(errBadSignature)}
+	results := g.at(0).conclude(t.Context(), time.Now(), batch, decisions, make([]lead.Doubt, len(batch)))
+	if results[0].Outcome != api.Unknown || !results[1].Retry || results[2].Retry {
+		t.Errorf("the results are %+v", results)
+	}
+}
+
+// Anyone can put another holder's saved change first in a group, and would so get that holder's place in the queue.
+func TestAGroupAwaitsItsTurnInTheNameOfItsWideChange(t *testing.T) {
+	g := newRegistry(t, 1)
+	anothers := g.save(0, g.enrol("OTHER", entry.NewDocument(nil)))
+	batch := inGroup(1, anothers.Submission, g.wideChange())
+	g.at(0).leader.Load().wide.join(anothers.Change.ID())
+	g.saveAll(batch)
 }

@@ -107,7 +107,6 @@ func (u *submitter) Enquire(ctx context.Context, batch []server.Submission) []se
 // conclude turns the leaders' decisions into what this replica can prove.
 func (u *submitter) conclude(ctx context.Context, began time.Time, batch []server.Submission, decisions []decision, doubts []lead.Doubt) []server.Result {
 	catchUp := sync.OnceValue(func() error { return u.finder.reachWitnessed(ctx) })
-	results := make([]server.Result, len(batch))
 	for i, d := range decisions {
 		if d.Outcome == api.Saved && !u.reach(ctx, ctx, d.Index+1) {
 			d = inDoubt(errors.New("the leader has saved the change, but this replica cannot prove it yet"))
@@ -115,6 +114,13 @@ func (u *submitter) conclude(ctx context.Context, began time.Time, batch []serve
 		if d.Outcome == api.Saved && !d.Own {
 			d = weigh(&doubts[i], u.now(), u.finder.unlessLoggedAsLess(ctx, batch[i].Change, d, catchUp))
 		}
+		decisions[i] = d
+	}
+	for first, end := range groupsIn(batch) { // the leader has done this, but each change's doubts have been weighed since
+		keepTogether(decisions[first:end])
+	}
+	results := make([]server.Result, len(batch))
+	for i, d := range decisions {
 		results[i] = server.Result{
 			Outcome: d.Outcome,
 			Index:   int64(d.Index),
@@ -169,11 +175,17 @@ func (u *submitter) pursue(ctx context.Context, batch []server.Submission, ask q
 	decisions := make([]decision, len(batch))
 	doubts := make([]lead.Doubt, len(batch))
 	var waiting []int
-	for i, s := range batch {
-		if refusal, late := u.finder.tooLate(s.Change); late {
-			decisions[i] = u.finder.unlessSaved(ctx, u.finder.submitted(s.Change), refusal)
-		} else {
-			waiting = append(waiting, i)
+	for first, end := range groupsIn(batch) {
+		allLate := true // or else the leader gets the whole group, since it would take a part for all
+		for i := first; i < end && allLate; i++ {
+			decisions[i], allLate = u.finder.tooLate(batch[i].Change)
+		}
+		for i := first; i < end; i++ {
+			if allLate {
+				decisions[i] = u.finder.unlessSaved(ctx, u.finder.submitted(batch[i].Change), decisions[i])
+			} else {
+				decisions[i], waiting = decision{}, append(waiting, i)
+			}
 		}
 	}
 	for began := time.Now(); len(waiting) > 0; {
