@@ -41,7 +41,10 @@ func TestAReplicaThatIsAloneGivesNoUnprovenAnswer(t *testing.T) {
 	}()
 	for isAlone, want := range map[bool]int{false: http.StatusOK, true: http.StatusServiceUnavailable} {
 		alone.Store(isAlone)
-		reply := must(http.Get("http://" + ln.Addr().String()))
+		reply, err := http.Get("http://" + ln.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
 		if _ = reply.Body.Close(); reply.StatusCode != want {
 			t.Errorf("alone: %t gives %s", isAlone, reply.Status)
 		}

@@ -19,7 +19,10 @@ func TestAnOversizedBodyIsRefusedBeforeItIsInvited(t *testing.T) {
 		c := must(net.Dial("tcp", strings.TrimPrefix(url, "http://")))
 		defer c.Close()
 		fmt.Fprintf(c, "POST %s HTTP/1.1\r\nHost: replica\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n", api.PathSubmit, length)
-		reply := must(http.ReadResponse(bufio.NewReader(c), nil))
+		reply, err := http.ReadResponse(bufio.NewReader(c), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer reply.Body.Close()
 		body := string(must(io.ReadAll(reply.Body)))
 		if reply.StatusCode != want || want != http.StatusContinue && !strings.Contains(body, api.CodeTooLarge) {
