@@ -66,7 +66,7 @@ func startLitewitness(t *testing.T, name string, epochs []*trust.Epoch) string {
 
 func TestLitewitnessCosignsInOurQuorum(t *testing.T) {
 	log := tt.NewLog(100, 100)
-	founding := tt.Founding(8, 5, 0)
+	founding := tt.Escrowing(8, 5)
 	founding.Config.Witnesses.Members[7].Stock = true
 	first, nodes := wt.New(t, tt.Found(t, founding))
 	second := tt.Extend(t, first, tt.Recovery(first.Current(), log.Tree(30)))
@@ -79,7 +79,9 @@ func TestLitewitnessCosignsInOurQuorum(t *testing.T) {
 		chain *trust.Chain
 		sizes []uint64
 	}{{first, []uint64{10, 20, 20}}, {first, []uint64{30}}, {second, []uint64{40, 50}}} {
-		collector := cosign.NewCollector(round.chain, cosign.Options{Prove: log.Prove, Client: client})
+		options := wt.Leading(round.chain, log.Prove)
+		options.Client = client
+		collector := cosign.NewCollector(round.chain, options)
 		for _, size := range round.sizes {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			s, err := collector.Collect(ctx, tt.Sign(round.chain.Current(), log.Tree(size)))

@@ -21,9 +21,12 @@ import (
 
 // CheckNextConfig refuses keys and addresses that the epoch after the chain's newest should not
 // have. pool is a recovery's new registrar, and has no contacts in an upkeep. What the newest
-// epoch has already is let through, so that an old mistake cannot hold up a recovery.
+// epoch has already is let through, so that an old mistake cannot hold up a recovery. A lack of mirrors is not.
 func (c *Chain) CheckNextConfig(next *Config, pool entry.Setup, ruling rules.Ruling) error {
 	if err := next.Check(); err != nil {
+		return err
+	}
+	if err := next.CheckMirrors(); err != nil {
 		return err
 	}
 	if err := c.CheckNoneStolen(next, ruling); err != nil {

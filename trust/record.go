@@ -26,7 +26,6 @@ const (
 
 // Lines numbers the kinds of line that this release reads in a record. A cosigner
 // refuses a record with a line that it does not know, so it reports this number.
-// Release 0.3.0 reports none.
 const Lines = LinesV2
 
 // LinesV2 is the number from which a cosigner or replica reads records of version 2, and knows the calls of an epoch that escrows.

@@ -27,7 +27,7 @@ var (
 )
 
 // Escrows reports whether the epoch that r opens saves its rounds by vote, escrow and cosignature.
-// In any other epoch, witnesses cosign a round at first sight.
+// In any other epoch, earlier releases cosigned a round at first sight. It now takes no changes.
 func (r *Record) Escrows() bool { return r.V2 && len(r.Config.Mirrors.Members) > 0 }
 
 // Escrows reports whether e saves its rounds by vote, escrow and cosignature.

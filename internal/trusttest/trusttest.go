@@ -50,6 +50,13 @@ func Founding(witnesses, quorum, mirrors int) *trust.Record {
 	return r
 }
 
+// Escrowing is Founding with one mirror, for an epoch that escrows and so can grow.
+func Escrowing(witnesses, quorum int) *trust.Record {
+	r := Founding(witnesses, quorum, 1)
+	r.V2 = true
+	return r
+}
+
 // Approve signs s with three trustees' keys.
 func Approve[S trust.Statement](s S) S {
 	for i := range 3 {

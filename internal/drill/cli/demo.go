@@ -44,7 +44,6 @@ func demoCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringVar(&options.Dir, "dir", "", "a new or empty `directory` for the cluster and the results (default a temporary one)")
-	addOldKindFlag(cmd, &options.OldKind)
 	options.ImportOptions.AddFlags(f)
 	f.StringArrayVar(&options.Imports, "import", nil, "found the registry from this delegated-extended or RPSL `file` (repeatable)")
 	f.Uint64Var(&options.Seed, "seed", 1, "picks the victim, the bystanders and their keys")

@@ -47,7 +47,6 @@ The kinds of fault are:
 	f.IntVar(&o.Cluster.Witnesses, "witnesses", 0, "how many witnesses a new cluster has (default 40)")
 	f.IntVar(&o.Cluster.Followers, "followers", 0, "give the cluster at least this many followers, which are then read from and struck too")
 	f.StringVar(&o.UpgradeFrom, "upgrade-from", "", "an earlier release's cadastre `program`, which the nodes run until the drill upgrades them one by one")
-	addOldKindFlag(cmd, &o.Cluster.OldKind)
 	addRoundTripFlags(cmd, &o.RoundTrips)
 	command.Require(cmd, "dir")
 	return cmd

@@ -76,7 +76,7 @@ func generateCommand() *cobra.Command {
 	flags.IntVar(&options.Holders, "holders", 0, "how many holders that import has (default: one for 167 records)")
 	flags.Uint32Var(&options.Rules, "rules", 0, "the version of the rules, if not the newest; release 0.3.0 can recover version 2")
 	flags.IntVar(&options.Witnesses, "witnesses", 0, "how many witnesses (default 40)")
-	addOldKindFlag(cmd, &options.OldKind)
+	cmd.Flags().BoolVar(&options.OldKind, "old-kind", false, "write the history as release 0.7.0 did: its witnesses cosign at first sight, with no votes and no escrow")
 	flags.IntVar(&options.DocumentSize, "document-size", 0, "pad each document to this many bytes")
 	flags.StringVar(&part, "part", "", "write only part `K/N` of the log, counting from 1, so that N machines share the work")
 	flags.BoolVar(&join, "join", false, "finish the part in D, once D/parts has the summary of every part")

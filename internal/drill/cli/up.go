@@ -53,15 +53,10 @@ func upCommand() *cobra.Command {
 	f.IntVar(&options.Mirrors, "mirrors", 0, "how many mirrors (default 3)")
 	f.IntVar(&options.Followers, "followers", 0, "how many followers, which a cluster that exists can be given too; every second one is fed by the one before")
 	f.BoolVar(&options.Custodian, "custodian", false, "found the registry with a custodian, and write its key to keys/custodian.key")
-	addOldKindFlag(cmd, &options.OldKind)
 	options.ImportOptions.AddFlags(f)
 	f.StringArrayVar(&options.Imports, "import", nil, "found the registry from this delegated-extended or RPSL `file` (repeatable)")
 	command.Require(cmd, "dir")
 	return cmd
-}
-
-func addOldKindFlag(cmd *cobra.Command, oldKind *bool) {
-	cmd.Flags().BoolVar(oldKind, "old-kind", false, "found the registry as release 0.7.0 did: its witnesses cosign at first sight, with no votes and no escrow")
 }
 
 func downCommand() *cobra.Command {

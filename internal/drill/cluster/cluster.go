@@ -43,9 +43,9 @@ type Options struct {
 	ImportOptions                        importer.Options
 	// Followers is how many the cluster has at least. Up adds them to one that exists, too.
 	Followers int
-	// Rules is the version of the rules that a new cluster is founded with. Zero means the newest.
+	// Rules is the version of the rules that a new cluster is founded with. Zero means the newest. Before 7 it takes no writes.
 	Rules uint32
-	// OldKind founds a new cluster as release 0.7.0 did, with no votes and no escrow.
+	// OldKind founds a new cluster as release 0.7.0 did, with no votes and no escrow. It takes no writes.
 	OldKind bool
 	// Custodian founds a new cluster with a custodian, whose key is Keys.Custodian.
 	Custodian bool
@@ -194,10 +194,18 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		c.settle(ctx)
 	}
 	if err == nil {
-		err = c.AddFollowers(o.Followers - len(c.Followers))
+		err = c.Up(ctx)
 	}
 	if err != nil {
 		return nil, err
+	}
+	return c, nil
+}
+
+// Up is the function Up for a cluster that was created or loaded.
+func (c *Cluster) Up(ctx context.Context) (err error) {
+	if err := c.AddFollowers(c.options.Followers - len(c.Followers)); err != nil {
+		return err
 	}
 	down := slices.DeleteFunc(c.Nodes(), c.Running)
 	if err = c.Start(ctx, down...); err == nil {
@@ -210,9 +218,9 @@ func Up(ctx context.Context, o Options) (*Cluster, error) {
 		err = c.bindCustodian(ctx)
 	}
 	if err != nil {
-		return nil, errors.Join(err, c.Stop(down...))
+		return errors.Join(err, c.Stop(down...))
 	}
-	return c, nil
+	return nil
 }
 
 // matches refuses options that ask for another cluster than the one that exists.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -115,8 +116,23 @@ func (c *Cluster) roster() (r *found.Roster, err error) {
 	return r, err
 }
 
-// NoMirrors is the Options.Mirrors of a registry that has none.
+// NoMirrors is the Options.Mirrors of a registry that has none, as earlier releases allowed. It takes no writes.
 const NoMirrors = -1
+
+// AddMirror starts an empty mirror for a cluster that has none. The next roster must list it.
+func (c *Cluster) AddMirror(ctx context.Context) error {
+	ports, err := c.unusedPorts(1)
+	if err == nil {
+		c.Mirrors, err = c.newNodes(Mirror, 1, nil, nil, &ports)
+	}
+	if err == nil {
+		err = c.Start(ctx, c.Mirrors...)
+	}
+	if err != nil {
+		return err
+	}
+	return c.Wait(ctx, c.Mirrors...)
+}
 
 // ReplicaURLs returns the replicas' base URLs.
 func (c *Cluster) ReplicaURLs() []string { return urlsOf(c.Replicas) }

@@ -82,15 +82,25 @@ func (c *Cluster) Wait(ctx context.Context, nodes ...*Node) error {
 	})
 }
 
-// WaitServing returns once a leader answers reads and takes writes.
+// WaitServing returns once a leader answers reads and takes writes, unless its epoch takes none.
 func (c *Cluster) WaitServing(ctx context.Context) error {
 	return c.poll(ctx, c.running(c.Replicas), func(ctx context.Context) error {
 		leader, status, err := c.Leader(ctx)
-		if err == nil && (!status.Serving || status.Problem != "") {
+		if err == nil && (!status.Serving || status.Problem != c.lastingProblem(status)) {
 			err = fmt.Errorf("the leader, %s, is not serving (see %s): %s", leader.Name, leader.Log, status.Problem)
 		}
 		return err
 	})
+}
+
+// lastingProblem returns what a well leader says of an outdated epoch of the trust file, or "".
+func (c *Cluster) lastingProblem(status api.Status) string {
+	if chain, err := c.Chain(); err == nil && chain.Current().Number == status.Checkpoint.Epoch {
+		if why := chain.Current().Record.CheckWritable(); why != nil {
+			return why.Error()
+		}
+	}
+	return ""
 }
 
 func (c *Cluster) poll(ctx context.Context, watched []*Node, check func(context.Context) error) error {

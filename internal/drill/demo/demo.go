@@ -37,8 +37,6 @@ type Options struct {
 	// ImportOptions are the operator's decisions about those files.
 	ImportOptions importer.Options
 	Seed          uint64
-	// OldKind founds the registry with no votes and no escrow.
-	OldKind bool
 	// Narration receives the story as it happens.
 	Narration io.Writer
 }

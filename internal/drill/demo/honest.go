@@ -27,7 +27,7 @@ const (
 )
 
 func (s *story) found() (err error) {
-	if s.cluster, err = cluster.Up(s.ctx, cluster.Options{OldKind: s.OldKind, Dir: s.Dir, Imports: s.Imports, ImportOptions: s.ImportOptions}); err != nil {
+	if s.cluster, err = cluster.Up(s.ctx, cluster.Options{Dir: s.Dir, Imports: s.Imports, ImportOptions: s.ImportOptions}); err != nil {
 		return err
 	}
 	c := s.cluster

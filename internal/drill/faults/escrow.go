@@ -13,20 +13,6 @@ import (
 	"meridian.example/cadastre/trust"
 )
 
-// withEscrow marks a fault that strikes at a step which the old kind of epoch lacks.
-func withEscrow(strike func(*run) (activeFault, error)) func(*run) (activeFault, error) {
-	return func(r *run) (activeFault, error) {
-		chain, _, err := r.lookAround()
-		if err != nil {
-			return activeFault{}, err
-		}
-		if !chain.Current().Escrows() {
-			return activeFault{}, skipped("the epoch is of the old kind")
-		}
-		return strike(r)
-	}
-}
-
 // leaderDiesEscrowed is leaderDiesEachStep for the points between an escrowed note and a saved one.
 func (r *run) leaderDiesEscrowed() (activeFault, error) {
 	return r.killLeaderAtEach([]step{

@@ -10,6 +10,7 @@ import (
 	"meridian.example/cadastre/internal/drill/promises"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/rules"
+	"meridian.example/cadastre/trust"
 )
 
 var binary string
@@ -136,16 +137,16 @@ func TestAnOpenRoundAmongLiarsNeedsNoRuling(t *testing.T) {
 	drill(t, small(t), 16, "recovery-mid-round")
 }
 
-// No earlier release is at hand here, so only the rules are old.
+// No earlier release is at hand here, so only the rules are old: the oldest that take writes.
 func TestRollingRestartAndNewRulesLoseNothing(t *testing.T) {
 	besideOthers(t)
 	c := small(t)
-	c.Rules = rules.Version - 1
+	c.Rules = trust.OldestWritableRules
 	report, err := faults.Run(t.Context(), faults.Options{Cluster: c, Seed: 15, Rate: 40, UpgradeFrom: binary, Narration: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if report.Describe(t.Output()); report.Violations > 0 || report.FaultsByKind["new-rules"] != 1 {
+	if report.Describe(t.Output()); report.Violations > 0 || report.FaultsByKind["new-rules"] != min(1, rules.Version-trust.OldestWritableRules) {
 		t.Fatal("a promise was broken, or the rules stayed")
 	}
 }

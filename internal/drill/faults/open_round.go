@@ -7,21 +7,15 @@ import (
 
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/liar"
-	"meridian.example/cadastre/internal/drill/promises"
-	"meridian.example/cadastre/internal/incident/settle"
 )
 
 func (r *run) recoveryMidRound() (activeFault, error) { return r.intrudeAndRecover(r.withARoundOpen) }
 
 // withARoundOpen runs recover while the leader's last round is one witness short
 // of its quorum, and the suspects sign a fork with the stolen log key.
-func (r *run) withARoundOpen(dir string, args []string) (began int64, _ activeFault, _ error) {
+func (r *run) withARoundOpen(_ string, args []string) (began int64, _ activeFault, _ error) {
 	c := r.cluster
 	stolen, err := cluster.ReadKeys(c.Keys.Log)
-	if err != nil {
-		return 0, activeFault{}, err
-	}
-	chain, _, err := r.lookAround()
 	if err != nil {
 		return 0, activeFault{}, err
 	}
@@ -29,12 +23,7 @@ func (r *run) withARoundOpen(dir string, args []string) (began int64, _ activeFa
 	if err != nil {
 		return 0, activeFault{}, err
 	}
-	began, err = r.recoverCutOff(func() error {
-		if chain.Current().Escrows() {
-			return r.must(args...)
-		}
-		return r.recoverOrCut(dir, args)
-	})
+	began, err = r.recoverCutOff(func() error { return r.must(args...) })
 	if err != nil {
 		return 0, activeFault{}, errors.Join(err, lies.lift())
 	}
@@ -57,20 +46,4 @@ func (r *run) recoverCutOff(recovery func() error, others ...*cluster.Node) (beg
 	r.sleep(time.Second)
 	began = r.recorder.Now()
 	return began, errors.Join(recovery(), reconnect())
-}
-
-// recoverOrCut is for an open round of the old kind among liars, which may leave no head. The refusal must then mark a cut.
-func (r *run) recoverOrCut(dir string, args []string) error {
-	refusal := r.cadastre(commandLimit, args...)
-	if refusal == nil {
-		return nil
-	}
-	cut, err := cluster.MarkedCut(dir)
-	if err != nil {
-		r.recorder.Saw(promises.Progress, "%v: %v", err, refusal)
-		return errStuck
-	}
-	r.say("the recovery was refused, and takes the marked cut at size %d", cut.Size)
-	r.recorder.With(func(record *promises.Record) { record.MarkedCuts = append(record.MarkedCuts, cut) })
-	return r.must(append(args, "--cut-at", settle.CutName(cut))...)
 }

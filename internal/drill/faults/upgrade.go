@@ -14,14 +14,13 @@ import (
 )
 
 // upgrade moves the nodes to this release one at a time, in any order of roles,
-// and then has the registry adopt the newest rules and the new kind of epoch, at one upkeep.
+// and then has the registry adopt the newest rules.
 func (r *run) upgrade() error {
 	chain, _, err := r.lookAround()
 	if err != nil {
 		return err
 	}
 	oldRules := chain.Current().Config.Rules < rules.Version
-	oldKind := !chain.Current().Escrows()
 	order := r.some(without(r.cluster.Nodes(), r.cluster.Followers), all)
 	for i, n := range order {
 		lastOfRole := !slices.ContainsFunc(order[i+1:], func(later *cluster.Node) bool { return later.Role == n.Role })
@@ -30,57 +29,14 @@ func (r *run) upgrade() error {
 				return err
 			}
 		}
-		if oldKind && lastOfRole && n.Role != cluster.Witness {
-			if err := r.upkeepTooEarly(n); err != nil {
-				return err
-			}
-		}
 		if err := r.upgradeNode(n); err != nil {
 			return fmt.Errorf("upgrading %s: %w", n.Name, err)
 		}
 	}
-	began := r.recorder.Now()
-	if oldRules || oldKind {
-		err = r.adoptRules()
-	}
-	if err != nil || !oldKind {
-		return err
-	}
-	escrows, err := r.escrowsOnceHealed()
-	if err != nil {
-		return err
-	}
-	if !escrows {
-		r.recorder.Saw(promises.Progress, "with every node upgraded, an upkeep kept the old kind of epoch")
+	if !oldRules {
 		return nil
 	}
-	r.say("new-kind: the epoch escrows")
-	r.noteFault(began, "new-kind", "at one upkeep")
-	return nil
-}
-
-// upkeepTooEarly opens an epoch while a replica or a mirror has not been upgraded. It must be of the old kind.
-func (r *run) upkeepTooEarly(old *cluster.Node) error {
-	if current, err := r.cluster.Binary(r.ctx); err != nil || current == r.UpgradeFrom {
-		return err
-	}
-	if _, err := r.rotateLogKey(); err != nil {
-		return err
-	}
-	escrows, err := r.escrowsOnceHealed()
-	r.say("upgrade: an upkeep before %s was upgraded; its epoch escrows: %t", old.Name, escrows)
-	if escrows {
-		r.recorder.Saw(promises.Progress, "an upkeep took the new kind of epoch while %s ran the earlier release", old.Name)
-	}
-	return err
-}
-
-func (r *run) escrowsOnceHealed() (bool, error) {
-	if err := r.heal(); err != nil {
-		return false, err
-	}
-	chain, _, err := r.lookAround()
-	return err == nil && chain.Current().Escrows(), err
+	return r.adoptRules()
 }
 
 func (r *run) upgradeNode(n *cluster.Node) error {

@@ -98,6 +98,20 @@ func (in *Intruder) Log(op entry.Op, keys []*sig.PrivateKey, documents ...entry.
 	return Planted{index, act.ID}, nil
 }
 
+// Admit logs a signed change with its documents, if the rules allow it, as an honest leader does.
+func (in *Intruder) Admit(c *entry.Change, documents [][]byte) error {
+	act := rules.NewAct(in.Size(), c.ID(), c, func(i int) bool { return sig.Verify(c.Signatures[i].Key, c.ID(), c.Signatures[i].Value) })
+	if err := rules.Admit(in.txn, act, time.Now()); err != nil {
+		return err
+	}
+	rules.Apply(in.txn, act)
+	in.entries = append(in.entries, c.Bytes())
+	for _, d := range documents {
+		in.Attach(act.Index, d)
+	}
+	return nil
+}
+
 // Attach stores a document that the change at index names, without which no mirror cosigns it.
 func (in *Intruder) Attach(index uint64, d entry.Document) {
 	in.documents = append(in.documents, document.Document{Key: document.Key{Index: index, Hash: d.Hash()}, Data: d})
@@ -201,6 +215,11 @@ func (in *Intruder) cosign(ctx context.Context, signed *checkpoint.Signed, patie
 		return nil, err
 	}
 	return in.chain.Verify(cosigned)
+}
+
+// Prove returns the consistency proof between two sizes of the log.
+func (in *Intruder) Prove(old, size uint64) ([]checkpoint.Hash, error) {
+	return in.archive.Log.ProveConsistency(old, size)
 }
 
 // Rewind cuts the log back to just before an entry, to write another history.

@@ -48,12 +48,12 @@ func TestLiarsNeverHoldBackABareQuorum(t *testing.T) {
 	for _, mode := range liar.Modes {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
-			chain, nodes := wt.New(t, tt.Found(t, tt.Founding(40, 25, 0)))
+			chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(40, 25)))
 			for _, n := range nodes[25:28] {
 				lie(t, n, mode, tt.Key("log-1"))
 			}
 			wt.Start(nodes[:28]...)
-			c := cosign.NewCollector(chain, cosign.Options{Prove: log.Prove})
+			c := cosign.NewCollector(chain, wt.Leading(chain, log.Prove))
 			defer c.Close()
 			for size := uint64(10); size <= 40; size += 10 {
 				if err := collect(t, c, chain, size, time.Minute); err != nil {
@@ -72,13 +72,13 @@ func TestLiarsNeverHoldBackABareQuorum(t *testing.T) {
 
 func TestBadRepliesNeverMakeUpAQuorum(t *testing.T) {
 	modes := []liar.Mode{liar.Replay, liar.BadSignature, liar.Garbage, liar.Oversized, liar.Evasive, liar.FalseFence, liar.Hanging}
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(15, 8, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(15, 8)))
 	for i, mode := range modes {
 		lie(t, nodes[i], mode, nil)
 	}
 	wt.Start(nodes...)
 	wt.Wait(nodes...)
-	c := cosign.NewCollector(chain, cosign.Options{Prove: log.Prove})
+	c := cosign.NewCollector(chain, wt.Leading(chain, log.Prove))
 	defer c.Close()
 	if err := collect(t, c, chain, 10, time.Minute); err != nil {
 		t.Fatal(err)
@@ -93,7 +93,7 @@ func TestBadRepliesNeverMakeUpAQuorum(t *testing.T) {
 }
 
 func TestFalseHistoriesPassOnlyWithTheLogKey(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(5, 5, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(5, 5)))
 	stolen := tt.Key("log-1")
 	lie(t, nodes[0], liar.Stale, nil)
 	lie(t, nodes[1], liar.Phantom, stolen)
@@ -101,7 +101,7 @@ func TestFalseHistoriesPassOnlyWithTheLogKey(t *testing.T) {
 	lie(t, nodes[3], liar.Phantom, nil)
 	wt.Start(nodes...)
 	wt.Wait(nodes...)
-	c := cosign.NewCollector(chain, cosign.Options{Prove: log.Prove})
+	c := cosign.NewCollector(chain, wt.Leading(chain, log.Prove))
 	defer c.Close()
 	for size := uint64(10); size <= 40; size += 10 {
 		if err := collect(t, c, chain, size, time.Minute); err != nil {

@@ -105,17 +105,29 @@ func (w *world) feed(m *cosigner, r *round, votes *checkpoint.Signed) {
 	}
 	last := m.gate.Last
 	if !m.log.contains(r.history) {
-		if at := uint64(m.log.shared(r.history)); at < m.log.tree.Size && (at < m.staying() || m.notes.ToReplace(last, r.tree) != proof.Nothing) {
+		if at := uint64(m.log.shared(r.history)); at < m.log.tree.Size && (at < m.staying() || r.epoch.Escrows() && m.notes.ToReplace(last, r.tree) != proof.Nothing) {
 			return
 		}
 		m.log = r.history
 	}
 	_ = m.notes.Review(m.log.holds, m.keep) // keep never fails
-	if w.toCosign(&m.notes, last, r.tree, m.log.holds) != proof.Nothing {
+	toCosign := w.toCosign
+	if !r.epoch.Escrows() {
+		toCosign = oneRoundBeyondTheWitnesses
+	}
+	if toCosign(&m.notes, last, r.tree, m.log.holds) != proof.Nothing {
 		return
 	}
 	w.checkMirrorMayCosign(m, r)
 	w.commit(m, r, approval, r.mirrored)
+}
+
+// oneRoundBeyondTheWitnesses is how far a mirror of an earlier release went in an epoch of the old kind.
+func oneRoundBeyondTheWitnesses(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need {
+	if next.Size <= last.Size || notes.Witnessed == last || notes.Witnessed.Size > last.Size && holds(notes.Witnessed) {
+		return proof.Nothing
+	}
+	return proof.Saved
 }
 
 // staying returns how many entries a mirror never lets the log key replace.

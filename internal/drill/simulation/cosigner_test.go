@@ -83,7 +83,6 @@ func (c *cosigner) loadNotes() {
 			c.notes = proof.New(r.Head)
 		}
 	}
-	c.notes.Escrows = c.gate.Chain.Current().Escrows()
 	for _, n := range c.keptNotes {
 		_ = c.notes.Show(n, c.log.holds, func(proof.Note) error { return nil }) // It is kept already.
 	}

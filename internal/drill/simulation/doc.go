@@ -4,7 +4,8 @@
 // An adversary has the log key, every replica, and as many witnesses and mirrors as the promises
 // allow: each of those lies, or goes back to an old or empty disk. The others are slow, starved,
 // restarted or down. A schedule is two to four epochs, of either kind, with an upkeep or a recovery between
-// them, and the adversary goes on using the epochs that are closed.
+// them, and the adversary goes on using the epochs that are closed. An epoch of the old kind is played as earlier
+// releases ran it, since an upkeep or a recovery must still find the head in what those left.
 //
 // Every witness and mirror is the product's gate, every signature is real, and every record is checked as a trustee
 // and a client would. The other decisions are the product's too: see rules. Small models stand in for the

@@ -18,9 +18,12 @@ func (w *world) lead() *round {
 	}
 	from, longest := e.longest((*round).isVoted), e.longest(func(*round) bool { return true })
 	r := w.sign(e, from, 0, 1+len(longest.entries)-len(from.entries))
+	if !e.Escrows() {
+		return w.leadInOneStep(r)
+	}
 	config := &e.Config
 	t := tally.New(r.note, tally.Plan{
-		Escrows: e.Escrows(), CopyFirst: true, Began: signedAt,
+		CopyFirst: true, Began: signedAt,
 		Witnesses: tally.Group{Members: len(config.Witnesses.Members), Quorum: config.Witnesses.Quorum},
 		Mirrors:   tally.Group{Members: len(config.Mirrors.Members), Quorum: config.Mirrors.Quorum},
 	})
@@ -49,11 +52,31 @@ func (w *world) lead() *round {
 	return r
 }
 
+// leadInOneStep is a round of an earlier release in an epoch of the old kind, which every cosigner signs at once.
+func (w *world) leadInOneStep(r *round) *round {
+	for range 4 {
+		for _, c := range w.some(w.cosigners(), len(w.cosigners())) {
+			if slices.Contains(w.mirrors, c) {
+				w.feed(c, r, nil)
+			} else {
+				w.addCheckpoint(c, r)
+			}
+		}
+		for _, name := range w.stock {
+			w.askStock(name, r)
+		}
+	}
+	if w.checkRounds(); !r.isVoted() {
+		return nil
+	}
+	return r
+}
+
 // checkVotesAwaitACopy leaves a new round with no copy for as long as even stock witnesses are held back.
 func (w *world) checkVotesAwaitACopy(r *round, t tally.Tally) {
 	t.Elapsed(tally.StockPatience)
 	shown := t.Reached(tally.StockAsked) || slices.ContainsFunc(w.witnesses, func(c *cosigner) bool { return t.Wants(c.Name) != tally.Wants{} })
-	w.require(!shown || !r.epoch.Escrows(), stranded, "witnesses are shown %v, which has no copy", r)
+	w.require(!shown, stranded, "witnesses are shown %v, which has no copy", r)
 }
 
 // ask makes the call that the leader's tally wants, if any.
@@ -62,10 +85,6 @@ func (w *world) ask(c *cosigner, r *round, t *tally.Tally) {
 	case slices.Contains(w.mirrors, c):
 		if !t.Cosigned(c.Name) {
 			w.feed(c, r, t.Votes())
-		}
-	case !r.epoch.Escrows():
-		if wants.Cosignature {
-			w.addCheckpoint(c, r)
 		}
 	case wants.Vote:
 		w.advance(c, r.epoch, t.EscrowedNote(), r)

@@ -42,10 +42,12 @@ type rules struct {
 var product = rules{
 	apply:      (*gate.Gate).Apply,
 	checkVotes: (*trust.Epoch).CheckVotes,
-	toCosign:   (*proof.Notes).ToCosign,
-	isSaved:    (*round).isSaved,
-	findHead:   head.Find,
-	cuts:       head.Cuts,
+	toCosign: func(notes *proof.Notes, last, next checkpoint.Tree, _ func(checkpoint.Tree) bool) proof.Need {
+		return notes.ToCosign(last, next)
+	},
+	isSaved:  (*round).isSaved,
+	findHead: head.Find,
+	cuts:     head.Cuts,
 	approve: func(e *trust.Epoch, r *trust.Record) error {
 		_, err := e.CheckDraft(r)
 		return err
@@ -142,7 +144,6 @@ func TestTheSimulationFindsAFaultyRule(t *testing.T) {
 		{"a mirror counts no votes", ahead, 0, func(r *rules) {
 			r.checkVotes = func(*trust.Epoch, *checkpoint.Signed) error { return nil }
 		}},
-		{"a mirror compares only sizes", ahead, 402, func(r *rules) { r.toCosign = compareNoteSizes }},
 		{"an answer without an escrowed note is dropped", stopped, 11, func(r *rules) { r.findHead = dropBareAnswers }},
 		{"the newest note is marked as the cut", dropped, 135, func(r *rules) { r.cuts = markTheShortest }},
 		{"two mirrors' answers are enough for a mark", dropped, 495, func(r *rules) { r.cuts = markOnTwoMirrors }},
@@ -184,17 +185,7 @@ func cosignThoughFenced(g *gate.Gate, req gate.AdvanceRequest) (gate.Outcome, er
 }
 
 func alsoTheOldRule(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need {
-	if !notes.Allow(last, next, holds) {
-		return proof.Previous
-	}
-	return notes.ToCosign(last, next, holds)
-}
-
-func compareNoteSizes(notes *proof.Notes, last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) proof.Need {
-	if !notes.Escrows && max(notes.Witnessed.Size, notes.Claimed()) >= last.Size {
-		return proof.Nothing
-	}
-	return notes.ToCosign(last, next, holds)
+	return max(oneRoundBeyondTheWitnesses(notes, last, next, holds), notes.ToCosign(last, next))
 }
 
 func dropBareAnswers(ev head.Evidence, pool *stitch.Pool, effort stitch.Effort) (*head.Head, error) {

@@ -21,6 +21,7 @@ import (
 func TestOneUpkeepGivesAnOutdatedRegistryItsWritesBack(t *testing.T) {
 	eachOutdated(t, func(r *outdated) {
 		r.checkKeptAll()
+		r.checkRefusesWrites()
 		upkeep := fmt.Sprintf("operator upkeep --dir upkeep --trustee-key trustee.key --key %s --replica %s@%s",
 			r.Keys.Operator, r.publicKey("replica"), r.Replicas[0].Peer)
 		if len(r.Mirrors) > 0 {
@@ -44,6 +45,12 @@ func TestARecoveryGivesAnOutdatedRegistryItsWritesBack(t *testing.T) {
 		if len(r.Mirrors) > 0 {
 			r.run(recovery + " --pool-key new-registrar.key")
 		} else {
+			if _, errs, err := r.try(recovery + " --pool-key new-registrar.key"); err == nil || !strings.Contains(errs, "no mirror is listed") {
+				r.Fatalf("with no mirror: %v\n%s", err, errs)
+			}
+			if _, err := os.Stat(filepath.Join(r.files, "recovery", "fence")); err == nil {
+				r.Fatal("a fence was drafted, though no record could follow")
+			}
 			r.run(recovery + " --roster " + r.addMirror(r.publicKey("log"), r.publicKey("new-log")+"\nregistrar "+r.publicKey("new-registrar")))
 		}
 		r.run("trust add " + r.Trust + " recovery/record")
@@ -134,17 +141,10 @@ func (r *outdated) run(line string, want ...string) string {
 
 // addMirror starts an empty mirror, and returns a roster that lists it, with these pairs of old and new words.
 func (r *outdated) addMirror(edits ...string) (roster string) {
-	file, key, err := r.NewKey("mirror-1")
-	check(r, err)
-	m := &cluster.Node{
-		Name: "mirror-1", Role: cluster.Mirror, Key: file, URL: "http://" + must(cluster.FreePorts(1))[0],
-		Dir: filepath.Join(r.files, "mirror-1"), Log: filepath.Join(r.files, "mirror-1.log"),
-	}
-	r.Mirrors = append(r.Mirrors, m)
-	check(r, r.Start(r.Context(), m))
-	check(r, r.Wait(r.Context(), m))
-	text := r.run("trust roster "+r.Trust) + fmt.Sprintf("mirror %s %s %s\n", m.Name, key.Public(), m.URL)
-	text = strings.NewReplacer(append(edits, "mirror-quorum 0\n", "")...).Replace(text)
+	check(r, r.AddMirror(r.Context()))
+	m := r.Mirrors[0]
+	text := r.run("trust roster "+r.Trust) + fmt.Sprintf("mirror %s %s %s\n", m.Name, must(sig.ReadKeyFile(m.Key)).Public(), m.URL)
+	text = strings.NewReplacer(edits...).Replace(text)
 	check(r, os.WriteFile(filepath.Join(r.files, "roster"), []byte(text), 0o644))
 	return "roster"
 }
@@ -172,6 +172,20 @@ func (r *outdated) checkKeptAll() {
 		r.Errorf("the evidence is %q", got)
 	}
 	r.run("audit --document-key trustee.key --source " + r.Replicas[0].Dir + " --dir " + r.TempDir())
+}
+
+func (r *outdated) checkRefusesWrites() {
+	r.Helper()
+	want := "cadastre operator upkeep --newest-rules"
+	if len(r.Mirrors) == 0 {
+		want = "cadastre operator upkeep --roster"
+	}
+	if out, errs, err := r.try("record create 198.51.100.32/28 netname=EARLY --key member.key"); err == nil || !strings.Contains(errs, want) {
+		r.Errorf("a change ends with %v, and no %q in\n%s%s", err, want, out, errs)
+	}
+	if out, _, _ := r.try("status"); !strings.Contains(out, want) {
+		r.Errorf("the status has no %q:\n%s", want, out)
+	}
 }
 
 func (r *outdated) checkTakesWrites() {

@@ -205,7 +205,7 @@ func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 func TestAnOperatorIsToldWhatOlderRulesRisk(t *testing.T) {
 	s := newSceneUnder(t, 4)
 	const risk = "version 4, under which a recovery can lose"
-	s.Expect(s.run("status"), risk)
+	s.refused("status", "takes no changes under version 4")
 	s.Expect(s.run("audit --dir audit"), risk)
 	s.StopReplicas()
 	s.Recover(0, "--source", s.Disk)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,6 +34,10 @@ type Reply struct {
 
 // Command prepares a run of cadastre, with a memory of its own.
 func (s *Site) Command(args ...string) *exec.Cmd {
+	if s.patience != 0 && slices.Contains([]string{"change", "contact", "holder", "pool", "record", "route", "transfer"}, args[0]) &&
+		!slices.Contains(args, "bundle") && !slices.Contains(args, "compare") {
+		args = append(slices.Clip(args), "--timeout", s.patience.String())
+	}
 	cmd := exec.CommandContext(s.Context(), Program, args...)
 	cmd.Env = append(os.Environ(), "CADASTRE_MEMORY="+filepath.Join(s.Dir, "memory"))
 	return cmd

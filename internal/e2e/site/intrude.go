@@ -1,9 +1,11 @@
 package site
 
 import (
+	"context"
 	"slices"
 
 	"meridian.example/cadastre/checkpoint"
+	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -17,6 +19,9 @@ func (s *Site) Forge(dir string, cosign bool, batch func(*intruder.Intruder)) *c
 	defer func() { s.Check(in.Close()) }()
 	batch(in)
 	signed := Must(in.Seal())
+	if cosign && !s.Founding.Current().Escrows() {
+		s.cosignedEarlier(in.Prove, signed, s.Witnesses...)
+	}
 	if cosign {
 		Must(in.CosignEverywhere(s.Context(), signed))
 	}
@@ -46,6 +51,13 @@ func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 		client.Close()
 		s.Check(a.Close())
 	}()
+	if !s.Founding.Current().Escrows() {
+		var nodes []*cluster.Node
+		for _, i := range witnesses {
+			nodes = append(nodes, s.Witnesses[i])
+		}
+		return s.cosignedEarlier(a.Log.ProveConsistency, signed, nodes...)
+	}
 	bare := signed
 	for _, i := range witnesses {
 		w := s.Founding.Current().Config.Witnesses.Members[i]
@@ -77,9 +89,13 @@ func (s *Site) Show(dir string, signed *checkpoint.Signed, witnesses ...int) *ch
 // Push has one mirror take the log of an archive and cosign a checkpoint of it, and returns its reply.
 func (s *Site) Push(a *archive.Archive, to int, signed *checkpoint.Signed, previous []byte) []byte {
 	m := s.Founding.Current().Config.Mirrors.Members[to]
+	var votes func(context.Context) ([]byte, error)
+	if !s.Founding.Current().Escrows() { // A mirror of an earlier release needed none there.
+		votes = func(context.Context) ([]byte, error) { return s.withEveryVote(signed).Bytes(), nil }
+	}
 	return Must(intruder.InTerm(signed.Origin, m.Key, s.LogKey, func(term gate.Term) ([]byte, error) {
 		return mirror.NewPusher(s.Mirrors[to].URL, s.LogKey, nil).Push(s.Context(), mirror.Round{
-			Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Previous: previous, Checkpoint: signed.Bytes(), Term: term,
+			Log: a.Log, Documents: a.DocumentUntil, Records: a.Records(), Previous: previous, Checkpoint: signed.Bytes(), Term: term, Votes: votes,
 		})
 	}))
 }

@@ -15,7 +15,7 @@ type Keys = []*sig.PrivateKey
 
 // Client returns a client with an empty memory.
 func (s *Site) Client() *client.Client {
-	c := Must(client.New(s.Founding, client.Options{Dir: s.TempDir(), Notify: func(n client.Notice) { s.Log("client notice:", n) }}))
+	c := Must(client.New(s.Founding, client.Options{Dir: s.TempDir(), Timeout: s.patience, Notify: func(n client.Notice) { s.Log("client notice:", n) }}))
 	s.Cleanup(c.Close)
 	return c
 }

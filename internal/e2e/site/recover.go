@@ -24,7 +24,12 @@ func (s *Site) NewAttempt(name string) {
 
 // RecoverArgs is the command line of a recovery that three trustees sign at once.
 func (s *Site) RecoverArgs(more ...string) []string {
-	args := []string{"recover", "--trust", s.Trust, "--dir", s.AuditDir, "--log-key", s.NewLogKey, "--pool-key", s.NewPoolKey}
+	args := []string{"recover", "--trust", s.Trust, "--dir", s.AuditDir, "--log-key", s.NewLogKey}
+	if len(s.Founding.Current().Config.Mirrors.Members) > 0 {
+		args = append(args, "--pool-key", s.NewPoolKey)
+	} else {
+		args = append(args, "--roster", s.rosterWithAMirror())
+	}
 	for _, key := range s.Keys.Trustees[:3] {
 		args = append(args, "--trustee-key", key)
 	}

@@ -32,6 +32,9 @@ type Site struct {
 	Disk string
 	// AuditDir is the recovery's directory. NewLogKey and NewPoolKey are the files of its keys.
 	AuditDir, NewLogKey, NewPoolKey string
+
+	// patience is how long a change may take, or zero for a client's default.
+	patience time.Duration
 }
 
 // Must returns value, and panics on an error.
@@ -60,21 +63,29 @@ func FoundSmall(t *testing.T) *Site {
 	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5})
 }
 
-// FoundOldKind is FoundSmall with an epoch of the old kind, in which the log key alone gets any tree cosigned.
+// FoundOldKind is FoundSmall with an epoch of the old kind, in which the log key alone got any tree cosigned.
 func FoundOldKind(t *testing.T) *Site {
 	return FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, OldKind: true})
 }
 
-// FoundWith starts a registry of any shape, in a directory of the test's.
+// FoundWith starts a registry of any shape, in a directory of the test's. An outdated one must have one replica.
 func FoundWith(t *testing.T, o cluster.Options) *Site {
 	t.Helper()
 	o.Dir, o.Binary = t.TempDir(), Program
-	c, err := cluster.Up(t.Context(), o)
+	var earlier *earlierLeader
+	if o.OldKind || o.Mirrors == cluster.NoMirrors || o.Rules != 0 && o.Rules < trust.OldestWritableRules {
+		earlier = newEarlierLeader(&o)
+	}
+	c, err := cluster.Create(o)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = c.Kill(c.Nodes()...) })
 	s := &Site{T: t, Cluster: c, Founding: Must(c.Chain()), LogKey: Must(sig.ReadKeyFile(c.Keys.Log)), Disk: c.Replicas[0].Dir}
+	if earlier != nil {
+		earlier.serve(s)
+	}
+	s.Check(c.Up(t.Context()))
 	s.NewAttempt("first")
 	return s
 }

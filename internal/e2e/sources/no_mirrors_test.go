@@ -6,10 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/base/sleep"
 	"meridian.example/cadastre/internal/crypto/keyfile"
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
@@ -80,37 +78,10 @@ func TestWithNoMirrorsADocumentThatTheOldReplicasLackIsMissingAndNotUnread(t *te
 	}
 }
 
-func TestWithNoMirrorsTheReplicasServeTheCertificate(t *testing.T) {
+func TestABackupHasEveryRecoverysVerdicts(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
-	if text, status := s.Text(s.RecoverArgs("--source", s.Disk)...); status != 0 || strings.Contains(text, "certificate publish") {
-		t.Fatalf("status %d: %s", status, text)
-	}
-	// A run adds it to a seed that an earlier release wrote.
-	s.Check(os.Remove(filepath.Join(s.Seed(), "certificate-2")))
-	s.Recover(0, "--source", s.Disk)
-	s.Serve()
-	got := filepath.Join(s.TempDir(), "certificate")
-	for {
-		text, status := s.Text("certificate", "get", "--trust", s.Trust, "--out", got)
-		if status == 0 {
-			break
-		}
-		if !sleep.For(s.Context(), 100*time.Millisecond) { // the replica stores it as it starts
-			t.Fatalf("status %d: %s", status, text)
-		}
-	}
-	s.JSON(0, "verify", "--trust", s.Trust, got)
-	if text, status := s.Text("certificate", "publish", got, "--trust", s.Trust, "--log-key", s.NewLogKey); status == 0 || !strings.Contains(text, "no mirrors") {
-		t.Errorf("status %d: %s", status, text)
-	}
-}
-
-func TestWithNoMirrorsABackupHasEveryRecoverysVerdicts(t *testing.T) {
-	testenv.Slow(t)
-	t.Parallel()
-	s := site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 7, Quorum: 5, Mirrors: cluster.NoMirrors})
+	s := site.FoundSmall(t)
 	c := s.Client()
 	holder, key := s.Enrol(c, "ACME")
 	for n := range 3 { // the third recovery's audit needs only the second's list

@@ -68,10 +68,11 @@ type registry struct {
 func found(t *testing.T) *registry {
 	r := &registry{T: t, client: cosign.NewClient(nil), ledgers: t.TempDir(), honest: state.Empty().Begin()}
 	t.Cleanup(r.client.Close)
-	founding := trusttest.Founding(4, 3, 0)
+	founding := trusttest.Escrowing(4, 3)
 	founding.Pool = setup("registrar-1")
 	var witnesses []*witnesstest.Node
 	r.chain, witnesses = witnesstest.New(t, trusttest.Found(t, founding))
+	r.chain = witnesstest.WithEmptyMirror(t, r.chain)
 	witnesstest.Start(witnesses...)
 	witnesstest.Wait(witnesses...)
 	rules.OpenEpoch(r.honest, r.chain.Current().Effect())
@@ -114,7 +115,7 @@ func (r *registry) copy() string {
 		whole.Append(merkle.Leaf(e), nil)
 	}
 	prove := func(old, size uint64) ([]merkle.Hash, error) { return merkle.ProveConsistency(whole, old, size) }
-	collector := cosign.NewCollector(r.chain, cosign.Options{Prove: prove, Client: r.client})
+	collector := cosign.NewCollector(r.chain, witnesstest.Leading(r.chain, prove))
 	defer collector.Close()
 	size := uint64(len(r.log))
 	signed := trusttest.Sign(r.chain.Current(), checkpoint.Tree{Size: size, Root: must(a.Log.Root(size))})

@@ -14,7 +14,6 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/client"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/drill/intruder"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -26,14 +25,7 @@ import (
 
 // Nine witnesses lie, and one honest witness is simply not sent the later checkpoints.
 func TestAgeGivesAnOldCheckpointAway(t *testing.T) {
-	for name, oldKind := range map[string]bool{"escrows": false, "old kind": true} {
-		t.Run(name, func(t *testing.T) {
-			ageGivesAway(t, site.FoundWith(t, cluster.Options{Replicas: 1, Witnesses: 40, Quorum: 25, OldKind: oldKind}))
-		})
-	}
-}
-
-func ageGivesAway(t *testing.T, s *site.Site) {
+	s := site.Found(t)
 	member := s.Client()
 	acme, key := s.Enrol(member, "ACME")
 	time.Sleep(time.Second) // every witness has the checkpoint

@@ -7,14 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
 func TestAnOlderRegistryChangesOverAtAnUpkeepAndIsThenKeptUpAndRecovered(t *testing.T) {
-	s := site.FoundWith(t, cluster.Options{Replicas: 3, Witnesses: 7, Quorum: 5, OldKind: true})
+	s := site.FoundOldKind(t)
 	upkeep := func(more ...string) (*trust.Chain, string) {
 		dir, replica := t.TempDir(), s.Replicas[0]
 		args := []string{"operator", "upkeep", "--trust", s.Trust, "--dir", dir, "--key", s.Keys.Operator,

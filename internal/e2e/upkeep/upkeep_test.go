@@ -40,6 +40,7 @@ func rotateAgainst(s *site.Site, claimed checkpoint.Tree, more ...string) rotati
 	mux.HandleFunc(operator.PathReport, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(operator.Report{Status: api.Status{Leader: "itself"}, LogKeys: []sig.PublicKey{next.Public()}, Line: []checkpoint.Tree{claimed}})
 	})
+	mux.HandleFunc(operator.PathLines, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(operator.PathUpkeep, func(http.ResponseWriter, *http.Request) {})
 	ctx, cancel := context.WithCancel(s.Context())
 	defer cancel()

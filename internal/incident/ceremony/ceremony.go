@@ -4,6 +4,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,7 +37,7 @@ type Review struct {
 func NewReview(s trust.Statement, chain *trust.Chain) (*Review, error) {
 	if r, ok := s.(*trust.Record); ok && r.Kind == trust.Founding {
 		// An approved founding may come from an earlier release, which took more rosters.
-		if err := r.CheckFounding(); err != nil && r.Config.Approved(r) != nil {
+		if err := cmp.Or(r.CheckFounding(), r.Config.CheckMirrors()); err != nil && r.Config.Approved(r) != nil {
 			return nil, fmt.Errorf("founding record: %w", err)
 		}
 		return &Review{Statement: s, Config: &r.Config}, nil

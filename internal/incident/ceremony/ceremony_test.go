@@ -14,7 +14,7 @@ import (
 var log = tt.NewLog(20, 20)
 
 func TestTrusteeNeverSignsTwoRecordsForOneEpoch(t *testing.T) {
-	chain, ledger := tt.Found(t, tt.Founding(4, 3, 0)), filepath.Join(t.TempDir(), "ledger")
+	chain, ledger := tt.Found(t, tt.Founding(4, 3, 1)), filepath.Join(t.TempDir(), "ledger")
 	declined := errors.New("declined")
 	for _, step := range []struct {
 		head   uint64
@@ -50,7 +50,7 @@ func TestSwappedWitnessKeyIsPointedOut(t *testing.T) {
 }
 
 func TestStatementsThatDoNotFitTheTrustFileAreNotOffered(t *testing.T) {
-	chain, other := tt.Found(t, tt.Founding(4, 3, 0)), tt.Found(t, tt.Founding(5, 3, 0))
+	chain, other := tt.Found(t, tt.Founding(4, 3, 1)), tt.Found(t, tt.Founding(5, 3, 0))
 	short := tt.Recovery(chain.Current(), log.Tree(10))
 	second := tt.Extend(t, chain, tt.Recovery(chain.Current(), log.Tree(10)))
 	short.Answers = short.Answers[1:]

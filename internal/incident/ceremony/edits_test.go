@@ -192,7 +192,7 @@ func editsOf(line string) []string {
 }
 
 func TestTwoRecordsSignedAtOnceLeaveOneUnsigned(t *testing.T) {
-	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	chain := tt.Found(t, tt.Founding(4, 3, 1))
 	for range 30 {
 		ledger := filepath.Join(t.TempDir(), "ledger")
 		var asked, signing sync.WaitGroup
@@ -218,7 +218,7 @@ func TestTwoRecordsSignedAtOnceLeaveOneUnsigned(t *testing.T) {
 }
 
 func TestTrusteeFollowsOnlyOneOfTwoRivalRecords(t *testing.T) {
-	founded, ledger := tt.Found(t, tt.Founding(4, 3, 0)), filepath.Join(t.TempDir(), "ledger")
+	founded, ledger := tt.Found(t, tt.Founding(4, 3, 1)), filepath.Join(t.TempDir(), "ledger")
 	for i, head := range []uint64{10, 11} {
 		chain := tt.Extend(t, founded, tt.Recovery(founded.Current(), log.Tree(head)))
 		if err := recoveryAt(t, chain, head).Sign(tt.Key("trustee-0"), ledger, agree); (err == nil) != (i == 0) {

@@ -1,10 +1,12 @@
 package ceremony_test
 
 import (
+	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/trusttest"
+	"meridian.example/cadastre/trust"
 )
 
 func TestATrusteeRefusesAFoundingThatCountsOneKeyTwice(t *testing.T) {
@@ -17,5 +19,14 @@ func TestATrusteeRefusesAFoundingThatCountsOneKeyTwice(t *testing.T) {
 	}
 	if _, err := ceremony.NewReview(trusttest.Found(t, founding).Current().Record, nil); err != nil {
 		t.Errorf("a founding that is approved already: %v", err)
+	}
+}
+
+func TestATrusteeSignsNoDraftThatListsNoMirror(t *testing.T) {
+	chain := trusttest.Found(t, trusttest.Founding(4, 3, 0))
+	for _, draft := range []*trust.Record{trusttest.Founding(4, 3, 0), trusttest.Recovery(chain.Current(), chain.Current().Record.Head)} {
+		if _, err := ceremony.NewReview(draft, chain); err == nil || !strings.Contains(err.Error(), "no mirror is listed") {
+			t.Errorf("the record of epoch %d: %v", draft.Epoch, err)
+		}
 	}
 }

@@ -27,7 +27,7 @@ func TestTrusteeRefusesARecordWhoseHeadIsNotProven(t *testing.T) {
 	} {
 		for _, kind := range []trust.Kind{trust.Recovery, trust.Upkeep} {
 			record := tt.Recovery(chain.Current(), answered)
-			record.Kind, record.Head = kind, c.head
+			record.Kind, record.Head, record.Config.Mirrors = kind, c.head, tt.Group("mirror", 1, 1)
 			if kind == trust.Upkeep {
 				record.Pool, record.StateRoot = entry.Setup{}, trust.Hash{}
 			}

@@ -27,7 +27,7 @@ func recoveryAt(t *testing.T, chain *trust.Chain, head uint64) *ceremony.Review 
 func agree() error { return nil }
 
 func TestRecordSignedWhileAnotherWaitsAtItsPromptStopsThatOne(t *testing.T) {
-	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	chain := tt.Found(t, tt.Founding(4, 3, 1))
 	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
 	waiting, meanwhile := recoveryAt(t, chain, 10), recoveryAt(t, chain, 11)
 	err := waiting.Sign(key, ledger, func() error { return meanwhile.Sign(key, ledger, agree) })
@@ -41,7 +41,7 @@ func TestLedgerSavedWithoutItsLastLineEndKeepsALineForEachRecord(t *testing.T) {
 	if err := os.WriteFile(ledger, []byte("cadastre ledger v1"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	r := recoveryAt(t, tt.Found(t, tt.Founding(4, 3, 0)), 10)
+	r := recoveryAt(t, tt.Found(t, tt.Founding(4, 3, 1)), 10)
 	if err := r.Sign(tt.Key("trustee-0"), ledger, agree); err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +65,7 @@ func eachFlip(t *testing.T, path string, check func(damaged []byte)) {
 }
 
 func TestNoFlippedBitInALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
-	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	chain := tt.Found(t, tt.Founding(4, 3, 1))
 	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
 	if err := recoveryAt(t, chain, 10).Sign(key, ledger, agree); err != nil {
 		t.Fatal(err)
@@ -79,7 +79,7 @@ func TestNoFlippedBitInALedgerLetsATrusteeSignASecondRecord(t *testing.T) {
 }
 
 func TestNoFlippedBitHidesThatARecordWasFoundWrong(t *testing.T) {
-	ledger, record := filepath.Join(t.TempDir(), "ledger"), tt.Founding(4, 3, 0)
+	ledger, record := filepath.Join(t.TempDir(), "ledger"), tt.Founding(4, 3, 1)
 	for _, outcome := range []ceremony.Checked{ceremony.CheckedRight, ceremony.CheckedWrong} {
 		if err := ceremony.NoteCheck(ledger, record, outcome); err != nil {
 			t.Fatal(err)
@@ -108,7 +108,7 @@ func (decliningAgent) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error)
 }
 
 func TestARecordThatTheAgentDeclinedBindsNoTrustee(t *testing.T) {
-	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	chain := tt.Found(t, tt.Founding(4, 3, 1))
 	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
 	inAgent, err := sig.External(decliningAgent{key.Signer()})
 	if err != nil || recoveryAt(t, chain, 10).Sign(inAgent, ledger, agree) == nil {
@@ -120,7 +120,7 @@ func TestARecordThatTheAgentDeclinedBindsNoTrustee(t *testing.T) {
 }
 
 func overwriteLedger(t *testing.T, fill byte) {
-	chain := tt.Found(t, tt.Founding(4, 3, 0))
+	chain := tt.Found(t, tt.Founding(4, 3, 1))
 	key, ledger := tt.Key("trustee-0"), filepath.Join(t.TempDir(), "ledger")
 	if err := recoveryAt(t, chain, 10).Sign(key, ledger, agree); err != nil {
 		t.Fatal(err)

@@ -122,12 +122,15 @@ func TestTheRulingOfADeletedDraftIsNeitherDroppedNorKeptUnasked(t *testing.T) {
 }
 
 // draftWrongRoot leaves a draft as the workers of release 0.11.0 could.
-func (s *scene) draftWrongRoot() {
+func (s *scene) draftWrongRoot() { s.draftAsEarlier(func(r *trust.Record) { r.StateRoot[0]++ }) }
+
+// draftAsEarlier leaves an edited draft, with the files that release 0.11.0 kept beside it.
+func (s *scene) draftAsEarlier(edit func(*trust.Record)) {
 	s.draft()
-	wrong := must(trust.ParseStatement(must(os.ReadFile(s.file(recovery.RecordFile))))).(*trust.Record)
-	wrong.StateRoot[0]++
-	name := "drafts/" + wrong.Digest().String()
-	for name, file := range map[string]string{recovery.RecordFile: string(trust.MarshalDraft(wrong)), name + ".ruling": "{}", name + ".decided": `{"searched":true,"searched_loss":true}`} {
+	record := must(trust.ParseStatement(must(os.ReadFile(s.file(recovery.RecordFile))))).(*trust.Record)
+	edit(record)
+	name := "drafts/" + record.Digest().String()
+	for name, file := range map[string]string{recovery.RecordFile: string(trust.MarshalDraft(record)), name + ".ruling": "{}", name + ".decided": `{"searched":true,"searched_loss":true}`} {
 		s.check(os.WriteFile(s.file(name), []byte(file), 0o644))
 	}
 }

@@ -138,7 +138,7 @@ func (d *draftStep) draft(ctx context.Context, result *examined) (*state.State, 
 	result.audit.Prove(d.view.chain.Current(), record)
 	recovered := recheck.Recovered(result.audit.Replay.State, record)
 	record.StateRoot, record.QuarantineRoot = recovered.Root(), result.audit.Findings.QuarantineRoot
-	if err := d.setVersion(result, record, d.fence.trial.v2); err != nil {
+	if err := d.setVersion(result, record, true); err != nil {
 		return nil, err
 	}
 	if err := d.keepOutdatedDigest(result, record); err != nil {
@@ -197,7 +197,7 @@ func (d *draftStep) keepOutdatedDigest(result *examined, record *trust.Record) e
 		return nil
 	}
 	if record.V2 && !same.V2 {
-		d.log.Printf("the next epoch stays of the old kind, since trustees may be signing that draft: if none is, delete %s and run again with all its options", d.dir.path(RecordFile))
+		d.log.Printf("the next epoch stays of the old kind, and takes no writes until an upkeep, since trustees may be signing that draft: if none is, delete %s and run again with all its options", d.dir.path(RecordFile))
 	}
 	*record = same
 	result.audit.Prove(d.view.chain.Current(), record)

@@ -5,13 +5,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/drill/history"
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/recovery"
 	"meridian.example/cadastre/internal/incident/workdir"
+	"meridian.example/cadastre/trust"
 )
 
 // stripEnvelopes leaves the files that match a pattern as release 0.11.0 wrote them.
@@ -60,7 +60,7 @@ func (s *scene) finishEarlierDraft(meanwhile func()) {
 func TestADraftOfAnEarlierReleaseKeepsItsVersionWhoeverIsUp(t *testing.T) {
 	s := generateOld(t, history.Standard, history.MinChanges)
 	s.startWitnesses()
-	s.startUpgradedMirrors()
+	s.startMirrors()
 	s.finishEarlierDraft(func() { setDown(true, s.mirrors[0]) })
 }
 
@@ -68,22 +68,21 @@ func TestADraftOfTheOldKindKeepsThatKindOnlyIfItStaysTheSame(t *testing.T) {
 	t.Parallel()
 	for name, isReplaced := range map[string]bool{"the same": false, "replaced": true} {
 		t.Run(name, func(t *testing.T) {
-			s := generateOld(t, history.Standard, history.MinChanges)
-			s.startWitnesses()
-			s.startUpgradedMirrors()
-			trustees, upgraded := s.options.Signatures.AtHand, *s.mirrors[0].handler.Load()
-			s.options.Patience = time.Hour // so that no slow cosigner keeps the kind
-			asRelease7(s.mirrors[0])
-			if !isReplaced {
-				s.finishEarlierDraft(func() { s.mirrors[0].serve(upgraded) })
-				return
+			s := startOld(t, history.Standard)
+			for _, n := range s.witnesses { // which must cosign the opening of such an epoch
+				n.serve(n.witness.Handler())
 			}
-			s.draftWrongRoot()
-			s.mirrors[0].serve(upgraded)
+			trustees := s.options.Signatures.AtHand
+			s.draftAsEarlier(func(r *trust.Record) {
+				if r.V2, r.VerdictIndex = false, (trust.Hash{}); isReplaced {
+					r.StateRoot[0]++
+				}
+			})
 			s.options.Signatures.AtHand = trustees
-			if !s.recover().Record.V2 {
-				t.Error("the next epoch is of the old kind")
+			if v2 := s.recover().Record.V2; v2 != isReplaced {
+				t.Errorf("the record is of version 2: %t", v2)
 			}
+			s.certified()
 		})
 	}
 }

@@ -249,25 +249,16 @@ func asRelease7(nodes ...*node) {
 	}
 }
 
-func TestARecoveryChangesOverOnceAllMirrorsAndAllButThreeWitnessesKnowTheNewKind(t *testing.T) {
-	for name, test := range map[string]struct {
-		oldMirrors, oldWitnesses int
-		want                     bool
-	}{
-		"three witnesses are behind": {0, 3, true},
-		"four are":                   {0, 4, false},
-		"a mirror is":                {1, 0, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := generateOld(t, history.Standard, history.MinChanges)
-			s.startWitnesses()
-			s.startUpgradedMirrors()
-			asRelease7(slices.Concat(s.mirrors[:test.oldMirrors], s.witnesses[:test.oldWitnesses])...)
-			s.options.Patience = time.Hour // so that a starved machine gives the same result
-			if record := s.recover().Record; record.V2 != test.want {
-				t.Errorf("version 2: %v", record.V2)
-			}
-			s.checkPlanted()
-		})
+func TestARecoveryLeavesTheOldKindOrIsRefusedBeforeItsFence(t *testing.T) {
+	s := startOld(t, history.Standard)
+	upgraded := *s.mirrors[1].handler.Load()
+	asRelease7(slices.Concat(s.mirrors[:2], s.witnesses[:4])...)
+	if _, err := recovery.Run(t.Context(), s.options); err == nil || !strings.Contains(err.Error(), "upgrade it") || s.fenced() > 0 {
+		t.Fatalf("with no quorum of upgraded mirrors, %d witnesses are fenced: %v", s.fenced(), err)
 	}
+	s.mirrors[1].serve(upgraded)
+	if err := s.recover().Record.CheckWritable(); err != nil {
+		t.Error(err)
+	}
+	s.checkPlanted()
 }

@@ -55,10 +55,17 @@ func (s *scene) grow(from round, junk string, n int, witnesses ...*node) round {
 	return round{dir, signed}
 }
 
-// feed has mirrors cosign a round, and shows them its witnesses but not each other.
-func (s *scene) feed(r round, mirrors ...*node) { s.push(r, nil, mirrors) }
+// feed has mirrors cosign a round of the old kind, and shows them its witnesses but not each other.
+// Those of earlier releases wanted no votes, so these get votes that no witness knows of.
+func (s *scene) feed(r round, mirrors ...*node) {
+	voted := &checkpoint.Signed{Checkpoint: r.Checkpoint, Signatures: r.Signatures[:1]}
+	for _, w := range s.witnesses {
+		voted = voted.With(trust.SignVote(r.Checkpoint, w.name, s.Key(w.name)))
+	}
+	s.push(r, func(context.Context) ([]byte, error) { return voted.Bytes(), nil }, mirrors)
+}
 
-// push is feed, with the votes that an epoch of the new kind needs. It returns the mirrors' lines.
+// push sends mirrors a round and its votes. It returns the mirrors' lines.
 func (s *scene) push(r round, votes func(context.Context) ([]byte, error), mirrors []*node) (lines []byte) {
 	a := must(archive.Open(r.dir, archive.Options{}))
 	defer func() { s.check(a.Close()) }()

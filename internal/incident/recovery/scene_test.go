@@ -30,6 +30,7 @@ import (
 	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/witnesstest"
 	"meridian.example/cadastre/internal/provenlog"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/rules"
@@ -108,7 +109,7 @@ func generate(t *testing.T, attack string, changes uint64) *scene {
 	return generateWith(t, history.Options{Changes: changes, Attack: attack, Seed: 1})
 }
 
-// generateOld is generate for an epoch of the old kind, in which the log key alone gets any tree cosigned.
+// generateOld is generate for an epoch of the old kind, in which the log key alone gets any tree cosigned by witnesses of an earlier release.
 func generateOld(t *testing.T, attack string, changes uint64) *scene {
 	return generateWith(t, history.Options{Changes: changes, Attack: attack, Seed: 1, OldKind: true})
 }
@@ -174,7 +175,9 @@ func (s *scene) attempt(name string, sources ...string) recovery.Options {
 func (s *scene) startWitnesses() {
 	for _, n := range s.witnesses {
 		n.witness = must(witness.New(witness.Config{Dir: s.history.Disk(n.name), Key: s.Key(n.name), Chain: s.chain}))
-		n.serve(n.witness.Handler())
+		if n.serve(n.witness.Handler()); s.OldKind {
+			n.serve(witnesstest.EarlierRelease(n.witness))
+		}
 	}
 	var relearning errgroup.Group
 	relearning.SetLimit(4)
@@ -185,15 +188,7 @@ func (s *scene) startWitnesses() {
 	s.check(relearning.Wait())
 }
 
-// startMirrors leaves one mirror behind in a scene of the old kind, so that its later epochs are of that kind too.
 func (s *scene) startMirrors() {
-	s.startUpgradedMirrors()
-	if !s.chain.Current().Escrows() {
-		asRelease7(s.mirrors[0])
-	}
-}
-
-func (s *scene) startUpgradedMirrors() {
 	for _, n := range s.mirrors {
 		dir := s.history.Copy(n.name)
 		if archive.Exists(dir) {

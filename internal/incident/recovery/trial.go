@@ -34,8 +34,8 @@ type trial struct {
 	held    *standby
 	outcome *Outcome
 
-	// hasTried says that tryAll has been called, and v2 that it then chose a record of version 2.
-	hasTried, v2 bool
+	// hasTried says that tryAll has been called.
+	hasTried bool
 	// hasRead says that this pass has audited the running registry, and found no reason not to fence it.
 	hasRead bool
 	// cannotOpen is why the roll call allows no record, or nil.
@@ -285,7 +285,7 @@ func (t *trial) checkDisk() error {
 	return nil
 }
 
-// callRoll refuses a next epoch whose cosigners could not open it, and decides on the version of its record.
+// callRoll refuses a next epoch whose cosigners could not open it.
 func (t *trial) callRoll(ctx context.Context, next *trust.Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -314,15 +314,7 @@ func (t *trial) callRoll(ctx context.Context, next *trust.Config) error {
 		}
 		t.log.Printf("WARNING: no record can be drafted until more are up, since %v", short)
 	}
-	if t.v2 = now.Record.V2; t.v2 {
-		return nil
-	}
-	// An intruder may be writing, so hung cosigners get only a small part of the time that the opening gives them.
-	behind := roll.NotKnowingV2(t.options.patience() / 30)
-	if t.v2 = behind == nil; !t.v2 {
-		t.log.Printf("the next epoch stays of the old kind, since these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
-	}
-	return ctx.Err()
+	return nil
 }
 
 // checkAddresses makes sure that quorums of the next epoch's cosigners can be called.

@@ -33,7 +33,7 @@ func (j *Job) check(next *trust.Config, report *operator.Report) error {
 }
 
 // rulesToName returns the newest version of the rules if every replica knows it,
-// and otherwise the present one. A replica cannot follow rules that it lacks.
+// and otherwise the oldest that keeps the present rules and takes writes. A replica cannot follow rules that it lacks.
 func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 	present := j.Chain.Current().Config.Rules
 	if present >= rules.Version {
@@ -48,9 +48,12 @@ func (j *Job) rulesToName(ctx context.Context) (uint32, error) {
 	case j.NewestRules:
 		return 0, fmt.Errorf("no record was drafted, since version %d of the rules needs every replica upgraded and running: %w", rules.Version, err)
 	}
-	j.Log.Printf("staying with version %d of the rules, since version %d needs every replica upgraded and running: %v", present, rules.Version, err)
-	j.Log.Printf("the rules remain at %s", rules.Outdated(uint64(present)))
-	return present, nil
+	named := max(present, trust.OldestWritableRules) // which every release that may still run knows
+	j.Log.Printf("naming version %d of the rules, since version %d needs every replica upgraded and running: %v", named, rules.Version, err)
+	if risk := rules.Outdated(uint64(named)); risk != "" {
+		j.Log.Printf("the rules remain at %s", risk)
+	}
+	return named, nil
 }
 
 // rollCall checks that quorums of the next epoch's witnesses and mirrors answer,
@@ -89,22 +92,20 @@ func (j *Job) rollCall(ctx context.Context, client *cosign.Client, next *trust.C
 // rollPatience is how long slow cosigners get to say that they are upgraded. Writes go on meanwhile.
 const rollPatience = 10 * time.Second
 
-// takesV2 reports whether the next record is of version 2, which opens an epoch of the new kind.
-// Nodes that cannot read it would stop, so an older registry changes over only once they can.
-func (j *Job) takesV2(ctx context.Context, roll *cosigners.Roll) bool {
+// checkVersionIsKnown refuses to move the registry on to a later version of the record while nodes
+// are not known to read it, since those would stop.
+func (j *Job) checkVersionIsKnown(ctx context.Context, roll *cosigners.Roll) error {
 	if j.Chain.Current().Record.V2 {
-		return true
+		return nil
 	}
-	const stays = "the next epoch stays of the old kind, since "
+	const needs = "nothing was fenced, since the next record is of version 2, "
 	if err := j.Replica.AllKnowLines(ctx, trust.LinesV2); err != nil {
-		j.Log.Printf(stays+"the new kind needs every replica upgraded and running: %v", err)
-		return false
+		return fmt.Errorf(needs+"which needs every replica upgraded and running: %w", err)
 	}
 	if behind := roll.NotKnowingV2(rollPatience); behind != nil {
-		j.Log.Printf(stays+"these are silent or not upgraded: %.400s", strings.Join(behind, ", "))
-		return false
+		return fmt.Errorf(needs+"and these are silent or not upgraded: %.400s. Start or upgrade them, or leave them out with --roster", strings.Join(behind, ", "))
 	}
 	j.Log.Printf("epoch %d: its record is of version 2, which programs of release 0.7.0 cannot read. "+
-		"Trustees must upgrade BEFORE they sign the fence, or writes stay stopped until they have", j.Chain.Current().Number+1)
-	return true
+		"Trustees must upgrade BEFORE they sign the fence", j.Chain.Current().Number+1)
+	return nil
 }

@@ -196,10 +196,13 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	if err != nil {
 		return nil, err
 	}
-	v2 := j.takesV2(ctx, roll)
-	// A node may fall silent after the fence of an upkeep that was only to change over. Writes must resume all the same.
-	if !isFenced() && v2 == epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
-		return nil, errors.New("nothing would change, so nothing was done")
+	if !isFenced() { // A node may fall silent after the fence, and writes must resume all the same.
+		if epoch.Record.V2 && len(epoch.Record.Config.Changes(&config)) == 0 {
+			return nil, errors.New("nothing would change, so nothing was done")
+		}
+		if err := j.checkVersionIsKnown(ctx, roll); err != nil {
+			return nil, err
+		}
 	}
 	search := j.search(client, reached, &config)
 	if err := search.Sources.Check(); err != nil {
@@ -232,6 +235,6 @@ func (j *Job) draft(ctx context.Context) (_ *trust.Record, err error) {
 	if err != nil {
 		return nil, err
 	}
-	record.V2, record.Config = v2, config
+	record.V2, record.Config = true, config
 	return record, nil
 }

@@ -3,10 +3,12 @@ package upkeep
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"meridian.example/cadastre/internal/base/durable"
 	"meridian.example/cadastre/internal/base/progress"
 	"meridian.example/cadastre/internal/incident/ceremony"
+	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/node/peer"
 	"meridian.example/cadastre/internal/node/replica/operator"
 	"meridian.example/cadastre/internal/node/witness/cosign"
@@ -72,11 +75,25 @@ func dialReplica(t *testing.T, report operator.Report) *operator.Client {
 // keyRotation returns a job that replaces the log key, and its five witnesses, of which four are a quorum.
 func keyRotation(t *testing.T, version uint32, report operator.Report) (Job, []*witnesstest.Node) {
 	t.Helper()
-	founding := trusttest.Founding(5, 4, 0)
+	founding := trusttest.Escrowing(5, 4)
 	founding.Config.Rules = version
+	return keyRotationAfter(t, founding, report)
+}
+
+func keyRotationAfter(t *testing.T, founding *trust.Record, report operator.Report) (Job, []*witnesstest.Node) {
+	t.Helper()
+	server := httptest.NewUnstartedServer(nil)
+	founding.Config.Mirrors.Members[0].URL = "http://" + server.Listener.Addr().String()
 	chain, witnesses := witnesstest.New(t, trusttest.Found(t, founding))
 	witnesstest.Start(witnesses...)
 	witnesstest.Wait(witnesses...)
+	m, err := mirror.Open(mirror.Config{Dir: t.TempDir(), Key: trusttest.Key("mirror-0"), Chain: chain, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Config.Handler = m.Handler()
+	server.Start()
+	t.Cleanup(func() { server.Close(); _ = m.Close() })
 	report.Leader = "leader"
 	job := Job{
 		Dir: t.TempDir(), Chain: chain, Replica: dialReplica(t, report), Log: progress.New(io.Discard),
@@ -108,6 +125,10 @@ func TestUpkeepThatCouldNotFinishFencesNothing(t *testing.T) {
 				j.Replica = dialReplica(t, operator.Report{LogKeys: []sig.PublicKey{newLogKey}})
 			},
 			"nothing was fenced",
+		},
+		"no mirrors": {
+			func(j *Job, _ []*witnesstest.Node) { j.Edit = func(c *trust.Config) { c.Mirrors = trust.Group{} } },
+			"no mirror is listed",
 		},
 		"a quorum of under half": {
 			func(j *Job, _ []*witnesstest.Node) { j.Edit = func(c *trust.Config) { c.Witnesses.Quorum = 2 } },
@@ -148,7 +169,7 @@ func TestNewestRulesAreNamedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	const older = rules.Version - 1
 	for _, known := range []uint32{older, rules.Version} {
 		job, _ := keyRotation(t, older, operator.Report{Rules: known})
-		if named, err := job.rulesToName(t.Context()); named != known || err != nil {
+		if named, err := job.rulesToName(t.Context()); named != max(known, trust.OldestWritableRules) || err != nil {
 			t.Errorf("the replicas know version %d, and the record would name %d: %v", known, named, err)
 		}
 		job.NewestRules = true
@@ -158,18 +179,18 @@ func TestNewestRulesAreNamedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	}
 }
 
-func TestAnUpkeepSaysWhatItsChoiceOfRulesCosts(t *testing.T) {
-	for known, want := range map[uint32]string{4: "a recovery can lose fields", 5: "a recovery can lose members", rules.Version: "Followers, monitors"} {
-		job, _ := keyRotation(t, min(known, rules.Version-1), operator.Report{Rules: known})
+func TestAnUpkeepNamesRulesThatTakeWritesAndSaysWhatTheNewestCost(t *testing.T) {
+	for known, want := range map[uint32]string{0: fmt.Sprint("naming version ", trust.OldestWritableRules), rules.Version: "Followers, monitors"} {
+		job, _ := keyRotation(t, 4, operator.Report{Rules: known})
 		var said strings.Builder
 		job.Log = progress.New(&said)
-		if _, err := job.rulesToName(t.Context()); err != nil || !strings.Contains(said.String(), want) {
-			t.Errorf("the replicas know version %d, and it says %q: %v", known, said.String(), err)
+		if named, err := job.rulesToName(t.Context()); err != nil || named < trust.OldestWritableRules || !strings.Contains(said.String(), want) {
+			t.Errorf("the replicas know version %d, and it names %d and says %q: %v", known, named, said.String(), err)
 		}
 	}
 }
 
-func TestAnUpkeepChangesOverOnlyOnceEveryReplicaAndEnoughWitnessesKnowTheNewKind(t *testing.T) {
+func TestAnUpkeepFencesNothingUntilEveryReplicaAndEnoughWitnessesKnowItsRecordsVersion(t *testing.T) {
 	for name, c := range map[string]struct {
 		lines, down int
 		want        bool
@@ -178,14 +199,14 @@ func TestAnUpkeepChangesOverOnlyOnceEveryReplicaAndEnoughWitnessesKnowTheNewKind
 		"a replica is not":           {0, 0, false},
 		"no witness would be spared": {trust.Lines, 1, false},
 	} {
-		job, witnesses := keyRotation(t, rules.Version, operator.Report{Lines: c.lines})
+		job, witnesses := keyRotationAfter(t, trusttest.Founding(5, 4, 1), operator.Report{Lines: c.lines})
 		for _, w := range witnesses[:c.down] {
 			w.Stop()
 		}
 		client := cosign.NewClient(nil)
 		t.Cleanup(client.Close)
 		_, roll, err := job.rollCall(t.Context(), client, &job.Chain.Current().Config)
-		if err != nil || job.takesV2(t.Context(), roll) != c.want {
+		if err != nil || (job.checkVersionIsKnown(t.Context(), roll) == nil) != c.want {
 			t.Errorf("%s: want %v; %v", name, c.want, err)
 		}
 	}
@@ -313,7 +334,7 @@ func TestAnOrderThatWasSignedInPlaceIsNotSentIfNoRecordCouldFollow(t *testing.T)
 
 func TestAChangeoverThatLosesANodeAfterItsFenceIsNotCalledNeedless(t *testing.T) {
 	testenv.Slow(t)
-	job, witnesses := keyRotation(t, rules.Version, operator.Report{Lines: trust.Lines, LogKeys: []sig.PublicKey{oldLogKey}})
+	job, witnesses := keyRotationAfter(t, trusttest.Founding(5, 4, 1), operator.Report{Lines: trust.Lines, LogKeys: []sig.PublicKey{oldLogKey}})
 	job.Edit, job.NewestRules = func(*trust.Config) {}, true
 	fails := func(want string) {
 		t.Helper()

@@ -42,8 +42,8 @@ func CallRoll(ctx context.Context, client *cosign.Client, chain *trust.Chain, ne
 			status, err := StatusBeforeFence(ctx, client, chain, c)
 			_, role := chain.Current().CosignerByKey(c.Key)
 			switch {
-			case err == nil && now.V2 && status.Lines < trust.LinesV2:
-				err = errors.New("its release cannot read this registry's records: upgrade it")
+			case err == nil && status.Lines < trust.LinesV2:
+				err = errors.New("its release cannot read the next record: upgrade it")
 			case err == nil && areMirrors && role != trust.Mirror:
 				err = checkIsMirror(ctx, c)
 			}

@@ -41,7 +41,6 @@ func (m *Mirror) loadNotes(chain *trust.Chain) {
 			m.notes = proof.New(r.Head)
 		}
 	}
-	m.notes.Escrows = m.epoch.Escrows()
 	var saved uint64
 	for _, file := range [][]byte{m.archive.Checkpoint(), archive.ReadWitnessed(m.config.Dir)} {
 		e, n, ok := readNote(chain, file)
@@ -150,9 +149,7 @@ func (m *Mirror) checkProof(last, next checkpoint.Tree) error {
 	if err := m.checkVerdicts(next); err != nil { // before the votes, since they may take long to send
 		return err
 	}
-	switch m.notes.ToCosign(last, next, m.holds) {
-	case proof.Previous:
-		return gate.Refuse(statusNeedsPrevious, "send the witnesses' cosignatures for size %d or later to %s first", last.Size, addCosignedPath)
+	switch m.notes.ToCosign(last, next) {
 	case proof.Saved:
 		return gate.Refuse(statusNeedsPrevious, "some entries came without their documents: send a fully cosigned checkpoint that holds them to %s first", addCosignedPath)
 	case proof.Votes:

@@ -30,7 +30,7 @@ func TestAnotherBranchsCosignaturesDoNotCarryAMirrorOn(t *testing.T) {
 	_, err := f.try([]byte("one round"), []byte("ahead"))
 	must(t, err)
 	f.previous = long.Bytes()
-	if _, err := f.try([]byte("a second")); !errors.Is(err, ErrNeedsPrevious) {
+	if err := f.pushWith(nil, []byte("a second")); !errors.Is(err, ErrNeedsVotes) {
 		t.Fatalf("with a longer branch's note: %v", err)
 	}
 	f.previous = short.Bytes()

@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,20 +25,9 @@ func Feed(logKey *sig.PrivateKey, dial map[string]string, supply func() Round) f
 		p.follow(r.Records)
 		r.Checkpoint = round.Signed.Bytes()
 		r.Term = term
-		if round.Escrows() {
-			r.Votes, r.Earlier = round.Votes, round.EarlierNote
-			r.Uploaded, r.AwaitsCopy = round.Copied, round.AwaitsCopy
-			r.Declined = func() { round.Declined(to.Name) }
-		}
-		lines, err := p.Push(ctx, r)
-		if !errors.Is(err, ErrNeedsPrevious) || r.Votes != nil { // Witnesses that vote cosign only after the mirrors.
-			return lines, err
-		}
-		witnessed, err := round.Witnessed(ctx)
-		if err != nil {
-			return nil, err
-		}
-		r.Previous = witnessed.Bytes()
+		r.Votes, r.Earlier = round.Votes, round.EarlierNote
+		r.Uploaded, r.AwaitsCopy = round.Copied, round.AwaitsCopy
+		r.Declined = func() { round.Declined(to.Name) }
 		return p.Push(ctx, r)
 	}
 }

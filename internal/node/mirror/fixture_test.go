@@ -40,7 +40,7 @@ type fixture struct {
 
 func setUp(t testing.TB) *fixture {
 	t.Helper()
-	return setUpFrom(t, trusttest.Founding(1, 1, 1))
+	return setUpFrom(t, trusttest.Escrowing(1, 1))
 }
 
 func setUpFrom(t testing.TB, founding *trust.Record) *fixture {
@@ -90,9 +90,8 @@ func (f *fixture) signed() *checkpoint.Signed {
 func (f *fixture) round() Round {
 	r := RoundFrom(f.leader)
 	r.Records, r.Checkpoint, r.Previous = f.chain.Files(), f.signed().Bytes(), f.previous
-	if e := f.chain.Current(); e.Escrows() {
-		r.Votes = given(trusttest.Vote(f.signed(), e.Config.Witnesses.Members[:e.Config.Witnesses.Quorum]...))
-	}
+	witnesses := f.chain.Current().Config.Witnesses
+	r.Votes = given(trusttest.Vote(f.signed(), witnesses.Members[:witnesses.Quorum]...))
 	return r
 }
 
@@ -156,4 +155,12 @@ func (f *fixture) recoverAt(head uint64, lost ...trust.Hole) {
 		must(f.t, errors.Join(err, f.leader.Log.Truncate(0), f.leader.Log.AppendAround(entries, holes)))
 	}
 	f.pusher, f.previous = NewPusher(f.url, trusttest.Key("log-2"), nil), nil
+}
+
+// vote shows the mirror the votes for the leader's tip, ahead of its entries.
+func (f *fixture) vote() {
+	f.t.Helper()
+	if _, err := f.mirror.addVotes(trusttest.Vote(f.signed(), f.voters()...)); !errors.Is(err, errVotesKept) {
+		f.t.Fatalf("the votes got %v", err)
+	}
 }

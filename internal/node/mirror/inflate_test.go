@@ -14,6 +14,7 @@ func TestIdleSendersDoNotKeepAGzippedUploadOut(t *testing.T) {
 	f := setUp(t)
 	must(t, f.leader.Log.Append(logtest.Mixed(1, 600)))
 	s := f.signed()
+	f.vote()
 	for range 2 * maxInflating {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
 		must(t, err)

@@ -128,7 +128,7 @@ func TestNoCosignatureWithoutTheDocuments(t *testing.T) {
 	f.save([]byte("later"))
 }
 
-func TestNoCosignatureWithoutThePreviousRound(t *testing.T) {
+func TestTheLastSavedNoteIsKeptAndOneWithNoWitnessesIsRefused(t *testing.T) {
 	t.Parallel()
 	f := setUp(t)
 	f.save([]byte("first"))
@@ -138,10 +138,7 @@ func TestNoCosignatureWithoutThePreviousRound(t *testing.T) {
 	if got := f.mirror.archive.Checkpoint(); string(got) != string(first) {
 		t.Fatalf("the proof of the first round is not kept: %q", got)
 	}
-	f.previous = first
-	if _, err := f.try([]byte("third")); !errors.Is(err, ErrNeedsPrevious) {
-		t.Fatalf("got %v", err)
-	}
+	must(t, f.leader.Log.Append([][]byte{[]byte("third")}))
 	f.previous = f.signed().Bytes()
 	_, err := f.try()
 	wantStatus(t, err, http.StatusForbidden)

@@ -36,6 +36,7 @@ func TestStrangerCannotCrowdOutTheLeadersPendingCheckpoint(t *testing.T) {
 	f := setUp(t)
 	must(t, f.leader.Log.Append(logtest.Tiny(0, 0, 10)))
 	must(t, f.announce(1))
+	f.vote()
 	body, _, _, err := f.pusher.pack(f.leader.Log, upload{f.signed().Origin, 0, 10})
 	must(t, err)
 	for i := range maxPending { // later checkpoints, which any witness has seen

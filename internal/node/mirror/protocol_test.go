@@ -55,6 +55,7 @@ func TestAddEntriesAnswersAsSpecified(t *testing.T) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	}
+	f.vote()
 	whole := body(upload{s.Origin, 0, 600})
 	post(body(upload{"other.example", 0, 600}), "404")
 	post(whole, "422") // no pending checkpoint
@@ -116,6 +117,7 @@ func TestStalledUploadHoldsUpNobody(t *testing.T) {
 	must(t, f.pusher.addCheckpoint(t.Context(), f.round(), f.signed()))
 	body, _, _, err := f.pusher.pack(f.leader.Log, upload{f.signed().Origin, 0, 600})
 	must(t, err)
+	f.vote()
 	r, w := io.Pipe()
 	done := make(chan error)
 	go func() { _, err := f.mirror.addEntries(bufio.NewReader(r), math.MaxUint64); done <- err }()

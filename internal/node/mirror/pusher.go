@@ -40,9 +40,8 @@ const (
 	slowestLink = 256 << 10
 )
 
-// ErrNeedsPrevious means that the mirror cosigned a round whose witnesses'
-// cosignatures it has not been shown. Push again with this round's.
-var ErrNeedsPrevious = errors.New("the mirror wants the witnesses' cosignatures for its last round")
+// ErrNeedsPrevious means that the mirror took entries without their documents, on the word of a fully cosigned checkpoint that it lacks.
+var ErrNeedsPrevious = errors.New("the mirror wants a fully cosigned checkpoint of the entries that came without their documents")
 
 // A Round is a checkpoint and all that a mirror may need in order to cosign it.
 type Round struct {
@@ -60,8 +59,8 @@ type Round struct {
 	// Previous is the newest note that a quorum of witnesses cosigned, with the
 	// mirrors' cosignatures too if it has them, or nil.
 	Previous []byte
-	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. It is nil in an
-	// epoch of the old kind. It may be called several times, and must return when its context ends.
+	// Votes waits for a quorum of witnesses' votes, and returns the checkpoint with them. If it is nil, the
+	// entries are only stored. It may be called several times, and must return when its context ends.
 	Votes func(context.Context) ([]byte, error)
 	// Uploaded, if set, is called once the mirror has stored the round, and lacks only the votes.
 	Uploaded func()

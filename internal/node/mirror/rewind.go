@@ -112,7 +112,7 @@ func (m *Mirror) leaveDeadBranch(rival checkpoint.Tree, p *entryPackage) error {
 	if m.notes.ToReplace(m.store.State().Last, rival) == proof.Votes {
 		return gate.Refuse(statusNeedsVotes, "%s: %v", keepsAnother, needsVotes(rival))
 	}
-	return m.cut(at, m.notes.Escrows)
+	return m.cut(at, true)
 }
 
 // firstDifference finds the first entry of the log that cannot stay if p is true.

@@ -118,8 +118,10 @@ func TestDeadBranchesAreLimitedAndNeverPruned(t *testing.T) {
 		must(t, os.MkdirAll(filepath.Join(f.config.Dir, branchesDir, fmt.Sprintf("%03d-before-epoch-1", i+1), "log"), 0o755))
 	}
 	f.abandon(1)
-	_, err := f.try([]byte("second"))
-	wantStatus(t, err, http.StatusInsufficientStorage)
+	if f.save([]byte("second")); f.branches() != maxBranches {
+		t.Fatalf("there are %d branches in the epoch", f.branches())
+	}
+	f.abandon(1)
 	f.recoverAt(2)
 	if f.save([]byte("the record")); f.branches() != maxBranches+1 {
 		t.Fatalf("there are %d branches", f.branches())

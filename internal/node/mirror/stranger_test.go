@@ -49,6 +49,7 @@ func TestStrangerCannotSpendARewind(t *testing.T) {
 	f.abandon(size - 1)
 	must(t, f.leader.Log.Append(logtest.Tiny(0, 1, size)))
 	s := f.signed()
+	f.vote()
 	send := func(start, end uint64) {
 		body, _, _, err := f.pusher.pack(f.leader.Log, upload{s.Origin, start, end})
 		must(t, err)

@@ -69,9 +69,6 @@ func (m *Mirror) votingEpoch(s *checkpoint.Signed) (e *trust.Epoch, known bool, 
 	if err := m.writable(s.Origin); err != nil {
 		return nil, false, err
 	}
-	if !m.epoch.Escrows() {
-		return nil, false, gate.Refuse(http.StatusBadRequest, "epoch %d has no votes: its witnesses cosign at once", m.epoch.Number)
-	}
 	return m.epoch, m.notes.Voted(m.store.State().Last, s.Tree), nil
 }
 

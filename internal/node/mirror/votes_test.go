@@ -416,14 +416,16 @@ func TestVotesMoveNoMirrorPastAFenceOrALaterLeader(t *testing.T) {
 	}
 }
 
-func TestMirrorSaysThatItKnowsVotesAndTakesNoneInAnOldEpoch(t *testing.T) {
+func TestAMirrorCosignsNoUnwitnessedRoundOfTheOldKind(t *testing.T) {
 	t.Parallel()
-	f := setUp(t)
+	f := setUpFrom(t, trusttest.Founding(1, 1, 1))
 	if lines := f.mirror.store.Status(trust.Hash{}).Lines; lines < trust.LinesV2 {
 		t.Errorf("its status says %d", lines)
 	}
-	_, err := f.pusher.post(t.Context(), addVotesPath, trusttest.Vote(f.signed(), f.voters()...).Bytes())
-	wantStatus(t, err, http.StatusBadRequest)
+	if err := f.pushWith(nil, []byte("first")); !errors.Is(err, ErrNeedsVotes) {
+		t.Fatalf("with no witness: %v", err)
+	}
+	must(t, f.pushWith(given(f.witnessed())))
 }
 
 // votedBy returns an epoch with so many witnesses, and a checkpoint with a bare quorum of their votes.

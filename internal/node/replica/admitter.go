@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -55,9 +56,12 @@ type admitter struct {
 func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, senders *senders) *admitter {
 	tip := r.line.Load().tip()
 	m := &admitter{
-		progress: &r.progress, ctx: ctx, raft: raft, outlook: lead.NewOutlook(tip.size(), *r.savedIn.Load(), r.momentOf(raft.Term())),
+		progress: &r.progress, ctx: ctx, raft: raft,
 		entries: r.archive.Log, erasures: r.archive.Erasures(), finder: r.finder, copies: r.copies, holdsCopy: &r.holdsCopy, metrics: r.metrics, log: r.log,
 		roundTrip: r.group.RoundTrip, senders: senders, wide: newWideTurns(), wake: make(chan struct{}, 1), run: newRun(),
+	}
+	if tip.epoch().Escrows() { // In any other, witnesses cosign no new round, so none can come to light or be shut out.
+		m.outlook = lead.NewOutlook(tip.size(), *r.savedIn.Load(), r.momentOf(raft.Term()))
 	}
 	m.restart(tip, nil)
 	if m.outlook.OwesRound(tip.size()) {
@@ -70,7 +74,12 @@ func newAdmitter(ctx context.Context, r *Replica, raft *consensus.Leadership, se
 func (m *admitter) standing() (sealed *sealedState, problem error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.sealed, m.problem
+	return m.sealed, m.refusal()
+}
+
+// refusal returns why changes are refused, or nil. An outdated epoch comes first, since no quorum would mend that. The caller holds m.mu.
+func (m *admitter) refusal() error {
+	return cmp.Or(m.sealed.epoch().Record.CheckWritable(), m.problem)
 }
 
 // continueFrom goes on from a round that the leader made by itself, while it refused changes.

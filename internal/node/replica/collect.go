@@ -12,7 +12,6 @@ import (
 	"meridian.example/cadastre/internal/node/mirror"
 	"meridian.example/cadastre/internal/node/replica/lead"
 	"meridian.example/cadastre/internal/node/witness/cosign"
-	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -55,20 +54,10 @@ func (l *leader) askerFor(chain *trust.Chain) (*asker, error) {
 		}
 		return round
 	})
-	push := func(ctx context.Context, to trust.Cosigner, term gate.Term, round *cosign.Round) ([]byte, error) {
-		// In an epoch that escrows, the mirrors wait for the votes by themselves.
-		if !round.Escrows() && l.outlook.Order(l.savedSize()) == lead.MirrorsLast {
-			if _, err := round.Witnessed(ctx); err != nil {
-				return nil, err
-			}
-		}
-		return feed(ctx, to, term, round)
-	}
 	options := cosign.Options{
-		Prove: l.replica.archive.Log.ProveConsistency, Push: push, Client: l.replica.cosigners,
+		Prove: l.replica.archive.Log.ProveConsistency, Push: feed, Client: l.replica.cosigners,
 		Allowed: l.raft.Holds, Term: l.raft.Term(), LogKey: key, Saved: l.known.Load().note,
 		CopyFirst: l.canBeLost,
-		StockLast: true, // unless push has the mirrors wait
 	}
 	if l.line.Load().base().epoch().Number < epoch.Number {
 		options.Ready = l.keeper.Load().Carry()

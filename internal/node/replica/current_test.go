@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/base/sleep"
@@ -168,15 +169,12 @@ func TestOldDiskThatGetsOneRoundShortStillAnswersNoRead(t *testing.T) {
 	g.hold(last)
 }
 
-// Only in an epoch of the old kind do witnesses cosign such rounds.
+// Only witnesses of earlier releases cosigned such rounds, in an epoch of the old kind.
 func TestFenceEndsTheWaitForRoundsThatNoMirrorSigned(t *testing.T) {
 	testenv.Slow(t)
 	g := newOldRegistry(t, 1)
-	saved := g.save(0, g.fresh())
-	g.hold(saved)
 	g.awaitWitnesses()
-	r := g.at(0)
-	size := r.line.Load().tip().size()
+	size := g.at(0).line.Load().tip().size()
 	g.stop(0)
 
 	// Someone with the log key leads the witnesses two rounds on.
@@ -193,10 +191,10 @@ func TestFenceEndsTheWaitForRoundsThatNoMirrorSigned(t *testing.T) {
 		proof, err := a.Log.ProveConsistency(old, old+1)
 		check(t, err)
 		for _, w := range epoch.Config.Witnesses.Members {
-			_, err := client.AddCheckpoint(t.Context(), w, gate.Request{
+			_, err := g.witnesses[w.Name].Store().Add(gate.Request{
 				Old: old, Proof: proof, Signed: signer.Sign(checkpoint.Tree{Size: old + 1, Root: root}),
 				Term: gate.NewTerm(1<<50, epoch.Origin, w.Key, logKey),
-			})
+			}, time.Now())
 			check(t, err)
 		}
 	}
@@ -211,5 +209,5 @@ func TestFenceEndsTheWaitForRoundsThatNoMirrorSigned(t *testing.T) {
 		_, err := client.Fence(t.Context(), w, g.chain, order)
 		check(t, err)
 	}
-	g.hold(saved)
+	g.eventually("it serves what was saved", func() bool { v := g.at(0).View(); return v != nil && uint64(v.Tree.N) == size })
 }

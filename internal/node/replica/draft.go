@@ -86,9 +86,9 @@ func (m *admitter) placeOf(c logged) (place, bool) {
 
 // closed returns why no new change is admitted just now, or nil. The caller holds m.mu.
 func (m *admitter) closed() error {
-	switch {
-	case m.problem != nil:
-		return m.problem
+	switch why := m.refusal(); {
+	case why != nil:
+		return why
 	case m.stopping.Load():
 		return errNotLeading
 	case !m.next.takes(0):

@@ -48,6 +48,7 @@ type registry struct {
 	keys      []*sig.PrivateKey
 	peers     []peer.Member
 	public    []string
+	witnesses map[string]*witness.Witness
 	logKeys   atomic.Pointer[[]*sig.PrivateKey]
 	onKeyRead atomic.Pointer[func(replica int)]
 	seq       atomic.Uint64
@@ -107,21 +108,14 @@ func newRegistryUnder(t *testing.T, replicas int, version uint32) *registry {
 	return foundRegistry(t, replicas, version, true)
 }
 
-// newOldRegistry is in an epoch of the old kind, which has no votes.
+// newOldRegistry is in an epoch of the old kind, which has no votes and takes no changes.
 func newOldRegistry(t *testing.T, replicas int) *registry {
 	return foundRegistry(t, replicas, rules.Version, false)
 }
 
-// inBothKinds plays a scene in an epoch that escrows, and in one of the old kind.
-func inBothKinds(t *testing.T, replicas int, scene func(*testing.T, *registry)) {
-	t.Parallel()
-	t.Run("escrows", func(t *testing.T) { scene(t, newRegistry(t, replicas)) })
-	t.Run("old kind", func(t *testing.T) { scene(t, newOldRegistry(t, replicas)) })
-}
-
 func foundRegistry(t *testing.T, replicas int, version uint32, escrows bool) *registry {
 	t.Parallel()
-	g := &registry{t: t, dir: t.TempDir(), running: make([]*running, replicas)}
+	g := &registry{t: t, dir: t.TempDir(), running: make([]*running, replicas), witnesses: map[string]*witness.Witness{}}
 	g.logKeys.Store(&[]*sig.PrivateKey{logKey})
 	config := trust.Config{
 		Rules: version, LogKey: logKey.Public(),
@@ -207,6 +201,7 @@ func (g *registry) startCosigner(name string, l net.Listener) {
 	}
 	w, err := witness.New(witness.Config{Dir: dir, Key: testKey(name), Chain: g.chain, Logger: quiet, Now: now})
 	check(g.t, err)
+	g.witnesses[name] = w
 	wg.Go(func() { _ = w.Serve(ctx, l, gated(w.Handler())); _ = w.Close() })
 }
 

@@ -108,17 +108,16 @@ func (g *registry) wantRefused(s server.Submission, reason string) {
 
 func TestPauseOutlastsTheThreeReplicasThatHeldIt(t *testing.T) {
 	testenv.Slow(t)
-	inBothKinds(t, 5, func(_ *testing.T, g *registry) {
-		sale := g.sale("AS7")
-		g.loseWithThreeReplicas(func(i int) { g.pause(i, true) })
-		g.wantRefused(sale, "an alarm")
-		g.start(3)
-		g.start(4)
-		for i := range 5 {
-			g.eventually("every replica tells of the pause", func() bool { return g.at(i).Status().Paused != nil })
-		}
-		g.wantRefused(sale, "an alarm")
-	})
+	g := newRegistry(t, 5)
+	sale := g.sale("AS7")
+	g.loseWithThreeReplicas(func(i int) { g.pause(i, true) })
+	g.wantRefused(sale, "an alarm")
+	g.start(3)
+	g.start(4)
+	for i := range 5 {
+		g.eventually("every replica tells of the pause", func() bool { return g.at(i).Status().Paused != nil })
+	}
+	g.wantRefused(sale, "an alarm")
 }
 
 func TestResumedPauseDoesNotComeBackWithOldReplicas(t *testing.T) {

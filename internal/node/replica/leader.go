@@ -45,7 +45,7 @@ type leader struct {
 func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders *senders) error {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
-		admitter: newAdmitter(ctx, r, raft, senders), replica: r, pace: rate.NewLimiter(paceOf(r.line.Load().tip()), roundBurst),
+		admitter: newAdmitter(ctx, r, raft, senders), replica: r, pace: rate.NewLimiter(rate.Every(lead.RoundInterval), roundBurst),
 		upkeeps: make(chan upkeepRequest), began: time.Now(), firstEpoch: r.line.Load().tip().epoch().Number,
 	}
 	l.watch = lead.NewWatch(r.quiet())
@@ -78,10 +78,6 @@ func (r *Replica) lead(ctx context.Context, raft *consensus.Leadership, senders 
 	}
 }
 
-func paceOf(tip *sealedState) rate.Limit {
-	return rate.Every(lead.RoundInterval(tip.epoch().Escrows()))
-}
-
 // age is the time as package lead counts it.
 func (l *leader) age() time.Duration { return time.Since(l.began) }
 
@@ -101,7 +97,6 @@ func (l *leader) nextRound() error {
 		l.awaken()
 		return nil
 	}
-	l.pace.SetLimit(paceOf(l.line.Load().tip())) // an upkeep may have changed the kind of epoch
 	if err := l.pace.Wait(l.ctx); err != nil {
 		return err
 	}

@@ -16,48 +16,47 @@ import (
 )
 
 func TestOnlyLeadersBeforeTheFirstRoundAfterALeapAreWary(t *testing.T) {
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		g.hold(g.save(0, g.fresh()))
-		next := g.fresh()
-		for i := range 3 {
-			g.stop(i)
-		}
-		g.start(0)
-		g.start(1)
-		g.hold(g.save(0, next))
-		first := g.at(g.leading()).leader.Load()
-		if !lead.Leapt(0, first.raft.Term()) || !first.outlook.Wary {
-			t.Fatalf("the leader of term %d is not wary", first.raft.Term())
-		}
-		g.hold(g.save(0, g.fresh()))
-		var second *leader
-		g.eventually("the other replica leads", func() bool {
-			first.raft.Resign()
-			second = g.at(g.leading()).leader.Load()
-			return second != nil && second.raft.Term() > first.raft.Term()
-		})
-		if second.outlook.Wary || second.outlook.Certain == 0 {
-			t.Fatalf("the next leader is wary: %v, and blames changes from size %d", second.outlook.Wary, second.outlook.Certain)
-		}
-
-		// One replica stays up, and so remembers a round saved since the first leap.
-		g.hold(g.save(0, g.fresh()))
-		term := g.at(0).Status().Term
-		g.intercept.Store(new(func(_ string, r *http.Request) bool { return !shows(r) }))
-		g.stop(1)
-		g.start(1)
-		var third *leader
-		g.eventually("it leads after a second leap", func() bool {
-			if l := g.at(1).leader.Load(); l != nil {
-				l.raft.Resign()
-			}
-			third = g.at(0).leader.Load()
-			return third != nil && lead.Leapt(term, third.raft.Term())
-		})
-		if savedIn := third.replica.savedIn.Load().Term; !third.outlook.Wary || !lead.Leapt(0, savedIn) {
-			t.Fatalf("with a round saved in term %d, the leader of term %d is wary: %v", savedIn, third.raft.Term(), third.outlook.Wary)
-		}
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	next := g.fresh()
+	for i := range 3 {
+		g.stop(i)
+	}
+	g.start(0)
+	g.start(1)
+	g.hold(g.save(0, next))
+	first := g.at(g.leading()).leader.Load()
+	if !lead.Leapt(0, first.raft.Term()) || !first.outlook.Wary {
+		t.Fatalf("the leader of term %d is not wary", first.raft.Term())
+	}
+	g.hold(g.save(0, g.fresh()))
+	var second *leader
+	g.eventually("the other replica leads", func() bool {
+		first.raft.Resign()
+		second = g.at(g.leading()).leader.Load()
+		return second != nil && second.raft.Term() > first.raft.Term()
 	})
+	if second.outlook.Wary || second.outlook.Certain == 0 {
+		t.Fatalf("the next leader is wary: %v, and blames changes from size %d", second.outlook.Wary, second.outlook.Certain)
+	}
+
+	// One replica stays up, and so remembers a round saved since the first leap.
+	g.hold(g.save(0, g.fresh()))
+	term := g.at(0).Status().Term
+	g.intercept.Store(new(func(_ string, r *http.Request) bool { return !shows(r) }))
+	g.stop(1)
+	g.start(1)
+	var third *leader
+	g.eventually("it leads after a second leap", func() bool {
+		if l := g.at(1).leader.Load(); l != nil {
+			l.raft.Resign()
+		}
+		third = g.at(0).leader.Load()
+		return third != nil && lead.Leapt(term, third.raft.Term())
+	})
+	if savedIn := third.replica.savedIn.Load().Term; !third.outlook.Wary || !lead.Leapt(0, savedIn) {
+		t.Fatalf("with a round saved in term %d, the leader of term %d is wary: %v", savedIn, third.raft.Term(), third.outlook.Wary)
+	}
 }
 
 func TestLeapThatLandsBesideTheTermStillMakesALeaderWary(t *testing.T) {

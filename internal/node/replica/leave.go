@@ -16,7 +16,7 @@ func (l *leader) leave(ctx context.Context) {
 	defer cancel()
 	l.stopping.Store(true)
 	l.replica.leaving.Store(true)
-	if l.roundTimes.Load()[1] > lead.RoundInterval(true) && l.pending() > 0 {
+	if l.roundTimes.Load()[1] > lead.RoundInterval && l.pending() > 0 {
 		go func() {
 			for again := true; again && l.ctx.Err() == nil; again = sleep.For(ctx, retryPause) {
 				l.replica.handover.toAnyFit(ctx, "this replica is stopping")

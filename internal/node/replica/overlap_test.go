@@ -38,7 +38,7 @@ func (g *registry) openTwoRounds() (leader int, first, second server.Submission)
 		saved := r.savedSize()
 		g.intercept.Store(new(func(_ string, req *http.Request) bool {
 			if req.URL.Path == "/add-votes" {
-				time.Sleep(2 * lead.RoundInterval(true)) // rounds overlap only if they are slow
+				time.Sleep(2 * lead.RoundInterval) // rounds overlap only if they are slow
 			}
 			return !escrowsBeyond(saved, req)
 		}))

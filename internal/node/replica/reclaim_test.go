@@ -120,263 +120,253 @@ func loseRound(g *registry, s server.Submission, d *delay) (leader int) {
 
 func TestRoundThatReachesWitnessesAfterTheRestWentOnIsTakenBack(t *testing.T) {
 	testenv.Slow(t)
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		d := &delay{release: make(chan struct{})}
-		arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
-		defer arrive()
-		details := entry.NewDocument([]byte("details"))
-		lost, next := g.enrol("ACME", details), g.fresh()
-		leader := loseRound(g, lost, d)
-		g.intercept.Store(new(func(_ string, r *http.Request) bool {
-			if shows(r) {
-				arrive()
-			}
-			return true
-		}))
-		g.start((leader + 1) % 3)
-		g.start((leader + 2) % 3)
-		g.eventually("the next leader stalls", func() bool {
-			r := g.at((leader + 1) % 3)
-			return r.Status().Leader != "" && strings.Contains(r.Status().Problem+g.at((leader+2)%3).Status().Problem, "writes have stopped")
-		})
-		g.start(leader)
-		g.hold(g.save(leader, next))
-		if n := g.copies(lost); n != 1 {
-			t.Fatalf("the witnessed change is logged %d times", n)
+	g := newRegistry(t, 3)
+	d := &delay{release: make(chan struct{})}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
+	defer arrive()
+	details := entry.NewDocument([]byte("details"))
+	lost, next := g.enrol("ACME", details), g.fresh()
+	leader := loseRound(g, lost, d)
+	g.intercept.Store(new(func(_ string, r *http.Request) bool {
+		if shows(r) {
+			arrive()
 		}
-		if got, err := g.at((leader+2)%3).Document(g.save(0, lost).index, details.Hash()); !bytes.Equal(got, details) {
-			t.Fatalf("its document is %q: %v", got, err)
-		}
+		return true
+	}))
+	g.start((leader + 1) % 3)
+	g.start((leader + 2) % 3)
+	g.eventually("the next leader stalls", func() bool {
+		r := g.at((leader + 1) % 3)
+		return r.Status().Leader != "" && strings.Contains(r.Status().Problem+g.at((leader+2)%3).Status().Problem, "writes have stopped")
 	})
+	g.start(leader)
+	g.hold(g.save(leader, next))
+	if n := g.copies(lost); n != 1 {
+		t.Fatalf("the witnessed change is logged %d times", n)
+	}
+	if got, err := g.at((leader+2)%3).Document(g.save(0, lost).index, details.Hash()); !bytes.Equal(got, details) {
+		t.Fatalf("its document is %q: %v", got, err)
+	}
 }
 
 func TestRoundThatItsLastHolderDroppedIsTakenBack(t *testing.T) {
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
-		arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
-		defer arrive()
-		details := entry.NewDocument([]byte("details"))
-		lost, next := g.enrol("ACME", details), g.fresh()
-		leader := loseRound(g, lost, d)
-		// The mirror hears of the next leader's round at once, and the witnesses too
-		// late. They hear of no later term, like stock ones, and so cannot tell the leaders apart.
-		g.intercept.Store(new(func(name string, r *http.Request) bool {
-			if shows(r) {
-				g.putInTerm(d.term.Load(), name, r)
-			}
-			if shows(r) && name != "mirror" && g.sealed((leader+1)%3, (leader+2)%3) {
-				rival.hold(r)
-			}
-			return true
-		}))
-		g.start((leader + 1) % 3)
-		g.start((leader + 2) % 3)
-		g.eventually("the next leader asks the witnesses", func() bool { return rival.held.Load() >= 4 })
-		g.start(leader)
-		g.eventually("the old leader has dropped its round", func() bool {
-			ours, theirs := g.at(leader).line.Load(), g.at((leader+1)%3).line.Load()
-			return ours != nil && len(*theirs) > 1 && ours.tip().tree == theirs.tip().tree
-		})
-		arrive()
-		g.hold(g.save(leader, next))
-		if n := g.copies(lost); n != 1 {
-			t.Fatalf("the witnessed change is logged %d times", n)
+	g := newRegistry(t, 3)
+	d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
+	defer arrive()
+	details := entry.NewDocument([]byte("details"))
+	lost, next := g.enrol("ACME", details), g.fresh()
+	leader := loseRound(g, lost, d)
+	// The mirror hears of the next leader's round at once, and the witnesses too
+	// late. They hear of no later term, like stock ones, and so cannot tell the leaders apart.
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		if shows(r) {
+			g.putInTerm(d.term.Load(), name, r)
 		}
-		if got, err := g.at((leader+2)%3).Document(g.save(0, lost).index, details.Hash()); !bytes.Equal(got, details) {
-			t.Fatalf("its document is %q: %v", got, err)
+		if shows(r) && name != "mirror" && g.sealed((leader+1)%3, (leader+2)%3) {
+			rival.hold(r)
 		}
-		for i := range 3 {
-			g.eventually("the dropped rounds are deleted", func() bool {
-				kept, _ := os.ReadDir(filepath.Join(g.data(i), droppedDir))
-				return len(kept) == 0
-			})
-		}
+		return true
+	}))
+	g.start((leader + 1) % 3)
+	g.start((leader + 2) % 3)
+	g.eventually("the next leader asks the witnesses", func() bool { return rival.held.Load() >= 4 })
+	g.start(leader)
+	g.eventually("the old leader has dropped its round", func() bool {
+		ours, theirs := g.at(leader).line.Load(), g.at((leader+1)%3).line.Load()
+		return ours != nil && len(*theirs) > 1 && ours.tip().tree == theirs.tip().tree
 	})
+	arrive()
+	g.hold(g.save(leader, next))
+	if n := g.copies(lost); n != 1 {
+		t.Fatalf("the witnessed change is logged %d times", n)
+	}
+	if got, err := g.at((leader+2)%3).Document(g.save(0, lost).index, details.Hash()); !bytes.Equal(got, details) {
+		t.Fatalf("its document is %q: %v", got, err)
+	}
+	for i := range 3 {
+		g.eventually("the dropped rounds are deleted", func() bool {
+			kept, _ := os.ReadDir(filepath.Join(g.data(i), droppedDir))
+			return len(kept) == 0
+		})
+	}
 }
 
 func TestHeldUpRequestsCannotSplitTheWitnesses(t *testing.T) {
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
-		arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
-		defer arrive()
-		lost, next := g.fresh(), g.fresh()
-		leader := loseRound(g, lost, d)
-		others := []int{(leader + 1) % 3, (leader + 2) % 3}
-		// The next leader's round reaches two witnesses before the lost one does, and two after.
-		g.intercept.Store(new(func(name string, r *http.Request) bool {
-			if shows(r) && (name == "w3" || name == "w4") && g.sealed(others...) {
-				rival.hold(r)
-			}
-			return true
-		}))
-		g.start(others[0])
-		g.start(others[1])
-		g.eventually("the next leader asks the witnesses", func() bool { return rival.held.Load() >= 2 })
-		time.Sleep(200 * time.Millisecond)
-		arrive()
-		g.hold(g.save(others[0], next))
-		if n := g.copies(lost); n != 0 {
-			t.Fatalf("the lost change is logged %d times", n)
+	g := newRegistry(t, 3)
+	d, rival := &delay{release: make(chan struct{})}, &delay{release: make(chan struct{})}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond); close(rival.release) })
+	defer arrive()
+	lost, next := g.fresh(), g.fresh()
+	leader := loseRound(g, lost, d)
+	others := []int{(leader + 1) % 3, (leader + 2) % 3}
+	// The next leader's round reaches two witnesses before the lost one does, and two after.
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		if shows(r) && (name == "w3" || name == "w4") && g.sealed(others...) {
+			rival.hold(r)
 		}
-	})
+		return true
+	}))
+	g.start(others[0])
+	g.start(others[1])
+	g.eventually("the next leader asks the witnesses", func() bool { return rival.held.Load() >= 2 })
+	time.Sleep(200 * time.Millisecond)
+	arrive()
+	g.hold(g.save(others[0], next))
+	if n := g.copies(lost); n != 0 {
+		t.Fatalf("the lost change is logged %d times", n)
+	}
 }
 
 func TestOneWitnessThatSignedALostRoundIsNotLeftBehind(t *testing.T) {
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		d := &delay{release: make(chan struct{}), only: "w1"}
-		arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
-		defer arrive()
-		lost, next := g.fresh(), g.fresh()
-		leader := loseRound(g, lost, d)
-		asked := make(chan struct{})
-		late := sync.OnceFunc(func() { arrive(); close(asked) })
-		// The others give the next leader its quorum first.
-		g.intercept.Store(new(func(name string, r *http.Request) bool {
-			if shows(r) && name == "w1" {
-				late()
-			}
-			return true
-		}))
-		g.start((leader + 1) % 3)
-		g.start((leader + 2) % 3)
-		<-asked
-		g.start(leader)
-		g.hold(g.save(leader, next))
-		g.silence("w2")
-		g.hold(g.save(leader, g.fresh()))
-		if n := g.copies(lost); n != 1 {
-			t.Fatalf("the witnessed change is logged %d times", n)
+	g := newRegistry(t, 3)
+	d := &delay{release: make(chan struct{}), only: "w1"}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
+	defer arrive()
+	lost, next := g.fresh(), g.fresh()
+	leader := loseRound(g, lost, d)
+	asked := make(chan struct{})
+	late := sync.OnceFunc(func() { arrive(); close(asked) })
+	// The others give the next leader its quorum first.
+	g.intercept.Store(new(func(name string, r *http.Request) bool {
+		if shows(r) && name == "w1" {
+			late()
 		}
-	})
+		return true
+	}))
+	g.start((leader + 1) % 3)
+	g.start((leader + 2) % 3)
+	<-asked
+	g.start(leader)
+	g.hold(g.save(leader, next))
+	g.silence("w2")
+	g.hold(g.save(leader, g.fresh()))
+	if n := g.copies(lost); n != 1 {
+		t.Fatalf("the witnessed change is logged %d times", n)
+	}
 }
 
 func TestRestGoOnAtOnceSoThatALostRoundCanStrandNoWitness(t *testing.T) {
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		d := &delay{release: make(chan struct{})}
-		arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
-		defer arrive()
-		lost, next := g.fresh(), g.fresh()
-		leader := loseRound(g, lost, d)
-		g.silence()
-		g.start((leader + 1) % 3)
-		g.start((leader + 2) % 3)
-		g.eventually("the idle registry has left the lost round's start behind", func() bool {
-			v := g.at((leader + 1) % 3).View()
-			return v != nil && uint64(v.Tree.N) > lost.Change.Stamp.Seen+2
-		})
-		arrive()
-		g.hold(g.save((leader+1)%3, next))
-		if n := g.copies(lost); n != 0 {
-			t.Fatalf("the lost change is logged %d times", n)
-		}
+	g := newRegistry(t, 3)
+	d := &delay{release: make(chan struct{})}
+	arrive := sync.OnceFunc(func() { close(d.release); time.Sleep(200 * time.Millisecond) })
+	defer arrive()
+	lost, next := g.fresh(), g.fresh()
+	leader := loseRound(g, lost, d)
+	g.silence()
+	g.start((leader + 1) % 3)
+	g.start((leader + 2) % 3)
+	g.eventually("the idle registry has left the lost round's start behind", func() bool {
+		v := g.at((leader + 1) % 3).View()
+		return v != nil && uint64(v.Tree.N) > lost.Change.Stamp.Seen+2
 	})
+	arrive()
+	g.hold(g.save((leader+1)%3, next))
+	if n := g.copies(lost); n != 0 {
+		t.Fatalf("the lost change is logged %d times", n)
+	}
 }
 
 // A mirror gets a round's cosignatures only with the next round.
 func TestLastSavedRoundIsTakenBackFromTheMirror(t *testing.T) {
 	for name, restarted := range map[string]int{"all return": 3, "one stays down": 2} {
 		t.Run(name, func(t *testing.T) {
-			inBothKinds(t, 3, func(t *testing.T, g *registry) {
-				g.hold(g.save(0, g.fresh()))
-				details := entry.NewDocument([]byte("details"))
-				next := g.fresh()
-				saved := g.save(0, g.enrol("ACME", details))
-				g.silence("mirror")
-				for i := range 3 {
-					g.kill(i)
-					g.wipe(i)
-				}
-				g.silence()
-				for i := range restarted {
-					g.start(i)
-				}
-				g.hold(saved, g.save(0, next))
-				if got, err := g.at(1).Document(saved.index, details.Hash()); !bytes.Equal(got, details) {
-					t.Fatalf("the document is %q: %v", got, err)
-				}
-			})
+			g := newRegistry(t, 3)
+			g.hold(g.save(0, g.fresh()))
+			details := entry.NewDocument([]byte("details"))
+			next := g.fresh()
+			saved := g.save(0, g.enrol("ACME", details))
+			g.silence("mirror")
+			for i := range 3 {
+				g.kill(i)
+				g.wipe(i)
+			}
+			g.silence()
+			for i := range restarted {
+				g.start(i)
+			}
+			g.hold(saved, g.save(0, next))
+			if got, err := g.at(1).Document(saved.index, details.Hash()); !bytes.Equal(got, details) {
+				t.Fatalf("the document is %q: %v", got, err)
+			}
 		})
 	}
 }
 
 func TestLostDisksFollowUpkeepThatOnlyCosignersRemember(t *testing.T) {
-	inBothKinds(t, 3, func(t *testing.T, g *registry) {
-		saved := []savedChange{g.save(0, g.fresh())}
-		keys := []*sig.PrivateKey{logKey, testKey("second log key"), testKey("third log key")}
-		g.logKeys.Store(&keys)
-		for _, key := range keys[1:] {
-			g.hold(saved...)
-			_, err := upkeep.Run(t.Context(), g.upkeepJob(func(c *trust.Config) { c.LogKey = key.Public() }))
-			check(t, err)
-			if key == keys[1] {
-				saved = append(saved, g.save(0, g.fresh()))
-			}
+	g := newRegistry(t, 3)
+	saved := []savedChange{g.save(0, g.fresh())}
+	keys := []*sig.PrivateKey{logKey, testKey("second log key"), testKey("third log key")}
+	g.logKeys.Store(&keys)
+	for _, key := range keys[1:] {
+		g.hold(saved...)
+		_, err := upkeep.Run(t.Context(), g.upkeepJob(func(c *trust.Config) { c.LogKey = key.Public() }))
+		check(t, err)
+		if key == keys[1] {
+			saved = append(saved, g.save(0, g.fresh()))
 		}
-		next := g.fresh()
-		g.silence("mirror") // so it never learns that the last epoch opened
-		g.logKeys.Store(new(keys[2:]))
-		for i := range 3 {
-			g.kill(i)
-			g.wipe(i)
-		}
-		g.silence()
-		for i := range 3 {
-			g.start(i)
-		}
-		g.hold(append(saved, g.save(0, next))...)
-	})
+	}
+	next := g.fresh()
+	g.silence("mirror") // so it never learns that the last epoch opened
+	g.logKeys.Store(new(keys[2:]))
+	for i := range 3 {
+		g.kill(i)
+		g.wipe(i)
+	}
+	g.silence()
+	for i := range 3 {
+		g.start(i)
+	}
+	g.hold(append(saved, g.save(0, next))...)
 }
 
 func TestRoundThatOnlyTheMirrorHeardOfDoesNotBarTheNext(t *testing.T) {
 	testenv.Slow(t)
-	inBothKinds(t, 1, func(t *testing.T, g *registry) {
-		g.save(0, g.fresh())
-		lost, next := g.fresh(), g.fresh()
-		g.stop(0)
-		old := t.TempDir()
-		check(t, os.CopyFS(old, os.DirFS(g.data(0))))
-		g.start(0)
-		r := g.at(g.leading())
-		size := r.line.Load().tip().size()
-		g.intercept.Store(new(func(name string, req *http.Request) bool {
-			return r.line.Load().tip().size() == size || name == "mirror" && !strings.HasSuffix(req.URL.Path, "/add-entries")
-		}))
-		go r.Submit(t.Context(), []server.Submission{lost})
-		g.eventually("the round is stuck", func() bool { return r.line.Load().tip().size() > size && r.Status().Problem != "" })
-		g.kill(0)
-		g.wipe(0)
-		check(t, os.Rename(old, g.data(0)))
-		g.silence()
-		g.start(0)
-		g.hold(g.save(0, next))
-	})
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	lost, next := g.fresh(), g.fresh()
+	g.stop(0)
+	old := t.TempDir()
+	check(t, os.CopyFS(old, os.DirFS(g.data(0))))
+	g.start(0)
+	r := g.at(g.leading())
+	size := r.line.Load().tip().size()
+	g.intercept.Store(new(func(name string, req *http.Request) bool {
+		return r.line.Load().tip().size() == size || name == "mirror" && !strings.HasSuffix(req.URL.Path, "/add-entries")
+	}))
+	go r.Submit(t.Context(), []server.Submission{lost})
+	g.eventually("the round is stuck", func() bool { return r.line.Load().tip().size() > size && r.Status().Problem != "" })
+	g.kill(0)
+	g.wipe(0)
+	check(t, os.Rename(old, g.data(0)))
+	g.silence()
+	g.start(0)
+	g.hold(g.save(0, next))
 }
 
 func TestLoneReplicaOnAnOldDiskGivesNoOldAnswer(t *testing.T) {
-	inBothKinds(t, 1, func(t *testing.T, g *registry) {
-		g.save(0, g.fresh())
-		g.stop(0)
-		old := t.TempDir()
-		check(t, os.CopyFS(old, os.DirFS(g.data(0))))
-		g.start(0)
-		saved := g.save(0, g.fresh())
-		g.stop(0)
-		g.wipe(0)
-		check(t, os.Rename(old, g.data(0)))
-		g.start(0)
-		g.eventually("it serves", func() bool { return g.at(0).View() != nil })
-		if size := g.at(0).View().Tree.N; size <= saved.index {
-			t.Fatalf("its first answers are at size %d, before saved entry %d", size, saved.index)
-		}
-	})
+	g := newRegistry(t, 1)
+	g.save(0, g.fresh())
+	g.stop(0)
+	old := t.TempDir()
+	check(t, os.CopyFS(old, os.DirFS(g.data(0))))
+	g.start(0)
+	saved := g.save(0, g.fresh())
+	g.stop(0)
+	g.wipe(0)
+	check(t, os.Rename(old, g.data(0)))
+	g.start(0)
+	g.eventually("it serves", func() bool { return g.at(0).View() != nil })
+	if size := g.at(0).View().Tree.N; size <= saved.index {
+		t.Fatalf("its first answers are at size %d, before saved entry %d", size, saved.index)
+	}
 }
 
 func TestReadsResumeAfterARestartWithNoWitnesses(t *testing.T) {
-	inBothKinds(t, 1, func(t *testing.T, g *registry) {
-		saved := g.save(0, g.fresh())
-		g.silence("w1", "w2", "w3", "w4")
-		g.stop(0)
-		g.start(0)
-		g.hold(saved)
-	})
+	g := newRegistry(t, 1)
+	saved := g.save(0, g.fresh())
+	g.silence("w1", "w2", "w3", "w4")
+	g.stop(0)
+	g.start(0)
+	g.hold(saved)
 }

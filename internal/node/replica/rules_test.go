@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
+	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/internal/incident/ceremony"
 	"meridian.example/cadastre/internal/incident/upkeep"
 	"meridian.example/cadastre/internal/node/peer"
@@ -13,7 +13,10 @@ import (
 )
 
 func TestNewRulesAreAdoptedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
-	const old = rules.Version - 1
+	const old = trust.OldestWritableRules
+	if old == rules.Version {
+		t.Skip("no earlier version of the rules takes writes")
+	}
 	g := newRegistryUnder(t, 3, old)
 	before := g.save(0, g.fresh())
 	g.stop(2)
@@ -46,22 +49,62 @@ func TestNewRulesAreAdoptedOnlyOnceEveryReplicaKnowsThem(t *testing.T) {
 	}
 }
 
-// Release 0.4.0 would apply version 3 in place of any later one, and seal false states if it led.
-func TestPeersRefuseAReplicaThatLacksTheEpochsRules(t *testing.T) {
-	for _, version := range []uint32{3, 4} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			g := newRegistryUnder(t, 3, version)
-			g.hold(g.save(0, g.fresh()))
-			old, err := peer.NewClient(g.keys[1], g.peers[0]) // as in that release, it names no version
-			check(t, err)
-			defer old.Close()
-			for _, path := range []string{newestPath, "/raft/stream"} {
-				_, err := old.Call(t.Context(), path, nil)
-				if refused := err != nil && strings.Contains(err.Error(), "upgrade it"); refused != (version == 4) {
-					t.Errorf("%s: %v", path, err)
-				}
+func TestAnOutdatedEpochRefusesChangesAndKeepsItsCheckpointFreshUntilOneUpkeep(t *testing.T) {
+	for name, found := range map[string]func(*testing.T) *registry{
+		"old rules": func(t *testing.T) *registry { return newRegistryUnder(t, 3, trust.OldestWritableRules-1) },
+		"old kind":  func(t *testing.T) *registry { return newOldRegistry(t, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := found(t)
+			change := g.fresh()
+			for i := range 3 {
+				g.eventually("the refusal names the upkeep", func() bool {
+					result := g.submit(i, change)
+					if result.Outcome == api.Saved || result.Final {
+						t.Fatalf("replica %d: %+v", i+1, result)
+					}
+					return result.Outcome == api.Refused && strings.Contains(result.Reason, "cadastre operator upkeep --newest-rules")
+				})
 			}
+			// With the disks lost the term leaps. A leader then seals a round with no change in it, which the old kind could never save.
+			size := g.at(g.leading()).View().Tree.N
+			for i := range 3 {
+				g.stop(i)
+				g.wipe(i)
+			}
+			g.start(0)
+			g.start(1)
+			first := g.at(g.leading()).Status().Cosigned
+			g.eventually("the checkpoint is cosigned afresh", func() bool { return g.at(0).Status().Cosigned.After(first) })
+			if got := g.at(g.leading()).archive.Log.Size(); got != uint64(size) && !g.chain.Current().Escrows() {
+				t.Errorf("the log grew from %d to %d entries", size, got)
+			}
+
+			job := g.upkeepJob(func(*trust.Config) {})
+			job.NewestRules = true
+			if _, err := upkeep.Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "every replica upgraded and running") {
+				t.Fatalf("with a replica down: %v", err)
+			}
+			g.start(2)
+			g.eventually("the third replica serves", func() bool { return g.at(2).View() != nil })
+			_, err := upkeep.Run(t.Context(), job)
+			check(t, err)
+			g.hold(g.save(2, change))
 		})
+	}
+}
+
+// A replica that applied other rules than the epoch's would seal false states if it led.
+func TestPeersRefuseAReplicaThatLacksTheEpochsRules(t *testing.T) {
+	g := newRegistry(t, 3)
+	g.hold(g.save(0, g.fresh()))
+	old, err := peer.NewClient(g.keys[1], g.peers[0]) // it names no version
+	check(t, err)
+	defer old.Close()
+	for _, path := range []string{newestPath, "/raft/stream"} {
+		if _, err := old.Call(t.Context(), path, nil); err == nil || !strings.Contains(err.Error(), "upgrade it") {
+			t.Errorf("%s: %v", path, err)
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 
 	"meridian.example/cadastre/internal/testenv"
@@ -27,23 +26,4 @@ func TestWitnessThatVotedForALostRoundSignsOn(t *testing.T) {
 	loseRoundAtOneWitness(g)
 	g.silence("w2") // so that no round has a quorum without w1's vote and cosignature
 	g.hold(g.save(g.leading(), g.fresh()))
-}
-
-// This test is expected to fail, and is skipped when it does. See journal/bugs/record-known-k11-witnesses-stranded.md.
-func TestKnownIssueWitnessThatSignedALostRoundIsStranded(t *testing.T) {
-	g := newOldRegistry(t, 3)
-	loseRoundAtOneWitness(g)
-	var last string
-	g.eventually("w1 cosigns, or refuses the log's branch", func() bool {
-		for _, w := range g.at(g.leading()).Status().Witnesses {
-			if w.Name == "w1" {
-				last = w.Error
-				return w.Signing || last != "" && !strings.Contains(last, "down")
-			}
-		}
-		return false
-	})
-	if last != "" {
-		t.Skipf("known issue: w1 answers: %s", last)
-	}
 }

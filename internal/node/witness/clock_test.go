@@ -108,7 +108,8 @@ func TestClockAnswersOnlyTheQuestionThatItSigned(t *testing.T) {
 	chain, nodes := running(t)
 	n := nodes[0]
 	for size := uint64(20); size <= 60; size += 10 {
-		must(t, add(t, n, request(chain, log, size-10, size)))
+		_, err := n.Witness.Store().Add(request(chain, log, size-10, size), time.Now().Add(time.Duration(size)*time.Second)) // one a second is retained
+		must(t, err)
 	}
 	q := clock.Query{Epoch: 1, Around: []uint64{55, 5, 20}}
 	if rows, err := client.Clock(t.Context(), n.Cosigner, chain, q); err != nil || !slices.Equal(sizesOf(rows), []uint64{10, 20, 30, 50, 60}) {

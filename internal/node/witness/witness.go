@@ -201,7 +201,10 @@ func (w *Witness) addCheckpoint(rw http.ResponseWriter, r *http.Request) (reply 
 		line, err = l.add(req, w.config.Now())
 	case w.store != nil:
 		last = w.store.Latest
-		line, err = w.store.Add(req, w.config.Now())
+		g := w.store.State()
+		if err = g.CheckGrowth(req.Signed.Checkpoint); err == nil {
+			line, err = w.store.Add(req, w.config.Now())
+		}
 	default:
 		err = &gate.Refusal{Status: http.StatusNotFound, Reason: "unknown origin"}
 	}

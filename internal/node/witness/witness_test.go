@@ -36,8 +36,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// request is add-checkpoint, with an escrowed note if the epoch wants one.
 func request(chain *trust.Chain, l tt.Log, old, size uint64) gate.Request {
-	return gate.Request{Old: old, Proof: l.Proof(old, size), Signed: tt.Sign(chain.Current(), l.Tree(size))}
+	sign := tt.Sign
+	if chain.Current().Escrows() {
+		sign = tt.Escrow
+	}
+	return gate.Request{Old: old, Proof: l.Proof(old, size), Signed: sign(chain.Current(), l.Tree(size))}
 }
 
 func add(t *testing.T, n *wt.Node, req gate.Request) error {
@@ -47,7 +52,7 @@ func add(t *testing.T, n *wt.Node, req gate.Request) error {
 
 // running starts 8 witnesses with a quorum of 5, which have cosigned size 10.
 func running(t *testing.T) (*trust.Chain, []*wt.Node) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(8, 5, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(8, 5)))
 	wt.Start(nodes...)
 	wt.Wait(nodes...)
 	for _, n := range nodes {
@@ -322,5 +327,25 @@ func TestSettingsFileIsRelativeAndYieldsToFlags(t *testing.T) {
 	must(t, os.WriteFile(path, []byte("key a\nport 1\n"), 0o644))
 	if err := s.FillFrom(path); err == nil || !strings.Contains(err.Error(), "witness.conf:2: unknown setting") {
 		t.Error(err)
+	}
+}
+
+// A stolen log key could otherwise lead the witnesses to a tree that nobody holds, and force a recovery to cut the log.
+func TestAWitnessGoesNoFurtherThanTheOthersHaveInAnEpochThatDoesNotEscrow(t *testing.T) {
+	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(8, 5, 3)))
+	wt.Start(nodes...)
+	wt.Wait(nodes...)
+	late := nodes[7]
+	for _, n := range nodes[:7] {
+		must(t, add(t, n, request(chain, log, 0, 10))) // the opening
+	}
+	late.Stop()
+	wt.Start(late)
+	wt.Wait(late)
+	for n, old := range map[*wt.Node]uint64{nodes[0]: 10, late: 0} {
+		if err := add(t, n, request(chain, log, old, 20)); gate.StatusOf(err) != http.StatusPreconditionRequired || !strings.Contains(err.Error(), "operator upkeep") {
+			t.Errorf("%s, from size %d: %v", n.Name, old, err)
+		}
+		must(t, add(t, n, request(chain, log, old, 10)))
 	}
 }

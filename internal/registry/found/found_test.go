@@ -75,7 +75,8 @@ func TestRosterMistakesNameTheirLine(t *testing.T) {
 		"trustee t abc\n" + good:                                     "roster:1: \"abc\" is not a public key",
 		strings.ReplaceAll(good, "\n", "\r"):                         "CR alone",
 		"\xff\xfer\x00":                                              "not UTF-8",
-		good[:strings.Index(good, "mirror")]:                         "lists no mirror",
+		good[:strings.Index(good, "mirror")]:                         "no mirror is listed",
+		good[:strings.Index(good, "mirror")] + "mirror-quorum 0\n":   "no mirror is listed",
 		strings.Replace(good, "witness witness-0 ", "witness w ", 1): "signs as witness-0",
 	} {
 		r, err := readRoster(t, text)

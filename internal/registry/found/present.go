@@ -37,6 +37,10 @@ func PresentRoster(chain *trust.Chain) string {
 		}
 	}
 	group("witness", c.Witnesses)
-	group("mirror", c.Mirrors)
+	if len(c.Mirrors.Members) == 0 {
+		line("\n# The next epoch needs mirrors. Add a line for each: mirror NAME KEY URL")
+	} else {
+		group("mirror", c.Mirrors)
+	}
 	return b.String()
 }

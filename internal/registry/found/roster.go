@@ -76,8 +76,8 @@ func ReadRoster(path string) (*Roster, error) {
 	if !once["registry"] || !once["log-key"] {
 		return nil, fmt.Errorf("%s needs a registry line and a log-key line", path)
 	}
-	if len(c.Mirrors.Members) == 0 && !once["mirror-quorum"] {
-		return nil, fmt.Errorf(`%s lists no mirror, so root on the replicas could destroy saved updates: add mirrors, or write "mirror-quorum 0"`, path)
+	if err := c.CheckMirrors(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	quorum := func(who string, otherwise int) int {
 		if n, ok := quorums[who+"-quorum"]; ok {

@@ -84,7 +84,7 @@ func (s *site) store(log [][]byte, witnessed bool) string {
 		s.check(a.PutRecord(r.Epoch, r.Marshal()))
 	}
 	if witnessed {
-		collector := cosign.NewCollector(s.chain, cosign.Options{Prove: a.Log.ProveConsistency, Client: s.client})
+		collector := cosign.NewCollector(s.chain, witnesstest.Leading(s.chain, a.Log.ProveConsistency))
 		tree := checkpoint.Tree{Size: s.Size, Root: must(a.Log.Root(s.Size))}
 		s.check(a.PutCheckpoint(must(collector.Collect(s.Context(), trusttest.Sign(s.chain.Current(), tree))).Bytes()))
 		collector.Close()
@@ -196,7 +196,7 @@ func (s *site) recover(o recovery.Options) *certificate.Certificate {
 func newSite(t *testing.T, g *tangle) *site {
 	s := &site{T: t, tangle: g, client: cosign.NewClient(nil)}
 	t.Cleanup(s.client.Close)
-	founding := trusttest.Founding(4, 3, 0)
+	founding := trusttest.Escrowing(4, 3)
 	if g.sets || g.setsFoundedIn == 6 {
 		founding.Config.Rules = 6
 	}
@@ -204,6 +204,7 @@ func newSite(t *testing.T, g *tangle) *site {
 	founding.Pool.Contacts[0].Roles, founding.Pool.Contacts[1].Roles = entry.AllRoles, entry.AllRoles
 	var witnesses []*witnesstest.Node
 	s.chain, witnesses = witnesstest.New(t, trusttest.Found(t, founding))
+	s.chain = witnesstest.WithEmptyMirror(t, s.chain)
 	witnesstest.Start(witnesses...)
 	witnesstest.Wait(witnesses...)
 	s.enter()

@@ -17,8 +17,6 @@ const (
 	Nothing Need = iota
 	// Votes are those of a quorum of witnesses, for the very tree that is in question.
 	Votes
-	// Previous is a quorum of witnesses' cosignatures, for the tree that the mirror cosigned last or a later one.
-	Previous
 	// Saved is a fully cosigned checkpoint that holds the entries which came without their documents.
 	Saved
 )
@@ -39,21 +37,14 @@ func (p *Notes) Voted(last, t checkpoint.Tree) bool {
 
 // ToCosign returns what a mirror that cosigned last needs before it cosigns next. Its log must
 // hold next, which extends last.
-func (p *Notes) ToCosign(last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) Need {
+func (p *Notes) ToCosign(last, next checkpoint.Tree) Need {
 	switch {
-	case !p.Escrows && !p.Allow(last, next, holds):
-		return Previous
 	case p.spared > p.Full.Size: // The note that excused those documents was of another branch, or is not reached yet.
 		return Saved
-	case p.Escrows && !p.Voted(last, next):
+	case !p.Voted(last, next):
 		return Votes
 	}
 	return Nothing
-}
-
-// Allow is the rule of an epoch of the old kind: it reports whether next is at most one round beyond the witnesses.
-func (p *Notes) Allow(last, next checkpoint.Tree, holds func(checkpoint.Tree) bool) bool {
-	return next.Size <= last.Size || p.Witnessed == last || p.Witnessed.Size > last.Size && holds(p.Witnessed)
 }
 
 // ToReplace returns what a mirror needs before it cuts entries that it has not cosigned, for those of rival.
@@ -61,7 +52,7 @@ func (p *Notes) Allow(last, next checkpoint.Tree, holds func(checkpoint.Tree) bo
 // Trees that have a quorum's votes lie on one chain. So what differs from such a rival can never be saved.
 // Without votes, either round may still be, and the mirror may have the only copy of the one that it holds.
 func (p *Notes) ToReplace(last, rival checkpoint.Tree) Need {
-	if p.Escrows && !p.Voted(last, rival) {
+	if !p.Voted(last, rival) {
 		return Votes
 	}
 	return Nothing

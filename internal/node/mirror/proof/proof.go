@@ -1,8 +1,7 @@
 // Package proof decides which cosigned checkpoints a mirror keeps, and how far
 // they let it go. It has no disk, socket or clock, and checks no signature.
 //
-// In an epoch that escrows, a mirror cosigns only a tree that a quorum of witnesses voted for.
-// In one of the old kind, it may cosign one round beyond the witnesses' word for its own branch.
+// A mirror cosigns only a tree that a quorum of witnesses voted for, or cosigned.
 // A size proves nothing, so a checkpoint counts only once the mirror's log holds
 // it. Until then it waits in memory, and displaces nothing.
 package proof
@@ -18,8 +17,6 @@ type Note struct {
 
 // Notes are a mirror's proofs in one epoch.
 type Notes struct {
-	// Escrows says that the epoch's witnesses vote before the mirrors cosign.
-	Escrows bool
 	// Witnessed is the newest note kept, and Full the newest that is Full.
 	// Until there is one, Witnessed is the epoch's head, and Full is the head
 	// of the latest recovery, or the empty tree.

@@ -22,12 +22,11 @@ func TestScenarios(t *testing.T) {
 // A scene is a mirror. All but its notes is on its disk.
 type scene struct {
 	notes           proof.Notes
-	escrows         bool
 	head, last, log string
 	kept            []proof.Note
 }
 
-var needs = map[proof.Need]string{proof.Nothing: "yes", proof.Votes: "needs votes", proof.Previous: "needs previous", proof.Saved: "needs saved"}
+var needs = map[proof.Need]string{proof.Nothing: "yes", proof.Votes: "needs votes", proof.Saved: "needs saved"}
 
 func tree(log string) checkpoint.Tree {
 	return checkpoint.Tree{Size: uint64(len(log)), Root: sha256.Sum256([]byte(log))}
@@ -44,8 +43,8 @@ func (s *scene) keep(n proof.Note) error {
 
 func (s *scene) do(verb, log string) string {
 	switch verb {
-	case "found", "found-old": // a mirror that holds the head of an epoch
-		*s = scene{escrows: verb == "found", head: log, last: log, log: log}
+	case "found": // a mirror that holds the head of an epoch
+		*s = scene{head: log, last: log, log: log}
 		s.restart()
 	case "restart":
 		s.restart()
@@ -58,7 +57,7 @@ func (s *scene) do(verb, log string) string {
 		return s.upload(log)
 	case "cosign":
 		_ = s.notes.Review(s.holds, s.keep)
-		need := s.notes.ToCosign(tree(s.last), tree(log), s.holds)
+		need := s.notes.ToCosign(tree(s.last), tree(log))
 		if need == proof.Nothing {
 			s.last = log
 		}
@@ -71,7 +70,6 @@ func (s *scene) do(verb, log string) string {
 
 func (s *scene) restart() {
 	s.notes = proof.New(tree(s.head))
-	s.notes.Escrows = s.escrows
 	for _, n := range s.kept {
 		_ = s.notes.Show(n, s.holds, func(proof.Note) error { return nil })
 	}

@@ -36,16 +36,9 @@ const (
 	reclaimEvery = 5 * time.Second
 )
 
-// RoundInterval returns how often a round starts under steady load. An update waits half of it on average, and
+// RoundInterval is how often a round starts under steady load. An update waits half of it on average, and
 // each round costs every busy client a check and a write to its disk. See journal/round.md.
-func RoundInterval(escrows bool) time.Duration {
-	if escrows {
-		return 200 * time.Millisecond
-	}
-	// Such an epoch may have witnesses of 0.7.0. They keep and report their latest
-	// checkpoints by number, so more of them would shorten the time that those cover.
-	return 500 * time.Millisecond
-}
+const RoundInterval = 200 * time.Millisecond
 
 // A Watch follows one leader's waits for the cosigners. It is for one goroutine.
 type Watch struct {
@@ -183,7 +176,7 @@ func (w *Watch) Committed(took time.Duration) { w.commits = [2]time.Duration{w.c
 // SealsAhead reports whether to seal the next round, now that the open one has reached its last step. That
 // gains nothing where the pace sets the wait, and its commit would delay the open round where the disks do.
 func (w *Watch) SealsAhead(now time.Duration) bool {
-	return now-w.began > max(RoundInterval(true), 2*min(w.commits[0], w.commits[1]))
+	return now-w.began > max(RoundInterval, 2*min(w.commits[0], w.commits[1]))
 }
 
 // QuorumIsStale reports whether to see that the quorum is still there before

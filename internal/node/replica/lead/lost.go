@@ -46,27 +46,6 @@ func (o Outlook) OwesRound(sealed uint64) bool { return sealed < o.Certain }
 // Racing reports whether the leader's next round may have a lost one for a rival.
 func (o Outlook) Racing(saved uint64) bool { return o.Wary && saved < o.Certain }
 
-// An Order says which cosigners wait for which before they are shown a round.
-type Order int
-
-const (
-	// StockLast holds a round back from stock witnesses until a quorum of mirrors has it.
-	// They know no terms, so no later leader can make them refuse it. But no
-	// later leader then gets the mirrors' quorum without taking that round back.
-	StockLast Order = iota
-	// MirrorsLast holds a round back from the mirrors until a quorum of witnesses has signed it.
-	// A mirror that had signed it could not follow witnesses that chose its rival.
-	MirrorsLast
-)
-
-// Order returns the order for the round after a saved size.
-func (o Outlook) Order(saved uint64) Order {
-	if o.Racing(saved) {
-		return MirrorsLast
-	}
-	return StockLast
-}
-
 // lostRoundPatience is how long a leader that could go on waits for a copy of a lost round.
 const lostRoundPatience = 5 * time.Second
 

@@ -67,7 +67,7 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 	case "next":
 		size := a.Number("size")
 		return scenario.Those(map[string]bool{
-			"owed": s.outlook.OwesRound(size), "mirrors-last": s.outlook.Order(size) == lead.MirrorsLast, "stock-last": s.outlook.Order(size) == lead.StockLast,
+			"owed": s.outlook.OwesRound(size), "racing": s.outlook.Racing(size),
 		})
 	case "change":
 		s.doubt = lead.Doubt{}

@@ -64,15 +64,15 @@ type world struct {
 	network   []func()
 }
 
-// ask shows a branch to every cosigner, in the order that the outlook gives, and calls full at a quorum.
-func (w *world) ask(term uint64, b branch, order lead.Order, full func()) {
+// ask shows a branch to every cosigner, in a round's order, and calls full at a quorum.
+func (w *world) ask(term uint64, b branch, full func()) {
 	signed := map[bool]int{} // by whether they are mirrors
 	sent := map[*cosigner]bool{}
 	var send func()
 	send = func() {
 		for _, c := range w.cosigners {
-			held := order == lead.MirrorsLast && c.mirror && signed[false] < witnessQuorum ||
-				order == lead.StockLast && c.stock && signed[true] < mirrorQuorum && w.flaw != stockAskedAtOnce
+			held := c.mirror && signed[false] < witnessQuorum ||
+				c.stock && signed[true] < mirrorQuorum && w.flaw != stockAskedAtOnce
 			if held || sent[c] {
 				continue
 			}
@@ -101,20 +101,20 @@ func splits(seed uint64, f flaw) bool {
 		w.cosigners = append(w.cosigners, &cosigner{mirror: i >= witnesses, stock: i < stock, term: 2})
 	}
 	old, next := lead.Moment{Term: 2}, lead.Moment{Term: 2 + lead.TermLeap, Starts: 1}
-	w.ask(old.Term, lost, lead.NewOutlook(baseSize, old, old).Order(baseSize), nil)
+	w.ask(old.Term, lost, nil)
 	held := w.network // until the network lets them go
 	w.network = nil
 
 	outlook := lead.NewOutlook(baseSize, old, next)
 	seal := func() {
 		if outlook.OwesRound(baseSize) {
-			w.ask(next.Term, rival, outlook.Order(baseSize), nil)
+			w.ask(next.Term, rival, nil)
 		}
 	}
 	if f == noFirstQuorum {
 		seal()
 	} else {
-		w.ask(next.Term, base, outlook.Order(baseSize), seal)
+		w.ask(next.Term, base, seal)
 	}
 	for step, release := 0, w.random.IntN(20); len(w.network)+len(held) > 0; step++ {
 		if step == release {

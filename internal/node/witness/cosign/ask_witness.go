@@ -143,8 +143,7 @@ func ahead(size uint64) error {
 	return fmt.Errorf("%w, of size %d: it lies, the replicas have lost a round, or someone else has the log key", errAhead, size)
 }
 
-// askWitness gets a cosignature by the one call of tlog-witness: from a stock
-// witness, or from any in an epoch that does not escrow.
+// askWitness gets a cosignature from a witness that does not vote, by the one call of tlog-witness.
 func (a *asker) askWitness(ctx context.Context, r *Round) error {
 	c, asked := a.collector, time.Now()
 	opened := false

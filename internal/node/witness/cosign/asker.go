@@ -64,7 +64,8 @@ func (c *Collector) newAsker(to trust.Cosigner, index int, mirror bool) *asker {
 	return a
 }
 
-func (a *asker) votes() bool { return a.collector.plan.Escrows && !a.mirror && !a.to.Stock }
+// votes is false in an epoch that does not escrow, where every witness is asked as a stock one is.
+func (a *asker) votes() bool { return a.collector.epoch.Escrows() && !a.mirror && !a.to.Stock }
 
 func (a *asker) lanes() []lane {
 	if a.votes() {
@@ -103,7 +104,7 @@ func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 		return false
 	case a.mirror: // at once, or a lost round would have no copy
 		return true
-	case a.to.Stock:
+	case !a.votes():
 		a.checkHealthUntil(ctx, r, r.reached[tally.StockAsked])
 		return r.await(ctx, tally.StockAsked)
 	case l == voting: // from the escrow on, the other lane asks for the vote too
@@ -117,7 +118,7 @@ func (a *asker) awaitTurn(ctx context.Context, r *Round, l lane) bool {
 // come, so meanwhile it finds out what a call would have shown: the cosigner's health, and any fence.
 func (a *asker) awaitReady(ctx context.Context, r *Round, l lane) bool {
 	ready := a.collector.options.Ready
-	if ready == nil || isClosed(ready) || a.mirror && a.collector.plan.Escrows {
+	if ready == nil || isClosed(ready) || a.mirror {
 		return true
 	}
 	if l != cosigning { // one lane is enough for the checks
@@ -239,7 +240,7 @@ func (a *asker) take(r *Round, line checkpoint.Signature, asked time.Time) {
 		if a.mirror {
 			t.Mirror(line)
 		} else {
-			t.Cosign(line, a.to.Stock)
+			t.Cosign(line, !a.votes())
 		}
 	})
 }

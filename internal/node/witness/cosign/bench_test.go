@@ -17,7 +17,7 @@ import (
 // slowing starts 40 witnesses. Each handles a request at once, and delays the
 // reply by what delay says when the request arrives.
 func slowing(t testing.TB, delay func(index int) time.Duration) (round func() time.Duration) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(40, 25, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(40, 25)))
 	for i, n := range nodes {
 		n.Wrap = func(w *witness.Witness) http.Handler {
 			honest := w.Handler()
@@ -34,7 +34,7 @@ func slowing(t testing.TB, delay func(index int) time.Duration) (round func() ti
 	wt.Start(nodes...)
 	wt.Wait(nodes...)
 	log, size := tt.NewLog(1<<14, 0), uint64(0)
-	c := cosign.NewCollector(chain, cosign.Options{Prove: log.Prove})
+	c := cosign.NewCollector(chain, wt.Leading(chain, log.Prove))
 	t.Cleanup(c.Close)
 	return func() time.Duration {
 		size++

@@ -34,18 +34,15 @@ type Options struct {
 	// Push brings a mirror up to the round's checkpoint, and returns its
 	// signature lines. It is called again after a failure, never twice at once
 	// for one mirror, and must get past a lost connection by itself. If it is nil, Collect waits
-	// for witnesses only, who in an epoch that escrows cosign only a note that is escrowed already.
+	// for witnesses only, who cosign only a note that is escrowed already.
 	Push func(ctx context.Context, mirror trust.Cosigner, term gate.Term, round *Round) ([]byte, error)
 	// Client makes the calls to witnesses. It may be nil.
 	Client *Client
 	// Allowed, if set, is asked just before each request is written, and may
 	// block. If it says no, the request is not sent.
 	Allowed func() bool
-	// Ready, if set, holds every round back from the witnesses until it is closed, and from mirrors that need no votes.
+	// Ready, if set, holds every round back from the witnesses until it is closed.
 	Ready <-chan struct{}
-	// StockLast holds each new checkpoint back from stock witnesses until a quorum
-	// of mirrors has cosigned it, or Push waits for [Round.Witnessed]. An epoch that escrows has its own order.
-	StockLast bool
 	// CopyFirst, if set, says which rounds get no vote until a mirror has cosigned them, or [Round.Copied] is called.
 	CopyFirst func(checkpoint.Tree) bool
 	// Saved is the newest fully cosigned checkpoint, or nil. Most witnesses are at its size, and
@@ -102,7 +99,6 @@ func NewCollector(chain *trust.Chain, options Options) *Collector {
 		mirrors = trust.Group{}
 	}
 	c.plan = tally.Plan{
-		Escrows:   c.epoch.Escrows(),
 		Witnesses: tally.Group{Members: len(witnesses.Members), Quorum: witnesses.Quorum},
 		Mirrors:   tally.Group{Members: len(mirrors.Members), Quorum: mirrors.Quorum},
 	}
@@ -120,7 +116,7 @@ func NewCollector(chain *trust.Chain, options Options) *Collector {
 
 // escrowIn returns the escrowed note of this epoch that s contains, or nil.
 func (c *Collector) escrowIn(s *checkpoint.Signed) *checkpoint.Signed {
-	if s == nil || !c.plan.Escrows || len(s.Signatures) == 1 {
+	if s == nil || len(s.Signatures) == 1 {
 		return nil
 	}
 	note, _ := c.epoch.CheckEscrow(s) // without one, the round makes its own
@@ -134,7 +130,7 @@ func (c *Collector) Close() {
 	c.options.Client.Close()
 }
 
-// Collect takes s through every step of a round, in either kind of epoch. It returns s with exactly a quorum of
+// Collect takes s through every step of a round. It returns s with exactly a quorum of
 // verified cosignatures as soon as there is one, or up to refreshPatience later if some have
 // old times that others may better. ctx limits only the wait for the quorum. Asking goes on, even after ctx
 // ends, until the next checkpoint. So a second call for a checkpoint that lacks
@@ -191,7 +187,7 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 	}
 	c.escrow = cmp.Or(escrow, c.escrow)
 	plan := c.plan
-	plan.StockLast, plan.Began = c.options.StockLast && !refresh, time.Now()
+	plan.Began = time.Now()
 	plan.CopyFirst = plan.Mirrors.Quorum > 0 && c.options.CopyFirst != nil && c.options.CopyFirst(s.Tree)
 	r := newRound(s, plan)
 	r.refresh, r.mayBeTimely = refresh, last.has(tally.Timely)
@@ -200,7 +196,7 @@ func (c *Collector) begin(s, escrow *checkpoint.Signed) *Round {
 		r.earlier = c.escrow
 	}
 	switch {
-	case refresh || !plan.Escrows:
+	case refresh:
 	case last.Signed == nil && c.options.Before != nil:
 		r.before.Store(newRound(c.options.Before, plan))
 	case last.Signed != nil && !last.delivered():

@@ -3,6 +3,7 @@ package cosign_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -28,6 +29,12 @@ var log = tt.NewLog(100, 100)
 func collector(t *testing.T, chain *trust.Chain, options cosign.Options) *cosign.Collector {
 	if options.Prove == nil {
 		options.Prove = log.Prove
+	}
+	if options.Push == nil {
+		options.Push = wt.Push
+		if options.LogKey == nil {
+			options.Term, options.LogKey = 1, tt.Key(fmt.Sprint("log-", chain.Current().Number))
+		}
 	}
 	c := cosign.NewCollector(chain, options)
 	t.Cleanup(c.Close)
@@ -59,7 +66,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 }
 
 func TestStragglerCatchesUpWithoutBeingWaitedFor(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(4, 3, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(4, 3)))
 	wt.Start(nodes[1:]...)
 	c := collector(t, chain, cosign.Options{})
 	for size := uint64(10); size <= 50; size += 10 {
@@ -75,7 +82,7 @@ func TestStragglerCatchesUpWithoutBeingWaitedFor(t *testing.T) {
 }
 
 func TestLostQuorumIsNamedAndReturnsByItself(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(4, 3, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(4, 3)))
 	wt.Start(nodes[:3]...)
 	c := collector(t, chain, cosign.Options{})
 	collect(t, c, chain, log.Tree(10))
@@ -95,7 +102,7 @@ func TestLostQuorumIsNamedAndReturnsByItself(t *testing.T) {
 }
 
 func TestCollectorOpensMissedEpochsFromADeadBranch(t *testing.T) {
-	first, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 3, 0)))
+	first, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 3)))
 	wt.Start(nodes...)
 	dead := tt.NewLog(100, 10)
 	old := collector(t, first, cosign.Options{Prove: dead.Prove})
@@ -115,12 +122,12 @@ func TestMirrorsCountOnlyWithGoodSignatures(t *testing.T) {
 	wt.Start(nodes...)
 	var failures atomic.Int32
 	c := collector(t, chain, cosign.Options{Push: func(ctx context.Context, m trust.Cosigner, _ gate.Term, r *cosign.Round) ([]byte, error) {
-		witnessed, err := r.Witnessed(ctx)
+		_, err := r.Votes(ctx)
 		if err != nil || m.Name == "mirror-2" && failures.Add(1) < 3 {
 			return nil, errors.New("not yet")
 		}
 		key := tt.Key(strings.Replace(m.Name, "mirror-0", "mirror-1", 1))
-		return checkpoint.NewSigner(m.Name, key).Cosign(witnessed.Checkpoint, time.Now()).Line(), nil
+		return checkpoint.NewSigner(m.Name, key).Cosign(r.Signed.Checkpoint, time.Now()).Line(), nil
 	}})
 	if v := collect(t, c, chain, log.Tree(10)); slices.Contains(v.Mirrors, "mirror-0") {
 		t.Fatal(v.Mirrors)
@@ -128,7 +135,7 @@ func TestMirrorsCountOnlyWithGoodSignatures(t *testing.T) {
 }
 
 func TestRedirectsAreNotFollowed(t *testing.T) {
-	_, nodes := wt.New(t, tt.Found(t, tt.Founding(2, 2, 0)))
+	_, nodes := wt.New(t, tt.Found(t, tt.Escrowing(2, 2)))
 	nodes[0].Wrap = func(*witness.Witness) http.Handler {
 		return http.RedirectHandler(nodes[1].URL+"/epochs", http.StatusFound)
 	}
@@ -139,7 +146,7 @@ func TestRedirectsAreNotFollowed(t *testing.T) {
 }
 
 func TestOneWitnessAtTwoAddressesAnswersOnce(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(2, 2, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(2, 2)))
 	wt.Start(nodes[1])
 	client := cosign.NewClient(map[string]string{nodes[0].URL: nodes[1].URL})
 	_, fenceErr := client.Fence(t.Context(), nodes[0].Cosigner, chain, tt.Approve(chain.Current().Fence("")))
@@ -150,7 +157,7 @@ func TestOneWitnessAtTwoAddressesAnswersOnce(t *testing.T) {
 }
 
 func TestCallThatHangsOnAnOldRoundIsAbandonedWhenNeeded(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 2)))
 	var hang atomic.Bool
 	hanging := make(chan struct{})
 	nodes[0].Wrap = func(w *witness.Witness) http.Handler {
@@ -178,7 +185,7 @@ func TestCallThatHangsOnAnOldRoundIsAbandonedWhenNeeded(t *testing.T) {
 }
 
 func TestRecordWithALongRulingTravelsBothWays(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(1, 1, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(1, 1)))
 	wt.Start(nodes...)
 	record := tt.Recovery(chain.Current(), log.Tree(10))
 	record.Ruling.Void = make([]rules.Void, 20_000)
@@ -192,7 +199,7 @@ func TestRecordWithALongRulingTravelsBothWays(t *testing.T) {
 }
 
 func TestNothingIsSentUnlessAllowed(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(4, 3, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(4, 3)))
 	wt.Start(nodes...)
 	var allowed atomic.Bool
 	allowed.Store(true)
@@ -211,7 +218,7 @@ func TestNothingIsSentUnlessAllowed(t *testing.T) {
 }
 
 func TestLeaderWhoseTermsStartedAgainIsNotShutOut(t *testing.T) {
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 3, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 3)))
 	wt.Start(nodes...)
 	for i, term := range []uint64{1000, 2, checkpoint.MaxSize, 3} {
 		c := collector(t, chain, cosign.Options{Term: term, LogKey: tt.Key("log-1")})
@@ -223,7 +230,7 @@ func TestLeaderWhoseTermsStartedAgainIsNotShutOut(t *testing.T) {
 func TestWitnessesWhoseEveryReplyOverrunsTheUsualLimitMakeAQuorum(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 2)))
 	for _, n := range nodes {
 		n.Wrap = func(w *witness.Witness) http.Handler {
 			return http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
@@ -241,4 +248,21 @@ func TestWitnessesWhoseEveryReplyOverrunsTheUsualLimitMakeAQuorum(t *testing.T) 
 	wt.Wait(nodes...)
 	c := collector(t, chain, cosign.Options{})
 	collect(t, c, chain, log.Tree(10))
+}
+
+func TestAnEpochThatDoesNotEscrowIsOpenedAndRefreshedAndGrowsNoFurther(t *testing.T) {
+	for _, mirrors := range []int{0, 3} {
+		chain, nodes := wt.New(t, tt.Found(t, tt.Founding(4, 3, mirrors)))
+		wt.Start(nodes...)
+		c := collector(t, chain, cosign.Options{Term: 1, LogKey: tt.Key("log-1")})
+		collect(t, c, chain, log.Tree(10))
+		c.AwaitTries(t.Context())
+		collect(t, c, chain, log.Tree(10))
+		if _, err := c.Begin(tt.Sign(chain.Current(), log.Tree(20))); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, "a quorum of witnesses names the upkeep", func() bool {
+			return len(slices.DeleteFunc(c.Signers(), func(s cosign.Signer) bool { return !strings.Contains(s.Error, "cadastre operator upkeep") })) >= 3
+		})
+	}
 }

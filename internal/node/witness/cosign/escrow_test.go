@@ -37,12 +37,10 @@ type escrowWorld struct {
 	pushes      atomic.Int32
 }
 
-func newEscrowWorld(t *testing.T) *escrowWorld { return newWorld(t, true) }
-
-func newWorld(t *testing.T, escrows bool) *escrowWorld {
+func newEscrowWorld(t *testing.T) *escrowWorld {
 	t.Parallel()
 	founding := tt.Founding(7, 5, 3)
-	founding.V2 = escrows
+	founding.V2 = true
 	w := &escrowWorld{t: t}
 	w.chain, w.nodes = wt.New(t, tt.Found(t, founding))
 	w.epoch = w.chain.Current()
@@ -73,10 +71,8 @@ func (w *escrowWorld) push(ctx context.Context, m trust.Cosigner, _ gate.Term, r
 		return nil, errors.New("down")
 	}
 	w.pushes.Add(1)
-	if r.Escrows() {
-		if err := w.checkVotes(ctx, r); err != nil {
-			return nil, err
-		}
+	if err := w.checkVotes(ctx, r); err != nil {
+		return nil, err
 	}
 	return checkpoint.NewSigner(m.Name, tt.Key(m.Name)).Cosign(r.Signed.Checkpoint, time.Now()).Line(), nil
 }
@@ -315,20 +311,16 @@ func TestWitnessesAreSentOnlyTheMirrorsLinesOfASavedNote(t *testing.T) {
 }
 
 func TestLostRoundWithNoTermMovesNobodyAfterAPlainElection(t *testing.T) {
-	for name, escrows := range map[string]bool{"escrows": true, "old kind": false} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, escrows)
-			saved := w.save(2, w.save(1, nil, log.Tree(10)), log.Tree(10))
-			// A liar passes on the old leader's round, which bears the log's signature.
-			liar := collector(t, w.chain, cosign.Options{Prove: lostLog.Prove, Saved: saved, Push: w.push})
-			w.stall(liar, lostLog.Tree(20))
-			liar.Close()
-			for _, n := range w.nodes {
-				if g := n.Witness.Store().State(); g.Last.Size != 10 || g.Voted.Size > 10 {
-					t.Fatalf("%s has taken the lost round", n.Name)
-				}
-			}
-			w.save(2, saved, log.Tree(15))
-		})
+	w := newEscrowWorld(t)
+	saved := w.save(2, w.save(1, nil, log.Tree(10)), log.Tree(10))
+	// A liar passes on the old leader's round, which bears the log's signature.
+	liar := collector(t, w.chain, cosign.Options{Prove: lostLog.Prove, Saved: saved, Push: w.push})
+	w.stall(liar, lostLog.Tree(20))
+	liar.Close()
+	for _, n := range w.nodes {
+		if g := n.Witness.Store().State(); g.Last.Size != 10 || g.Voted.Size > 10 {
+			t.Fatalf("%s has taken the lost round", n.Name)
+		}
 	}
+	w.save(2, saved, log.Tree(15))
 }

@@ -36,7 +36,7 @@ func isPost(r *http.Request) bool { return r.Method == http.MethodPost }
 
 func TestFarWitnessCatchesUpThoughRoundsNeverPause(t *testing.T) {
 	t.Parallel()
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 2)))
 	delay(nodes[0], 400*time.Millisecond, isPost)
 	delay(nodes[1], 80*time.Millisecond, isPost)
 	wt.Start(nodes...)
@@ -53,7 +53,7 @@ func TestFarWitnessCatchesUpThoughRoundsNeverPause(t *testing.T) {
 func TestWitnessesThatOverrunTheUsualLimitAnswerASurveyAndAPoll(t *testing.T) {
 	testenv.Slow(t)
 	t.Parallel()
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(3, 2, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(3, 2)))
 	var slow atomic.Bool
 	for _, n := range nodes {
 		delay(n, 5200*time.Millisecond, func(*http.Request) bool { return slow.Load() })
@@ -84,7 +84,7 @@ func TestHandshakeWithAFrozenWitnessDoesNotStayOpenForEver(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer frozen.Close()
-	chain, nodes := wt.New(t, tt.Found(t, tt.Founding(1, 1, 0)))
+	chain, nodes := wt.New(t, tt.Found(t, tt.Escrowing(1, 1)))
 	client := cosign.NewClient(map[string]string{nodes[0].URL: "https://" + frozen.Addr().String()})
 	ctx, abandon := context.WithCancel(t.Context())
 	go func() { _, _ = client.Status(ctx, nodes[0].Cosigner, chain) }()

@@ -14,7 +14,7 @@ import (
 
 // AwaitLastStep reports whether r has come to lack only the witnesses' cosignatures, so that the next round may begin.
 func (c *Collector) AwaitLastStep(ctx context.Context, r *Round) bool {
-	return r.plan.Escrows && c.awaitWithin(ctx, r, r.reached[tally.Voted]) && c.awaitWithin(ctx, r, r.mirrored)
+	return c.awaitWithin(ctx, r, r.reached[tally.Voted]) && c.awaitWithin(ctx, r, r.mirrored)
 }
 
 // Overlaps reports whether AwaitEarlier has yet to return the note of the round before r.

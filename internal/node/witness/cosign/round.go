@@ -97,9 +97,6 @@ func (r *Round) await(ctx context.Context, m tally.Milestone) bool {
 
 var errAwaitsVotes = errors.New("too few witnesses have voted yet")
 
-// Escrows reports whether a mirror needs [Round.Votes] before it cosigns.
-func (r *Round) Escrows() bool { return r.plan.Escrows }
-
 // Votes waits for a quorum of votes until ctx ends, and returns a note that shows it.
 // If Push fails with its error, Push is called again once the votes are in.
 func (r *Round) Votes(ctx context.Context) ([]byte, error) {
@@ -117,16 +114,6 @@ func (r *Round) awaitVotes(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	return r.has(tally.Voted) || r.has(tally.Escrowed)
-}
-
-// Witnessed waits for the round's quorum of witnesses, and returns the checkpoint with their
-// cosignatures. It is for a mirror that wants them before its own, in an epoch that does not escrow.
-func (r *Round) Witnessed(ctx context.Context) (*checkpoint.Signed, error) {
-	r.note((*tally.Tally).MirrorAwaitsWitnesses)
-	if !r.await(ctx, tally.Witnessed) {
-		return nil, ErrNoQuorum
-	}
-	return read(r, (*tally.Tally).WitnessedNote), nil
 }
 
 // refreshPatience is how long a refresh, whose only purpose is the time, waits for lines that are not behind.

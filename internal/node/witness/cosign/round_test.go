@@ -19,7 +19,7 @@ func silentCollector(t *testing.T, e *trust.Epoch) *Collector {
 }
 
 func cosigns(r *Round, line checkpoint.Signature) {
-	r.note(func(t *tally.Tally) { t.Cosign(line, false) })
+	r.note(func(t *tally.Tally) { t.Cosign(line, true) })
 }
 
 func TestQuickLiarsCannotMakeACheckpointLookOld(t *testing.T) {

@@ -1,8 +1,6 @@
 package cosign_test
 
 import (
-	"context"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -12,45 +10,10 @@ import (
 
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/node/witness"
-	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
 	tt "meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/trust"
 )
-
-func TestStockWitnessIsShownNoRoundThatTheMirrorsLack(t *testing.T) {
-	for name, mirrorWaits := range map[string]bool{"mirrors cosign": false, "a mirror wants the witnesses first": true} {
-		t.Run(name, func(t *testing.T) {
-			founding := tt.Founding(8, 5, 1)
-			founding.Config.Witnesses.Members[7].Stock = true
-			chain, nodes := wt.New(t, tt.Found(t, founding))
-			wt.Start(nodes[:7]...)
-			var up atomic.Bool
-			c := collector(t, chain, cosign.Options{StockLast: true, Push: func(ctx context.Context, m trust.Cosigner, _ gate.Term, r *cosign.Round) ([]byte, error) {
-				if !up.Load() {
-					return nil, errors.New("down")
-				}
-				if mirrorWaits {
-					_, _ = r.Witnessed(ctx)
-					return nil, errors.New("still down")
-				}
-				return checkpoint.NewSigner(m.Name, tt.Key(m.Name)).Cosign(r.Signed.Checkpoint, time.Now()).Line(), nil
-			}})
-			go func() { _, _ = c.Collect(t.Context(), tt.Sign(chain.Current(), log.Tree(10))) }()
-			// The stock witness is not running, so any call to it leaves an error.
-			asked := func() bool { return c.Signers()[7].Error != "" }
-			eventually(t, "the others sign", func() bool {
-				return !slices.ContainsFunc(c.Signers()[:7], func(s cosign.Signer) bool { return !s.Signing })
-			})
-			if asked() {
-				t.Fatal("it was shown a round that no mirror holds")
-			}
-			up.Store(true)
-			eventually(t, "the stock witness is asked", asked)
-		})
-	}
-}
 
 // stockWorld has 8 witnesses with a quorum of 5 in an epoch that escrows. The last is a stock one, which cosigns whatever it is shown.
 func stockWorld(t *testing.T) (w *escrowWorld, shown *atomic.Bool) {

@@ -210,6 +210,20 @@ func (g *Gate) checkSender(a *Approval) error {
 	return nil
 }
 
+// CheckGrowth is a witness's check before [Gate.Check]. In an epoch that does not escrow, a stolen log key could have
+// a tree cosigned that no mirror holds, and so force a recovery to cut the log. There a witness goes no further than
+// it or its floor has gone. Only an epoch whose record an earlier release drafted may still get its first checkpoint.
+func (g *Gate) CheckGrowth(c checkpoint.Checkpoint) error {
+	e, err := g.cosigningEpoch(c.Origin)
+	if err != nil || e.Escrows() {
+		return err
+	}
+	if opens := g.Last == e.Record.Head && !g.HasFloor(); opens || c.Size <= g.Last.Size || c.Tree == g.floor {
+		return nil
+	}
+	return Refuse(http.StatusPreconditionRequired, "%v", e.Record.CheckWritable())
+}
+
 // refuseNote returns the refusal of a note that failed one of its epoch's checks.
 func refuseNote(err error) error {
 	if errors.Is(err, trust.ErrLogSignature) || errors.Is(err, trust.ErrNotEscrowed) {

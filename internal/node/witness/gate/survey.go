@@ -19,7 +19,7 @@ import (
 const MaxRecent = 8
 
 // MaxRecentEscrowed is MaxRecent in an epoch that escrows, whose rounds may come
-// twenty times a second. Release 0.7.0 refuses so long a list, but is in no such epoch.
+// twenty times a second.
 const MaxRecentEscrowed = 64
 
 // RecentIn returns how many checkpoints a Status lists in e.

@@ -123,3 +123,19 @@ func Wait(nodes ...*Node) {
 		}
 	}
 }
+
+// EarlierRelease is the handler of w as releases up to 0.14.0 had it. In an epoch that does not
+// escrow it cosigns whatever the log key signs, so that a test can set up what such a witness left.
+func EarlierRelease(w *witness.Witness) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", w.Handler())
+	mux.Handle("POST /add-checkpoint", witness.Handler(func(rw http.ResponseWriter, r *http.Request) ([]byte, error) {
+		req, err := witness.ReadRequest(rw, r)
+		if err != nil {
+			return nil, err
+		}
+		line, err := w.Store().Add(req, time.Now())
+		return line.Line(), err
+	}))
+	return mux
+}

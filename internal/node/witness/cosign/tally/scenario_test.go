@@ -43,7 +43,7 @@ func (s *scene) do(command string, a scenario.Arguments) string {
 		return scenario.Those(map[string]bool{"vote": wants.Vote, "cosignature": wants.Cosignature})
 	case "note":
 		return signers(map[string]*checkpoint.Signed{
-			"votes": s.tally.Votes(), "escrowed": s.tally.EscrowedNote(), "witnessed": s.tally.WitnessedNote(), "saved": s.tally.SavedNote(),
+			"votes": s.tally.Votes(), "escrowed": s.tally.EscrowedNote(), "saved": s.tally.SavedNote(),
 			"cosigned": s.tally.CosignedNote(),
 		}[a.Words[0]])
 	case "short":
@@ -68,7 +68,7 @@ func (s *scene) play(command string, a scenario.Arguments) {
 	case "round":
 		s.signed, s.reached = signed(10), [tally.Milestones]bool{}
 		s.tally = tally.New(s.signed, tally.Plan{
-			Escrows: !a.Has("old-kind"), StockLast: a.Has("stock-last"), CopyFirst: a.Has("copy-first"), Began: began,
+			CopyFirst: a.Has("copy-first"), Began: began,
 			Witnesses: tally.Group{Members: 7, Quorum: 5}, Mirrors: tally.Group{Members: 3, Quorum: 2},
 		})
 	case "escrow":
@@ -76,8 +76,6 @@ func (s *scene) play(command string, a scenario.Arguments) {
 		s.tally.Escrow(note.With(s.line("m1", 0), s.line("m3", 0)))
 	case "after":
 		s.tally.Elapsed(a.Time("time"))
-	case "mirror-awaits-witnesses":
-		s.tally.MirrorAwaitsWitnesses()
 	default:
 		for _, name := range a.Words {
 			if !strings.Contains(name, "=") {

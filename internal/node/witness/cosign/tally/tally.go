@@ -22,13 +22,8 @@ const (
 
 // A Plan is what a round needs. It never changes.
 type Plan struct {
-	// Escrows means that the round has three steps: votes, mirrors, cosignatures.
-	// Otherwise witnesses and mirrors all cosign at once.
-	Escrows bool
 	// Witnesses and Mirrors are those that are asked.
 	Witnesses, Mirrors Group
-	// StockLast holds stock witnesses back until the mirrors have cosigned. A round that escrows always does.
-	StockLast bool
 	// CopyFirst holds the votes back until Copied. A round with a quorum's votes and no copy in reach would stop all writes.
 	CopyFirst bool
 	// Began is the leader's time at the start.
@@ -41,7 +36,7 @@ type Group struct{ Members, Quorum int }
 // A Milestone is something that becomes true of a round, and stays so.
 type Milestone int
 
-// The milestones. A round that does not escrow starts as Voted and Escrowed.
+// The milestones.
 const (
 	// Voted means that a quorum of witnesses has voted in reply to this round's calls.
 	Voted Milestone = iota
@@ -88,16 +83,13 @@ func New(signed *checkpoint.Signed, plan Plan) *Tally {
 func (t *Tally) Reached(m Milestone) bool {
 	switch m {
 	case Voted:
-		return !t.plan.Escrows || len(t.votes) == t.plan.Witnesses.Quorum
+		return len(t.votes) == t.plan.Witnesses.Quorum
 	case Escrowed:
-		return !t.plan.Escrows || t.escrow != nil
+		return t.escrow != nil
 	case StockAsked:
 		// A stock witness knows no terms, and is never released from a lost round. But no later
 		// leader gets the mirrors' quorum without taking back a round that they have cosigned.
-		if t.plan.Escrows {
-			return t.stockReleased && !t.AwaitsCopy() || t.escrow != nil
-		}
-		return t.stockReleased || !t.plan.StockLast || t.Mirrored()
+		return t.stockReleased && !t.AwaitsCopy() || t.escrow != nil
 	case Witnessed:
 		return len(t.witnesses) == t.plan.Witnesses.Quorum
 	case Timely:
@@ -127,13 +119,13 @@ func (t *Tally) Declined(mirror string) {
 
 // AwaitsCopy reports whether no witness may be shown the round yet.
 func (t *Tally) AwaitsCopy() bool {
-	return t.plan.Escrows && t.plan.CopyFirst && !t.copied && len(t.mirrors) == 0 && t.escrow == nil
+	return t.plan.CopyFirst && !t.copied && len(t.mirrors) == 0 && t.escrow == nil
 }
 
 // Wants says what to ask a witness for, unless it is a stock one. The cosignature does
 // not wait for the witness's own vote, which may be late or refused.
 func (t *Tally) Wants(witness string) Wants {
-	return Wants{Vote: t.plan.Escrows && !t.voted[witness] && !t.AwaitsCopy(), Cosignature: t.Reached(Escrowed) && !t.cosigned[witness]}
+	return Wants{Vote: !t.voted[witness] && !t.AwaitsCopy(), Cosignature: t.Reached(Escrowed) && !t.cosigned[witness]}
 }
 
 // Cosigned reports whether a witness or mirror has given its cosignature.
@@ -176,7 +168,7 @@ func (t *Tally) Mirror(line checkpoint.Signature) {
 // Escrow takes an escrowed note from any source, such as an earlier leader's that a
 // witness has kept. It ignores one for another tree.
 func (t *Tally) Escrow(note *checkpoint.Signed) {
-	if t.plan.Escrows && t.escrow == nil && note != nil && note.Tree == t.signed.Tree {
+	if t.escrow == nil && note != nil && note.Tree == t.signed.Tree {
 		t.escrow = note
 	}
 }
@@ -188,10 +180,6 @@ func (t *Tally) Elapsed(d time.Duration) {
 	}
 }
 
-// MirrorAwaitsWitnesses notes that a mirror will not cosign before the witnesses have. Stock witnesses
-// then go first, or each would wait for the other.
-func (t *Tally) MirrorAwaitsWitnesses() { t.stockReleased = true }
-
 // Votes returns a note on which a mirror will cosign, or nil. The escrowed note is the shortest that does.
 func (t *Tally) Votes() *checkpoint.Signed {
 	if t.escrow == nil && t.Reached(Voted) {
@@ -202,14 +190,6 @@ func (t *Tally) Votes() *checkpoint.Signed {
 
 // EscrowedNote returns the note on which a witness will cosign, or nil.
 func (t *Tally) EscrowedNote() *checkpoint.Signed { return t.escrow }
-
-// WitnessedNote returns the checkpoint with a quorum of witnesses' cosignatures, or nil.
-func (t *Tally) WitnessedNote() *checkpoint.Signed {
-	if !t.Reached(Witnessed) {
-		return nil
-	}
-	return t.signed.With(t.witnesses...)
-}
 
 // SavedNote returns the fully cosigned checkpoint, or nil.
 func (t *Tally) SavedNote() *checkpoint.Signed {
