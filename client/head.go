@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -74,15 +73,10 @@ func (h *Head) MovesAside() bool {
 // Rules is the version of the rules at h.
 func (h *Head) Rules() uint64 { return uint64(h.chain.Epoch(h.Number.Epoch).Config.Rules) }
 
-// Keeping returns the fields of a creation that writes values, of which an empty one removes a field. If h
-// [Head.Merges], the creation keeps the other fields of a record that a recovery brings back.
+// Keeping returns the fields of a creation that writes values, of which an empty one removes a field. It keeps
+// the other fields of a record that a recovery brings back. A registry takes it only under rules that merge.
 func (h *Head) Keeping(values map[string]string) entry.Fields {
-	if h.Merges() {
-		return entry.NewFields(values).WithMergeFlag()
-	}
-	values = maps.Clone(values)
-	maps.DeleteFunc(values, func(_, value string) bool { return value == "" })
-	return entry.NewFields(values)
+	return entry.NewFields(values).WithMergeFlag()
 }
 
 // receipt starts a receipt for an entry that proof places in h.

@@ -24,8 +24,6 @@ type Loss struct {
 	Unseen []entry.Name
 	// Overwrite says what a creation or a new contact would take from one that exists.
 	Overwrite string
-	// MissingPage says why a list of members would end its AS set.
-	MissingPage string
 	// Rebinding says why a key that an order binds would not be its holder's first.
 	Rebinding string
 	// Lockout says on which keys a holder's management would depend, though they are not known to work.
@@ -34,7 +32,7 @@ type Loss struct {
 
 // Warnings puts all but the count of assignments into words.
 func (l Loss) Warnings() []string {
-	warnings := append(slices.Clone(l.Routing), l.DescribeUnseen(), l.Overwrite, l.MissingPage, l.Rebinding, l.Lockout)
+	warnings := append(slices.Clone(l.Routing), l.DescribeUnseen(), l.Overwrite, l.Rebinding, l.Lockout)
 	return slices.DeleteFunc(warnings, func(warning string) bool { return warning == "" })
 }
 

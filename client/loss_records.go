@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -97,9 +96,7 @@ func (o *outlook) ofRecordOp(ctx context.Context, i int, op *entry.RecordOp) (lo
 	if err == nil {
 		loss.Routing, err = o.routing(ctx, i, op.Addresses, pieces)
 	}
-	if loss.Routing = slices.Concat(loss.Routing, ofSets, endedShortNames(op, pieces)); err == nil && !o.client.Head().HasSets() { // the leader then refuses such a list
-		loss.MissingPage, err = o.missingPage(ctx, i, op)
-	}
+	loss.Routing = slices.Concat(loss.Routing, ofSets, endedShortNames(op, pieces))
 	return loss, err
 }
 
@@ -117,28 +114,6 @@ func endedShortNames(op *entry.RecordOp, pieces []state.Record) (harms []string)
 		}
 	}
 	return harms
-}
-
-// missingPage checks the pages that change i lists. They were saved before it, and may have been deleted or sold since.
-func (o *outlook) missingPage(ctx context.Context, i int, op *entry.RecordOp) (_ string, failed error) {
-	for _, set := range inforce.After(routes.Data{Numbers: op.Name.Range}, op).Sets {
-		_, missing := set.AllMembers(func(at number.Range) map[string]string {
-			answer, err := o.client.Lookup(ctx, state.Query{Kind: state.QueryNumbers, Range: at})
-			if failed = err; err != nil {
-				return nil
-			}
-			for _, p := range o.before(i, at, answer.Records) {
-				if p.Name == inforce.Name(at) {
-					return p.Fields
-				}
-			}
-			return nil
-		})
-		if missing != nil {
-			return fmt.Sprintf("it would end the set %s, since %v", set.Name, errors.Unwrap(missing)), failed
-		}
-	}
-	return "", nil
 }
 
 // removesFields reports whether a merge has an empty value besides its flag.

@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/registry/fields"
 	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/routestest"
 	"meridian.example/cadastre/internal/replay"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -154,13 +155,13 @@ func (h *history) changeSet(set string) {
 // storeSet logs a list or an edit of version 6, whose pages lie at addresses of any shard.
 func (h *history) storeSet(name string) {
 	owner, set := h.focus, routes.Set{Name: name, Seen: h.log.size}
-	_ = set.Fill(pick(h.dice, nil, h.members(), h.members(), h.members()), pick(h.dice, 0, 1000), func(page entry.Fields) (number.Range, error) {
+	routestest.Fill(&set, pick(h.dice, nil, h.members(), h.members(), h.members()), pick(h.dice, 0, 1000), func(page entry.Fields) number.Range {
 		block := h.prefixIn(pick(h.dice, blocks[:14]...), 3)
 		h.focus.Range = number.Single(block.Family, block.Last)
 		if h.write(entry.CodeCreateRecord, page.WithMergeFlag()); h.oneIn(8) {
 			h.trade()
 		}
-		return h.focus.Range, nil
+		return h.focus.Range
 	}) // it fails only for too many pages
 	values := set.Fields()
 	if edit := (routes.Edit{Slot: uint8(h.IntN(8)), Removes: h.oneIn(3), List: set}); !h.oneIn(4) {

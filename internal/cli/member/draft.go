@@ -44,8 +44,6 @@ type drafting struct {
 	matched int
 	// drafted is set by a command whose change is more than an operation.
 	drafted *client.Change
-	// tidy, if set, is called once the change is saved.
-	tidy func() error
 	// head is from before the first lookup. See ready.
 	head *client.Head
 	err  error
@@ -110,13 +108,7 @@ func (f *draftFlags) run(cmd *cobra.Command, args []string, build func(*drafting
 		}
 		return saveDraft(cmd, s.change, f.out)
 	}
-	if err := s.run(nil); err != nil || d.tidy == nil {
-		return err
-	}
-	if err := d.tidy(); err != nil {
-		fmt.Fprintln(d.stderr, "Warning: the change is saved, but records that it made needless remain:", err)
-	}
-	return nil
+	return s.run(nil)
 }
 
 // isSettling reports whether the command only asks what became of its earlier run.

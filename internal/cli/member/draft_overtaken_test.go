@@ -34,15 +34,13 @@ func TestACommandIsNotAnsweredByItsRunBeforeAnotherOfUnknownOutcome(t *testing.T
 }
 
 func TestASetChangeIsNotAnsweredByItsRunBeforeAnotherOfUnknownOutcome(t *testing.T) {
-	for _, version := range []uint32{rules.SetsVersion - 1, rules.SetsVersion} {
-		d := newDeskForSets(t, version)
-		const add = "route as-set add " + customers + " AS2 --key ALICE.key"
-		d.must("route as-set add " + customers + " AS1 --key ALICE.key")
-		d.savesUnheard(add)
-		d.savesUnheard("route as-set remove " + customers + " AS2 --key ALICE.key")
-		d.must(add)
-		d.expectMembers([]string{"AS1", "AS2"})
-	}
+	d := newDeskForSets(t, rules.Version)
+	const add = "route as-set add " + customers + " AS2 --key ALICE.key"
+	d.must("route as-set add " + customers + " AS1 --key ALICE.key")
+	d.savesUnheard(add)
+	d.savesUnheard("route as-set remove " + customers + " AS2 --key ALICE.key")
+	d.must(add)
+	d.expectMembers([]string{"AS1", "AS2"})
 }
 
 func TestAnUnrelatedChangeOfUnknownOutcomeLeavesACommandToBeSettled(t *testing.T) {

@@ -218,7 +218,6 @@ func (f *reconcileFlags) readBoth(cmd *cobra.Command, files []string, answers *r
 		}
 		return reconcile.StoredSets(view.State, view, answers, later)
 	}
-	options.Rules = func() uint64 { return stored().Meta().Version }
 	group.Go(func() (err error) {
 		dump, err = options.Load(files...)
 		return err

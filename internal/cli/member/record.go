@@ -65,7 +65,7 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 		case action == entry.CodeEditRecord:
 			d.fail(d.outlastDeletion(op))
 		case whole || slices.ContainsFunc(d.keys, d.isTrustee):
-		case d.client.Head().Merges() && holding:
+		case holding:
 			d.replaces = true
 			d.fail(d.wipeOnlySeen(op))
 		}
@@ -77,7 +77,7 @@ func recordCommand(action entry.Code, use, short string, args cobra.PositionalAr
 // needs its record, so the holder's keys could stop the order by deleting that.
 func (d *drafting) outlastDeletion(op *entry.RecordOp) error {
 	forTrustees := len(d.keys) == 0 || slices.ContainsFunc(d.keys, d.isTrustee)
-	if op.Name.Kind != entry.KindAssignment || !forTrustees || !d.client.Head().Merges() {
+	if op.Name.Kind != entry.KindAssignment || !forTrustees {
 		return nil
 	}
 	holder, err := d.client.Holder(d.ctx, op.Holder.String())
@@ -114,9 +114,7 @@ func (d *drafting) wipeOnlySeen(op *entry.RecordOp) error {
 	for _, piece := range pieces {
 		maps.Copy(values, routes.Emptying(piece.Fields))
 	}
-	if d.client.Head().HasSets() { // the sets outlast the record, and so must the names by which others know them
-		delete(values, routes.FieldAliases)
-	}
+	delete(values, routes.FieldAliases) // the sets outlast the record, and so must the names by which others know them
 	if d.travels {
 		values[rules.FieldNotAnOrder] = ""
 	}

@@ -10,20 +10,6 @@ import (
 	"meridian.example/cadastre/internal/trusttest"
 )
 
-func TestDeletingARecordEndsASetThatHasOnlyEdits(t *testing.T) {
-	for line, left := range map[string]int{"delete AS64496": 0, "create AS64496 --replace descr=new": 1} {
-		d := newDeskUnder(t, 6)
-		d.must("pool add AS64496 --key registrar.key")
-		d.must("transfer AS64496 --to ALICE --key ALICE.key --key registrar.key")
-		d.must("route as-set add AS64496:AS-A AS1 --key ALICE.key")
-		d.must("route as-set replace AS64496:AS-B AS2 --key ALICE.key")
-		d.must("record " + line + " --holding --key ALICE.key")
-		if fields := fieldsAt(d.View().State, entry.KindHolding, "AS64496"); len(fields) != left {
-			t.Errorf("%s leaves %q", line, fields)
-		}
-	}
-}
-
 func TestAnOrderWipesWhatWasWrittenSinceItsDraft(t *testing.T) {
 	for line, left := range map[string]int{"delete 10.1.0.0/16": 0, "create 10.1.0.0/16 --replace descr=new": 1} {
 		line = "record " + line + " --holding"

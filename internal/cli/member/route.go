@@ -39,7 +39,7 @@ func routingCommand(cmd *cobra.Command, edit func(*routeDrafting) map[string]str
 		if d.drafted != nil {
 			return d.drafted.Op
 		}
-		op, err := d.record.Write(d.ctx, d.client, values)
+		op, err := d.record.Write(values)
 		d.fail(err)
 		return op
 	})

@@ -4,19 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"meridian.example/cadastre/client"
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/cli/command"
 	"meridian.example/cadastre/internal/cli/flagset"
 	"meridian.example/cadastre/internal/cli/output"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/draft"
 	"meridian.example/cadastre/rules"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/state"
 )
 
@@ -37,10 +35,12 @@ func setMembersCommand(use, short string, verb rules.SetAction) *cobra.Command {
 		if d.failToRead(err); len(members) == 0 && verb != rules.SetReplace {
 			d.fail(errors.New("name at least one member"))
 		}
-		given := routes.Set{Name: name, Members: members}
-		d.differs = d.differs || d.earlier != nil && !draft.Repeats(d.earlier, given)
-		if !d.ready() || !d.head.HasSets() {
-			return d.changeSetInRecord(verb, owner, given)
+		if d.earlier != nil {
+			named, _ := d.earlier.SetMembers()
+			d.differs = d.differs || !slices.Equal(named, members)
+		}
+		if !d.ready() {
+			return nil
 		}
 		// Whether the set exists is left to the leader, so that no key can stop an order by ending it for a while.
 		if holder := d.holderOf(owner.Range(), d.holderName); d.err == nil {
@@ -48,44 +48,6 @@ func setMembersCommand(use, short string, verb rules.SetAction) *cobra.Command {
 		}
 		return nil
 	})
-}
-
-// changeSetInRecord drafts for a registry that has not adopted version 7 of the rules.
-func (d *routeDrafting) changeSetInRecord(verb rules.SetAction, owner routes.ASN, given routes.Set) map[string]string {
-	if _, found := d.open(owner.Range()).Set(given.Name); !found && (verb == rules.SetRemove || len(given.Members) == 0) {
-		d.fail(fmt.Errorf("%s has no set %s", owner, given.Name))
-	}
-	if !d.ready() {
-		return nil
-	}
-	given.Seen = d.head.Tree.Size
-	change, err := d.record.ChangeSet(d.ctx, d.client, verb, given, d.travels)
-	if d.fail(err); err != nil || d.isSettling() {
-		return nil
-	}
-	d.fail(d.submitPages(change.NewPages))
-	// An order outranks later writes, so a late one would remove a page that a newer list needs.
-	if !hasTrustee(d.client, d.keys) {
-		d.tidy = func() error { return d.submitPages(change.OldPages) }
-	}
-	return change.Values
-}
-
-// submitPages notes nothing as pending, since a page that no set lists means nothing.
-func (d *routeDrafting) submitPages(ops []entry.Op) error {
-	changes := make([]*client.Change, len(ops))
-	for i, op := range ops {
-		changes[i] = d.client.DraftAt(d.head, op)
-		if err := sig.UseEach(d.keys, changes[i].Sign); err != nil {
-			return err
-		}
-	}
-	for _, result := range d.client.SubmitMany(d.ctx, changes) {
-		if result.Err != nil {
-			return fmt.Errorf("writing a page of the set's members: %w", result.Err)
-		}
-	}
-	return nil
 }
 
 func showSetCommand() *cobra.Command {

@@ -131,28 +131,26 @@ func TestEndedSetsTakeNoRoom(t *testing.T) {
 }
 
 func TestASetIsShownWholeWhileItIsReplaced(t *testing.T) {
-	for _, version := range []uint32{rules.MoveAsideVersion, rules.SetsVersion} {
-		d := newDeskForSets(t, version)
-		old := d.list("list", severalPages)
-		d.must(replaceSet)
-		next := slices.Sorted(slices.Values(d.list("list", severalPages, "AS1")))
-		holder, replaced := *d, make(chan struct{})
-		var lookups atomic.Int32
-		d.behind(func(req *http.Request) {
-			if isPart := req.URL.Path == api.PathLookup && !strings.HasPrefix(req.FormValue("q"), "AS64496"); isPart && lookups.Add(1) == 1 {
-				defer close(replaced)
-				if said, err := holder.try(replaceSet + " --memory elsewhere"); err != nil {
-					t.Error(said)
-				}
+	d := newDeskForSets(t, rules.Version)
+	old := d.list("list", severalPages)
+	d.must(replaceSet)
+	next := slices.Sorted(slices.Values(d.list("list", severalPages, "AS1")))
+	holder, replaced := *d, make(chan struct{})
+	var lookups atomic.Int32
+	d.behind(func(req *http.Request) {
+		if isPart := req.URL.Path == api.PathLookup && !strings.HasPrefix(req.FormValue("q"), "AS64496"); isPart && lookups.Add(1) == 1 {
+			defer close(replaced)
+			if said, err := holder.try(replaceSet + " --memory elsewhere"); err != nil {
+				t.Error(said)
 			}
-		})
-		said, err := d.try("route as-set show " + customers)
-		if lookups.Load() > 0 { // the reader may have asked again, and ended first. The next desk changes the directory.
-			<-replaced
 		}
-		if shown := strings.Fields(said); lookups.Load() == 0 || !slices.Equal(shown, old) && !slices.Equal(shown, next) {
-			t.Errorf("under version %d, it lists %d members: %v", version, len(shown), err)
-		}
+	})
+	said, err := d.try("route as-set show " + customers)
+	if lookups.Load() > 0 { // the reader may have asked again, and ended first.
+		<-replaced
+	}
+	if shown := strings.Fields(said); lookups.Load() == 0 || !slices.Equal(shown, old) && !slices.Equal(shown, next) {
+		t.Errorf("it lists %d members: %v", len(shown), err)
 	}
 }
 

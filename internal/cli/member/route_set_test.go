@@ -10,13 +10,10 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"meridian.example/cadastre/api"
 	"meridian.example/cadastre/entry"
-	"meridian.example/cadastre/internal/registry/routes"
-	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
@@ -25,9 +22,6 @@ const (
 	customers  = "AS64496:AS-CUSTOMERS"
 	replaceSet = "route as-set replace " + customers + " @list --key ALICE.key"
 )
-
-// newDeskWithASNumber is for the last rules that kept sets in records.
-func newDeskWithASNumber(t *testing.T) *desk { return newDeskForSets(t, rules.MoveAsideVersion) }
 
 func newDeskForSets(t *testing.T, version uint32) *desk {
 	d := newDeskUnder(t, version)
@@ -119,12 +113,7 @@ func (d *desk) abandon(line string) (noted string) {
 }
 
 func TestARerunOfAFoldSettlesTheFirstChange(t *testing.T) {
-	for name, version := range map[string]uint32{"version 6": rules.MoveAsideVersion, "newest": rules.Version} {
-		t.Run(name, func(t *testing.T) { rerunFold(t, newDeskForSets(t, version)) })
-	}
-}
-
-func rerunFold(t *testing.T, d *desk) {
+	d := newDeskForSets(t, rules.Version)
 	members := d.list("list", 200)
 	for range 3 { // past the room in which a list needs no page
 		d.must("route as-set add " + customers + " @list --key ALICE.key")
@@ -138,121 +127,4 @@ func rerunFold(t *testing.T, d *desk) {
 	d.must("route as-set add " + customers + " AS64511 --key colleague.key --memory elsewhere")
 	d.refuses(replaceSet, "has already sent change", "Saved as entry", "has written to the same thing since")
 	d.expectMembers(append(members, "AS64511"))
-}
-
-func TestAReplacementOverwritesNoPageOfAnother(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	var mu sync.Mutex
-	pages := map[entry.Name]entry.Fields{}
-	d.beforeEach(func(op *entry.RecordOp) {
-		mu.Lock()
-		defer mu.Unlock()
-		if was, taken := pages[op.Name]; taken && !isList(op) && !bytes.Equal(was, op.Fields) {
-			t.Error("a second page is written at", op.Name)
-		}
-		pages[op.Name] = op.Fields
-	})
-	members := d.list("list", 4000, "AS200000")
-	slow := d.abandon(replaceSet)
-	d.list("other", 4000, "AS300000")
-	d.abandon("route as-set replace " + customers + " @other --key colleague.key")
-	d.must("change submit " + slow)
-	d.expectMembers(members)
-}
-
-func TestAnUnfinishedReplacementBlocksNoLaterOneAndIsTidied(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	d.list("list", 5400, "AS200000")
-	d.abandon(replaceSet)
-	members := d.list("list", 5400, "AS300000")
-	d.must(replaceSet)
-	d.expectMembers(members)
-	d.must("transfer 10.1.0.0/16 --to BOB --out sale.change", "takes a page of members from the set "+customers)
-	d.must("route as-set replace " + customers + " none --key ALICE.key")
-	held, _ := number.Parse("10.1.0.0/16")
-	if left, err := clientOf(t, d.Registry, d.replica).Records(t.Context(), held); err != nil || len(left) > 0 {
-		t.Errorf("%d pages are left: %v", len(left), err)
-	}
-}
-
-func TestAReplacementSignsNothingThatErasesItsOwnList(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	owner := routes.ASN(64496).Range()
-	forged := routes.Set{Name: customers, Pages: []routes.Page{{At: owner, Hash: strings.Repeat("0", 32)}}}
-	d.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: d.alice, Name: inforce.Name(owner), Addresses: owner,
-		Fields: entry.NewFields(map[string]string{forged.Field(): forged.Value(), routes.FieldPageOf: customers})}, "colleague")
-	d.beforeEach(func(op *entry.RecordOp) {
-		if isList(op) && op.Fields.Map()[forged.Field()] == "" {
-			t.Error("the command has signed a change that empties the list:", op)
-		}
-	})
-	members := d.list("list", 3)
-	d.must(replaceSet)
-	d.expectMembers(members)
-}
-
-func TestOnlyAReplacementFreesTheAddressesOfUnlistedPages(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB --key ALICE.key --key BOB.key --key registrar.key")
-	d.list("list", 300, "AS200000")
-	d.abandon(replaceSet)
-	members := d.list("list", 300, "AS300000")
-	d.refuses(replaceSet, "no address left", "as-set replace")
-	d.must("route as-set replace " + customers + " AS1 --key ALICE.key")
-	d.must(replaceSet)
-	d.expectMembers(members)
-}
-
-func TestAListIsNotSentOnceItsPagesAreGone(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	members := d.list("list", 2)
-	d.must(replaceSet)
-	d.list("more", 300)
-	add := "route as-set add " + customers + " @more --key ALICE.key"
-	noted := d.abandon(add)
-	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB --key ALICE.key --key BOB.key --key registrar.key --memory elsewhere")
-	d.refuses(add, "would end the set")
-	d.refuses("change submit "+noted, "would end the set")
-	d.expectMembers(members)
-}
-
-// A late order outranks a contact's write, so it could remove a page that the contact has listed again.
-func TestAnOrderRemovesNoPage(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	d.list("list", 300, "AS200000")
-	d.must(replaceSet)
-	d.list("list", 300, "AS300000")
-	d.abandon(replaceSet)
-	d.beforeEach(func(op *entry.RecordOp) {
-		if !isList(op) {
-			t.Errorf("the trustees' keys also sent: %s", op)
-		}
-	})
-	d.must("route as-set replace " + customers + " AS1" + byTrustees)
-}
-
-func TestAPageThatWasMovedAsideEndsOnlyWithItsOwnSet(t *testing.T) {
-	d := newDeskWithASNumber(t)
-	d.must("transfer 10.1.0.1-10.1.255.255 --to BOB" + byParties)
-	members := d.list("list", 300)
-	d.must(replaceSet)
-	write := func(at number.Range, fields entry.Fields) {
-		change := d.Change(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: d.alice, Name: inforce.Name(at), Addresses: at, Fields: fields.WithMergeFlag()}, "ALICE")
-		d.Forge(change, change)
-	}
-	other := routes.Set{Name: "AS64496:AS-OTHER"}
-	_ = other.Fill([]string{"AS1"}, 0, func(fields entry.Fields) (number.Range, error) {
-		at, err := number.Parse("10.1.0.0")
-		write(at, fields)
-		return at, err
-	})
-	write(routes.ASN(64496).Range(), entry.NewFields(other.Fields()))
-	d.must("route as-set show "+other.Name, "AS1\n")
-	d.must("route as-set replace " + other.Name + " none --key ALICE.key")
-	d.expectMembers(members)
-	d.must("transfer 10.1.0.0 --to BOB --out sale.change", "takes a page of members from the set "+customers)
-	d.must("route as-set replace " + customers + " none --key ALICE.key")
-	if left := fieldsAt(d.View().State, entry.KindHolding, "10.1.0.0"); len(left) > 0 {
-		t.Errorf("%d fields of pages are left", len(left))
-	}
 }

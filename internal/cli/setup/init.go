@@ -92,6 +92,9 @@ func runInit(cmd *cobra.Command, rosterFile string, flags initFlags) error {
 		result["trust"], result["seed"] = trustFile, seed
 		text = fmt.Sprintf("Founded %s, with identity %s.\nGive %s to everyone, and %s to the replicas and mirrors.\n",
 			f.Record.Registry, f.Record.Digest(), trustFile, seed)
+		if why := f.Record.CheckWritable(); why != nil { // a manifest of 0.11.0 or earlier can need version 6 of the rules
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v.\n", why)
+		}
 	} else if !errors.Is(err, trust.ErrNotApproved) {
 		return err
 	}

@@ -62,7 +62,6 @@ func (c *Cluster) found(options importer.Options) error {
 	if err := roster.Config.Check(); err != nil {
 		return err
 	}
-	options.Rules = func() uint64 { return uint64(roster.Config.Rules) }
 	if c.options.Custodian {
 		file, key, err := c.NewKey("custodian")
 		if err != nil {

@@ -20,7 +20,7 @@ func (s *story) announce(m member, origin routes.ASN) (*receipt.Proven, error) {
 	if err != nil {
 		return nil, err
 	}
-	op, err := record.Write(s.ctx, s.client, map[string]string{route.Field(): route.Value()})
+	op, err := record.Write(map[string]string{route.Field(): route.Value()})
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func TestAVoidedSetChangeIsCalledSetAside(t *testing.T) {
 
 func TestNoSetIsProvenAbsentBeforeVersion7(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
-	s.run("route as-set replace --key victim.key "+customers, "AS1")
+	s.changeOldSet(rules.SetReplace, customers, "AS1")
 	s.refused("lookup set:"+customers, "route as-set show")
 	s.refused("lookup --all sets:AS64496", "route as-set show")
 }
@@ -138,7 +138,7 @@ func TestChangeAgainMakesARecordThatOnlyAnOldSetHadMade(t *testing.T) {
 	s.run("pool add AS64500 --key", s.Keys.Registrars[0])
 	ruling := s.stolenFromNow(s.Registrar().Public())
 	s.run("transfer AS64500 --to VICTIM --key victim.key --key", s.Keys.Registrars[0])
-	s.run("route as-set add AS64500:AS-X AS1 --key victim.key")
+	s.changeOldSet(rules.SetAdd, "AS64500:AS-X", "AS1")
 	s.run("route providers AS64500 AS64777 --key victim.key")
 	s.Recover(0, "--source", s.Disk, "--ruling", ruling)
 	s.Serve()
@@ -264,4 +264,9 @@ func TestARepeatedRouteDoesNotGetItsDeletionRefused(t *testing.T) {
 	s.run("route add 10.77.0.0/24 AS64778 --key victim.key")
 	s.recoverAndSignDrafts(ruling)
 	s.Expect(s.run("export --format vrp"), "!64777", "64778")
+}
+
+func TestASetCommandUnderOldRulesNamesTheUpkeep(t *testing.T) {
+	s := newSceneUnder(t, rules.SetsVersion-1)
+	s.refused("route as-set add --key victim.key "+customers+" AS1", "cadastre operator upkeep --newest-rules")
 }

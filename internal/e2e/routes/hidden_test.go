@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -65,13 +66,10 @@ func (s *scene) victimsNotice() string {
 }
 
 func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
-	s := newSceneUnder(t, 6)
+	s := newScene(t)
 	const deleted, soldAndBack, partSold, emptied, invented = "10.1.0.0/16", "10.1.1.0/24", "10.1.2.0/24", "10.1.3.0/24", "10.1.4.0/24"
 	const signedAgain = "10.1.5.0/24"
-	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", manyMembers(100_000)...)
-	page := s.firstPage("AS64496:AS-CUSTOMERS") // where the same members will go again
-	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS none")
-	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, page, signedAgain} {
+	for _, prefix := range []string{deleted, soldAndBack, partSold, emptied, signedAgain} {
 		s.run("route add --key victim.key", prefix, "AS1")
 	}
 	s.run("route add --key victim.key", emptied, "AS2")
@@ -79,7 +77,7 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s.run("route providers AS64496 AS64500 --key victim.key")
 	invention := hiding(entry.KindHolding, invented)
 	invention.Action, invention.Fields = entry.CodeCreateRecord, entry.Fields{}.With("route-as64666", "max-length 24")
-	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, page), hiding(entry.KindHolding, signedAgain), invention,
+	s.forge(hiding(entry.KindHolding, deleted), hiding(entry.KindHolding, "AS64496"), hiding(entry.KindHolding, signedAgain), invention,
 		sale(victim, other, soldAndBack), sale(other, victim, soldAndBack), sale(victim, other, "10.1.2.0/25"), sale(other, victim, "10.1.2.0/25"),
 		hiding(entry.KindHolding, emptied, "route-as1"))
 
@@ -89,8 +87,6 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	}
 	s.run("route remove --key victim.key", emptied, "AS2")
 	s.run("route add --key victim.key", signedAgain, "AS1")
-	s.run("route as-set replace --key victim.key AS64496:AS-CUSTOMERS", manyMembers(100_000)...)
-	s.Expect(s.run("lookup --json", page), routes.FieldPageOf)
 
 	s.refused("audit --dir audit", "RESTORES route 10.1.0.0/16 AS1")
 	s.Recover(0, "--source", s.Disk)
@@ -102,25 +98,7 @@ func TestRoutingCommandsWipeNothingThatAForgeryHid(t *testing.T) {
 	s.Expect(s.run("lookup", emptied), "route "+emptied+" AS1", "!route "+emptied+" AS2")
 	s.Expect(s.run("lookup", invented), "route "+invented+" AS2", "!AS64666")
 	s.Expect(s.run("lookup AS64496"), "AS64500", "AS-VICTIM")
-	s.Expect(s.run("route as-set show AS64496:AS-CUSTOMERS"), "AS100399")
-	s.Expect(s.run("lookup", page), "/128 AS1")
 	s.Expect(s.victimsNotice(), "!NOT RESTORED", "RESTORED.*ns.victim.example", "RESTORED.*10.1.1.0/24 AS1", `!RESTORED.* 10\.1\.[012]\.0/\d+ AS2`)
-}
-
-func TestANewPageSparesThoseThatAForgeryHid(t *testing.T) {
-	s := newSceneUnder(t, 6)
-	s.run("route as-set replace --key victim.key AS64496:AS-LISTED", manyMembers(100_000)...)
-	s.run("route as-set replace --key victim.key AS64496:AS-HIDDEN", manyMembers(200_000)...)
-	listed := s.firstPage("AS64496:AS-LISTED")
-	s.forge(hiding(entry.KindHolding, listed), hiding(entry.KindHolding, s.firstPage("AS64496:AS-HIDDEN")),
-		hiding(entry.KindHolding, "AS64496", routes.Set{Name: "AS64496:AS-HIDDEN"}.Field()))
-	s.run("route as-set replace --key victim.key AS64496:AS-NEW", manyMembers(300_000)...)
-	s.run("route as-set add --key victim.key AS64496:AS-HIDDEN", manyMembers(400_000)...)
-	s.Recover(0, "--source", s.Disk)
-	s.Serve()
-	for set, want := range map[string]string{"LISTED": "AS100399", "HIDDEN": "AS200399\nAS400000", "NEW": "AS300399"} {
-		s.Expect(s.run("route as-set show AS64496:AS-"+set), want)
-	}
 }
 
 // fillSlots returns a change that gives AS64496 an edit in each of its first slots, and one that removes them.
@@ -141,42 +119,10 @@ func fillSlots(count int) (fill, hide *entry.RecordOp, members []string) {
 func (s *scene) editAfter(signed []entry.Op, forged ...entry.Op) []string {
 	s.logAs(site.Must(sig.ReadKeyFile(s.path("victim.key"))), signed...)
 	s.forge(forged...)
-	s.run("route as-set add --key victim.key AS64496:AS-EDITED AS9999")
+	s.changeOldSet(rules.SetAdd, "AS64496:AS-EDITED", "AS9999")
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	return strings.Fields(s.run("route as-set show AS64496:AS-EDITED"))
-}
-
-func TestANewEditSparesThoseThatAForgeryHid(t *testing.T) {
-	useAll, freeAll, _ := fillSlots(routes.EditSlots)
-	fill, hide, members := fillSlots(routes.EditSlots - 1)
-	for name, forged := range map[string][]entry.Op{
-		"emptied": {hide},
-		"deleted": {hiding(entry.KindHolding, "AS64496")},
-		"sold":    {sale(victim, other, "AS64496"), sale(other, victim, "AS64496")},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if got := newSceneUnder(t, 5).editAfter([]entry.Op{useAll, freeAll, fill}, forged...); !slices.Equal(got, slices.Concat(members, []string{"AS9999"})) {
-				t.Errorf("of %d members, the set has %d: %v", len(members)+1, len(got), got)
-			}
-		})
-	}
-}
-
-func TestANewPageAmongFewAddressesSparesThoseThatAForgeryHid(t *testing.T) {
-	s := newSceneUnder(t, 5)
-	trustees := []string{"--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2]}
-	s.run("transfer 10.1.0.2-10.1.255.255 2001:db8::/32 --from VICTIM --to pool --out return.bundle", trustees...)
-	s.run("change submit return.bundle")
-	const set = "AS64496:AS-HIDDEN"
-	s.run("route as-set replace --key victim.key "+set, manyMembers(100_000)...)
-	s.forge(hiding(entry.KindHolding, "10.1.0.0"), hiding(entry.KindHolding, "10.1.0.1"), hiding(entry.KindHolding, "AS64496", routes.Set{Name: set}.Field()))
-	// The hashes of both pages point to the same one of the two addresses.
-	s.run("route as-set replace --key victim.key AS64496:AS-NEW", manyMembers(400_000)...)
-	s.Recover(0, "--source", s.Disk)
-	s.Serve()
-	s.Expect(s.run("route as-set show "+set), "AS100399")
-	s.Expect(s.run("route as-set show AS64496:AS-NEW"), "AS400399")
 }
 
 func TestRecordCommandsWipeNothingThatAForgeryHid(t *testing.T) {
@@ -217,7 +163,9 @@ func TestAHolderIsToldOfARecordThatARecoveryDoesNotRestore(t *testing.T) {
 	s := newSceneUnder(t, 4)
 	s.run("route reverse 10.1.0.0/16 ns.victim.example --key victim.key")
 	s.forge(hiding(entry.KindHolding, "10.1.0.0/16"))
-	s.run("route add 10.1.0.0/16 AS64496 --key victim.key")
+	creation := hiding(entry.KindHolding, "10.1.0.0/16")
+	creation.Action, creation.Fields = entry.CodeCreateRecord, entry.Fields{}.With("route-as64496", "max-length 16")
+	s.logAsVictim(creation)
 	s.refused("audit --dir audit", "DOES NOT RESTORE the fields that the record of 10.1.0.0/16 had")
 	s.Recover(0, "--source", s.Disk)
 	s.Expect(string(site.Must(os.ReadFile(filepath.Join(s.AuditDir, report.File)))), "Not restored: the fields")

@@ -137,21 +137,6 @@ func TestEditsOfASetApplyInOrderUntilItIsReplaced(t *testing.T) {
 	s.refused("route as-set show AS64511:AS-X", "has no set")
 }
 
-func TestCommandsStillWorkUnderVersion4(t *testing.T) {
-	s := newSceneUnder(t, 4)
-	s.Expect(s.run("route add 10.1.1.0/24 AS1 --key victim.key"), "create holding", "!keeps")
-	s.Expect(s.run("route remove 10.1.1.0/24 AS1 --key victim.key"), "delete holding")
-	s.run("record create 10.1.2.0/24 netname=CREATED --key victim.key")
-	s.run("record sync --key victim.key VICTIM", s.write("rows.csv", "range,netname,descr\n10.1.3.0/24,SYNCED,\n"))
-	s.Expect(s.run("lookup inside:10.1.0.0/16"), "CREATED", "SYNCED", "!10.1.1.0")
-
-	const set = "AS64496:AS-CUSTOMERS"
-	s.run("route as-set replace --key victim.key "+set, manyMembers(100_000)...)
-	page := s.firstPage(set)
-	s.run("route as-set replace --key victim.key "+set, "AS1")
-	s.Expect(s.run("lookup --json", page), "!as-set-page")
-}
-
 func TestCompareFailsOnProvidersThatNoHolderSigned(t *testing.T) {
 	s := newScene(t)
 	s.run("route providers AS64496 AS64500 --key victim.key")

@@ -1,12 +1,12 @@
 package routes
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"meridian.example/cadastre/entry"
+	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/rules"
 )
@@ -22,7 +22,7 @@ func TestAnEditLosesNoneThatAForgeryHid(t *testing.T) {
 				t.Errorf("of %d members, the set has %d: %v", hidden+1, len(got), got)
 			}
 			s.Expect(s.victimsNotice(), "!NOT RESTORED")
-			s.run("route as-set replace --key victim.key AS64496:AS-EDITED none")
+			s.changeOldSet(rules.SetReplace, "AS64496:AS-EDITED")
 			s.refused("route as-set show AS64496:AS-EDITED", "has no set")
 		})
 	}
@@ -31,11 +31,11 @@ func TestAnEditLosesNoneThatAForgeryHid(t *testing.T) {
 func TestAReplacementEndsNothingThatAForgeryPassedOffAsItsSets(t *testing.T) {
 	s := newSceneUnder(t, 6)
 	s.logAsVictim(inFirstSlot("AS64496:AS-TRUE", "AS1"))
-	s.run("route as-set replace --key victim.key AS64496:AS-PAGED", manyMembers(100_000)...)
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-PAGED", manyMembers(100_000)...)
 	page := hiding(entry.KindHolding, s.firstPage("AS64496:AS-PAGED"), routes.FieldPageOf)
 	page.Fields = entry.Fields{}.With(routes.FieldPageOf, "AS64496:AS-FORGED")
 	s.forge(page, inFirstSlot("AS64496:AS-FORGED", "page "+page.Addresses.String()+" "+strings.Repeat("0", 32)))
-	s.run("route as-set replace --key victim.key AS64496:AS-FORGED none")
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-FORGED")
 	s.Expect(s.run("lookup --json", page.Addresses.String()), "!"+routes.FieldPageOf)
 
 	s.Recover(0, "--source", s.Disk)
@@ -49,15 +49,16 @@ func TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress(t *testing.T) {
 	s := newSceneUnder(t, 6)
 	s.run("transfer 10.1.0.1-10.1.255.255 2001:db8::/32 --from VICTIM --to pool --out return.bundle", "--key", s.Keys.Trustees[0], "--key", s.Keys.Trustees[1], "--key", s.Keys.Trustees[2])
 	s.run("change submit return.bundle")
+	s.pageAt = site.Block("10.1.0.0")
 	// Each fills most of a page, so the two are more than the leader would admit at one address.
 	sets := map[string][]string{}
 	for n := range 6 {
 		sets["AS64496:AS-HIDDEN"] = append(sets["AS64496:AS-HIDDEN"], manyMembers(100_000+400*n)...)
 		sets["AS64496:AS-NEW"] = append(sets["AS64496:AS-NEW"], manyMembers(200_000+400*n)...)
 	}
-	s.run("route as-set replace --key victim.key AS64496:AS-HIDDEN", sets["AS64496:AS-HIDDEN"]...)
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-HIDDEN", sets["AS64496:AS-HIDDEN"]...)
 	s.forge(hiding(entry.KindHolding, "10.1.0.0"), hiding(entry.KindHolding, "AS64496", routes.Set{Name: "AS64496:AS-HIDDEN"}.Field()))
-	s.run("route as-set replace --key victim.key AS64496:AS-NEW", sets["AS64496:AS-NEW"]...)
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-NEW", sets["AS64496:AS-NEW"]...)
 
 	s.Expect(s.Recover(2, "--source", s.Disk, "--irregular", "void").Error, "too-large") // it may be honest, so the flag does not void it
 	s.Recover(0, "--source", s.Disk, "--irregular", "keep")
@@ -73,27 +74,15 @@ func TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress(t *testing.T) {
 	s.Expect(s.run("lookup --json 10.1.0.0"), "!as-set-")
 }
 
-// Programs of 0.9.0 and 0.10.0 read edits only from slots, and pass over any other field in silence.
-func TestKnownIssueEarlierProgramsMissAnEditThatFoundNoSlot(t *testing.T) {
-	s := newSceneUnder(t, 6)
-	fill, hide, _ := fillSlots(routes.EditSlots)
-	if !slices.Contains(s.editAfter([]entry.Op{fill}, hide), "AS9999") {
-		t.Fatal("the new edit was not saved")
-	}
-	if edit := regexp.MustCompile(`"as-set-[0-9a-f]{16}": *"add to [^"]*"`).FindString(s.run("lookup --json AS64496")); edit != "" {
-		t.Skipf("known issue: they leave out %s", edit)
-	}
-}
-
 func TestAnEndedSetStaysEndedThoughAForgeryHidAnEdit(t *testing.T) {
 	for name, version := range map[string]uint32{"version 4": 4, "version 6": rules.MoveAsideVersion} {
 		t.Run(name, func(t *testing.T) {
 			s := newSceneUnder(t, version)
 			fill, hide, _ := fillSlots(1)
 			s.logAsVictim(fill)
-			s.run("route as-set add --key victim.key AS64496:AS-EDITED AS2")
+			s.changeOldSet(rules.SetAdd, "AS64496:AS-EDITED", "AS2")
 			s.forge(hide)
-			s.run("route as-set replace --key victim.key AS64496:AS-EDITED none")
+			s.changeOldSet(rules.SetReplace, "AS64496:AS-EDITED")
 			s.Recover(0, "--source", s.Disk)
 			s.Serve()
 			s.refused("route as-set show AS64496:AS-EDITED", "has no set")

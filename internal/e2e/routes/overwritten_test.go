@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
 )
 
@@ -45,10 +46,10 @@ func TestAHolderIsToldOfAnEditThatAnotherSetsReplacementEmptied(t *testing.T) {
 	s := newSceneUnder(t, 5)
 	s.logAsVictim(inFirstSlot("AS64496:AS-TRUE", "AS1"))
 	s.forge(inFirstSlot("AS64496:AS-FORGED", "AS2"))
-	s.run("route as-set replace --key victim.key AS64496:AS-FORGED none")
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-FORGED")
 	s.refused("audit --dir audit", `overwrote: the edit "add to AS64496:AS-TRUE, AS1"`)
 	s.refused("audit --dir audit", "overwrote") // from its saved progress
-	s.run("route as-set replace --key victim.key AS64496:AS-TRUE AS1")
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-TRUE", "AS1")
 	out, _ := s.try("audit --dir audit")
 	s.Expect(out, "Routing:", "!overwrote")
 }
@@ -56,7 +57,7 @@ func TestAHolderIsToldOfAnEditThatAnotherSetsReplacementEmptied(t *testing.T) {
 // A false seal can hide a page with no forged change.
 func TestAHolderIsToldOfAnOverwrittenPageThoughNoChangeFalls(t *testing.T) {
 	s := newSceneUnder(t, 5)
-	s.run("route as-set replace --key victim.key AS64496:AS-PAGED", manyMembers(100_000)...)
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-PAGED", manyMembers(100_000)...)
 	page := hiding(entry.KindHolding, s.firstPage("AS64496:AS-PAGED"), routes.FieldPageOf)
 	page.Fields = entry.Fields{}.With(routes.FieldPageOf, "AS64496:AS-NEW").With("as-set-page-1", "AS1")
 	s.logAsVictim(page)
@@ -80,11 +81,11 @@ func TestAHolderIsToldOfAnOverwrittenPageThoughNoChangeFalls(t *testing.T) {
 
 func TestNobodyIsToldOfWhatAHolderMeantToEnd(t *testing.T) {
 	s := newSceneUnder(t, 5)
-	const set = " --key victim.key AS64496:AS-BUSY"
-	for _, whole := range [][]string{{"none"}, manyMembers(200_000), {"none"}} {
-		s.run("route as-set add"+set, manyMembers(100_000)...)
-		s.run("route as-set remove"+set, "AS100000")
-		s.run("route as-set replace"+set, whole...)
+	const set = "AS64496:AS-BUSY"
+	for _, whole := range [][]string{nil, manyMembers(200_000), nil} {
+		s.changeOldSet(rules.SetAdd, set, manyMembers(100_000)...)
+		s.changeOldSet(rules.SetRemove, set, "AS100000")
+		s.changeOldSet(rules.SetReplace, set, whole...)
 	}
 	s.Expect(s.run("audit --dir audit"), "!DOES NOT RESTORE")
 }

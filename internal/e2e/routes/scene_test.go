@@ -12,6 +12,7 @@ import (
 	"meridian.example/cadastre/internal/drill/cluster"
 	"meridian.example/cadastre/internal/e2e/site"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 )
 
@@ -50,6 +51,10 @@ var ds = "1 13 2 " + strings.Repeat("AB", 32)
 type scene struct {
 	*site.Site
 	work string
+
+	// These are for changeOldSet.
+	pageAt number.Range
+	pages  int
 }
 
 func newScene(t *testing.T) *scene { return newSceneUnder(t, rules.Version) }
@@ -65,7 +70,11 @@ func newSceneUnder(t *testing.T, version uint32) *scene {
 	if err := os.WriteFile(s.path("dump"), file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	s.Site = site.FoundWith(t, cluster.Options{Rules: version, Replicas: 1, Witnesses: 7, Quorum: 5, Followers: 1, Imports: []string{s.path("dump")}, Prepare: func(n *cluster.Node, cmd *exec.Cmd) {
+	imported := s.path("dump")
+	if version < rules.SetsVersion {
+		imported = oldImport
+	}
+	s.Site = site.FoundWith(t, cluster.Options{Rules: version, Replicas: 1, Witnesses: 7, Quorum: 5, Followers: 1, Imports: []string{imported}, Prepare: func(n *cluster.Node, cmd *exec.Cmd) {
 		if n.Role == cluster.Follower {
 			cmd.Args = append(cmd.Args, "--feeds", s.work, "--zone", "10.in-addr.arpa", "--zone-ns", "ns.registry.example")
 		}

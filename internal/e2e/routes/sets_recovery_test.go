@@ -91,7 +91,7 @@ func TestARecoveryListsASetWhosePageAThiefHadEnded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSceneUnder(t, rules.SetsVersion-1)
-			s.run("route as-set replace --key victim.key "+customers, manyMembers(100_000)...)
+			s.changeOldSet(rules.SetReplace, customers, manyMembers(100_000)...)
 			s.forge(theft(s.firstPage(customers)))
 			s.refused("audit --dir audit", "RESTORES as-set "+customers+", which had lacked its page")
 			s.Recover(0, "--source", s.Disk)
@@ -104,7 +104,7 @@ func TestARecoveryListsASetWhosePageAThiefHadEnded(t *testing.T) {
 
 func TestARulingListsASetWhosePageAStolenKeyHadSold(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
-	s.run("route as-set replace --key victim.key "+customers, manyMembers(100_000)...)
+	s.changeOldSet(rules.SetReplace, customers, manyMembers(100_000)...)
 	s.run("key new spare.key")
 	s.run("contact add VICTIM spare.key --roles transfer --key victim.key")
 	theft := site.Must(s.Client().Refresh(t.Context())).Tree.Size
@@ -124,11 +124,11 @@ func TestANoticeCompletesASetWhosePageFell(t *testing.T) {
 	const set = "AS64496:AS-BOUGHT"
 	s := newSceneUnder(t, rules.SetsVersion-1)
 	s.run("transfer 2001:db8::/32 --from VICTIM --to OTHER --key victim.key --key other.key --key", s.Keys.Registrars[0])
-	s.run("route as-set replace --key victim.key "+set, "AS1", "AS2")
+	s.changeOldSet(rules.SetReplace, set, "AS1", "AS2")
 	s.forge(sale(other, victim, "2001:db8::/32"))
 	added := manyMembers(100_000)
-	s.run("route as-set add --key victim.key "+set, added...)
-	s.run("route as-set remove --key victim.key "+set, "AS2", added[0])
+	s.changeOldSet(rules.SetAdd, set, added...)
+	s.changeOldSet(rules.SetRemove, set, "AS2", added[0])
 	s.refused("audit --dir audit", "DOES NOT RESTORE as-set "+set+", which lacks a page")
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()

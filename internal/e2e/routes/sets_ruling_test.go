@@ -32,7 +32,11 @@ func (s *scene) save(line string, more ...string) uint64 {
 
 // saveAndVoid is save, but returns a ruling that voids the change.
 func (s *scene) saveAndVoid(line string, more ...string) string {
-	return s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, s.save(line, more...)))
+	return s.voiding(s.save(line, more...))
+}
+
+func (s *scene) voiding(index uint64) string {
+	return s.Ruling(fmt.Sprintf(`{"void": [{"index": %d}]}`, index))
 }
 
 func TestANoticeCompletesASetWhoseOldPageFellAfterAnAdoption(t *testing.T) {
@@ -41,7 +45,7 @@ func TestANoticeCompletesASetWhoseOldPageFellAfterAnAdoption(t *testing.T) {
 	s.run("transfer 2001:db8::/32 --from VICTIM --to OTHER", keys...)
 	ruling := s.saveAndVoid("transfer 2001:db8::/32 --from OTHER --to VICTIM", keys...)
 	members := manyMembers(100_000)
-	s.run("route as-set replace --key victim.key "+customers, members...)
+	s.changeOldSet(rules.SetReplace, customers, members...)
 	s.adoptNewestRules()
 	s.expectMembers(customers, members...)
 	s.run("route as-set remove --key victim.key "+customers, members[:2]...)
@@ -70,7 +74,7 @@ func TestSetsThatAFallenOrderHadEndedAreListed(t *testing.T) {
 func TestASetWhosePageComesBackAfterAnAdoptionIsListed(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
 	members := manyMembers(100_000)
-	s.run("route as-set replace --key victim.key "+customers, members...)
+	s.changeOldSet(rules.SetReplace, customers, members...)
 	ruling := s.saveAndVoid("transfer 2001:db8::/32 --from VICTIM --to OTHER", "--key", s.path("victim.key"), "--key", s.path("other.key"), "--key", s.Keys.Registrars[0])
 	s.adoptNewestRules()
 	s.refused("route as-set show "+customers, "lost a page")
@@ -82,8 +86,8 @@ func TestASetWhosePageComesBackAfterAnAdoptionIsListed(t *testing.T) {
 
 func TestNoSetIsListedThatAFallenChangeHadLeftAlone(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
-	s.run("route as-set replace --key victim.key "+customers, manyMembers(100_000)...)
-	unrelated := s.save("route as-set replace AS64496:AS-PEERS AS1 --key", s.path("victim.key"))
+	s.changeOldSet(rules.SetReplace, customers, manyMembers(100_000)...)
+	unrelated := s.changeOldSet(rules.SetReplace, "AS64496:AS-PEERS", "AS1")
 	s.adoptNewestRules()
 	sold := s.save("transfer 2001:db8::/32 --from VICTIM --to OTHER", "--key", s.path("victim.key"), "--key", s.path("other.key"), "--key", s.Keys.Registrars[0])
 	deleted := s.save("record delete AS64496 --holding --whole", "--key", s.path("victim.key"), "--key", s.Keys.Registrars[0])
@@ -141,8 +145,8 @@ func TestAnExceptedSetChangeOfVersion6StandsWithItsPages(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
 	key, members := s.path("victim.key"), manyMembers(100_000)
 	theft := site.Must(s.Client().Refresh(t.Context())).Tree.Size
-	s.run("route as-set replace --key victim.key AS64496:AS-FORGED", manyMembers(200_000)...)
-	genuine := s.save("route as-set replace "+customers, append(members, "--key", key)...)
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-FORGED", manyMembers(200_000)...)
+	genuine := s.changeOldSet(rules.SetReplace, customers, members...)
 	s.run("audit --dir audit")
 	s.run(fmt.Sprintf("rule --dir audit --ruling ruled.json --stolen %s@%d --except %[1]s@%[3]d", site.Must(sig.ReadKeyFile(key)).Public(), theft, genuine))
 	var ruled rules.Ruling
@@ -170,9 +174,9 @@ func TestNoPagesAreAskedForAChangeThatARecoveryHasSetAside(t *testing.T) {
 
 func TestASetThatARecordsDeletionEndedBeforeAnAdoptionIsListed(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
-	s.run("route as-set add --key victim.key "+customers, "AS1")
+	s.changeOldSet(rules.SetAdd, customers, "AS1")
 	ruling := s.saveAndVoid("record delete AS64496 --holding --key", s.path("victim.key"))
-	s.run("route as-set add --key victim.key AS64496:AS-LATER AS2")
+	s.changeOldSet(rules.SetAdd, "AS64496:AS-LATER", "AS2")
 	s.adoptNewestRules()
 	report, _ := s.try("audit --dir audit --ruling", ruling)
 	if s.Expect(report, "RESTORES as-set "+customers+", AS1"); strings.Contains(report, "AS-LATER") {
@@ -182,8 +186,8 @@ func TestASetThatARecordsDeletionEndedBeforeAnAdoptionIsListed(t *testing.T) {
 
 func TestTheReplayUpToAnAdoptionComesBeforeTheFence(t *testing.T) {
 	s := newSceneUnder(t, rules.SetsVersion-1)
-	s.run("route as-set add --key victim.key "+customers, "AS1")
-	ruling := s.saveAndVoid("route as-set add "+customers+" AS666 --key", s.path("victim.key"))
+	s.changeOldSet(rules.SetAdd, customers, "AS1")
+	ruling := s.voiding(s.changeOldSet(rules.SetAdd, customers, "AS666"))
 	s.adoptNewestRules()
 	before, after, _ := strings.Cut(s.run("", s.RecoverArgs("--source", s.Disk, "--ruling", ruling)...), "writes stop now")
 	const replays = "replaying up to entry"

@@ -17,6 +17,7 @@ import (
 	"meridian.example/cadastre/internal/registry/routes"
 	"meridian.example/cadastre/internal/registry/routes/inforce"
 	"meridian.example/cadastre/notice"
+	"meridian.example/cadastre/rules"
 )
 
 const victimAS, thiefAS = 64496, 64666
@@ -123,26 +124,15 @@ func TestAHoldersLaterRouteDoesNotSaveAForgedOne(t *testing.T) {
 
 func TestAHolderThatEditsASetSignsOnlyTheMembersThatItNames(t *testing.T) {
 	s := newSceneUnder(t, 6)
-	s.run("route as-set replace AS64496:AS-CUSTOMERS AS1 AS2 AS3 --key victim.key")
-	s.run("route as-set add AS64496:AS-CUSTOMERS AS4 --key victim.key")
+	s.changeOldSet(rules.SetReplace, "AS64496:AS-CUSTOMERS", "AS1", "AS2", "AS3")
+	s.changeOldSet(rules.SetAdd, "AS64496:AS-CUSTOMERS", "AS4")
 	forged := routes.Set{Name: "AS64496:AS-CUSTOMERS", Members: []string{"AS1", "AS3", "AS64666"}}
 	s.forgeField("AS64496", forged.Field(), forged.Value())
-	s.run("route as-set add AS64496:AS-CUSTOMERS AS64497 --key victim.key")
-	s.run("route as-set remove AS64496:AS-CUSTOMERS AS3 --key victim.key")
+	s.changeOldSet(rules.SetAdd, "AS64496:AS-CUSTOMERS", "AS64497")
+	s.changeOldSet(rules.SetRemove, "AS64496:AS-CUSTOMERS", "AS3")
 	s.Expect(s.run("route as-set show", forged.Name), "AS1\nAS4\nAS64497\nAS64666\n$")
 	s.refused("audit --dir audit", "WITHDRAWS as-set AS64496:AS-CUSTOMERS, AS1 AS4 AS64497 AS64666")
 	s.Recover(0, "--source", s.Disk)
 	s.Serve()
 	s.Expect(s.run("route as-set show", forged.Name), "AS1\nAS2\nAS4\nAS64497\n$")
-}
-
-func TestALargeAdditionSparesThePagesThatAForgeryHid(t *testing.T) {
-	s := newSceneUnder(t, 6)
-	forged := routes.Set{Name: "AS64496:AS-CUSTOMERS", Members: []string{"AS64666"}}
-	s.run("route as-set replace --key victim.key "+forged.Name, manyMembers(100_000)...)
-	s.forgeField("AS64496", forged.Field(), forged.Value())
-	s.run("route as-set add --key victim.key "+forged.Name, manyMembers(200_000)...)
-	s.Recover(0, "--source", s.Disk)
-	s.Serve()
-	s.Expect(s.run("route as-set show", forged.Name), "AS100399\nAS200000\n", "!AS64666")
 }

@@ -13,9 +13,7 @@ import (
 
 func TestADownstreamCopyKeepsItsSetsThroughTheAdoptionAndARecovery(t *testing.T) {
 	t.Parallel()
-	options := sampleLosses
-	options.Rules = func() uint64 { return rules.SetsVersion - 1 }
-	r := foundRegistry(t, options, samples...)
+	r := foundRegistryUnder(t, rules.SetsVersion-1, sampleLosses, samples...)
 	held := r.txn.Holdings(number.ASN.All(), nil)[0]
 	asn := number.Single(number.ASN, held.Range.First)
 	r.do(&entry.BindKeys{Bindings: []entry.Binding{{Holder: held.Holder, Key: key("alice")}}}, "trustee-0", "trustee-1", "trustee-2")

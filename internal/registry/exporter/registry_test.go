@@ -63,10 +63,12 @@ func tolerant(o importer.Options) importer.Options {
 }
 
 func foundRegistry(t *testing.T, options importer.Options, files ...string) *registry {
+	return foundRegistryUnder(t, rules.Version, options, files...)
+}
+
+func foundRegistryUnder(t *testing.T, version uint32, options importer.Options, files ...string) *registry {
 	draft, dir := trusttest.Founding(3, 2, 0), t.TempDir()
-	if options.Rules != nil {
-		draft.Config.Rules = uint32(options.Rules())
-	}
+	draft.Config.Rules = version
 	f := must(found.Draft(&found.Roster{Registry: draft.Registry, Config: draft.Config, Pool: draft.Pool}, must(tolerant(options).Load(files...)).Chunks))
 	trusttest.Approve(f.Record)
 	r := &registry{t: t, founding: must(f.Finish(dir))}

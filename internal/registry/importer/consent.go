@@ -30,8 +30,6 @@ type Options struct {
 	// Stored is set if the files are a later dump for a registry. It is called once they are read, with their
 	// holders, holdings and rows, and returns the registry's AS sets whose AS numbers keep their holders.
 	Stored func(later []entry.Imported) StoredSets
-	// Rules, if set, returns the registry's version of the rules, which decides the form of AS sets. It may wait as Stored does.
-	Rules func() uint64
 }
 
 // A FlagSet is the part of a command's flags that Options needs.

@@ -26,12 +26,6 @@ type setObject struct {
 	source source
 }
 
-// mostSetBytes of sets fit an entry beside the largest aut-num.
-const mostSetBytes = 14 << 10
-
-// discarded (RFC 6666) has the pages of holders without addresses. An import may write where nobody holds the numbers.
-var discarded = number.Prefix(number.IPv6, number.Number{Hi: 0x0100 << 48}, 64)
-
 // names returns the items of an attribute's lines, in upper case.
 func names(lines string) (all []string) {
 	for line := range strings.SplitSeq(lines, "\n") {
@@ -85,11 +79,7 @@ type setPlacer struct {
 	held     map[*holder][]number.Range
 	// maintained has the aut-nums of each maintainer.
 	maintained map[string][]number.Range
-	// pagesTried counts each holder's addresses that are used up. The nil holder has those that are discarded.
-	pagesTried map[*holder]int
 	stored     StoredSets
-	// inRecords means that the rules are too old for sets to have a layer of their own.
-	inRecords bool
 	// taken has the full names so far, and sizes those of each AS number's lists.
 	taken map[string]bool
 	sizes map[number.Range]uint64
@@ -103,8 +93,8 @@ func (l *loader) placeSets(records routingRecords, holdings []holding, paired ma
 		return cmp.Or(strings.Compare(b.name, a.name), strings.Compare(a.owner, b.owner), strings.Compare(a.org, b.org), slices.Compare(a.maintainers, b.maintainers))
 	})
 	p := setPlacer{
-		records: records, holdings: holdings, held: map[*holder][]number.Range{}, maintained: map[string][]number.Range{}, pagesTried: map[*holder]int{},
-		inRecords: l.options.Rules != nil && l.options.Rules() < rules.SetsVersion, taken: map[string]bool{}, sizes: map[number.Range]uint64{},
+		records: records, holdings: holdings, held: map[*holder][]number.Range{}, maintained: map[string][]number.Range{},
+		taken: map[string]bool{}, sizes: map[number.Range]uint64{},
 	}
 	if l.options.Stored != nil {
 		p.stored = l.options.Stored(l.whoHoldsWhat(holdings))
@@ -204,8 +194,7 @@ func (p *setPlacer) place(o *setObject, org *holder) error {
 	if err != nil {
 		return err
 	}
-	h, err := soleHolder(p.holdings, owner)
-	if err != nil {
+	if _, err := soleHolder(p.holdings, owner); err != nil {
 		return err
 	}
 	next := *cmp.Or(p.records[owner], &routingRecord{routingObject: routingObject{Data: routes.Data{Numbers: owner}, at: o.at}})
@@ -224,15 +213,10 @@ func (p *setPlacer) place(o *setObject, org *holder) error {
 		return fmt.Errorf("%s has no room for more sets without it in their names", owner)
 	}
 	set.Members = slices.Compact(slices.Sorted(slices.Values(o.members)))
-	if p.inRecords {
-		err = p.addToRecord(&next, set, h, o.at)
-	} else {
-		err = p.addLists(owner, set)
-	}
-	if err != nil {
+	if err := p.addLists(owner, set); err != nil {
 		return err
 	}
-	if p.taken[set.Name] = true; len(next.Sets)+len(next.more) > 0 {
+	if p.taken[set.Name] = true; len(next.more) > 0 {
 		p.records[owner] = &next
 	}
 	return nil
@@ -259,40 +243,4 @@ func (p *setPlacer) addLists(owner number.Range, set routes.Set) error {
 		p.lists = append(p.lists, entry.Imported{What: entry.ImportSet, Name: entry.Name{Range: owner}, Set: list})
 	}
 	return nil
-}
-
-// addToRecord stores a set as version 6 of the rules does.
-func (p *setPlacer) addToRecord(next *routingRecord, set routes.Set, h *holder, from Place) error {
-	if len(routes.PageAddresses(p.held[h], 1)) == 0 {
-		h = nil
-	}
-	err := set.Fill(set.Members, next.RoomForSet(h != nil), func(page entry.Fields) (number.Range, error) {
-		at := p.freeAddress(h)
-		p.records.open(at, from).more = page.Map()
-		return at, nil
-	})
-	if err != nil {
-		return err
-	}
-	if next.Sets = append(slices.Clip(next.Sets), set); next.SetBytes()+len(next.more[routes.FieldAliases]) > mostSetBytes {
-		return fmt.Errorf("%s has no room for more sets", next.Numbers)
-	}
-	return nil
-}
-
-// freeAddress returns one of a holder's that has no record yet, or else a discarded one.
-func (p *setPlacer) freeAddress(h *holder) number.Range {
-	for {
-		ranges := p.held[h]
-		if h == nil {
-			ranges = []number.Range{discarded}
-		}
-		p.pagesTried[h]++
-		addresses := routes.PageAddresses(ranges, p.pagesTried[h])
-		if len(addresses) < p.pagesTried[h] {
-			h = nil
-		} else if at := addresses[len(addresses)-1]; p.records[at] == nil {
-			return at
-		}
-	}
 }

@@ -35,8 +35,6 @@ func Objection(c *client.Client, change *client.Change, loss client.Loss) error 
 		return fmt.Errorf("%s: use \"contact grant\" or \"contact details\", or add --replace", loss.Overwrite)
 	case loss.Overwrite != "" && !change.MayReplace():
 		return fmt.Errorf("%s: use \"record edit\", or add --replace", loss.Overwrite)
-	case loss.MissingPage != "":
-		return fmt.Errorf("%s: run the \"route as-set\" command with --afresh", loss.MissingPage)
 	case loss.Lockout != "":
 		return fmt.Errorf("%s: have the managers who stay sign this change too, with another --key or by way of --out", loss.Lockout)
 	}

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/number"
 )
 
@@ -203,70 +202,4 @@ func (p Page) Members(set string, fields map[string]string) ([]string, error) {
 		return nil, fmt.Errorf("its page at %s was changed or transferred", p.At)
 	}
 	return ParseMembers(text)
-}
-
-// SetBytes is the size of the fields of d's sets.
-func (d Data) SetBytes() (size int) {
-	for _, set := range d.Sets {
-		for name, value := range set.Fields() {
-			size += len(name) + len(value)
-		}
-	}
-	return size
-}
-
-// RoomForSet is the size up to which one more of d's sets does without pages. Every lookup
-// of the AS number shows that field, so it is small unless the holder has no address for a page.
-func (d Data) RoomForSet(hasAddresses bool) int {
-	switch {
-	case !hasAddresses:
-		return entry.MaxFieldValue
-	case d.SetBytes() < 4<<10:
-		return 2 << 10
-	}
-	return 128
-}
-
-// Fill gives s some more members: in its own field if they fit room, or else on new pages,
-// each of which place must store and return the address of.
-func (s *Set) Fill(members []string, room int, place func(entry.Fields) (number.Range, error)) error {
-	if s.Members = members; len(s.Value()) <= room {
-		return nil
-	}
-	for s.Members = nil; len(members) > 0; {
-		fields := map[string]string{FieldPageOf: s.Name}
-		for _, name := range pageFields {
-			if count := Fitting(members, entry.MaxFieldValue); count > 0 {
-				fields[name], members = strings.Join(members[:count], " "), members[count:]
-			}
-		}
-		at, err := place(entry.NewFields(fields))
-		if err != nil {
-			return err
-		}
-		if s.Pages = append(s.Pages, Page{at, hashOf(pageText(fields))}); len(s.Value()) > entry.MaxFieldValue {
-			return fmt.Errorf("%s would have over %d pages of members; put some in another set, and make that a member", s.Name, len(s.Pages)-1)
-		}
-	}
-	return nil
-}
-
-// Fitting returns how many of the first members fit a line of this size.
-func Fitting(members []string, room int) (count int) {
-	for ; count < len(members) && len(members[count]) <= room; count++ {
-		room -= len(members[count]) + 1
-	}
-	return count
-}
-
-// PageAddresses returns up to count addresses for pages, from the top of a holder's ascending ranges down: IPv6 first.
-func PageAddresses(held []number.Range, count int) (addresses []number.Range) {
-	for _, r := range slices.Backward(held) {
-		for more := r.Family != number.ASN; more && len(addresses) < count; {
-			last := number.Single(r.Family, r.Last)
-			addresses = append(addresses, last)
-			r, more = r.Below(last)
-		}
-	}
-	return addresses
 }

@@ -18,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/node/server/whois"
 	"meridian.example/cadastre/internal/registry/feeds"
 	"meridian.example/cadastre/internal/registry/routes"
+	"meridian.example/cadastre/internal/registry/routes/routestest"
 	"meridian.example/cadastre/internal/testenv"
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
@@ -45,9 +46,9 @@ func TestNoFilterIsGivenWithoutTheMembersOfALostPage(t *testing.T) {
 	alpha, beta, page := r.Member("ALPHA", "AS64496"), r.Member("BETA", "10.2.0.0/16"), servertest.Range("10.9.0.1")
 	r.Do(&entry.Transfer{From: entry.Pool, To: alpha, Range: page}, "ALPHA", "registrar")
 	customers := routes.Set{Name: "AS64496:AS-CUSTOMERS"}
-	_ = customers.Fill([]string{"AS2"}, 0, func(fields entry.Fields) (number.Range, error) {
+	routestest.Fill(&customers, []string{"AS2"}, 0, func(fields entry.Fields) number.Range {
 		r.Do(&entry.RecordOp{Action: entry.CodeCreateRecord, Holder: alpha, Name: entry.Name{Kind: entry.KindHolding, Range: page}, Addresses: page, Fields: fields}, "ALPHA")
-		return page, nil
+		return page
 	})
 	all := routes.Set{Name: "AS64496:AS-ALL", Members: []string{"AS1", "AS64496:AS-ABSENT", customers.Name}}
 	r.Describe("ALPHA", entry.KindHolding, "AS64496", customers.Field(), customers.Value(), all.Field(), all.Value())

@@ -4,8 +4,6 @@ package draft
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 
 	"meridian.example/cadastre/client"
@@ -59,53 +57,15 @@ func piecesIn(a *client.Answer) []state.Record {
 }
 
 // Write returns the change that gives routing fields new values, and keeps all else. An empty value removes a field.
-func (r *Record) Write(ctx context.Context, c *client.Client, values map[string]string) (*entry.RecordOp, error) {
+func (r *Record) Write(values map[string]string) (*entry.RecordOp, error) {
 	op := &entry.RecordOp{Action: entry.CodeEditRecord, Holder: r.holder, Name: inforce.Name(r.Numbers), Addresses: r.Numbers, Fields: entry.NewFields(values)}
 	for name, value := range op.Fields.All() {
 		if err := routes.Check(op.Name, name, value); err != nil {
 			return nil, err
 		}
 	}
-	switch {
-	case !r.head.Merges():
-		return op, r.fitOlderRules(ctx, c, op)
-	case len(r.pieces) == 0:
+	if len(r.pieces) == 0 {
 		op.Action, op.Fields = entry.CodeCreateRecord, r.head.Keeping(values)
 	}
 	return op, nil
-}
-
-// fitOlderRules turns an edit into a creation where the record seems absent, and into a deletion where nothing would
-// be left. Either wipes fields that a forgery has hidden, but before version 5 the rules offer nothing else.
-func (r *Record) fitOlderRules(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
-	left := r.Fields()
-	maps.Insert(left, op.Fields.All())
-	maps.DeleteFunc(left, func(_, value string) bool { return value == "" })
-	described := inforce.Describing(r.pieces)
-	isWhole := len(r.pieces) > 0
-	switch {
-	case !isWhole:
-		op.Action, op.Fields = entry.CodeCreateRecord, entry.NewFields(left)
-		return keepDescription(ctx, c, op)
-	case len(left) == 0 && len(described) == 0 && r.pieces[0].Fields[routes.FieldPageOf]+r.pieces[0].Fields[routes.FieldAliases] == "":
-		op.Action, op.Fields = entry.CodeDeleteRecord, nil
-	}
-	return nil
-}
-
-// keepDescription makes a creation keep the other fields of a record that a sale has cut. Once
-// the numbers are bought back, only creating it again can make it whole. Its old routing fields stay ended.
-func keepDescription(ctx context.Context, c *client.Client, op *entry.RecordOp) error {
-	pieces, err := c.Records(ctx, op.Addresses)
-	pieces = inforce.Describing(slices.DeleteFunc(pieces, func(p state.Record) bool { return p.Name != op.Name }))
-	if err != nil || len(pieces) == 0 {
-		return err
-	}
-	if slices.ContainsFunc(pieces, func(p state.Record) bool { return !maps.Equal(p.Fields, pieces[0].Fields) }) {
-		return fmt.Errorf("the record of %s is in parts that differ; first make it whole with: cadastre record create %[1]s --holding --replace", op.Addresses)
-	}
-	fields := op.Fields.Map()
-	maps.Copy(fields, pieces[0].Fields)
-	op.Fields = entry.NewFields(fields)
-	return nil
 }
