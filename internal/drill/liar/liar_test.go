@@ -83,7 +83,7 @@ func TestBadRepliesNeverMakeUpAQuorum(t *testing.T) {
 	if err := collect(t, c, chain, 10, time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	for c.Signers()[0].Size != 10 { // gives the replayer something to replay
+	for c.Signers()[0].Error == "" { // until the replayer has given its first reply again
 		time.Sleep(time.Millisecond)
 	}
 	nodes[14].Stop()

@@ -45,7 +45,7 @@ func TestACutOnOfferKeepsTheSavedRoundAndItsRivalIsNotMarked(t *testing.T) {
 	served := s.Clone(s.Disk)
 	in := site.Must(intruder.Break(served, s.Founding, s.LogKey))
 	site.Must(in.Log(&entry.Transfer{From: entry.Pool, To: acme, Range: site.Block("10.200.0.0/24")}, site.Keys{acmeKey, s.Registrar()}))
-	saved := site.Must(in.CosignEverywhere(t.Context(), site.Must(in.Seal())))
+	saved := s.Save(in)
 	s.Check(in.Close())
 	t.Logf("saved and acknowledged: %s, root %s, by %d witnesses and mirrors %v", saved.Number, saved.Tree.Root, len(saved.Witnesses), saved.Mirrors)
 
@@ -90,6 +90,7 @@ func TestTheMarkedCutKeepsManySavedRounds(t *testing.T) {
 	const rounds = 30
 	other, served, previous := s.Clone(s.Disk), s.Clone(s.Disk), archive.ReadCheckpoint(s.Disk)
 	push(other, 0, s.Forge(other, false, func(in *intruder.Intruder) { s.Check(in.Raw(slices.Repeat([][]byte{[]byte("padding")}, 3*rounds)...)) }), previous)
+	s.Check(s.Stop(s.Witnesses...)) // or each round would restart them
 	for i := range rounds {
 		signed := s.Forge(served, false, func(in *intruder.Intruder) {
 			site.Must(in.Log(&entry.Transfer{From: entry.Pool, To: acme, Range: site.Block(fmt.Sprintf("10.200.%d.0/24", i))}, site.Keys{acmeKey, s.Registrar()}))
@@ -100,6 +101,8 @@ func TestTheMarkedCutKeepsManySavedRounds(t *testing.T) {
 		previous = witnessed
 	}
 	s.Show(served, s.Forge(served, false, func(in *intruder.Intruder) { s.Check(in.Raw([]byte("withheld"))) }), site.Span(0, 40)...)
+	s.Check(s.Start(t.Context(), s.Witnesses...))
+	s.Check(s.Wait(t.Context(), s.Witnesses...))
 	s.Recover(2, "--source", s.Disk)
 	s.Recover(0, "--source", s.Disk, s.Cut())
 	s.Serve()

@@ -64,6 +64,8 @@ func (l *earlierLeader) serve(s *Site) {
 			body, _ := io.ReadAll(r.Body) // the replica refuses one that is cut short
 			r.Body = io.NopCloser(bytes.NewReader(body))
 			l.log(body)
+		} else if r.URL.Path != api.PathHealth && r.URL.Path != api.PathStatus {
+			l.log(nil) // so that no client learns of its change, and lets the test go on, while nodes are being started
 		}
 		proxy.ServeHTTP(w, r)
 	})
@@ -76,7 +78,10 @@ func (l *earlierLeader) log(body []byte) {
 	s := l.site
 	_ = json.Unmarshal(body, &request) // the replica refuses what does not parse
 	fresh := slices.DeleteFunc(request.Changes, func(sent api.Submission) bool { return l.seen[string(sent.Entry)] })
-	if status, err := s.Replicas[0].Status(s.Context()); err != nil || status.Checkpoint.Epoch != 1 || len(fresh) == 0 {
+	if len(fresh) == 0 {
+		return
+	}
+	if status, err := s.Replicas[0].Status(s.Context()); err != nil || status.Checkpoint.Epoch != 1 {
 		return
 	}
 	s.StopReplicas()
@@ -91,13 +96,13 @@ func (l *earlierLeader) log(body []byte) {
 	s.StartReplicas()
 }
 
-// cosignedEarlier leaves the running ones of some witnesses as if they had cosigned a checkpoint of an epoch
+// cosignedEarlier leaves some witnesses as if they had cosigned a checkpoint of an epoch
 // that does not escrow. It returns the checkpoint with their cosignatures.
 func (s *Site) cosignedEarlier(prove func(old, size uint64) ([]checkpoint.Hash, error), signed *checkpoint.Signed, witnesses ...*cluster.Node) *checkpoint.Signed {
 	running := slices.DeleteFunc(slices.Clone(witnesses), func(n *cluster.Node) bool { return !s.Running(n) })
 	s.Check(s.Stop(running...))
 	cosigned := signed
-	for _, n := range running {
+	for _, n := range witnesses {
 		store := Must(witness.OpenSimulated(n.Dir, Must(sig.ReadKeyFile(n.Key)), s.Founding))
 		g := store.State()
 		request := gate.Request{Old: g.Last.Size, Proof: Must(prove(g.Last.Size, signed.Size)), Signed: signed}

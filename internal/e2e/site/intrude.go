@@ -11,6 +11,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/internal/store/archive"
+	"meridian.example/cadastre/trust"
 )
 
 // Forge adds a sealed batch to an archive, and has it cosigned or not.
@@ -18,14 +19,19 @@ func (s *Site) Forge(dir string, cosign bool, batch func(*intruder.Intruder)) *c
 	in := Must(intruder.Break(dir, s.Founding, s.LogKey))
 	defer func() { s.Check(in.Close()) }()
 	batch(in)
-	signed := Must(in.Seal())
-	if cosign && !s.Founding.Current().Escrows() {
-		s.cosignedEarlier(in.Prove, signed, s.Witnesses...)
-	}
 	if cosign {
-		Must(in.CosignEverywhere(s.Context(), signed))
+		return Bare(s.Save(in).Signed)
 	}
-	return signed
+	return Must(in.Seal())
+}
+
+// Save seals an intruder's batch in the founding epoch, and has every cosigner that runs cosign it.
+func (s *Site) Save(in *intruder.Intruder) *trust.Verified {
+	signed := Must(in.Seal())
+	if !s.Founding.Current().Escrows() {
+		s.cosignedEarlier(in.Prove, signed, slices.DeleteFunc(slices.Clone(s.Witnesses), func(n *cluster.Node) bool { return !s.Running(n) })...)
+	}
+	return Must(in.CosignEverywhere(s.Context(), signed))
 }
 
 // Clone copies an archive.

@@ -126,6 +126,7 @@ func (r *registry) copy() string {
 
 // auditor keeps irregular changes, since these logs are written without approvals.
 func (r *registry) auditor(sources provenlog.Sources) audit.Auditor {
+	sources.SkipMirrors = []string{"mirror-0"} // which keeps nothing
 	return audit.Auditor{Setup: audit.Setup{Irregular: findings.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}}
 }
 

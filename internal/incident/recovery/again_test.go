@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/incident/monitor"
 	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/store/archive/document"
+	"meridian.example/cadastre/trust"
 	"meridian.example/cadastre/verdict"
 )
 
@@ -25,8 +27,13 @@ func breakIn(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
 	return breakInAfter(t, history.MinChanges)
 }
 
+// breakInOld is breakIn for an epoch of the old kind, which it opens with an earlier release's draft.
 func breakInOld(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
-	return breakInto(t, startOld(t, history.Standard))
+	s = startOld(t, history.Standard)
+	trustees := s.options.Signatures.AtHand
+	s.draftAsEarlier(func(r *trust.Record) { r.V2, r.VerdictIndex = false, trust.Hash{} })
+	s.options.Signatures.AtHand = trustees
+	return breakInto(t, s)
 }
 
 // breakInAfter is breakIn for a log of so many changes.
@@ -49,12 +56,18 @@ func breakInto(t *testing.T, s *scene) (_ *scene, in *intruder.Intruder, replica
 
 func (s *scene) save(in *intruder.Intruder) { must(in.CosignEverywhere(s.Context(), must(in.Seal()))) }
 
-// cosignWithout offers a checkpoint that is not going to be fully cosigned.
+// cosignWithout offers a checkpoint of the old kind that is not going to be fully cosigned.
 func (s *scene) cosignWithout(in *intruder.Intruder, absent []*node) {
 	setDown(true, absent...)
 	defer setDown(false, absent...)
 	var witnesses, mirrors int
-	for _, signer := range in.Offer(s.Context(), must(in.Seal())) {
+	signed := must(in.Seal())
+	for _, m := range s.mirrors {
+		if !m.down.Load() { // It keeps the votes, and answers 202.
+			s.check(must(http.Post(m.url+"/add-votes", "", bytes.NewReader(s.withEveryVote(signed)))).Body.Close())
+		}
+	}
+	for _, signer := range in.Offer(s.Context(), signed) {
 		if signer.Signing && signer.Mirror {
 			mirrors++
 		} else if signer.Signing {

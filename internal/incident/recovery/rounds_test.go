@@ -56,13 +56,17 @@ func (s *scene) grow(from round, junk string, n int, witnesses ...*node) round {
 }
 
 // feed has mirrors cosign a round of the old kind, and shows them its witnesses but not each other.
-// Those of earlier releases wanted no votes, so these get votes that no witness knows of.
 func (s *scene) feed(r round, mirrors ...*node) {
-	voted := &checkpoint.Signed{Checkpoint: r.Checkpoint, Signatures: r.Signatures[:1]}
+	s.push(r, func(context.Context) ([]byte, error) { return s.withEveryVote(r.Signed), nil }, mirrors)
+}
+
+// withEveryVote has votes that no witness knows of. On them a mirror cosigns as those of earlier releases did with none.
+func (s *scene) withEveryVote(signed *checkpoint.Signed) []byte {
+	voted := &checkpoint.Signed{Checkpoint: signed.Checkpoint, Signatures: signed.Signatures[:1]}
 	for _, w := range s.witnesses {
-		voted = voted.With(trust.SignVote(r.Checkpoint, w.name, s.Key(w.name)))
+		voted = voted.With(trust.SignVote(signed.Checkpoint, w.name, s.Key(w.name)))
 	}
-	s.push(r, func(context.Context) ([]byte, error) { return voted.Bytes(), nil }, mirrors)
+	return voted.Bytes()
 }
 
 // push sends mirrors a round and its votes. It returns the mirrors' lines.

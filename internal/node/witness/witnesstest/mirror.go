@@ -2,7 +2,6 @@ package witnesstest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -15,9 +14,7 @@ import (
 	"meridian.example/cadastre/internal/node/witness"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
-	"meridian.example/cadastre/internal/store/archive"
 	"meridian.example/cadastre/internal/trusttest"
-	"meridian.example/cadastre/sig"
 	"meridian.example/cadastre/trust"
 )
 
@@ -37,15 +34,11 @@ func Leading(chain *trust.Chain, prove func(old, size uint64) ([]checkpoint.Hash
 }
 
 // WithEmptyMirror serves the first mirror of chain's newest epoch, and returns the chain with its address.
-// It answers a fence, and cosigns whatever it is sent.
+// It answers a fence, cosigns whatever it is sent, and serves no log.
 func WithEmptyMirror(t testing.TB, chain *trust.Chain) *trust.Chain {
 	t.Helper()
 	self := chain.Current().Config.Mirrors.Members[0]
 	store, err := witness.Open(t.TempDir(), trusttest.Key(self.Name), chain, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
-	empty, err := archive.Open(t.TempDir(), archive.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -61,11 +54,8 @@ func WithEmptyMirror(t testing.TB, chain *trust.Chain) *trust.Chain {
 	for _, call := range []string{"votes", "cosigned", "documents", "certificate"} {
 		mux.HandleFunc("POST /add-"+call, func(http.ResponseWriter, *http.Request) {})
 	}
-	files := empty.Handler(func(sig.PublicKey) bool { return true })
-	mux.Handle("GET /log/", files)
-	mux.Handle("GET /archive/", files)
 	server := httptest.NewServer(mux)
-	t.Cleanup(func() { server.Close(); _ = errors.Join(store.Close(), empty.Close()) })
+	t.Cleanup(func() { server.Close(); _ = store.Close() })
 	addresses := chain.Addresses()
 	addresses.Cosigners[self.Name] = server.URL
 	return chain.WithAddresses(addresses)
