@@ -14,6 +14,7 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/entry"
 	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/node/witness/cosign"
 	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/sig"
@@ -29,7 +30,7 @@ func (l *liar) falseHistory(mux *http.ServeMux) {
 	mux.Handle("POST /advance", witness.Handler(l.voteForAnything))
 	mux.Handle("POST /fence", witness.Handler(l.answer))
 	mux.Handle("GET /status", witness.Handler(l.status))
-	mux.Handle("GET /clock", http.NotFoundHandler()) // so that an audit takes the false story, page by page
+	mux.Handle("GET /clock", witness.Handler(l.clock))
 	mux.Handle("GET /retained", witness.Handler(l.retained))
 }
 
@@ -98,6 +99,21 @@ func (l *liar) story(low, high uint64, limit int) ([]*checkpoint.Signed, error) 
 		}
 	}
 	return notes[max(0, len(notes)-limit):], err
+}
+
+// clock tells the story as rows, from which an audit dates entries.
+func (l *liar) clock(_ http.ResponseWriter, r *http.Request) ([]byte, error) {
+	q, err := clock.ParseQuery(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	notes, err := l.story(0, checkpoint.MaxSize, cosign.MaxRows)
+	chain := l.store.Chain()
+	var rows []clock.Row
+	for _, s := range notes {
+		rows = append(rows, clock.Row{Tree: s.Tree, Time: s.Signatures[len(s.Signatures)-1].Time().Unix(), Epoch: uint32(trust.NumberOf(s.Checkpoint).Epoch)})
+	}
+	return q.Sign(chain.ID(), q.Select(cosign.ExtendRows(chain.UpTo(q.Epoch), nil, rows)), l.Key), err
 }
 
 func (l *liar) invent(size uint64) checkpoint.Tree {

@@ -11,7 +11,9 @@ import (
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/internal/drill/liar"
 	"meridian.example/cadastre/internal/node/witness"
+	"meridian.example/cadastre/internal/node/witness/clock"
 	"meridian.example/cadastre/internal/node/witness/cosign"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	wt "meridian.example/cadastre/internal/node/witness/witnesstest"
 	tt "meridian.example/cadastre/internal/trusttest"
 	"meridian.example/cadastre/sig"
@@ -101,11 +103,12 @@ func TestFalseHistoriesPassOnlyWithTheLogKey(t *testing.T) {
 	lie(t, nodes[3], liar.Phantom, nil)
 	wt.Start(nodes...)
 	wt.Wait(nodes...)
-	c := cosign.NewCollector(chain, wt.Leading(chain, log.Prove))
-	defer c.Close()
 	for size := uint64(10); size <= 40; size += 10 {
-		if err := collect(t, c, chain, size, time.Minute); err != nil {
-			t.Fatal(err)
+		request := gate.Request{Old: size - 10, Proof: log.Proof(size-10, size), Signed: tt.Escrow(chain.Current(), log.Tree(size))}
+		for _, n := range nodes {
+			if _, err := n.Witness.Store().Add(request, time.Unix(int64(size), 0)); err != nil { // one a second is retained
+				t.Fatal(err)
+			}
 		}
 	}
 	client, order := cosign.NewClient(nil), tt.Approve(chain.Current().Fence(""))
@@ -118,6 +121,10 @@ func TestFalseHistoriesPassOnlyWithTheLogKey(t *testing.T) {
 		}
 		if !slices.Equal(sizes, want) || (fenceErr == nil) != (want != nil) || want != nil && (answer.Tree != points[len(points)-1].Tree || answer.Tree == log.Tree(40)) {
 			t.Errorf("liar %d: retained %v (%v), answered %v (%v)", i, sizes, err, answer.Tree, fenceErr)
+		}
+		rows, err := client.Rows(t.Context(), nodes[i].Cosigner, chain, 0)
+		if want != nil && !slices.EqualFunc(rows, points, func(r clock.Row, p cosign.Retained) bool { return r.Tree == p.Tree }) {
+			t.Errorf("liar %d: its clock has %v (%v), and its story %v", i, rows, err, sizes)
 		}
 	}
 }
