@@ -10,7 +10,7 @@ Two were fixed in 0.13.0: the leader [refuses a late order](bugs/q8-late-order-p
 **A cut (Q1).** An [exhaustive model](vote-escrow-cosign.md#the-problem) of that protocol has 7,759 sets of answers, of 25,872, for which no head is right in every run that gives them. A recovery sees only the answers, so no rule can avoid a choice.
 The missing fact is the escrowed note, which only the new kind of epoch makes. With no mirrors, the intruder holds every disk that has the entries, and can destroy them.
 
-A registry could be moved to the new kind by force, but only the trustees can sign an epoch's record. The programs could only stop writes until they do, which is worse than the risk.
+A registry could be moved to the new kind by force, but only the trustees can sign an epoch's record. The programs could only stop writes until they do. We first thought that worse than the risk, and [chose it](old-ways.md) in 0.15.0.
 
 ## Entries that do not say what their signer meant
 

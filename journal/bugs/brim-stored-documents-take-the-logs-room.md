@@ -1,4 +1,4 @@
-# With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart (open)
+# With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart
 
 **Found by** a model acting as tester of [the fix that keeps a Raft log's documents](snap-blanking-drops-the-last-copy-of-a-document.md), whose entry has the runs. That fix made it more likely.
 
@@ -8,4 +8,4 @@
 
 **No fix was tried.** In the other order, a crash between the two could lose a saved document, which is worse.
 
-**Test.** `TestKnownIssueStoredDocumentsTakeTheRaftLogsRoom` is expected to fail.
+**Ended** in 0.15.0, when [a registry with no mirrors stopped taking changes](../old-ways.md).

@@ -1,4 +1,4 @@
-# Witnesses that signed a lost round cosign nothing more in that epoch (open where there are no votes)
+# Witnesses that signed a lost round cosign nothing more in that epoch
 
 **Found by** a model reproducing known issues.
 
@@ -34,4 +34,6 @@ their case up, since they need a witness to see a round that the mirrors lack. I
 
 Even with honest mirrors, some cosigner signs each round first, and steps 2 to 4 strand that one. The order only chooses whether it is a witness or a mirror.
 
-**Test.** `TestWitnessThatVotedForALostRoundSignsOn`, and for other epochs `TestKnownIssueWitnessThatSignedALostRoundIsStranded` in `internal/replica`. It is skipped when it fails.
+**Ended** in 0.15.0, when [epochs with no votes stopped taking changes](../old-ways.md).
+
+**Test.** `TestWitnessThatVotedForALostRoundSignsOn`.

@@ -1,4 +1,4 @@
-# Under version 6, two pages at one address make an honest change irregular (open)
+# Under version 6, two pages at one address make an honest change irregular (old logs only)
 
 **Found by** a model that listed the known bugs from the manual and the journal. A test showed it before 0.14.0.
 
@@ -8,4 +8,6 @@
 
 **Untried.** The audit could leave out the bytes that were moved aside. Programs of 0.9.0 and 0.10.0 are also said to refuse such a set, which was not run.
 
-**Test.** `TestKnownIssueTwoPagesAtOneAddressMakeAnHonestChangeIrregular`.
+**Ended** for new entries in 0.15.0, when [version 6 stopped taking changes](../old-ways.md).
+
+**Test.** `TestAPageLosesNoneThatAForgeryHidAtTheOnlyAddress`.

@@ -1,4 +1,4 @@
-# Under a record of version 1, outdated witnesses can lose a pause (open)
+# Under a record of version 1, outdated witnesses can lose a pause
 
 **Found by** a model that listed the known bugs from the manual and the journal. A test showed it before 0.14.0.
 
@@ -8,4 +8,6 @@
 
 **Untried.** To report such a pause as unconfirmed would keep the promise. A new leader would still have to write without hearing a witness that kept it. An upkeep to version 2 ends this.
 
-**Test.** `TestKnownIssueOutdatedWitnessesLoseAPause`.
+**Fix.** From 0.15.0 no witness of 0.7.0 is supported, so a refusal counts as silence under every record.
+
+**Test.** `TestWitnessesThatRefuseTheCallConfirmNoPause`.

@@ -1,4 +1,4 @@
-# Before version 5, an unapproved change of facts raises no alarm (open)
+# Before version 5, an unapproved change of facts raises no alarm (old logs only)
 
 **Found by** a model that listed the known bugs from the manual and the journal. A test showed it before 0.14.0.
 
@@ -8,4 +8,6 @@
 
 **Untried.** An alarm would be false for every honest one. Whether the list also has a change that fell short of the registrar's threshold was not checked.
 
-**Test.** `TestKnownIssueOldRulesRaiseNoAlarmAtAnUnapprovedName`.
+**Ended** for new entries in 0.15.0, when [such rules stopped taking changes](../old-ways.md).
+
+**Test.** `TestAnAuditListsAnUnapprovedNameOfOldRules`.

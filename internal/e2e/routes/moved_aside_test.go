@@ -22,7 +22,7 @@ func TestAnEditLosesNoneThatAForgeryHid(t *testing.T) {
 				t.Errorf("of %d members, the set has %d: %v", hidden+1, len(got), got)
 			}
 			s.Expect(s.victimsNotice(), "!NOT RESTORED")
-			s.changeOldSet(rules.SetReplace, "AS64496:AS-EDITED")
+			s.run("route as-set replace --key victim.key AS64496:AS-EDITED none")
 			s.refused("route as-set show AS64496:AS-EDITED", "has no set")
 		})
 	}
