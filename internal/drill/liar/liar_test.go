@@ -85,7 +85,7 @@ func TestBadRepliesNeverMakeUpAQuorum(t *testing.T) {
 	if err := collect(t, c, chain, 10, time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	for c.Signers()[0].Error == "" { // until the replayer has given its first reply again
+	for !c.Signers()[0].Signing && c.Signers()[0].Error == "" { // gives the replayer something to replay
 		time.Sleep(time.Millisecond)
 	}
 	nodes[14].Stop()

@@ -20,7 +20,9 @@ import (
 	"meridian.example/cadastre/verdict"
 )
 
-func from(locations ...string) provenlog.Sources { return provenlog.Sources{Locations: locations} }
+func from(locations ...string) provenlog.Sources {
+	return provenlog.Sources{Locations: locations, SkipMirrors: emptyMirror}
+}
 
 func refusalOf(t *testing.T, err error) *findings.Refusal {
 	t.Helper()

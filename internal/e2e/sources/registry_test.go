@@ -51,6 +51,9 @@ func setup(name string) entry.Setup {
 	return entry.Setup{TransferThreshold: 1, ManageThreshold: 1, Contacts: []entry.Contact{{Key: key(name).Public(), Roles: entry.AllRoles}}}
 }
 
+// emptyMirror keeps nothing, so that each test can say which copies exist.
+var emptyMirror = []string{"mirror-0"}
+
 // A registry is a hand-written log, with four real witnesses on loopback.
 type registry struct {
 	*testing.T
@@ -126,7 +129,7 @@ func (r *registry) copy() string {
 
 // auditor keeps irregular changes, since these logs are written without approvals.
 func (r *registry) auditor(sources provenlog.Sources) audit.Auditor {
-	sources.SkipMirrors = []string{"mirror-0"} // which keeps nothing
+	sources.SkipMirrors = emptyMirror
 	return audit.Auditor{Setup: audit.Setup{Irregular: findings.Keep, Chain: r.chain, Client: r.client, Sources: sources, Dir: cmp.Or(r.dir, r.TempDir())}}
 }
 
