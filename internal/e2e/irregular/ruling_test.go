@@ -17,7 +17,9 @@ import (
 	"meridian.example/cadastre/internal/incident/report"
 	"meridian.example/cadastre/internal/incident/ruling"
 	"meridian.example/cadastre/internal/testenv"
+	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 func (s *scene) explainArgs(question string, more ...string) []string {
@@ -172,7 +174,7 @@ func TestAMemberWhoReliedOnAFalseSealIsNotAccused(t *testing.T) {
 
 	doubt := fmt.Sprintf("the false seal at entry %d", seal)
 	s.says(0, doubt, s.explainArgs(fmt.Sprint(relied))...)
-	if text := s.says(0, "unauthorized", s.explainArgs(fmt.Sprint(noExcuse))...); strings.Contains(text, "false seal") {
+	if text := s.says(0, verdict.Unexplained(rules.NotHeld, rules.Version).String(), s.explainArgs(fmt.Sprint(noExcuse))...); strings.Contains(text, "false seal") {
 		t.Errorf("a later seal excuses a change:\n%s", text)
 	}
 	for line := range strings.Lines(s.says(0, s.acmeKey.Public().String(), s.explainArgs("key:")...)) {

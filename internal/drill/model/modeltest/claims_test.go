@@ -9,6 +9,7 @@ import (
 	"meridian.example/cadastre/number"
 	"meridian.example/cadastre/rules"
 	"meridian.example/cadastre/sig"
+	"meridian.example/cadastre/verdict"
 )
 
 // In these scenes the registrar is the pool's only true contact, so whatever
@@ -38,12 +39,9 @@ func (s *scene) use(keys ...model.Key) uint64 {
 // links. With none, it must be unauthorized.
 func (s *scene) links(t *testing.T, index uint64, want ...uint64) {
 	t.Helper()
-	class := model.ClassDependent
-	if len(want) == 0 {
-		class = model.ClassUnauthorized
-	}
 	got := agreed(t, "a scene", model.Read(s.Entries), s.Job(s.Size, len(s.Epochs))).Quarantine
-	if v := quarantineOf(got).Find(index); v == nil || v.Class != class || !slices.Equal(v.Links, want) {
+	v := got.Find(index)
+	if v == nil || !slices.Equal(v.ReliedOn, want) || len(want) == 0 && !v.Class.IsUnexplained() || len(want) > 0 && v.Class != verdict.Dependent {
 		t.Errorf("want the change at %d to depend on %v, got %+v", index, want, v)
 	}
 }
