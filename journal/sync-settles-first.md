@@ -13,7 +13,7 @@
 ## The decision
 
 - A run first sends the noted steps again, and plans only once none can still be saved. Each is then saved, or refused with a proven reason that lasts: its record was written since its drafting, or is gone. Any other refusal, such as a hold, leaves it unknown, and the run exits 3. `--afresh` forgets such steps.
-- A step is sent again only if the present file can put right all that it alters. One that alters nothing of which the file speaks is left to its own command. One that does both stops the run, and a person decides.
+- A step is sent again only if the present file can put right all that it alters. One that alters nothing of which the file speaks is left to its own command, unless it is a sync's deletion. Any other stops the run, and a person decides.
 - Runs from one memory go one at a time. So a step is noted just before it is sent, and not at the start of its run. A run that is stopped leaves only the requests that were on their way.
 - The two kinds of row are refused, with the `record` commands that make them. What they were to replace stays. The other rows go on.
 - A row that overlaps a deletion still goes before it. That is three lines, and keeps a customer from having no record.
@@ -29,4 +29,4 @@ The product lost about 700 lines net. `pending/` is read as before, and the rule
 
 ## What it costs
 
-A mistaken value that never arrived is now saved, and then corrected, so it stays in the log. A late step can still alter what a file only keeps, such as a field with an empty cell, which markers prevented. The run that leaves steps unknown says so, and names `--afresh`.
+A mistaken value that never arrived is now saved, and then corrected, so it stays in the log. Markers kept a late step from what a file only keeps, such as a field with an empty cell. Now such a step stops the run until a person decides, and after `--afresh` it can still arrive.

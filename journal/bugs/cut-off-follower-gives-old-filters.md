@@ -10,4 +10,4 @@
 
 **Test.** `TestAFollowerGivesFiltersInAnOutageOnlyWhileTheWitnessesVouchForIt`, seen failing.
 
-**Cost.** If writes stop with a round that only some witnesses have, filters stop until writes resume.
+**Cost.** Filters stop while no quorum of witnesses answers, or while more have a later round than a quorum can spare, even if it was never saved.

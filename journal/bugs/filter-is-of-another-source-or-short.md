@@ -6,11 +6,11 @@
 
 **Cause.** `!s` accepted any source, and a set that was not here counted as empty.
 
-**Fix.** Both close the connection, and are logged. An error reply would not do: `bgpq4` ignores the reply to the `!s` that it sends for `OTHER::`. An absent set still counts as empty if its name begins with one of this registry's AS numbers, since nobody else can have it. `bgpq4`'s own `EXCEPT` is the consent to do without a set, so no flag was added.
+**Fix.** Both close the connection, and are logged. An error reply would not do: `bgpq4` ignores the reply to the `!s` that it sends for `OTHER::`. An absent set still counts as empty if its name begins with one of this registry's AS numbers, since nobody else can have it. `bgpq4`'s own `EXCEPT` is the consent to do without a set, and `-S` with this registry's name to do without all of them, so no flag was added.
 
 **Test.** `TestAnotherSourcesSetIsNotAnsweredWithOurs` and `TestNoFilterIsShortOfAnotherRegistrysSetUnlessThatIsExcepted`, with the real `bgpq4`. Seen failing.
 
-**Cost.** A customer that adds a foreign set stops its upstream's filter, visibly, until the upstream excepts it.
+**Cost.** A customer that adds a foreign set stops its upstream's filter, visibly, unless the upstream gives `-S`.
 
 ## Why no fix exists for foreign routes
 

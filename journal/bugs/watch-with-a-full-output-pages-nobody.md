@@ -6,6 +6,6 @@
 
 **Cause.** It printed an event first, and a failure to print ended it. A closed pipe killed it. With `--once`, so did a position that could not be stored.
 
-**Fix.** The program runs first. With `--exec` a failure to print or to store is a warning. `--once` delivers every event, and then fails if its last position is not stored.
+**Fix.** The program runs first, and what it prints goes through a pipe that takes everything. With `--exec` a failure to print or to store is a warning. `--once` delivers every event, and then fails if its last position is not stored.
 
 **Test.** `TestAWatchThatCanNeitherPrintNorStoreStillPages`.
