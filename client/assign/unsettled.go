@@ -63,7 +63,8 @@ func (n notes) unsettled(holder entry.HolderID, found matching, rows []Row, opti
 			return false
 		}
 		stated, leftAlone := file.over(op)
-		if leftAlone && !stated && !(ofSync && (op.Action == entry.CodeDeleteRecord || file.lists(op))) {
+		takesKept := ofSync && (op.Action == entry.CodeDeleteRecord || file.lists(op))
+		if leftAlone && !stated && !takesKept {
 			return false
 		}
 		if u.Changes = append(u.Changes, change); leftAlone {
