@@ -37,6 +37,7 @@ replicas' URLs of a roster. The trustees sign a fence order and then a record. W
 stop between the two, and reads go on. If a key was stolen, use "cadastre recover".
 
 The new epoch adopts the newest version of the rules if every replica knows it.
+One upkeep gives an outdated registry its writes back. With no mirrors it needs --roster.
 
 Run it again, with the same --dir, to resume. The exit status is 3 while trustees'
 signatures are awaited.`,

@@ -113,7 +113,6 @@ func (r *Record) merge(name string, o *Record) {
 	r.Served = append(r.Served, o.Served...)
 	r.Followers = append(r.Followers, o.Followers...)
 	r.Points = append(r.Points, o.Points...)
-	r.MarkedCuts = append(r.MarkedCuts, o.MarkedCuts...)
 	r.Ends = append(r.Ends, o.Ends...)
 	r.Faults = append(r.Faults, o.Faults...)
 	r.Outages = append(r.Outages, o.Outages...)

@@ -1,8 +1,6 @@
 package promises
 
 import (
-	"slices"
-
 	"meridian.example/cadastre/checkpoint"
 	"meridian.example/cadastre/trust"
 )
@@ -11,8 +9,7 @@ import (
 // them itself, so that it shares no rule with the product.
 func (c *checker) checkRecoveredHead(r *trust.Record) {
 	fenced := c.chain.Epoch(r.Epoch - 1)
-	mayCut := !fenced.Escrows() && len(r.Lost) == 0 && slices.Contains(c.MarkedCuts, r.Head)
-	if r.GivesUp() && !mayCut {
+	if r.GivesUp() {
 		c.broke(P1, "the recovery of epoch %d says that it gave up what may have been saved, and no drill calls for that", r.Epoch)
 	}
 	if r.Head == fenced.Record.Head {

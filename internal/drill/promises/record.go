@@ -47,9 +47,7 @@ type Record struct {
 	Log    [][]byte
 	Copies []Copy
 	Points []SeenCheckpoint
-	// MarkedCuts are the heads at which the drill cut the log, on a refusal's word that they lose nothing.
-	MarkedCuts []checkpoint.Tree
-	Ends       []End `json:",omitempty"`
+	Ends   []End `json:",omitempty"`
 
 	// What was done to the registry.
 	Faults     []Fault
