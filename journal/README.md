@@ -18,7 +18,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Moving a displaced edit or page aside, in version 6 of the rules](moving-aside.md)
 - [Version 7 of the rules: the design](rules-7.md)
 - [Version 7 of the rules against the reference model](rules-7-model.md)
-- [What would need a version 8 of the rules](rules-8.md)
+- [Version 8 of the rules](rules-8.md)
 - [AS sets in the fast replay](replay-of-sets.md)
 - [What cannot be fixed under old rules, or in an epoch of the old kind](old-rules-and-old-epochs.md)
 - [What the fixes of 0.12.0 cost](cost-of-0.12.md), and those of [0.13.0](cost-of-0.13.md) and [0.14.0](cost-of-0.14.md)
@@ -30,6 +30,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Which irregular changes are in doubt](doubt.md)
 - [The state is its own Merkle trie](state-trie.md)
 - [Judging the verdicts with a reference model](reference-model.md)
+- [Version 8 of the rules against the reference model](rules-8-model.md)
 
 ## Trust and evidence
 
@@ -65,6 +66,12 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Huge chunks](huge-chunks.md)
 - [From suspicion to serving](incident.md)
 - [Working out a ruling: leads and signed disputes](disputes.md)
+- [A holder asks for each undone change](drafts-on-request.md)
+- [Splitting the recovery and the replay's job](five-steps.md)
+- [A margin in place of counting rounds](lapsed-sales.md)
+- [Leads on audits and recoveries, followed in making 0.15.0](leads-recovery-0.15.md)
+- [Two leads about a recovery's lists](leads-rulings-0.15.md)
+- [One decision for each entry of a ruling](one-decision-for-each-entry.md)
 
 ## Recovery's speed
 
@@ -99,6 +106,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [A recovery that stands by](standing-by.md)
 - [What a recovery hands on](reach-of-new-nodes.md)
 - [What can bound wide changes](wide-changes.md)
+- [Three shortcuts cut, and one kept](fewer-shortcuts.md)
 
 ## Replication and serving
 
@@ -112,6 +120,8 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Distant replicas, and a leader that limps](leading.md)
 - [Serving: the benchmark, and what it changed](serving.md)
 - [Documents and plain HTTP](plain-http.md)
+- [Leads on nodes, followed in making 0.15.0](leads-nodes-0.15.md)
+- [Erasing from the Raft log of a full disk](raft-reserve.md)
 
 ## Members, readers and data
 
@@ -138,6 +148,14 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [Moving in](moving-in.md)
 - [One function for what a change destroys](losses.md)
 - [Exports replay the log](export.md)
+- [The members' commands and the feeds were attacked before 0.15.0](attack-members-and-feeds-0.15.md)
+- [What an import does not keep](import-losses.md)
+- [Leads on the members' commands, after 0.14.0](leads-members-0.15.md)
+- [Leads on `reconcile`, groups and custody](leads-reconcile-0.15.md)
+- [`reconcile` asks who is who](reconcile-asks-who-is-who.md)
+- [`reconcile` has one rule of order](reconcile-has-one-rule-of-order.md)
+- [`record sync` settles earlier steps, and leaves two kinds of row to a person](sync-settles-first.md)
+- [One wording for RDAP and WHOIS](wording-13.md)
 
 ## Drills
 

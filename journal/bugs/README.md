@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says who found a bug, how it showed, what caused it, how it was fixed and which test shows it. The testers and those who fixed the bugs were models.
-An entry is named after the script that first showed its bug. The README lists those that are [still open](../../KNOWN-ISSUES.md).
+An entry is named after the script that first showed its bug. Some are [still open](../../KNOWN-ISSUES.md).
 
 | Entry | What went wrong |
 |---|---|
@@ -19,18 +19,21 @@ An entry is named after the script that first showed its bug. The README lists t
 | [audit-never-reads-a-slow-tile](audit-never-reads-a-slow-tile.md) | An audit never read a tile that always took over 15 s |
 | [audit-only-cut-drops-a-proven-backup](audit-only-cut-drops-a-proven-backup.md) | The only cut on offer was marked, and emptied the registry, though the witnesses vouched for a whole backup |
 | [audit-passes-a-closed-epoch](audit-passes-a-closed-epoch.md) | An audit of a closed epoch exited 0, though the next one held a forgery |
+| [audit-passes-with-unblamed-missing-documents](audit-passes-with-unblamed-missing-documents.md) | An audit passed although it had found no copy of some documents |
 | [audit-stays-in-epoch-of-replaced-witnesses](audit-stays-in-epoch-of-replaced-witnesses.md) | An audit stayed in a closed epoch, and exited 0 over a forgery |
 | [audit-workers-certify-wrong-state-with-as-sets](audit-workers-certify-wrong-state-with-as-sets.md) | An audit on workers called honest seals false once a member had replaced an edited AS set |
 | [backup-calls-erased-document-missing](backup-calls-erased-document-missing.md) | A backup of a healthy node lacked a document that was erased while it ran |
 | [backup-check-ignores-registrar-changes](backup-check-ignores-registrar-changes.md) | The check of a backup ignored changes of the registrar's keys |
+| [backup-check-passes-a-closed-epoch](backup-check-passes-a-closed-epoch.md) | `backup check` passed a backup that could start no replica |
 | [backup-check-takes-an-editor-for-a-registrar](backup-check-takes-an-editor-for-a-registrar.md) | `backup check` took any contact of the pool for a registrar |
 | [backup-excuses-an-unread-source](backup-excuses-an-unread-source.md) | A backup passed with an unread source, if the log excused the absent documents |
 | [bare-copy-is-weighed-only-at-its-end](bare-copy-is-weighed-only-at-its-end.md) | A saved round before the end of a bare copy can be given up unseen |
+| [bare-digits-make-two-members](bare-digits-make-two-members.md) | `1 234`, or `1,234` alone, was read as AS1 and AS234 |
 | [bind-restores-a-demoted-key](bind-restores-a-demoted-key.md) | Binding a list again gave a demoted key every role |
 | [bind-restores-a-removed-key](bind-restores-a-removed-key.md) | Binding a list again gave a removed key every role |
 | [bogus-abandoned-line-passes-unsaved-round](bogus-abandoned-line-passes-unsaved-round.md) | One made-up `abandoned` line got an unsaved round past `trustee check` |
-| [branch-a-hole-lets-an-unsaved-branch-be-cut-at](branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) | A branch in a hole is offered as a cut (open) |
-| [brim-stored-documents-take-the-logs-room](brim-stored-documents-take-the-logs-room.md) | With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart (open) |
+| [branch-a-hole-lets-an-unsaved-branch-be-cut-at](branch-a-hole-lets-an-unsaved-branch-be-cut-at.md) | A branch in a hole was offered as a cut |
+| [brim-stored-documents-take-the-logs-room](brim-stored-documents-take-the-logs-room.md) | With no mirrors, nearly full replicas stay out of Raft after an erasure and a restart |
 | [cascaded-key-passes-while-verdicts-are-late](cascaded-key-passes-while-verdicts-are-late.md) | While verdicts were late, a key that stemmed from a stolen one counted as the holder's own |
 | [catch-up-starts-over-when-a-connection-breaks](catch-up-starts-over-when-a-connection-breaks.md) | A catch-up never ended on a link that broke once in every chunk |
 | [certificate-vouches-for-a-rival-opening](certificate-vouches-for-a-rival-opening.md) | After a `rival-opening` ruling, `verify` says that every saved update is in the head |
@@ -52,6 +55,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [client-export-names-a-holder-for-free-numbers](client-export-names-a-holder-for-free-numbers.md) | The export named a holder for numbers that the pool holds |
 | [client-far-client-misses-recovery](client-far-client-misses-recovery.md) | A client 260 ms away never followed a recovery that moved the replicas |
 | [client-gateway-error-called-refused](client-gateway-error-called-refused.md) | A proxy's error in JSON made a saved change "refused" |
+| [client-goes-back-for-an-instant](client-goes-back-for-an-instant.md) | A busy client could read from before a change for which it had a receipt |
 | [client-history-pages-hide-a-recovery](client-history-pages-hide-a-recovery.md) | A history with pages of two epochs showed a voided theft as kept |
 | [client-holdings-denies-prefixed-holder](client-holdings-denies-prefixed-holder.md) | `holdings holder:HANDLE` proved that the holder did not exist |
 | [client-import-frees-an-allocated-block](client-import-frees-an-allocated-block.md) | An import silently gave the pool a block that the dump allocated |
@@ -122,7 +126,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cluster-last-replica-lacks-the-last-note](cluster-last-replica-lacks-the-last-note.md) | The last replica left never served the last saved round |
 | [cluster-late-resume-of-an-old-program](cluster-late-resume-of-an-old-program.md) | A failed resume by the program of 0.11.0 undid a confirmed pause |
 | [cluster-moved-witnesses-strand-an-upkeep](cluster-moved-witnesses-strand-an-upkeep.md) | An upkeep that named witnesses' new URLs fenced the epoch, and was then refused |
-| [cluster-replaced-key-in-an-old-peer-list](cluster-replaced-key-in-an-old-peer-list.md) | A replaced replica's key counts again if `--peer` still names it (open) |
+| [cluster-replaced-key-in-an-old-peer-list](cluster-replaced-key-in-an-old-peer-list.md) | A replaced replica's key counts again if `--peer` still names it (an accepted limit) |
 | [cluster-resume-confirmed-in-a-closed-epoch](cluster-resume-confirmed-in-a-closed-epoch.md) | A resume or release was confirmed in an epoch whose successor had opened |
 | [cluster-slow-mirrors-hide-an-upkeep](cluster-slow-mirrors-hide-an-upkeep.md) | Slow mirrors never told restored replicas of an upkeep |
 | [cluster-slow-witness-strands-an-upkeep](cluster-slow-witness-strands-an-upkeep.md) | With a needed witness that took 6 s, an upkeep fenced the epoch and could never finish |
@@ -133,6 +137,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [cluster-untold-witnesses-hide-an-upkeep](cluster-untold-witnesses-hide-an-upkeep.md) | Restored replicas believed replaced witnesses, served an old state and lost a confirmed pause |
 | [cluster-votes-go-without-a-copy](cluster-votes-go-without-a-copy.md) | A mirror that kept a lost round counted as a copy of its rival |
 | [cluster-witnesses-with-the-record-miss-the-holds](cluster-witnesses-with-the-record-miss-the-holds.md) | New witnesses that had an upkeep's record already were never given the pause |
+| [compare-passes-over-aspas](compare-passes-over-aspas.md) | `route compare` passed over a thief's list of providers |
+| [complete-is-said-too-soon](complete-is-said-too-soon.md) | A node called its archive complete without a recovery's verdicts, or on an old seed |
 | [connection-past-the-limit-gets-no-reply](connection-past-the-limit-gets-no-reply.md) | A change on a connection past the limit ended as unknown |
 | [control-group-limit-unseen](control-group-limit-unseen.md) | A process in a systemd unit, or under version 1 of control groups, does not see its memory limit |
 | [core-answers-of-0.3.0-called-altered](core-answers-of-0.3.0-called-altered.md) | `verify` called true RDAP and WHOIS answers of 0.3.0 altered |
@@ -197,9 +203,11 @@ An entry is named after the script that first showed its bug. The README lists t
 | [costly-tail-discards-the-monitors-proof](costly-tail-discards-the-monitors-proof.md) | Costly changes made a recovery discard the progress that proved a forgery |
 | [current-disk-called-old-after-upkeep](current-disk-called-old-after-upkeep.md) | Replicas with current disks refused reads after an upkeep whose head was an open round |
 | [cut-none-behind-the-latest-record](cut-none-behind-the-latest-record.md) | No cut goes behind the latest record (open, narrowed) |
+| [cut-off-follower-gives-old-filters](cut-off-follower-gives-old-filters.md) | A follower that was cut off gave `bgpq4` ended routes |
 | [cut-off-id-names-another-holder](cut-off-id-names-another-holder.md) | A cut-off last line gave its row to another holder |
 | [cut-off-replica-holds-an-update](cut-off-replica-holds-an-update.md) | Updates took over 2 s at a site that was cut off from all but its clients |
 | [cut-records-block-recovery](cut-records-block-recovery.md) | Large records that were cut many times ran a recovery out of memory |
+| [daily-check-reads-the-cache](daily-check-reads-the-cache.md) | The daily check missed rot behind the page cache |
 | [damaged-progress-ends-every-run](damaged-progress-ends-every-run.md) | Damage to one part of a saved state ended every run |
 | [dead-branch-blinds-the-monitor](dead-branch-blinds-the-monitor.md) | The monitor dated a lapsed sale by a branch that was given up |
 | [dead-branch-undates-later-sales](dead-branch-undates-later-sales.md) | A branch that was given up kept later sales from being dated |
@@ -315,6 +323,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [engine-watch-misses-merge-under-rules-4](engine-watch-misses-merge-under-rules-4.md) | Under rules 4, one key ended a holder's routes with a merge, and `watch` gave no mark |
 | [engine-workers-certify-a-wrong-state](engine-workers-certify-a-wrong-state.md) | A recovery on workers certified a wrong state from an honest log |
 | [engine-workers-void-honest-set-edits](engine-workers-void-honest-set-edits.md) | On workers, `--irregular void` took an AS set back to an older list |
+| [enrolments-are-not-listed-for-review](enrolments-are-not-listed-for-review.md) | Enrolments were not listed for review |
 | [entity-claims-make-country-a-new-field](entity-claims-make-country-a-new-field.md) | `country` counted as new once every holder was claimed |
 | [entity-eof-joins-the-last-value](entity-eof-joins-the-last-value.md) | `# EOF` still joined a dump's last value |
 | [entity-hold-replaces-ids-for-good](entity-hold-replaces-ids-for-good.md) | A hold replaced holders' ids for good |
@@ -334,6 +343,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [escrow-seeded-mirror-cosigns-without-evidence](escrow-seeded-mirror-cosigns-without-evidence.md) | A mirror that started from an intruder's backup cosigned a change without its evidence |
 | [escrow-stranger-spends-the-recoverys-rewind](escrow-stranger-spends-the-recoverys-rewind.md) | A stranger used up each of a recovery's rewinds |
 | [escrow-unsigned-erasures-burden-nodes-for-ever](escrow-unsigned-erasures-burden-nodes-for-ever.md) | Erasures that a recovery had set aside took a core and their memory at every node, for ever |
+| [exception-is-undone-by-the-next-step](exception-is-undone-by-the-next-step.md) | The next step of `rule` voided a change that the trustees had excepted |
 | [explain-audits-on-other-evidence](explain-audits-on-other-evidence.md) | `explain --rule` showed a ruling's effect on other evidence than the audit's |
 | [explain-denies-a-key-ruled-stolen](explain-denies-a-key-ruled-stolen.md) | `explain key:DIGITS` denied a key that had been ruled stolen |
 | [explain-empty-selection-moves-a-theft](explain-empty-selection-moves-a-theft.md) | A second `--rule stolen` that selected nothing moved the theft to the head |
@@ -341,6 +351,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [explain-holds-a-whole-chain-of-title](explain-holds-a-whole-chain-of-title.md) | `explain` of a resource took memory for each forged transfer of it |
 | [explain-id-misses-review-file](explain-id-misses-review-file.md) | `explain ID` denied that a change in `review.jsonl` was under review |
 | [export-after-an-upkeep-goes-back](export-after-an-upkeep-goes-back.md) | After an upkeep, a replica's public log could go back |
+| [export-drops-providers](export-drops-providers.md) | An RPSL export dropped providers, and did not say so |
 | [export-gives-sold-as-numbers-to-the-seller](export-gives-sold-as-numbers-to-the-seller.md) | The RPSL export gave sold AS numbers to their seller |
 | [export-gives-the-state-before-a-recovery](export-gives-the-state-before-a-recovery.md) | An export gave the state that a recovery had undone |
 | [export-holds-every-undone-change](export-holds-every-undone-change.md) | `export --since` held every undone change in memory |
@@ -376,12 +387,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [fenced-restarted-minority-lacks-the-last-round](fenced-restarted-minority-lacks-the-last-round.md) | Replicas that restarted with no leader did not serve a fenced epoch's last round |
 | [fenced-slow-peer-starves-a-new-mirror](fenced-slow-peer-starves-a-new-mirror.md) | One slow peer kept a new mirror from being fed |
 | [few-large-fields-unprove-a-forgery](few-large-fields-unprove-a-forgery.md) | A few edits of a large holder turned a proven forgery into an untried one |
+| [filter-is-of-another-source-or-short](filter-is-of-another-source-or-short.md) | A filter could be of the wrong registry's set, or lack another registry's, with no sign |
 | [final-report-leaves-documents-unread](final-report-leaves-documents-unread.md) | A recovery's final report left every document unread |
 | [first-no-mirrors-serve-no-certificate](first-no-mirrors-serve-no-certificate.md) | With no mirrors, no node serves a certificate |
 | [first-program-with-registrar-first-loses-an-update](first-program-with-registrar-first-loses-an-update.md) | A program that put the registrar's signature first could lose an update |
 | [first-slow-worker-gets-every-shard](first-slow-worker-gets-every-shard.md) | When all workers were slow to open a replay, the first got every shard |
 | [first-tile-keeps-replicas-unasked](first-tile-keeps-replicas-unasked.md) | A mirror that withheld a round's first tile kept the replicas unasked |
 | [first-watch-believes-a-history](first-watch-believes-a-history.md) | A first watch counted a key whose removal a replica hides |
+| [first-watch-hides-a-stolen-keys-sale](first-watch-hides-a-stolen-keys-sale.md) | A first `watch` printed no earlier sale that a stolen key had signed |
 | [flood-of-uncounted-cuts-kills-a-scan](flood-of-uncounted-cuts-kills-a-scan.md) | A flood of small voided cuts could make a scan run out of memory |
 | [flood-time-grows-faster-than-its-size](flood-time-grows-faster-than-its-size.md) | A flood of forgeries took time that grew faster than its size |
 | [flooded-leader-loses-the-lead](flooded-leader-loses-the-lead.md) | A flooded leader lost or gave up the lead, and changes ended as unknown |
@@ -389,10 +402,12 @@ An entry is named after the script that first showed its bug. The README lists t
 | [floor-peers-send-every-record-every-second](floor-peers-send-every-record-every-second.md) | Replicas sent each other every record, every second |
 | [follower-is-silent-in-an-outage](follower-is-silent-in-an-outage.md) | A follower that started or thawed in an outage was silent for 15 to 35 s (partly open) |
 | [follower-names-a-contacts-copy](follower-names-a-contacts-copy.md) | A follower that lagged behind an upkeep could call an order saved at a contact's copy |
+| [follower-with-a-damaged-record-goes-back](follower-with-a-damaged-record-goes-back.md) | A follower with a damaged epoch record served an older checkpoint than before |
 | [forgotten-list-lowers-the-threshold](forgotten-list-lowers-the-threshold.md) | After a recovery, `watch` counts an ordered key at threshold 1 |
 | [forgotten-omit-passes-in-new-objects](forgotten-omit-passes-in-new-objects.md) | Without the founding's `--omit`, `reconcile` published a field of new objects |
 | [forgotten-omit-passes-in-the-first-objects](forgotten-omit-passes-in-the-first-objects.md) | A forgotten `--omit` published a field of the first objects of a kind |
 | [forgotten-omit-passes-once-objects-are-gone](forgotten-omit-passes-once-objects-are-gone.md) | A forgotten `--omit` passed once a run had removed all objects |
+| [former-custodian-still-reads-documents](former-custodian-still-reads-documents.md) | A former custodian read the documents of a holder that the appointment had missed |
 | [four-hung-liars-cost-twenty-seconds](four-hung-liars-cost-twenty-seconds.md) | Four witnesses that hung added 20 s to a fenced recovery |
 | [frame-in-an-entry-hides-a-tail](frame-in-an-entry-hides-a-tail.md) | A frame inside a member's entry hid the rest of a damaged tail |
 | [fresh-junk-fails-every-check](fresh-junk-fails-every-check.md) | After a flood, a mirror that showed fresh junk failed every `trustee check` |
@@ -415,16 +430,18 @@ An entry is named after the script that first showed its bug. The README lists t
 | [half-closed-filter-query-is-dropped](half-closed-filter-query-is-dropped.md) | A filter query on a half-closed connection was dropped under load |
 | [held-back-order-crosses-holders](held-back-order-crosses-holders.md) | A held-back order undid a later one for another holder |
 | [held-back-order-undoes-one-of-version-4](held-back-order-undoes-one-of-version-4.md) | A held-back order undid a later one that was saved under version 4 |
+| [hijacked-route-pages-nobody](hijacked-route-pages-nobody.md) | A route that a stolen key signed never reached `watch --exec` |
 | [history-balancer-fails-reads-at-a-new-epoch](history-balancer-fails-reads-at-a-new-epoch.md) | Behind a load balancer, reads failed at a new epoch |
 | [history-balancer-with-a-lagging-follower](history-balancer-with-a-lagging-follower.md) | Behind a load balancer, reads failed if one follower trailed |
 | [history-clean-stop-is-slower-than-a-kill](history-clean-stop-is-slower-than-a-kill.md) | Stopping the leader cleanly delayed updates more than killing it |
 | [history-late-release-undoes-a-hold](history-late-release-undoes-a-hold.md) | A release that had failed arrived late, and undid a confirmed hold |
-| [history-needs-the-whole-archive](history-needs-the-whole-archive.md) | A node that lacks the log, and has nobody to search for it, refuses `history` (open) |
+| [history-needs-the-whole-archive](history-needs-the-whole-archive.md) | A node that lacks the log, and has nobody to search for it, refuses `history` (an accepted limit) |
 | [history-rerun-ignores-a-changed-list](history-rerun-ignores-a-changed-list.md) | After an unknown outcome, `route providers` and `route reverse` ignored a changed list |
 | [history-rerun-of-a-set-command-wipes-a-member](history-rerun-of-a-set-command-wipes-a-member.md) | `as-set replace`, run again after status 3, made a second change and wiped a colleague's member |
 | [history-sale-outside-a-hold-ends-its-route](history-sale-outside-a-hold-ends-its-route.md) | A sale outside a held range ended its route |
 | [history-set-shown-as-broken-during-a-replace](history-set-shown-as-broken-during-a-replace.md) | `as-set show` called a sound set broken while it was being replaced |
 | [history-site-loss-passes-two-seconds](history-site-loss-passes-two-seconds.md) | Edits took over 2 s when the leader's site was lost (still open) |
+| [hold-is-dated-early](hold-is-dated-early.md) | A leader could confirm a hold that was already over |
 | [holes-are-agreed-to-by-size](holes-are-agreed-to-by-size.md) | Agreeing to lose a copy that ends in a hole loses any other of its size |
 | [honest-sales-hide-a-false-seal](honest-sales-hide-a-false-seal.md) | About 580 honest sales use up the allowance of the check of seals, so a later false seal goes unreported |
 | [hung-disk-holds-the-log-and-the-lead](hung-disk-holds-the-log-and-the-lead.md) | A leader whose log file was on its hung disk never handed over |
@@ -434,9 +451,14 @@ An entry is named after the script that first showed its bug. The README lists t
 | [idle-restart-refuses-documents](idle-restart-refuses-documents.md) | After five idle minutes, restarted replicas refused a member's documents |
 | [import-drops-abuse-contacts](import-drops-abuse-contacts.md) | An import dropped whole classes, and the abuse mailboxes in them |
 | [import-drops-an-aut-nums-source](import-drops-an-aut-nums-source.md) | An import lost a bare `aut-num`'s own `source` |
+| [import-drops-routing-attributes](import-drops-routing-attributes.md) | An import dropped most attributes of routes, domains and sets with no count |
+| [import-garbles-other-charsets](import-garbles-other-charsets.md) | An import garbled text in another character set, for good |
 | [import-loses-organisation-key](import-loses-organisation-key.md) | An imported organisation's key was proven not to exist |
 | [import-object-over-several-rows](import-object-over-several-rows.md) | Rows hid the registration that they were parts of |
 | [import-passes-a-second-holder-inside-a-row](import-passes-a-second-holder-inside-a-row.md) | An import passed over a second holder inside a row |
+| [import-refuses-deleted-objects](import-refuses-deleted-objects.md) | An import refused IRRd's deleted objects, and no flag helped |
+| [import-signs-a-route-marked-invalid](import-signs-a-route-marked-invalid.md) | An import made a route that its dump marked invalid the holder's own |
+| [import-takes-a-cut-dump](import-takes-a-cut-dump.md) | Another producer's dump that was cut between two objects was imported with no sign |
 | [incident-check-ignores-the-agreed-ruling](incident-check-ignores-the-agreed-ruling.md) | `trustee check --wait --ruling` ignored that file if the record was there already |
 | [incident-confirmation-saves-nothing](incident-confirmation-saves-nothing.md) | A dispute that only confirmed a change did not save it |
 | [incident-dispute-voids-others-changes-uncautioned](incident-dispute-voids-others-changes-uncautioned.md) | A dispute voided other holders' changes with no caution |
@@ -473,6 +495,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [keeper-withheld-histories-hold-up-a-first-watch](keeper-withheld-histories-hold-up-a-first-watch.md) | Withheld histories held up a first watch's alarms |
 | [kept-decoy-hides-later-swelling](kept-decoy-hides-later-swelling.md) | A swollen path that one recovery kept hid every lighter one for good |
 | [key-added-since-the-start-is-a-stranger](key-added-since-the-start-is-a-stranger.md) | A running `watch` takes a key that was added since its start for a stranger's |
+| [key-new-is-plain-at-a-terminal](key-new-is-plain-at-a-terminal.md) | At a terminal, `key new` wrote a plain key in silence if its output was redirected |
+| [key-under-aes-gcm-is-refused](key-under-aes-gcm-is-refused.md) | An OpenSSH key under AES-GCM was refused with no way on |
 | [killed-backup-blocks-the-next](killed-backup-blocks-the-next.md) | A backup that was killed as it moved its files blocked the next |
 | [killed-follower-raises-a-settled-alarm](killed-follower-raises-a-settled-alarm.md) | A follower that was killed just after a recovery raised the old alarm, and served the voided state |
 | [known-damaged-draft-ruling-blocks-recovery](known-damaged-draft-ruling-blocks-recovery.md) | One flipped bit in a draft's ruling blocked a signed recovery |
@@ -525,6 +549,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [lead-void-pass-applies-a-forgery](lead-void-pass-applies-a-forgery.md) | One run of `recover --irregular void` certified an unchecked theft |
 | [lead-watch-revives-removed-key](lead-watch-revives-removed-key.md) | An old order or grant, logged again, made a theft look like the holder's own change |
 | [leader-on-thin-link-keeps-the-lead](leader-on-thin-link-keeps-the-lead.md) | A leader whose links alone were thin kept the lead, and stopped all writes |
+| [leader-saves-a-part-of-a-group](leader-saves-a-part-of-a-group.md) | A leader saved a part of a group |
 | [leader-with-slow-archive-keeps-the-lead](leader-with-slow-archive-keeps-the-lead.md) | A leader whose archive was slow, and whose Raft log was quick, kept the lead |
 | [leads-of-rulings-and-seals](leads-of-rulings-and-seals.md) | Five leads about rulings and seals |
 | [leads-on-members-clients](leads-on-members-clients.md) | Eight leads on members' commands |
@@ -547,14 +572,16 @@ An entry is named after the script that first showed its bug. The README lists t
 | [liar-reply-takes-gigabytes](liar-reply-takes-gigabytes.md) | One lying replica's reply took 11 GiB of a client's memory |
 | [list-shows-raw-routing-fields](list-shows-raw-routing-fields.md) | WHOIS `-M` and `-m` printed the raw routing fields of a split record |
 | [load-binds-a-key-that-was-ruled-stolen](load-binds-a-key-that-was-ruled-stolen.md) | `bench serve` could not run after a ruling on one of its keys |
+| [local-proxy-passes-plain-http](local-proxy-passes-plain-http.md) | A proxy on the node's machine could forward documents in plain HTTP |
 | [lone-mirror-costs-a-saved-chunk](lone-mirror-costs-a-saved-chunk.md) | One mirror made a recovery lose a chunk of saved entries |
 | [lone-mirror-keeps-replicas-unasked](lone-mirror-keeps-replicas-unasked.md) | One bad mirror kept a recovery from asking the replicas |
+| [lone-replica-shows-old-rdap](lone-replica-shows-old-rdap.md) | A replica that started alone served its old state in RDAP and WHOIS |
 | [long-limits-hold-up-the-leader](long-limits-hold-up-the-leader.md) | A question to silent cosigners outlasted their outage |
 | [long-list-of-verdicts-is-never-fetched](long-list-of-verdicts-is-never-fetched.md) | A true list of verdicts could be too long to fetch, and a false one was held in memory |
 | [long-position-ignores-the-remedy](long-position-ignores-the-remedy.md) | A watch put back numbers that were taken out of a shortened position |
 | [longer-rival-hides-a-disks-sale](longer-rival-hides-a-disks-sale.md) | A longer rival round hid the saved sale on a mirror's disk |
 | [lookout-first-watch-forgets-numbers-between-batches](lookout-first-watch-forgets-numbers-between-batches.md) | In a long log, a first watch missed other holders' transfers of its numbers |
-| [lookout-first-watch-misses-a-second-theft](lookout-first-watch-misses-a-second-theft.md) | A first watch misses a second theft of recovered numbers, in another's name (open) |
+| [lookout-first-watch-misses-a-second-theft](lookout-first-watch-misses-a-second-theft.md) | A first watch missed a second theft of recovered numbers, in another's name |
 | [lookout-imported-holder-keeps-a-moved-id](lookout-imported-holder-keeps-a-moved-id.md) | An imported holder could not take an id that cannot be its handle |
 | [lookup-fails-at-a-fence-behind-a-balancer](lookup-fails-at-a-fence-behind-a-balancer.md) | Behind a load balancer, a lookup failed as a fence fell |
 | [lost-log-reader-kills-replicas](lost-log-reader-kills-replicas.md) | Replicas whose log's reader had gone all died at the next election |
@@ -595,17 +622,21 @@ An entry is named after the script that first showed its bug. The README lists t
 | [monitor-slow-clock-delays-its-warning](monitor-slow-clock-delays-its-warning.md) | A slow clock delayed the monitor's warning that the registry had stopped |
 | [more-limits-turn-slow-into-never](more-limits-turn-slow-into-never.md) | More limits failed every time on a link that was only slow |
 | [moved-cosigner-serves-abandoned-record](moved-cosigner-serves-abandoned-record.md) | A cosigner that left its record went on serving it |
+| [moved-key-leads-to-a-departed-holder](moved-key-leads-to-a-departed-holder.md) | An organisation's key led to a holder that had lost it |
 | [moved-organisation-swaps-holders](moved-organisation-swaps-holders.md) | An organisation that moved to another id spoilt both ids |
 | [narrow-link-times-out-honest-mirrors](narrow-link-times-out-honest-mirrors.md) | On a narrow link, honest mirrors were timed out and read twice |
 | [needless-cut-gives-up-an-unsaved-round](needless-cut-gives-up-an-unsaved-round.md) | A cut at the head that the answers settle said that saved entries may be lost |
+| [newcomer-reads-a-departed-holders-documents](newcomer-reads-a-departed-holders-documents.md) | A newcomer with a departed holder's id became that holder, and read its documents |
 | [nginx-example-shuns-servers-that-are-back](nginx-example-shuns-servers-that-are-back.md) | The manual's nginx answered 502 while its servers were up |
 | [no-notice-of-given-up-transfers](no-notice-of-given-up-transfers.md) | No notice told of a transfer that was given up |
 | [note-outlives-a-change-settled-elsewhere](note-outlives-a-change-settled-elsewhere.md) | A command reports its earlier run, which was settled from another memory |
 | [notices-after-a-flood-omit-the-new-theft](notices-after-a-flood-omit-the-new-theft.md) | After a flood, a holder's notice left out the theft |
+| [notices-omit-a-withdrawn-short-name](notices-omit-a-withdrawn-short-name.md) | A recovery's lists left out the short names that it withdrew or restored |
 | [notices-withhold-drafts-after-a-false-seal](notices-withhold-drafts-after-a-false-seal.md) | A member who relied on a false seal lost the drafts in its notice |
 | [offered-ruling-drops-a-saved-sale](offered-ruling-drops-a-saved-sale.md) | One lying mirror got a ruling offered that dropped a saved sale |
 | [offered-ruling-drops-a-weakly-shown-round](offered-ruling-drops-a-weakly-shown-round.md) | The ruling on offer can drop a saved round that is weakly shown |
 | [offered-ruling-still-drops-a-saved-sale](offered-ruling-still-drops-a-saved-sale.md) | The ruling on offer still dropped a saved sale |
+| [offline-review-shows-a-moved-name](offline-review-shows-a-moved-name.md) | An offline review showed an imported name as a party's handle |
 | [old-audit-turns-left-seals-into-lost](old-audit-turns-left-seals-into-lost.md) | An audit by 0.6.0 turned `left` seals into lost ones |
 | [old-batch-gets-no-answer](old-batch-gets-no-answer.md) | A batch of old changes, sent again, got no answer |
 | [old-disk-serves-below-an-upkeeps-head](old-disk-serves-below-an-upkeeps-head.md) | An old disk served reads from below an upkeep's head |
@@ -716,13 +747,16 @@ An entry is named after the script that first showed its bug. The README lists t
 | [outlet-replacing-an-aut-num-ends-a-sets-short-name](outlet-replacing-an-aut-num-ends-a-sets-short-name.md) | Replacing an AS number's record ended its sets' short names |
 | [outlet-set-aside-large-set-is-called-refused](outlet-set-aside-large-set-is-called-refused.md) | A large set change that was set aside came back as refused |
 | [outlet-verify-misses-an-undone-set-answer](outlet-verify-misses-an-undone-set-answer.md) | `verify` missed that an answer about a set was undone |
+| [overlapping-appointments-leave-both-keys](overlapping-appointments-leave-both-keys.md) | Two appointments could leave a holder both custodians' keys for good |
 | [own-copy-rests-on-one-nodes-word](own-copy-rests-on-one-nodes-word.md) | An audit took one node's word for old entries, and `recover` was slow to end |
 | [own-rpsl-export-calls-for-edits](own-rpsl-export-calls-for-edits.md) | A registry of rows differed from its own RPSL export |
 | [parts-start-over-at-each-leader](parts-start-over-at-each-leader.md) | An upload in parts started over at each leader |
 | [pause-confirmed-before-a-lost-round](pause-confirmed-before-a-lost-round.md) | A pause succeeded, and a sale in a lost round was saved after it |
 | [pause-lost-though-two-holders-answer](pause-lost-though-two-holders-answer.md) | A confirmed pause was lost, although two replicas that held it answered |
 | [pause-lost-with-its-holders](pause-lost-with-its-holders.md) | A pause was lost when three replicas failed |
+| [peer-order-is-not-named](peer-order-is-not-named.md) | A replica whose `--peer` list was in another order said to start more replicas |
 | [personal-columns-run-together](personal-columns-run-together.md) | Columns such as `PhoneNumber` went into the permanent log |
+| [phone-number-in-free-text-is-published](phone-number-in-free-text-is-published.md) | A phone number in `descr` was published for good, with no consent |
 | [pieces-read-from-a-reused-proof](pieces-read-from-a-reused-proof.md) | A split record's pieces were read from memory that the next proof reuses |
 | [pilot-appointment-seizes-members-and-pool](pilot-appointment-seizes-members-and-pool.md) | Trustees who signed a custodian's appointment could be signing away members and the pool |
 | [pilot-claim-of-the-pool-makes-a-registrar](pilot-claim-of-the-pool-makes-a-registrar.md) | Approving a "claim" of the pool made an outsider a registrar |
@@ -756,6 +790,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [quick-witnesses-still-postdate-a-theft](quick-witnesses-still-postdate-a-theft.md) | The 19 quickest witnesses could still postdate a theft |
 | [raft-large-document-holds-back-an-erasure](raft-large-document-holds-back-an-erasure.md) | A document that did not fit kept erased data in a Raft log |
 | [raft-snapshot-drops-the-last-copy-of-a-document](raft-snapshot-drops-the-last-copy-of-a-document.md) | A Raft snapshot replaces the last copy of a saved document |
+| [rdap-domain-breaks-the-profile](rdap-domain-breaks-the-profile.md) | RDAP broke four demands of the profile that it claims |
 | [rdap-geofeed-link](rdap-geofeed-link.md) | RDAP had no geofeed link |
 | [rdap-parent-handle-differs](rdap-parent-handle-differs.md) | RDAP's `parentHandle` differed from the handle at its `up` link |
 | [rdap-stale-last-changed](rdap-stale-last-changed.md) | RDAP gave a "last changed" from before the last edit |
@@ -779,6 +814,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [reader-watch-misses-wiped-facts](reader-watch-misses-wiped-facts.md) | `watch` gave no mark when one key wiped a holding's facts |
 | [reader-whois-lists-what-it-proves-absent](reader-whois-lists-what-it-proves-absent.md) | WHOIS listed a network with `-M`, and "proved" with `-x` that there was none |
 | [really-full-witness-passes-the-fence-check](really-full-witness-passes-the-fence-check.md) | A cosigner on a full disk still passed `/healthz`, and the check before a fence |
+| [reconcile-takes-an-old-dump](reconcile-takes-an-old-dump.md) | `reconcile` took an old RPSL dump, and brought an ended route back |
 | [reconciled-rows-exported-as-one](reconciled-rows-exported-as-one.md) | After `reconcile`, an export had other rows under an object than the dump |
 | [record-audit-accuses-mirrors-for-ever](record-audit-accuses-mirrors-for-ever.md) | Every audit accused all the mirrors of losing a quarantined entry's document |
 | [record-before-a-purchase-is-never-revised](record-before-a-purchase-is-never-revised.md) | A resumed `watch` never revises the seller's record from before a purchase |
@@ -788,7 +824,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [record-hung-sync-hides-the-fence](record-hung-sync-hides-the-fence.md) | A replica whose syncs hung heard of a fence, and answered without the warning |
 | [record-is-signed-for-mirrors-that-are-gone](record-is-signed-for-mirrors-that-are-gone.md) | The trustees signed a record that could never open |
 | [record-known-k1-unwitnessed-round-applied](record-known-k1-unwitnessed-round-applied.md) | A recovery applied a round that no quorum had witnessed |
-| [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch (open where there are no votes) |
+| [record-known-k11-witnesses-stranded](record-known-k11-witnesses-stranded.md) | Witnesses that signed a lost round cosign nothing more in that epoch |
 | [record-known-k15-frozen-replica-not-refused](record-known-k15-frozen-replica-not-refused.md) | In an outage, changes went to a frozen replica and ended unknown |
 | [record-known-k16-old-disks-serve-stale](record-known-k16-old-disks-serve-stale.md) | Replicas on old disks served a state from before a saved change |
 | [record-known-k2-lost-round-and-liar](record-known-k2-lost-round-and-liar.md) | After a lost round, one lying witness stopped writes |
@@ -814,6 +850,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-after-unopened-upkeep-drops-replicas-entries](recovery-after-unopened-upkeep-drops-replicas-entries.md) | After an upkeep that did not open, a recovery kept too few of the replicas' entries |
 | [recovery-alarm-outlives-its-branch](recovery-alarm-outlives-its-branch.md) | An alarm on a branch that a recovery left out stopped the monitor for good |
 | [recovery-await-seed-exits-during-copy](recovery-await-seed-exits-during-copy.md) | A waiting replica exited while the seed was being copied to it |
+| [recovery-backup-undoes-a-passed-on-erasure](recovery-backup-undoes-a-passed-on-erasure.md) | A recovery brought back personal data whose erasure the trustees had passed on |
 | [recovery-check-passes-held-branch](recovery-check-passes-held-branch.md) | `trustee check` passed a record that dropped a saved branch which it could read |
 | [recovery-check-passes-unwitnessed-head](recovery-check-passes-unwitnessed-head.md) | `trustee check` passed a head with entries that no witness saw |
 | [recovery-damaged-source-called-no-quorum](recovery-damaged-source-called-no-quorum.md) | A damaged source was reported as too few cosigners |
@@ -825,6 +862,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-fence-under-load-is-refused](recovery-fence-under-load-is-refused.md) | A recovery of a busy, healthy registry was refused after its fence |
 | [recovery-final-findings-forget-irregular](recovery-final-findings-forget-irregular.md) | The final findings forgot the irregular changes that were voided |
 | [recovery-foreign-copy-called-a-departure](recovery-foreign-copy-called-a-departure.md) | Another registry's copy was reported as this one's, departing at entry 0 |
+| [recovery-forgets-the-tried-ruling](recovery-forgets-the-tried-ruling.md) | A recovery forgot the ruling that had just been tried, and certified the theft |
 | [recovery-found-copy-still-given-up](recovery-found-copy-still-given-up.md) | An unsigned draft kept giving up saved updates after their copies had turned up |
 | [recovery-handle-shadows-key-digits](recovery-handle-shadows-key-digits.md) | A handle that looked like a key's digits made `explain` rule another key stolen |
 | [recovery-hole-makes-void-take-honest-sale](recovery-hole-makes-void-take-honest-sale.md) | After entries were given up, `--irregular void` took honest changes |
@@ -836,6 +874,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [recovery-needless-redraft-strands-signatures](recovery-needless-redraft-strands-signatures.md) | A sound draft of an earlier release was thrown away while trustees were signing it |
 | [recovery-new-mirrors-never-get-documents](recovery-new-mirrors-never-get-documents.md) | A recovery that replaced every mirror left the documents behind |
 | [recovery-notices-repeat-old-incident](recovery-notices-repeat-old-incident.md) | After another audit, `notices` sent out earlier incidents as new |
+| [recovery-offers-a-hole-in-the-import](recovery-offers-a-hole-in-the-import.md) | A refusal offered to give up a part of the import, and with it all the rest |
 | [recovery-one-bit-moves-a-watch](recovery-one-bit-moves-a-watch.md) | One flipped bit moved a watch past a theft |
 | [recovery-one-slow-witness-delays-a-cut](recovery-one-slow-witness-delays-a-cut.md) | One witness that withheld its clock added 20 seconds to each run that offered or took a cut |
 | [recovery-order-signatures-lost-on-retry](recovery-order-signatures-lost-on-retry.md) | A refused run dropped the trustees' signatures on the members' order |
@@ -929,6 +968,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [rounds-status-blames-unasked-witnesses](rounds-status-blames-unasked-witnesses.md) | Status listed every witness as not signing, with no reason, while all were well |
 | [rounds-two-down-and-far-mirrors-pass-two-seconds](rounds-two-down-and-far-mirrors-pass-two-seconds.md) | With two replicas down and far mirrors, a third of all updates took over 2 s |
 | [route-wipes-what-a-forgery-hid](route-wipes-what-a-forgery-hid.md) | A holder's route or new record wiped the saved fields that a forgery had hidden |
+| [rule-blames-the-disputes-signer](rule-blames-the-disputes-signer.md) | `rule` named the key that signed a dispute as the signer of the disputed entry |
+| [rule-run-again-takes-a-handle-for-another-holder](rule-run-again-takes-a-handle-for-another-holder.md) | `rule`, run again, ruled another holder's key stolen |
 | [rules-delete-at-leaves-overlap](rules-delete-at-leaves-overlap.md) | `record delete --at` left two assignments that overlapped without nesting |
 | [rules-draft-undoes-a-later-removal](rules-draft-undoes-a-later-removal.md) | A draft that never saw a removal undid it |
 | [rules-editor-freezes-holder-fields](rules-editor-freezes-holder-fields.md) | An edit contact filled a holder's table with removed fields, for good |
@@ -1043,7 +1084,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [slow-rounds-leave-changes-unknown](slow-rounds-leave-changes-unknown.md) | In an overload with slow rounds, thousands of changes ended as unknown |
 | [slow-witness-clock-ages-answers-under-load](slow-witness-clock-ages-answers-under-load.md) | One quick witness with a slow clock made every answer look old under load |
 | [slow-witnesses-leave-sales-undated](slow-witnesses-leave-sales-undated.md) | A recovery was refused for undated sales that slower witnesses could date |
-| [slow-witnesses-refuse-a-second-round](slow-witnesses-refuse-a-second-round.md) | Witnesses that turn slow get writes refused for two rounds (open) |
+| [slow-witnesses-refuse-a-second-round](slow-witnesses-refuse-a-second-round.md) | Witnesses that turn slow get writes refused for two rounds (an accepted limit) |
 | [slowest-peer-holds-a-huge-repair](slowest-peer-holds-a-huge-repair.md) | The slowest peer held up the repair of a huge chunk |
 | [small-cuts-kill-scan-and-monitor](small-cuts-kill-scan-and-monitor.md) | Voided sales that cut many small records made every scan and monitor run out of memory |
 | [small-edit-blocks-recovery](small-edit-blocks-recovery.md) | One small edit of a large record ran a recovery out of memory |
@@ -1052,6 +1093,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [sold-parts-freeze-a-record](sold-parts-freeze-a-record.md) | A record that sales had cut could no longer be corrected |
 | [some-fresh-ids-count-as-sales](some-fresh-ids-count-as-sales.md) | Fresh ids counted as sales if any old id stayed |
 | [source-directory-dropped-after-one-error](source-directory-dropped-after-one-error.md) | A node never went back to a source directory that had failed to open once |
+| [sparse-allocations-are-refused](sparse-allocations-are-refused.md) | Sparse allocations from an imported free row were refused after 6,500 |
 | [sparse-pack-in-a-seed-is-copied-whole](sparse-pack-in-a-seed-is-copied-whole.md) | A sparse pack in a seed filled a new mirror's disk |
 | [sparse-tail-holds-an-audit](sparse-tail-holds-an-audit.md) | A sparse tail of 256 GB in one source held an audit for 20 s |
 | [spec-compare-accuses-other-registry](spec-compare-accuses-other-registry.md) | `route compare` accused ROAs of numbers that had left |
@@ -1093,8 +1135,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [stress-q98-proxy-refusal-stops-writes-for-good](stress-q98-proxy-refusal-stops-writes-for-good.md) | A proxy that refused a large body with anything but 413 stopped all writes |
 | [stress-redated-note-stops-writes](stress-redated-note-stops-writes.md) | A stranger who posted a mirror's checkpoint back with later times stopped all writes |
 | [stress-resent-changes-exhaust-memory](stress-resent-changes-exhaust-memory.md) | Saved changes that were sent again were read from the log with no turn |
-| [stress-two-gaps-in-sharing-out-an-overload](stress-two-gaps-in-sharing-out-an-overload.md) | Two gaps in sharing out an overload (open) |
-| [stress-two-requests-are-refused-badly](stress-two-requests-are-refused-badly.md) | Two oversized requests are refused badly (open) |
+| [stress-two-gaps-in-sharing-out-an-overload](stress-two-gaps-in-sharing-out-an-overload.md) | Two gaps in sharing out an overload |
+| [stress-two-requests-are-refused-badly](stress-two-requests-are-refused-badly.md) | Two oversized requests are refused badly |
 | [stress-whois-queue-exhausts-memory](stress-whois-queue-exhausts-memory.md) | WHOIS queries that waited for a turn each held a full-size buffer |
 | [submit-succeeds-without-a-needed-signature](submit-succeeds-without-a-needed-signature.md) | A change that was logged without a needed signature was reported as saved |
 | [suspect-bind-restores-an-enrolment-key](suspect-bind-restores-an-enrolment-key.md) | `holder bind` restored an enrolment's key that `contact replace` had removed |
@@ -1104,8 +1146,8 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q06-replaced-key-comes-back](suspect-q06-replaced-key-comes-back.md) | A replaced replica's key voted again after three disks were lost |
 | [suspect-q07-sale-drops-an-uncounted-assignment](suspect-q07-sale-drops-an-uncounted-assignment.md) | A sale deleted an assignment that was saved while it was on its way |
 | [suspect-q10-honest-change-is-unauthorized](suspect-q10-honest-change-is-unauthorized.md) | A member who relied on a false seal was told only "unauthorized" |
-| [suspect-q101-two-pages-hold-up-a-recovery](suspect-q101-two-pages-hold-up-a-recovery.md) | Under version 6, two pages at one address make an honest change irregular (open) |
-| [suspect-q12-outdated-witnesses-lose-a-pause](suspect-q12-outdated-witnesses-lose-a-pause.md) | Under a record of version 1, outdated witnesses can lose a pause (open) |
+| [suspect-q101-two-pages-hold-up-a-recovery](suspect-q101-two-pages-hold-up-a-recovery.md) | Under version 6, two pages at one address make an honest change irregular (old logs only) |
+| [suspect-q12-outdated-witnesses-lose-a-pause](suspect-q12-outdated-witnesses-lose-a-pause.md) | Under a record of version 1, outdated witnesses can lose a pause |
 | [suspect-q13-no-mirrors-no-documents](suspect-q13-no-mirrors-no-documents.md) | With no mirrors, a recovery exited 0 and the new replicas had no document |
 | [suspect-q17-sale-ends-an-unrelated-set](suspect-q17-sale-ends-an-unrelated-set.md) | A sale of addresses ended the seller's AS set |
 | [suspect-q18-cut-dump-deletes-records](suspect-q18-cut-dump-deletes-records.md) | `reconcile` deleted the routes that a cut dump lacked |
@@ -1115,10 +1157,10 @@ An entry is named after the script that first showed its bug. The README lists t
 | [suspect-q25-first-watch-misses-stolen-numbers](suspect-q25-first-watch-misses-stolen-numbers.md) | A first watch missed numbers that were stolen before it |
 | [suspect-q26-watch-passes-a-replayed-route](suspect-q26-watch-passes-a-replayed-route.md) | A withdrawn route that was logged again had no mark |
 | [suspect-q31-follower-feeds-an-irregular-route](suspect-q31-follower-feeds-an-irregular-route.md) | A follower fed a route that lacked its second key |
-| [suspect-q32-old-rules-raise-no-alarm](suspect-q32-old-rules-raise-no-alarm.md) | Before version 5, an unapproved change of facts raises no alarm (open) |
+| [suspect-q32-old-rules-raise-no-alarm](suspect-q32-old-rules-raise-no-alarm.md) | Before version 5, an unapproved change of facts raises no alarm (old logs only) |
 | [suspect-q34-sale-is-saved-after-its-expiry](suspect-q34-sale-is-saved-after-its-expiry.md) | An outage of the witnesses made a timely sale raise an alarm |
 | [suspect-q35-void-takes-the-innocent-handle](suspect-q35-void-takes-the-innocent-handle.md) | `--irregular void` gave an honest member's handle to the intruder |
-| [suspect-q42-one-dump-gives-two-registries](suspect-q42-one-dump-gives-two-registries.md) | The same data gives different fields by different ways in (partly open) |
+| [suspect-q42-one-dump-gives-two-registries](suspect-q42-one-dump-gives-two-registries.md) | The same data gives different fields by different ways in |
 | [suspect-q42-one-sale-renames-the-export](suspect-q42-one-sale-renames-the-export.md) | One sale changed the registry's name in its exports |
 | [suspect-q44-pools-id-reads-as-as0](suspect-q44-pools-id-reads-as-as0.md) | A lookup read the pool's id as AS0 |
 | [suspect-q47-backup-across-an-upkeep](suspect-q47-backup-across-an-upkeep.md) | A backup that spanned an upkeep counted an erased document as missing |
@@ -1177,6 +1219,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [trader-true-dispute-revives-a-theft](trader-true-dispute-revives-a-theft.md) | A true dispute brought back a sale that it disowned |
 | [trader-withdrawing-a-closure-crashes](trader-withdrawing-a-closure-crashes.md) | Withdrawing a bundle that begins with an order crashed |
 | [trader-withdrawn-bundle-hides-an-order](trader-withdrawn-bundle-hides-an-order.md) | Withdrawing a bundle warned of an order only if that came first |
+| [transfer-log-has-present-names](transfer-log-has-present-names.md) | A holder's new name rewrote its earlier transfers |
 | [twelve-hung-witnesses-cost-forty-seconds](twelve-hung-witnesses-cost-forty-seconds.md) | Witnesses that hung were waited for again at the next lapsed sale |
 | [twelve-slow-witnesses-cost-minutes](twelve-slow-witnesses-cost-minutes.md) | Twelve slow witnesses and many lapsed sales slow a fenced recovery |
 | [two-refused-calls-end-unknown](two-refused-calls-end-unknown.md) | Of two overlapping calls that are both refused, the later may end as unknown |
@@ -1213,7 +1256,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [vault-rule-run-again-rules-the-honest-key-stolen](vault-rule-run-again-rules-the-honest-key-stolen.md) | `rule`, run again, ruled the holder's true key stolen |
 | [vault-stale-replica-confirms-a-removed-signer](vault-stale-replica-confirms-a-removed-signer.md) | `backup check` took a cut-off replica's word for the signer |
 | [verdicts-copy-makes-an-honest-buyer-a-lead](verdicts-copy-makes-an-honest-buyer-a-lead.md) | A replayed copy made the buyer in an honest late sale a suspect |
-| [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raises no alarm (partly open) |
+| [verdicts-idle-log-hides-a-lapsed-sale](verdicts-idle-log-hides-a-lapsed-sale.md) | On a quiet log, a sale that lapsed any time ago raised no alarm |
 | [verdicts-keep-covers-all-in-a-new-directory](verdicts-keep-covers-all-in-a-new-directory.md) | In a new directory, `keep` certified a theft that no audit had listed |
 | [verdicts-keep-covers-what-no-audit-listed](verdicts-keep-covers-what-no-audit-listed.md) | `--irregular keep` certified a theft that no list had shown |
 | [verdicts-keep-covers-what-rule-met](verdicts-keep-covers-what-rule-met.md) | After `cadastre rule`, `keep` certified a theft that no list had shown |
@@ -1230,6 +1273,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [verify-misses-undone-evidence](verify-misses-undone-evidence.md) | `verify --certificate` did not see that an answer's evidence was undone |
 | [verify-undoes-unshown-evidence](verify-undoes-unshown-evidence.md) | `verify --certificate` called a right WHOIS or RDAP answer quarantined |
 | [voided-edit-kills-every-later-audit](voided-edit-kills-every-later-audit.md) | After a recovery, voided changes ran every audit and the monitor out of memory |
+| [vrp-lacks-a-trust-anchor](vrp-lacks-a-trust-anchor.md) | `vrp.json` had no `ta` |
 | [waiting-requests-deepen-an-outage](waiting-requests-deepen-an-outage.md) | Waiting requests deepened an outage, and ended as unknown |
 | [wal-blanking-on-btrfs-loses-a-saved-change](wal-blanking-on-btrfs-loses-a-saved-change.md) | Blanking a Raft log in place lost a saved change |
 | [wal-catch-up-drops-the-last-copy-of-a-document](wal-catch-up-drops-the-last-copy-of-a-document.md) | A replica that caught up dropped the last copy of a saved document |
@@ -1265,6 +1309,7 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watch-shown-once-hidden-once](watch-shown-once-hidden-once.md) | A watch excused a theft, if a replica showed a purchase in one history and hid it in another |
 | [watch-silent-about-a-later-fence](watch-silent-about-a-later-fence.md) | A running watch never mentioned a fence |
 | [watch-stalls-on-a-batch-of-sales](watch-stalls-on-a-batch-of-sales.md) | `watch` takes quadratic time over sales that were drafted together |
+| [watch-with-a-full-output-pages-nobody](watch-with-a-full-output-pages-nobody.md) | `watch --exec` paged nobody if its output was full or closed |
 | [watchers-claims-country-has-no-mark](watchers-claims-country-has-no-mark.md) | A new country beside a stored status had no mark |
 | [watchers-fenced-watch-stops-lookups](watchers-fenced-watch-stops-lookups.md) | After a `watch` in a fenced epoch, no follower could answer that client |
 | [watchers-follower-goes-back-under-an-intruder](watchers-follower-goes-back-under-an-intruder.md) | A follower that was killed after an intruder's round came back at an older checkpoint |
@@ -1277,7 +1322,9 @@ An entry is named after the script that first showed its bug. The README lists t
 | [watchers-unsealed-round-lets-a-lookup-go-back](watchers-unsealed-round-lets-a-lookup-go-back.md) | After a round with no seal, a lookup went back behind the watch |
 | [watchers-whois-proves-an-edges-zones-absent](watchers-whois-proves-an-edges-zones-absent.md) | WHOIS proved zones absent from a range that is no prefix |
 | [whois-M-too-long-at-split-records](whois-M-too-long-at-split-records.md) | WHOIS had no list of a range whose edge many large split records crossed |
+| [whois-and-export-name-two-sources](whois-and-export-name-two-sources.md) | WHOIS gave an imported object another source than the export did |
 | [whois-cuts-one-holders-record](whois-cuts-one-holders-record.md) | RDAP and WHOIS cut a record that was all one holder's |
+| [whois-denies-an-imported-set](whois-denies-an-imported-set.md) | WHOIS found no imported set by its own name |
 | [whois-hides-pieces-of-a-split-record](whois-hides-pieces-of-a-split-record.md) | WHOIS said "no entries found" for a range that had a piece of a record in it |
 | [whois-m-many-pieces](whois-m-many-pieces.md) | WHOIS `-m` fails on one record with 360 edited parts, even with `limit=1` |
 | [whois-m-skips-a-piece-beyond-a-gap](whois-m-skips-a-piece-beyond-a-gap.md) | WHOIS `-m` left out pieces of split records, and listed objects that lie in others |
@@ -1288,3 +1335,4 @@ An entry is named after the script that first showed its bug. The README lists t
 | [worker-death-in-seals-says-no-copy](worker-death-in-seals-says-no-copy.md) | A worker that died in the check of seals gave only "no copy holds entry 0" |
 | [workers-lost-after-the-replay-erase-its-holes](workers-lost-after-the-replay-erase-its-holes.md) | Workers that were lost after a replay had finished erased its record of missing entries |
 | [workers-void-a-change-for-unjoined-pieces](workers-void-a-change-for-unjoined-pieces.md) | Workers found a change irregular that one machine did not, and voided it |
+| [zone-to-standard-output-keeps-its-serial](zone-to-standard-output-keeps-its-serial.md) | A zone with new name servers kept its serial if it went to standard output |
