@@ -16,7 +16,8 @@ SOURCE  := README.md CHANGELOG.md KNOWN-ISSUES.md LICENSE Makefile go.mod go.sum
 
 LINT    := "$(CURDIR)/bin/golangci-lint" run --allow-parallel-runners
 
-.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop test-known enough-files lint dist
+.PHONY: build install demo test test-all test-faults test-slow test-portable test-race test-interop test-known enough-files dist \
+	lint lint-plain lint-simd lint-interop lint-recorder
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -38,6 +39,9 @@ E2E      = $(filter-out ./internal/e2e/formats ./internal/e2e/manual,$(filter ./
 FAULTS  := ./internal/drill/faults
 # These show open bugs of speed and memory, so they run alone too.
 KNOWN   := ./internal/e2e/known
+# Of the drill, which only tests the product, the quick tier has the demo and the reference model.
+DRILL    = $(filter-out ./internal/drill/demo ./internal/drill/model,$(filter ./internal/drill/%,$(PACKAGES)))
+QUICK    = $(filter-out $(SLOW) $(E2E) $(DRILL),$(PACKAGES))
 
 # A slow package keeps eight cores busy. Two run at least, so that one computes while the other waits.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
@@ -45,10 +49,13 @@ PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
 TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 1h || echo 3h)
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
 TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
+# `go test -p` also limits the compilers, so the tests are compiled first, on every core. A rarer collection saves a tenth of that work.
+COMPILE  = list -export -test -deps -f ''
 
 # The quick tier. It includes the demo, which robs and recovers a registry of real processes.
 test: enough-files
-	@$(GO) $(TEST) -short $(filter-out $(SLOW) $(E2E) $(FAULTS),$(PACKAGES))
+	@GOGC=400 $(GO) $(COMPILE) $(QUICK)
+	@$(GO) $(TEST) -short $(QUICK)
 
 # Every test, on the build that is released, and some again on other builds.
 test-all: enough-files
@@ -65,6 +72,7 @@ test-faults: enough-files
 
 # All but the fault tests and those of open bugs, at full size.
 test-slow: enough-files
+	@GOGC=400 $(GO) $(COMPILE) ./...
 	@$(GO) $(TEST) $(SLOW) $(filter-out $(SLOW) $(FAULTS) $(KNOWN),$(PACKAGES))
 
 # Tests hold both ends of every link, and Go raises the soft limit on files by itself.
@@ -84,15 +92,19 @@ test-race:
 test-interop:
 	cd interop && $(GO) $(TEST) ./...
 
-# The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
 lint:
 	GOBIN="$(CURDIR)/bin" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-	go vet ./...
-	$(GO) vet ./...
-	$(LINT) ./...
-	GOEXPERIMENT=simd $(LINT) ./...
-	go mod tidy -diff
-	for module in interop recorder; do (cd $$module && go mod tidy -diff && go vet ./... && $(LINT) ./...) || exit; done
+	@$(MAKE) --no-print-directory -j $(PACKAGES_AT_ONCE) lint-plain lint-simd lint-interop lint-recorder
+
+# The vector code is only compiled under GOEXPERIMENT=simd, so both builds are checked.
+lint-plain:
+	go mod tidy -diff && go vet ./... && $(LINT) ./...
+
+lint-simd:
+	$(GO) vet ./... && GOEXPERIMENT=simd $(LINT) ./...
+
+lint-interop lint-recorder:
+	cd $(@:lint-%=%) && go mod tidy -diff && go vet ./... && $(LINT) ./...
 
 dist:
 	rm -rf dist/$(RELEASE)
