@@ -50,7 +50,7 @@ TIMEOUT  = $(shell [ $$(nproc) -ge 16 ] && echo 1h || echo 3h)
 # Results are not cached, since the cache cannot see the programs that tests build. Lint runs vet.
 TEST     = test -count=1 -vet=off -p $(PACKAGES_AT_ONCE) -timeout $(TIMEOUT)
 # `go test -p` also limits the compilers, so the tests are compiled first, on every core. A rarer collection saves a tenth of that work.
-COMPILE  = list -export -test -deps -f ''
+COMPILE  = list -export -test -deps >/dev/null
 
 # The quick tier. It includes the demo, which robs and recovers a registry of real processes.
 test: enough-files
