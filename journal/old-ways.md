@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.14.0 could write under seven versions of the rules, by two protocols for a round, and beside nodes of seven earlier releases.
-Twelve known issues needed one of those old ways, and three of their rows lost data. Each had the same answer in the manual: run an upkeep.
+Twelve known issues needed one of those old ways, and four of their rows lost data. Each had the same answer in the manual: run an upkeep.
 [We had refused](old-rules-and-old-epochs.md) to force that. But the risk fell on members, who cannot run an upkeep, and the cost is one ceremony.
 
 ## First, the upkeep itself
@@ -11,7 +11,7 @@ Twelve known issues needed one of those old ways, and three of their rows lost d
 Nobody had run that upkeep on an earlier release's data. The stored sets could not show it, since they have no mirror's directory and no log key.
 So we built 0.1.0, 0.3.0, 0.4.0, 0.7.0, 0.9.0, 0.10.0, 0.11.0 and 0.14.0, and kept 19 whole registries of theirs: rules 1 to 6, both versions of the record,
 no mirrors, and a round open at one witness or at no mirror. Only the founding was patched, to name no URL.
-The upkeep passed on all 19 before any cut, and a recovery does too. We had expected an open round with no mirrors to fail.
+The upkeep passed on all 19 before any cut, and a recovery does too.
 
 ## What the leader and witnesses do
 
@@ -34,10 +34,10 @@ A draft that is made under old rules can be saved only after the upkeep. So comm
 
 ## The tests of old logs
 
-Recoveries must still deal with what earlier releases logged, and about 130 tests set that up through a live leader or witness.
+Recoveries must still deal with what earlier releases logged, and over a hundred tests set that up through a live leader or witness.
 
 - A switch for tests would have put a way round a check into the product.
-- Stored logs would have been 130 opaque files.
+- Stored logs would have been as many opaque files.
 - Chosen: a site's own proxy logs each change with the nodes stopped, and the replica then gives the receipt. Witnesses' stores are written directly. Mirrors get votes that the test signs.
 
 Tests of the old drafting, and the fault runs in the old kind of epoch, went with their code. The simulation keeps the old mirror's rule as a model, since it checks the head on what that rule left.
