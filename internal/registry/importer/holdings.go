@@ -147,7 +147,10 @@ func (l *loader) checkFreeRows(paired map[string]*holder) {
 		if h == nil && l.direct(o) {
 			h = paired[org]
 		}
-		if rows := spans.Overlapping(l.rows, o.Range); h != nil && len(rows) == 1 && rows[0].Range == o.Range && rows[0].holder == nil {
+		if h == nil {
+			continue
+		}
+		if rows := spans.Overlapping(l.rows, o.Range); len(rows) == 1 && rows[0].Range == o.Range && rows[0].holder == nil {
 			l.lose(LossOtherHolder, o.at, Note, "%s has two holders: %s here, and the pool at %s, which is the one that counts", o.Range, h, rows[0].at)
 		}
 	}
