@@ -3,7 +3,7 @@
 A verifier writes an answer again and compares. So each of twelve wordings had kept its writer, with 66 comparisons of versions. But since anyone can claim an older
 wording, `verify` already vouched for an old answer only if the newest said the same. The old writers only told "altered" from "outdated".
 
-They are gone: 663 lines out, and 355 in. An old answer's proof is cut into parts, and each query of the newest wording takes a part that verifies. The search may read the proof 64 times over, so a hostile file costs little.
+They are gone: 663 lines out, and 355 in. An old answer's proof is cut into parts, and each query of the newest wording takes a part that verifies. The search may read the proof 8 times over, so a hostile file costs little. [The first bound](attack-imports-0.15.md) did not hold.
 The rule that refused a wording in a later epoch went too, since no old text is believed.
 
 | Of the 29 saved answers of earlier releases | 0.14.0 | Now |

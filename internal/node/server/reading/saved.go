@@ -18,35 +18,50 @@ import (
 // A savedProof is the second part of the proof that a verifier was given.
 type savedProof struct {
 	whole []byte
-	parts [][]byte
-	next  int
+	// parts is the end of whole, where each part follows its length. unread is the end of parts.
+	parts, unread []byte
 	// searchBytes is how much more of an old proof may be tried in vain, so that a hostile file takes no long time.
 	searchBytes int
 }
 
 // searchPasses is how often an old proof may be read through in search of parts.
-const searchPasses = 64
+const searchPasses = 8
+
+// tryBytes is what a try costs besides its part's bytes, since even an empty part takes time to refuse.
+const tryBytes = 128
+
+func newSavedProof(whole, parts []byte) *savedProof {
+	return &savedProof{whole: whole, parts: parts, unread: parts, searchBytes: searchPasses * len(parts)}
+}
 
 func (p *savedProof) isOld() bool { return p.whole[0] < Wording }
 
 // take returns a part that fits, or nil. In the newest wording that must be the next.
 // An old wording may have asked other queries too, and in another order.
 func (p *savedProof) take(fits func(part []byte) bool) []byte {
-	if !p.isOld() {
-		if p.next++; p.next <= len(p.parts) && fits(p.parts[p.next-1]) {
-			return p.parts[p.next-1]
+	for tried := 0; tried < len(p.parts) && p.searchBytes > 0; {
+		if len(p.unread) == 0 && p.isOld() {
+			p.unread = p.parts
 		}
-		return nil
-	}
-	for i := 0; i < len(p.parts) && p.searchBytes > 0; i++ {
-		at := (p.next + i) % len(p.parts)
-		if fits(p.parts[at]) {
-			p.next = at + 1
-			return p.parts[at]
+		part, rest, ok := cutPart(p.unread)
+		if p.unread = rest; ok && fits(part) {
+			return part
 		}
-		p.searchBytes -= 4 + len(p.parts[at])
+		if !p.isOld() {
+			break
+		}
+		tried += 4 + len(part)
+		p.searchBytes -= tryBytes + len(part)
 	}
 	return nil
+}
+
+func cutPart(parts []byte) (part, rest []byte, ok bool) {
+	if len(parts) < 4 || uint64(binary.BigEndian.Uint32(parts)) > uint64(len(parts)-4) {
+		return nil, nil, false
+	}
+	end := 4 + int(binary.BigEndian.Uint32(parts))
+	return parts[4:end], parts[end:], true
 }
 
 // Open starts a verifier's reading from the two parts of a proof, in base64. The verifier
@@ -61,20 +76,17 @@ func Open(chain *trust.Chain, head, proof string) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.saved = &savedProof{whole: append([]byte{version}, b...), searchBytes: searchPasses * len(b)}
 	in := codec.NewReader(b)
 	r.Request = string(in.Bytes())
-	for in.Len() > 0 {
-		size := in.Take(4)
-		if len(size) < 4 {
-			break
-		}
-		part := in.Take(uint64(binary.BigEndian.Uint32(size)))
-		r.saved.parts = append(r.saved.parts, part)
+	parts := in.Take(uint64(in.Len()))
+	isWhole := in.Finish() == nil
+	for rest := parts; isWhole && len(rest) > 0; {
+		_, rest, isWhole = cutPart(rest)
 	}
-	if in.Finish() != nil {
+	if !isWhole {
 		return nil, errDamaged
 	}
+	r.saved = newSavedProof(append([]byte{version}, b...), parts)
 	r.proof = codec.AppendBytes([]byte{Wording}, r.Request)
 	return r, nil
 }
