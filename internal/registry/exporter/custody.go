@@ -59,7 +59,7 @@ func (st standing) standingFields(id entry.HolderID, h rules.Holder) (names []st
 		names = append(names, fields.Standing...)
 	}
 	if id == entry.Pool {
-		names = append(names, fields.CustodianKeys, fields.DumpDates, fields.LastResortPolicy)
+		names = append(names, fields.CustodianKeys, fields.DumpDates, fields.LastResortPolicy, "source")
 	}
 	return names
 }

@@ -42,6 +42,15 @@ func TestObjectsThatCameWithNoSourceHaveThePools(t *testing.T) {
 	}
 }
 
+func TestNamingTheSourceAddsNoOrganisationToADump(t *testing.T) {
+	r := newRegistry(t, samples...)
+	want := strings.Count(r.export("rpsl", everything), "\norganisation:")
+	r.do(&entry.SetFields{Holder: entry.Pool, Fields: entry.Fields{}.With("source", "newdb")}, "registrar")
+	if dump := r.export("rpsl", everything); strings.Count(dump, "\norganisation:") != want {
+		t.Errorf("want %d organisations in\n%s", want, dump)
+	}
+}
+
 // A piece of one record may have the range of another. To leave either out would lose its fields.
 func TestOfTwoObjectsWithOneRangeTheLastIsALookupsAnswer(t *testing.T) {
 	r := newRegistry(t, samples...)
