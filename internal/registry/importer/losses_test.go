@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"meridian.example/cadastre/internal/registry/rpsl"
 )
 
 const route = "\nroute: 10.0.0.0/16\norigin: AS1\n"
@@ -70,5 +72,45 @@ func TestAValueThatBreaksItsStandardIsKeptWithConsent(t *testing.T) {
 	items, report := contentsWith(t, Options{AcceptLoss: []string{LossBadValues}}, alpha+"country: UK\n")
 	if items["holding 10.0.0.0/16"] != `country="UK", org="ALPHA"` || report.Count(Note) != 1 {
 		t.Errorf("got %v and %v", items, report.Findings)
+	}
+}
+
+func TestASetOfAnotherSourceIsLeftOut(t *testing.T) {
+	const dump = "aut-num: AS1\norg: ALPHA\nsource: OWN\n\nas-set: AS1:AS-ALL\nmembers: AS2\nsource: OPEN\n"
+	for isKept, o := range map[bool]Options{false: {AcceptLoss: []string{LossOtherSource}}, true: {OwnSources: []string{"OPEN"}}} {
+		if items, _ := contentsWith(t, o, dump); strings.Contains(items["holding AS1"], "AS1:AS-ALL") != isKept {
+			t.Errorf("with %+v: got %v", o, items)
+		}
+	}
+}
+
+func TestADeletedObjectHidesNoLiveOneThatLacksItsEmptyLine(t *testing.T) {
+	_, err := loadWith(t, Options{AcceptLoss: []string{LossDeleted}}, alpha+"\n*xxte: 10.0.8.0/24\norigin: AS2"+route)
+	if err == nil || !strings.Contains(err.Error(), "second key") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOfTwoListsOfProvidersNeitherIsDroppedInSilence(t *testing.T) {
+	const dump = "aut-num: AS1\norg: ALPHA\n\n" + rpsl.ProvidersOf + "AS1: AS2\n" + rpsl.ProvidersOf + "AS1: AS3\n"
+	if _, err := loadWith(t, Options{}, dump); err == nil || !strings.Contains(err.Error(), "two lists of providers") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWideFreeRowKeepsItsRecordIfAnExportCouldNotWriteItWithout(t *testing.T) {
+	const header, wide, held = "2|example|1|2|||+0000\n", "example||ipv4|10.0.0.0|16777216||available|\n", "example|KE|asn|1|1||allocated|A\n"
+	for name, c := range map[string]struct {
+		files     []string
+		hasRecord bool
+	}{
+		"plain":              {[]string{header + wide + held}, false},
+		"two registries":     {[]string{header + wide + strings.Replace(held, "example", "other", 1)}, true},
+		"no other record":    {[]string{header + wide + strings.Replace(wide, "10.", "11.", 1)}, true},
+		"its range's object": {[]string{header + wide + held, "inetnum: 10.0.0.0/8\nnetname: STOCK\n"}, true},
+	} {
+		if items, _ := contentsWith(t, Options{}, c.files...); (items["holding 10.0.0.0/8"] != "") != c.hasRecord {
+			t.Errorf("%s: got %v", name, items)
+		}
 	}
 }
