@@ -30,10 +30,15 @@ func breakIn(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
 // breakInOld is breakIn for an epoch of the old kind, which it opens with an earlier release's draft.
 func breakInOld(t *testing.T) (s *scene, in *intruder.Intruder, replica string) {
 	s = startOld(t, history.Standard)
+	s.draftOfTheOldKind()
+	return breakInto(t, s)
+}
+
+// draftOfTheOldKind leaves an unsigned record of version 1, which the next run keeps.
+func (s *scene) draftOfTheOldKind() {
 	trustees := s.options.Signatures.AtHand
 	s.draftAsEarlier(func(r *trust.Record) { r.V2, r.VerdictIndex = false, trust.Hash{} })
 	s.options.Signatures.AtHand = trustees
-	return breakInto(t, s)
 }
 
 // breakInAfter is breakIn for a log of so many changes.

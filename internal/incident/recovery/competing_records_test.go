@@ -31,6 +31,9 @@ func (s *scene) twoRecordsUnder(rosters [2]*trust.Config, cuts ...*checkpoint.Tr
 		for j := range s.options.Signatures.AtHand {
 			s.options.Signatures.AtHand[j].Ledger += name // as on a second machine
 		}
+		if s.OldKind { // Only in that kind of epoch can a few cosigners sign an opening.
+			s.draftOfTheOldKind()
+		}
 		s.options.Patience = time.Nanosecond
 		s.onLog(func(line string) {
 			if strings.Contains(line, "opening epoch") {

@@ -1,7 +1,11 @@
 package recovery_test
 
 import (
+	"bytes"
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,6 +18,7 @@ import (
 	"meridian.example/cadastre/internal/incident/findings"
 	"meridian.example/cadastre/internal/incident/head"
 	"meridian.example/cadastre/internal/incident/recovery"
+	"meridian.example/cadastre/internal/node/witness/gate"
 	"meridian.example/cadastre/trust"
 )
 
@@ -23,6 +28,18 @@ func (s *scene) cosignOpeningAt(attempt recovery.Options, chain *trust.Chain, no
 	setDown(true, all...)
 	defer setDown(false, all...)
 	setDown(false, nodes...)
+	for _, m := range s.mirrors { // Those of earlier releases needed no votes.
+		honest := *m.handler.Load()
+		defer m.serve(honest)
+		intercept(func(_ *node, _ http.ResponseWriter, r *http.Request) bool {
+			body, _ := io.ReadAll(r.Body) // the mirror refuses one that is cut short
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			if req, err := gate.ParseRequest(body); err == nil && r.URL.Path == "/add-checkpoint" {
+				honest.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/add-votes", bytes.NewReader(s.withEveryVote(req.Signed))))
+			}
+			return false
+		}, m)
+	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(s.Context())
