@@ -11,7 +11,7 @@ A model that had not written these parts used them on the real programs, beside 
 | Setting the pool's `source` gave an export an `organisation` for the pool, which an import made a holder. | One holder too many | None |
 
 The first scanner for phone numbers still took 12 s, since it started again at each group of an address. It now skips those.
-The new checks had also made LACNIC's files about 6% slower to import. Searches and copies that decided nothing were removed to pay for them.
+The new checks had also made LACNIC's files about 6% slower to import. Two searches that decided nothing now pay for them: in five pairs of runs on a busy machine, 5.4 to 6.3 s against 5.6 to 6.1 s for 0.14.0. The peak of memory is 335 MB, up from 300.
 
 Of 24 conditions that were taken out of the importer one at a time, 6 failed no test: sets of another source, a deleted object joined to a live one, two lists of providers,
 and three of the reasons for which a wide free row keeps its record. Each has a test now.

@@ -60,11 +60,16 @@ func (l *loader) checkDescribed(holdings []holding) {
 		return
 	}
 	touched := map[*holding]bool{}
+	var last *holding
 	for i := range l.objects {
+		if last != nil && last.Contains(l.objects[i].Range) {
+			continue // as most do, since they are in order
+		}
 		// An object that is left out, such as one for the whole address space, describes nothing.
 		if over := spans.Overlapping(holdings, l.objects[i].Range); len(over) > 0 && homeless(&l.objects[i], over) == "" {
 			for j := range over {
-				touched[&over[j]] = true
+				last = &over[j]
+				touched[last] = true
 			}
 		}
 	}
