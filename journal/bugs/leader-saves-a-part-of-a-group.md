@@ -9,3 +9,5 @@
 **Fix.** The leader [admits all or none](../reconcile-has-one-rule-of-order.md).
 
 **Test.** Those of `replica/group_test.go` that [the leads](../leads-reconcile-0.15.md) name, seen failing.
+
+**A second cause.** A replica refused a change that had expired, or was drafted before a recovery, and sent the leader only the rest of its group. It now sends the whole group, unless all are too late. `TestAChangeThatIsTooLateRefusesItsWholeGroup`, seen failing.

@@ -382,3 +382,47 @@ func TestASetStaysWithItsHolderAndNotWithItsID(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIDThatCannotBeAHandleIsGivenOutAnyNumberOfTimes(t *testing.T) {
+	t.Parallel()
+	for _, id := range []string{"4", "x/y"} {
+		dump := func(at int) []string {
+			return dumpOfIDs("A "+strings.Repeat("- ", at)+id+strings.Repeat(" -", 3-at), "")
+		}
+		r := newCustodial(t, dump(0)...)
+		for at := 1; at <= 3; at++ {
+			r.take(r.planShifted(dump(at)...).Steps)
+			r.wantRows(dump(at)[0])
+			if named := r.txn.HoldersByHandle("ID-" + id); len(named) > 0 && named[0] != r.holderOf(fmt.Sprint("AS", 2*at+3)) {
+				t.Errorf("a claim of ID-%s would take a holder that has left", id)
+			}
+		}
+	}
+}
+
+func TestAnIDThatLooksMadeUpStaysItsHoldersHandle(t *testing.T) {
+	r, later := newCustodial(t, dumpOfIDs("ID-4 -", "")...), dumpOfIDs("ID-4 4", "")
+	r.takeAnswered(nil, later...)
+	if !slices.Contains(r.txn.HoldersByHandle("ID-4"), r.holderOf("AS1")) {
+		t.Error("the holder has lost its handle")
+	}
+}
+
+func TestNoMemberCanStopARunWithAQuestion(t *testing.T) {
+	files := dumpOfIDs("A B", "abuse")
+	r := newCustodial(t, files...)
+	member := r.holderOf("AS1")
+	r.claim(member)
+	r.do(&entry.SetFields{Holder: member, Fields: entry.Fields{}.With("organisation", "ORG-1")}, "alice")
+	for _, later := range [][]string{files, {strings.Replace(files[0], "20200101", "20250101", 1)}} {
+		if plan, err := r.tryPlan(importer.Options{}, reconcile.Choices{}, later...); err != nil || len(plan.Alarms) == 0 {
+			t.Errorf("got %v, and want only an alarm", err)
+		}
+	}
+}
+
+func TestItsOwnExportAsksNothingAboutAHolderThatHasLeft(t *testing.T) {
+	r := newCustodial(t, dumpOfIDs("X9 A", "")...)
+	r.takeAnswered(nil, dumpOfIDs("- A", "")...)
+	r.wantNoDifference(r.export("delegated", everything), r.export("rpsl", everything))
+}

@@ -117,7 +117,7 @@ func TestAnOldDumpBringsNothingBack(t *testing.T) {
 		for _, run := range []struct {
 			year  int
 			stops bool
-		}{{2024, false}, {2022, true}, {2023, false}, {2999, false}, {2023, false}} {
+		}{{2024, false}, {2022, true}, {2023, false}, {2099, false}, {2022, true}, {2023, false}, {2099, false}, {2023, false}} {
 			plan := r.plan(dumpOf(run.year)...)
 			if err := plan.CheckAge(); (err != nil) != run.stops {
 				t.Errorf("%s, in %d: %v", name, run.year, err)
@@ -125,6 +125,16 @@ func TestAnOldDumpBringsNothingBack(t *testing.T) {
 			r.take(plan.Steps)
 			r.wantNoDifference(dumpOf(run.year)...)
 		}
+	}
+}
+
+// See journal/attack-reconcile-0.15.md.
+func TestKnownIssueAnOldDumpBringsARouteBackIfNoDateIsKept(t *testing.T) {
+	dumpOf := func(year int) []string {
+		return []string{transitRows, fmt.Sprintf("inetnum: 10.0.1.0/24\nchanged: 20100101\n\nroute: 10.0.1.0/24\norigin: AS%d\nchanged: %[1]d0101\n", year)}
+	}
+	if newCustodial(t, dumpOf(2021)...).plan(dumpOf(2020)...).CheckAge() == nil {
+		t.Skip("known issue: only a run with the registrar's key keeps a route's date")
 	}
 }
 

@@ -21,8 +21,8 @@ import (
 type age struct {
 	// periodEnd is a row's date, or "" if it is not known. undoneRow is the latest date that a row loses.
 	periodEnd, undoneRow string
-	// dump and seen are by RPSL class, since each may have a file of its own.
-	dump, seen map[string]time.Time
+	// These are by RPSL class, since each may have a file of its own. Kept has the pool's dates, and seen also those in records.
+	dump, kept, seen map[string]time.Time
 	// tomorrow is the last date that counts. A later one is a slip, which any dump may correct.
 	tomorrow time.Time
 }
@@ -34,6 +34,7 @@ func newAge(s rules.Reader, files *importer.Result, now time.Time) age {
 		class, date, _ := strings.Cut(strings.TrimSpace(line), " ")
 		a.noteDates(class, date)
 	}
+	a.kept = maps.Clone(a.seen)
 	return a
 }
 
@@ -60,8 +61,10 @@ func (a *age) noteDates(class, value string) {
 // It goes before all other steps. A run with no others needs none, and one without the registrar's key cannot have it.
 func (t *trial) recordAge() {
 	var lines []string
-	for _, class := range slices.Sorted(maps.Keys(t.plan.age.dump)) {
-		lines = append(lines, class+" "+t.plan.age.dump[class].UTC().Format(time.RFC3339))
+	newest := maps.Clone(t.plan.age.kept) // a class that this dump leaves out, or does not date, keeps its date
+	maps.Copy(newest, t.plan.age.dump)
+	for _, class := range slices.Sorted(maps.Keys(newest)) {
+		lines = append(lines, class+" "+newest[class].UTC().Format(time.RFC3339))
 	}
 	pool, _ := t.Holder(entry.Pool)
 	dates, last := strings.Join(lines, "\n"), len(t.steps)

@@ -116,15 +116,25 @@ func rename(id entry.HolderID, handle string) entry.Op {
 	return &entry.SetFields{Holder: id, Fields: entry.Fields{}.With(entry.FieldHandle, handle)}
 }
 
-// freeHandles makes up a handle for each custodial holder whose own is an id or a key that the dump has given to another.
+// standInHandle is for a holder that can have none of its names. It is never one of handlesFor, which another holder may need.
+func standInHandle(id entry.HolderID) string { return fields.MadeUpHandle + "HOLDER-" + id.Short() }
+
+// freeHandles renames each custodial holder whose handle is an id or a key that the dump has given to another, or is made up from such an id.
 // Otherwise a lookup or a claim of that name would reach the wrong holder. If the dump has that holder too, describe gives it its next.
 func (h *holders) freeHandles(d *dump) {
-	for _, p := range d.parties() {
+	parties, inDump := d.parties(), map[string]bool{}
+	for _, p := range parties {
+		inDump[rules.FoldHandle(p.id)], inDump[rules.FoldHandle(p.key)] = true, true
+	}
+	for _, p := range parties {
 		id, isKnown := h.matched[p.identity]
 		if h.independent[id] {
 			continue
 		}
-		for _, name := range slices.Compact([]string{p.id, cmp.Or(p.key, p.id)}) {
+		for _, name := range handlesFor(p.fields) {
+			if name != p.id && name != p.key && inDump[rules.FoldHandle(name)] {
+				continue
+			}
 			for _, other := range slices.Clone(h.t.HoldersByHandle(name)) {
 				holder, _ := h.t.Holder(other)
 				keepsIt := name != p.key && isFoundOnlyByHandle(other, holder, holder.Fields.Get(rpsl.FieldOrganisation))
@@ -132,7 +142,7 @@ func (h *holders) freeHandles(d *dump) {
 					continue
 				}
 				h.beforeFreeing[other] = lastWrite(holder)
-				h.t.do(rename(other, fields.MadeUpHandle+other.Short()))
+				h.t.do(rename(other, standInHandle(other)))
 			}
 		}
 	}
@@ -150,7 +160,7 @@ func (h *holders) handleOf(id entry.HolderID, holder rules.Holder, wanted map[st
 	case key != "" && (strings.EqualFold(holder.Handle(), key) || !h.t.refusesHandle(id, key)):
 		return key
 	}
-	return fields.MadeUpHandle + id.Short()
+	return standInHandle(id)
 }
 
 // stateIDs has the dump's rows state their id, if neither the custody-id nor the handle of their holder can. An export then takes it from there.
