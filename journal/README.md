@@ -31,6 +31,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [The state is its own Merkle trie](state-trie.md)
 - [Judging the verdicts with a reference model](reference-model.md)
 - [Version 8 of the rules against the reference model](rules-8-model.md)
+- [No more writes in the old ways](old-ways.md)
 
 ## Trust and evidence
 
@@ -156,6 +157,7 @@ Commits are named by their hashes. The baseline for speed is f0f8fe5. Two experi
 - [`reconcile` has one rule of order](reconcile-has-one-rule-of-order.md)
 - [`record sync` settles earlier steps, and leaves two kinds of row to a person](sync-settles-first.md)
 - [One wording for RDAP and WHOIS](wording-13.md)
+- [Attack on imports, exports and saved answers, before 0.15.0](attack-imports-0.15.md)
 
 ## Drills
 

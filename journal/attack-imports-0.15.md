@@ -29,7 +29,8 @@ and three of the reasons for which a wide free row keeps its record. Each has a 
 ## Left as it is
 
 - Free rows without records are never joined or split, so an export's free rows drift from the old database's. The numbers are the same. To join them in the export would change files that have two such rows side by side.
-- One network or `aut-num` of another source, inside a holder's numbers, makes all routes of that source the registry's own.
 - A dump that was cut to 100 objects or fewer is not questioned.
 - `import` stores `country: UK` and `reconcile` a remark. Both ask first, readers see a remark either way, and `reconcile` keeps an imported one when it edits the record.
 - WHOIS and an export name different sources for routes until the pool has a `source`.
+
+Mended afterwards: one network of another source, inside a holder's numbers, made all routes of that source the registry's own. The import now asks which sources are (`TestOneNetworkOfAnotherSourceDoesNotMakeItsRoutesCount`).

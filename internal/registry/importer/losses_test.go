@@ -114,3 +114,18 @@ func TestAWideFreeRowKeepsItsRecordIfAnExportCouldNotWriteItWithout(t *testing.T
 		}
 	}
 }
+
+func TestOneNetworkOfAnotherSourceDoesNotMakeItsRoutesCount(t *testing.T) {
+	rows, _ := registry(1)
+	const dump = "inetnum: 10.0.0.0/24\nsource: OWN\n\ninetnum: 10.0.0.0/25\nsource: OPEN\n\n" +
+		"route: 10.0.0.0/24\norigin: AS1\nsource: OWN\n\nroute: 10.0.0.0/24\norigin: AS2\nsource: OPEN\n"
+	options := Options{AcceptLoss: []string{LossOtherSource}}
+	if _, err := loadWith(t, options, rows, dump); err == nil || !strings.Contains(err.Error(), "--own-source") {
+		t.Errorf("with networks of two sources: got %v", err)
+	}
+	options.OwnSources = []string{"OWN"}
+	result, _ := contentsWith(t, options, rows, dump)
+	if record := result["holding 10.0.0.0/24"]; !strings.Contains(record, "route-as1") || strings.Contains(record, "route-as2") {
+		t.Errorf("with one source named: got %s", record)
+	}
+}

@@ -148,13 +148,16 @@ func (l *loader) dropOtherSources(holdings []holding) {
 	for _, h := range l.rows {
 		own[unique.Make(strings.ToUpper(get(h.row, rpsl.FieldRegistry)))] = true
 	}
-	for i := range l.objects {
-		if o := &l.objects[i]; !own[o.source] {
-			over := spans.Overlapping(holdings, o.Range)
-			own[o.source] = homeless(o, over) == "" && over[0].holder != nil
-		}
+	ofNetworks := l.sourcesOfNetworks(holdings)
+	if len(ofNetworks) == 1 {
+		maps.Copy(own, ofNetworks)
 	}
 	isOther := func(s source, at Place) bool {
+		// Only the operator knows which of several is the registry's. No consent covers that, or one stray network would end every route.
+		if !own[s] && ofNetworks[s] && len(l.options.OwnSources) == 0 {
+			l.report.add(at, Conflict, "the dump's networks are of several sources, so %.40q may not be the registry's own; name each that is with --own-source", s.Value())
+			delete(ofNetworks, s)
+		}
 		if !own[s] {
 			l.report.Objects.Routing--
 			l.report.Objects.LeftOut++
@@ -164,6 +167,19 @@ func (l *loader) dropOtherSources(holdings []holding) {
 	}
 	l.routing = slices.DeleteFunc(l.routing, func(o routingObject) bool { return isOther(o.source, o.at) })
 	l.sets = slices.DeleteFunc(l.sets, func(o setObject) bool { return isOther(o.source, o.at) })
+}
+
+// sourcesOfNetworks returns the sources that the objects inside holders' numbers name.
+func (l *loader) sourcesOfNetworks(holdings []holding) map[source]bool {
+	sources, none := map[source]bool{}, unique.Make("")
+	for i := range l.objects {
+		if o := &l.objects[i]; !sources[o.source] && o.source != none {
+			if over := spans.Overlapping(holdings, o.Range); homeless(o, over) == "" && over[0].holder != nil {
+				sources[o.source] = true
+			}
+		}
+	}
+	return sources
 }
 
 func (l *loader) loseRouting(o LeftOut, why error) {
