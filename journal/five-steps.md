@@ -19,7 +19,7 @@ Two types had to change for a check that starts from a vouched state, and for a 
 
 **What did not fit a line.** The trial on the running registry runs before the order is signed and again before it is sent, so Prepare hands it to Fence. And each audit of the head sends the fence again, so the result of Fence has `send`, which Draft calls.
 
-The package is no shorter: each type lists what it uses. No step embeds anything. The exported `Options` still embeds `audit.Setup`, which only `newView` and the seed's writer read.
+The package is no shorter: each type lists what it uses. No step embeds anything. The exported `Options` still embeds `audit.Setup`, which the steps read only through the view. That cost one slip: the count of keys at hand was compared with the trust file's quorum, and not the newest. `TestKeysThatWereAQuorumInAnOldTrustFileDoNotCostTheOthersTheirBriefing` was seen failing on it.
 
 ## The replay
 

@@ -35,3 +35,18 @@ func TestATrusteeSeesOfflineWhatARecordSetsAsideAndCannotBeToldALie(t *testing.T
 		root[0] ^= 1
 	}
 }
+
+func TestKeysThatWereAQuorumInAnOldTrustFileDoNotCostTheOthersTheirBriefing(t *testing.T) {
+	s := start(t, history.Standard)
+	config := s.chain.Current().Config.Clone()
+	config.TrusteeQuorum++
+	s.options.Config = &config
+	s.recover()
+	s.options = s.attempt("second", s.seed())
+	order := must(trust.ParseFence(s.waiting(recovery.FenceFile, history.TrusteeQuorum)))
+	order.Sign(s.Key("trustee4"))
+	s.options.Signatures.Copies = []trust.Statement{order}
+	if record := must(trust.ParseRecord(s.waiting(recovery.RecordFile, history.TrusteeQuorum))); len(record.Briefing) == 0 {
+		t.Error("the trustee who signs apart gets no briefing")
+	}
+}

@@ -148,7 +148,7 @@ func (d *draftStep) draft(ctx context.Context, result *examined) (*state.State, 
 		return nil, err
 	}
 	// Trustees at hand have the report, and writes are stopped meanwhile.
-	if !d.options.trusteesAreAtHand() {
+	if !d.options.isQuorumAtHand(d.view.chain) {
 		read := result.audit.Head.Tree.NewReader().Entry
 		if record.Briefing, err = ceremony.Brief(result.audit.Replay.Quarantine, result.audit.Findings.Quarantined, read, recovered); err != nil {
 			return nil, err

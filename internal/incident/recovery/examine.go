@@ -69,7 +69,7 @@ func (x *examiner) run(ctx context.Context, record *trust.Record) (*examined, er
 		x.reuse.Progress = saved.Prefetch(replay.LoadInto, string(x.dir))
 		x.held.seed.sender.Hint(ctx, x.view.sources.Locations, x.view.workers().NewestState())
 		// With trustees who sign apart, this run may end before it has a seed.
-		if x.record != nil && x.view.approved(x.record) || x.options.trusteesAreAtHand() {
+		if x.record != nil && x.view.approved(x.record) || x.options.isQuorumAtHand(x.view.chain) {
 			x.reuse.Building = func(p *state.Preview) { x.held.seed.preview(ctx, p) }
 		}
 	}

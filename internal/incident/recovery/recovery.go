@@ -76,8 +76,9 @@ type Options struct {
 	Opened func(*Outcome)
 }
 
-func (o *Options) trusteesAreAtHand() bool {
-	return len(o.Signatures.AtHand) >= o.Chain.Current().Config.TrusteeQuorum
+// isQuorumAtHand goes by a chain that has been brought up to date, since the trust file may have an older quorum.
+func (o *Options) isQuorumAtHand(chain *trust.Chain) bool {
+	return len(o.Signatures.AtHand) >= chain.Current().Config.TrusteeQuorum
 }
 
 func (o *Options) patience() time.Duration { return cmp.Or(o.Patience, DefaultPatience) }

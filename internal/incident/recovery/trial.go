@@ -83,13 +83,13 @@ func (t *trial) tryRuling(ctx context.Context) error {
 	}
 	hasRuling := t.asked.ruling != nil && (t.asked.ruling.RulesOnChanges() || !t.asked.ruling.AdoptQuarantine.IsZero())
 	// Keep covers only what an audit here has listed. Trustees at hand lose nothing by hearing that from getReady.
-	keeps := t.asked.intent.Ruling.Irregular == findings.Keep && !t.options.trusteesAreAtHand()
+	keeps := t.asked.intent.Ruling.Irregular == findings.Keep && !t.options.isQuorumAtHand(t.view.chain)
 	if t.options.FenceAnyway || t.held.live != nil || !hasRuling && !keeps && len(t.options.Members) == 0 && !findings.KnowsOfIrregular(string(t.dir), t.view.chain) {
 		return nil
 	}
 	t.log.Printf("checking, before the fence, that the ruling is usable and decides on every irregular change")
 	// With the trustees at hand, no later run will need the progress.
-	err := t.auditLive(ctx, !t.options.trusteesAreAtHand())
+	err := t.auditLive(ctx, !t.options.isQuorumAtHand(t.view.chain))
 	refusal, refused := errors.AsType[*findings.Refusal](err)
 	switch {
 	case refused && !refusal.IsOfRuling():
@@ -134,7 +134,7 @@ func (t *trial) liveAuditor() *audit.Auditor {
 	a.From, a.Fingerprints, a.Draft = t.held.live, t.held.fingerprints, *cmp.Or(t.asked.ruling, new(ruling.Draft))
 	a.Sources.CopyLocal = provenlog.CopyAll
 	// With the trustees at hand, waiting for the disk would take longer than the second reading that it saves.
-	if t.options.trusteesAreAtHand() {
+	if t.options.isQuorumAtHand(t.view.chain) {
 		a.Sources.CopyLocal = provenlog.CopyIfIdle
 	}
 	return a
